@@ -77,9 +77,7 @@ The reader had written none of it. The storms are one-off variants of `StormTest
 | Does a job run after busy? | reading; the storms | No. Only `Reservation` says busy, and it signs nothing |
 | Is there still an explicit busy? | full drives on five machines; the quota | For drives, 165 of 165 submissions. For the quota, no: see above |
 
-The third is written down as a limit, not fixed. It takes five stale machines, where the promise covers two. A keeper
-cannot tell that case from a whole grid that was off for a month, which must resume. Barring first keepers with lapsed
-tokens from voting would close it for the first committee only.
+The third was first written down as a limit, and is now fixed: see [tombstones.md](tombstones.md).
 
 ## Other new parts
 

@@ -166,9 +166,15 @@ final class Agreement {
     return view() == 0 || leader == self || prepares.containsKey(leader) ? -1 : leader;
   }
 
-  /** Whether it has taken over nothing from the others. */
-  boolean isInFirstViewUnlocked() {
-    return view() == 0 && !votes.hasLock();
+  /** A quorum has held the job, so its owner may have been told that it is saved. */
+  void noteQuorum() {
+    if (!hasSeenQuorum()) {
+      votes = votes.toBuilder().setQuorumSeen(true).build();
+    }
+  }
+
+  boolean hasSeenQuorum() {
+    return votes.getQuorumSeen() || view() > 0 || votes.hasLock();
   }
 
   boolean hasClosed(int seat) {

@@ -38,7 +38,7 @@ final class Custody implements Tenure.Holder {
     FRESH,
     /** Its disk says that it has never voted there. */
     PROMISED,
-    /** It may have served there, and dropped the job since. */
+    /** It has no token to go by. */
     UNKNOWN
   }
 
@@ -102,8 +102,9 @@ final class Custody implements Tenure.Holder {
     return running.contains(id);
   }
 
-  boolean hasAbandoned(Hash id) {
-    return abandoned.containsKey(id);
+  /** Whether this peer has dropped the job, and will not take it back at this rank. */
+  boolean hasDropped(Hash id, int rank) {
+    return (rank == 1 && abandoned.containsKey(id)) || store.isSuperseded(id, rank);
   }
 
   /** A gateway's job, new or retried. Only a first keeper that cannot have dropped it saves it. */
@@ -167,11 +168,14 @@ final class Custody implements Tenure.Holder {
         });
   }
 
-  /** Drops all trace of the job. */
   void forget(Entry entry) {
+    forget(entry, entry.rank);
+  }
+
+  private void forget(Entry entry, int reached) {
     endTenure(entry.id);
     stopRoot(entry.id);
-    store.remove(entry.id);
+    store.remove(entry.id, reached);
     context.blobs().keepOnly(this::needsBlobs);
   }
 
@@ -230,7 +234,7 @@ final class Custody implements Tenure.Holder {
   }
 
   private void admit(Chain chain, PeerId source, long endedMs) {
-    if (chain.rank() == 1 && hasAbandoned(chain.id())) {
+    if (hasDropped(chain.id(), chain.rank())) {
       return;
     }
     if (store.find(chain.id()) != null || door.overload(chain.job().owner(), 2) == null) {
@@ -296,7 +300,10 @@ final class Custody implements Tenure.Holder {
   private void tick() {
     for (Tenure tenure : tenures()) {
       Entry entry = store.find(tenure.chain().id());
-      if (entry != null && tenure.isDoomed() && pastIn(tenure.chain()) == Past.UNKNOWN) {
+      if (entry != null && tenure.isSuperseded()) {
+        context.env().monitor().event("keepers_superseded", entry.id.toString());
+        forget(entry, entry.rank + 1);
+      } else if (entry != null && tenure.isDoomed() && pastIn(tenure.chain()) == Past.UNKNOWN) {
         abandon(entry);
       } else if (entry != null && entry.onTrial && tenure.hasWaitedInVain()) {
         forget(entry);

@@ -153,8 +153,9 @@ final class Exchange {
     Hash id = Hash.from(theirs.getJobId());
     Entry entry = store.find(id);
     if (theirs.getRank() > store.rank(id)) {
-      boolean abandoned = theirs.getRank() == 1 && custody.hasAbandoned(id);
-      return mayPull && !abandoned && (entry != null || store.isWritable())
+      return mayPull
+              && !custody.hasDropped(id, theirs.getRank())
+              && (entry != null || store.isWritable())
           ? pull(from, theirs)
           : null;
     }

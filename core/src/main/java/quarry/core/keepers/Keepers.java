@@ -152,29 +152,29 @@ public final class Keepers {
     Hash id = Hash.from(stand.getJobId());
     Entry entry = store.find(id);
     Tenure tenure = tenure(stand.getJobId(), stand.getEpoch());
+    int rank = stand.getEpoch() + 1;
     if (tenure != null) {
       tenure.receive(from, stand);
     } else if (!stand.getPleaseReply()) {
       // The tail of a decided round. A keeper that has missed the decision asks again.
       return;
-    } else if (entry == null && stand.getEpoch() == 0 && custody.hasAbandoned(id)) {
-      excuse(from.peer(), stand, Stand.Status.ABANDONED);
-    } else if (entry == null || entry.rank != stand.getEpoch() + 1) {
-      exchange.compare(from.peer(), id, stand.getEpoch() + 1);
+    } else if (entry == null && custody.hasDropped(id, rank)) {
+      excuse(
+          from.peer(),
+          stand,
+          Stand.newBuilder()
+              .setStatus(Stand.Status.ABANDONED)
+              .setSuperseded(store.isSuperseded(id, rank)));
+    } else if (entry == null || entry.rank != rank) {
+      exchange.compare(from.peer(), id, rank);
     } else if (custody.isSaving(entry)) {
-      excuse(from.peer(), stand, Stand.Status.SAVING);
+      excuse(from.peer(), stand, Stand.newBuilder().setStatus(Stand.Status.SAVING));
     }
   }
 
-  private void excuse(PeerId to, Stand asked, Stand.Status status) {
-    context.send(
-        to,
-        KeepersMessage.newBuilder()
-            .setStand(
-                Stand.newBuilder()
-                    .setJobId(asked.getJobId())
-                    .setEpoch(asked.getEpoch())
-                    .setStatus(status)));
+  private void excuse(PeerId to, Stand asked, Stand.Builder excuse) {
+    excuse.setJobId(asked.getJobId()).setEpoch(asked.getEpoch());
+    context.send(to, KeepersMessage.newBuilder().setStand(excuse));
   }
 
   private @Nullable Tenure tenure(ByteString jobId, int epoch) {

@@ -3,6 +3,7 @@ package quarry.core.keepers;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ final class Store {
   private final Context context;
   private final Disk disk;
   private final Tokens tokens;
+  private final Tombstones tombstones;
   private final NavigableMap<Hash, Entry> entries = new TreeMap<>();
   private final Map<OwnerId, Load> loads = new HashMap<>();
   private Load total = Load.NONE;
@@ -43,6 +45,7 @@ final class Store {
     this.context = context;
     this.disk = context.env().disk();
     this.tokens = tokens;
+    tombstones = new Tombstones(disk);
   }
 
   /** A damaged row counts as missing: other keepers have it. */
@@ -86,6 +89,11 @@ final class Store {
   int rank(Hash id) {
     Entry entry = entries.get(id);
     return entry == null ? 0 : entry.rank;
+  }
+
+  /** Whether this peer has dropped the job, knowing that it had passed this rank. */
+  boolean isSuperseded(Hash id, int rank) {
+    return !entries.containsKey(id) && tombstones.rank(id) > rank;
   }
 
   /** In order of ID, as a live view. */
@@ -170,13 +178,24 @@ final class Store {
     disk.write(List.of(noteChange(entry)), done);
   }
 
-  void remove(Hash id) {
+  /** Leaves only a tombstone, with the rank that the job is known to have reached. */
+  void remove(Hash id, int reached) {
     replace(id, null);
+    List<Disk.Change> changes = new ArrayList<>();
+    for (String table : List.of(RECORDS, NOTES, VOTES)) {
+      changes.add(new Disk.Change(table, id.bytes(), null));
+    }
+    // The first rank supersedes nothing.
+    if (reached > 1 && reached > tombstones.rank(id)) {
+      changes.add(tombstones.add(id, reached));
+    }
     disk.write(
-        List.of(RECORDS, NOTES, VOTES).stream()
-            .map(table -> new Disk.Change(table, id.bytes(), null))
-            .toList(),
-        _ -> {});
+        changes,
+        written -> {
+          if (written) {
+            changes.forEach(tombstones::written);
+          }
+        });
   }
 
   private Disk.Change noteChange(Entry entry) {

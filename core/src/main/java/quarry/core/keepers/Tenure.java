@@ -54,6 +54,7 @@ final class Tenure {
   private final long[] challenges;
   private final BitSet holding = new BitSet();
   private final BitSet lacking = new BitSet();
+  private final BitSet movedOn = new BitSet();
   private final BitSet owed = new BitSet();
   private final BitSet asking = new BitSet();
   private final Map<Integer, Stand> deferred = new TreeMap<>();
@@ -142,18 +143,27 @@ final class Tenure {
   }
 
   /**
-   * Whether too many first keepers lack the job, or no quorum has shown up in a whole retention.
+   * Whether an honest keeper says that this committee has decided, and no longer has the record.
+   */
+  boolean isSuperseded() {
+    return movedOn.cardinality() > chain.committee().shape().lying();
+  }
+
+  /**
+   * Whether the job has never run, and too many first keepers lack it, or no quorum has shown up in
+   * a whole retention.
    */
   boolean isDoomed() {
     return chain.epoch() == 0
+        && !agreement.hasSeenQuorum()
         && (lacking.cardinality() > question.size() - question.quorum()
             || (!started && ticks * TICK_MS > context.charter().getRetentionMs()));
   }
 
-  /** Whether no quorum has come in time, and this keeper has no vote or lock to forget. */
+  /** Whether no quorum has come in time, so that this keeper has nothing to forget. */
   boolean hasWaitedInVain() {
     long copyingTicks = chain.job().blobBytes() / (SENT_BYTES_PER_TICK / 4);
-    return !started && ticks > EAGER_TICKS + copyingTicks && agreement.isInFirstViewUnlocked();
+    return !started && ticks > EAGER_TICKS + copyingTicks && !agreement.hasSeenQuorum();
   }
 
   /** Puts an outcome or a cancellation before the committee. */
@@ -180,6 +190,7 @@ final class Tenure {
     boolean abandoned = stand.getStatus() == Stand.Status.ABANDONED;
     lacking.set(seat, abandoned || stand.getStatus() == Stand.Status.BLANK);
     if (abandoned) {
+      movedOn.set(seat, stand.getSuperseded());
       return;
     }
     attendance.heard(seat, stand.getLeaving());
@@ -212,6 +223,8 @@ final class Tenure {
         started ? pending || !deferred.isEmpty() : ticks < EAGER_TICKS || ticks % EAGER_TICKS == 0;
     asking.or(attendance.tick(hurried));
     if (started) {
+      // Not at the start itself, where the write would delay a short job.
+      agreement.noteQuorum();
       int carryingTicks = motions.largestBytes() / SENT_BYTES_PER_TICK;
       if (viewTimer.tick(agreement.view(), pending, carryingTicks)) {
         agreement.close();

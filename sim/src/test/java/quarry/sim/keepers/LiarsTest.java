@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.client.Answer;
 import quarry.core.client.Client;
 import quarry.core.client.JobStatus;
@@ -15,6 +17,7 @@ import quarry.core.keepers.Chain;
 import quarry.core.keepers.Committee;
 import quarry.core.keepers.Statements;
 import quarry.model.Hash;
+import quarry.sim.world.SimDisk;
 import quarry.wire.Ballot;
 import quarry.wire.Busy;
 import quarry.wire.ClientReply;
@@ -228,14 +231,23 @@ class LiarsTest {
     }
   }
 
-  @Test
-  void aReplayOfAForgottenJobBetweenPeersRunsNothing() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReplayOfAForgottenJobBetweenPeersRunsNothing(boolean tombstonesAreLost) {
     Bench bench = new Bench(1, 10);
     bench.world.cooperative().amend(charter -> charter.setRetentionMs(30_000));
     bench.start();
     Chain job = bench.save();
     bench.<Answer<JobStatus>>await(done -> bench.client().cancel(job.id(), done), 10_000);
     bench.world.runFor(60_000);
+    if (tombstonesAreLost) {
+      for (Station station : bench.stations) {
+        station.machine.crash();
+        station.machine.disk().restore(SimDisk.Snapshot.EMPTY);
+        station.machine.restart();
+      }
+      bench.world.runFor(4_000);
+    }
     bench.ran.clear();
     KeepersMessage.Builder copy =
         KeepersMessage.newBuilder()
@@ -244,7 +256,8 @@ class LiarsTest {
     bench.finish(job.id());
     bench.world.runFor(20_000);
     assertThat(bench.ran).isEmpty();
-    assertThat(bench.count("keepers_abandoned")).isPositive();
+    // With its tombstone, a keeper does not even take the seat.
+    assertThat(bench.count("keepers_abandoned") > 0).isEqualTo(tombstonesAreLost);
     assertThat(bench.stations).allMatch(station -> station.keepers.seats().isEmpty());
   }
 
