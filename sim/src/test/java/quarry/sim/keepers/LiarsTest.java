@@ -17,7 +17,6 @@ import quarry.core.keepers.Chain;
 import quarry.core.keepers.Committee;
 import quarry.core.keepers.Statements;
 import quarry.model.Hash;
-import quarry.sim.world.SimDisk;
 import quarry.wire.Ballot;
 import quarry.wire.Busy;
 import quarry.wire.ClientReply;
@@ -241,12 +240,8 @@ class LiarsTest {
     bench.<Answer<JobStatus>>await(done -> bench.client().cancel(job.id(), done), 10_000);
     bench.world.runFor(60_000);
     if (tombstonesAreLost) {
-      for (Station station : bench.stations) {
-        station.machine.crash();
-        station.machine.disk().restore(SimDisk.Snapshot.EMPTY);
-        station.machine.restart();
-      }
-      bench.world.runFor(4_000);
+      bench.stations.forEach(station -> station.erase("keeper_tombstones_1"));
+      bench.world.runFor(100);
     }
     bench.ran.clear();
     KeepersMessage.Builder copy =

@@ -14,6 +14,7 @@ import quarry.core.identity.Signer;
 import quarry.core.job.Job;
 import quarry.core.keepers.Chain;
 import quarry.core.keepers.Keepers;
+import quarry.core.kernel.Disk;
 import quarry.core.kernel.Env;
 import quarry.core.members.Member;
 import quarry.core.members.Membership;
@@ -76,6 +77,12 @@ final class Station implements Program, Roots {
 
   boolean holds(Hash id) {
     return machine.disk().get("keeper_records_1", id.bytes()) != null;
+  }
+
+  void erase(String table) {
+    Disk disk = machine.disk();
+    disk.write(
+        disk.keys(table).stream().map(key -> new Disk.Change(table, key, null)).toList(), _ -> {});
   }
 
   void deliver(Hash id) {
