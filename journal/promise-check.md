@@ -51,6 +51,16 @@ With long steps filling the grid just after a power cut, the first took 14 and 6
 and 34 s. That is within the promise, but slow for a job that should have a head start, and the cause was not traced.
 It is the same at f093613: about 39 s each. The five jobs with 4 s steps that were submitted just after the power cut took 128 to 157 s.
 
+A model of that load in the simulator (ten peers, five loops of 4 s steps, ten of small jobs; 12 seeds) accounts for a part:
+
+| The 1.5 s job | From a new researcher | From one who also runs long steps, as in the audit |
+|---|---|---|
+| with no faults | 1.7 to 6.0 s | 1.6 to 6.9 s |
+| after a power cut, with two peers destroyed | 2.8 to 16 s | 5.3 to 17 s |
+
+A power cut empties the homes, so every open job starts again and looks small, and all compete for the same head starts.
+The model lacks the audit's own clients, whose JVMs share four cores with workers of the lowest priority.
+
 ## What was broken
 
 | Found by | Fault | Fix |
