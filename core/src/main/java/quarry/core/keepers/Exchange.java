@@ -152,6 +152,9 @@ final class Exchange {
   private @Nullable Item answerRecord(PeerId from, Item theirs, boolean mayPull) {
     Hash id = Hash.from(theirs.getJobId());
     Entry entry = store.find(id);
+    if (entry == null && hasExpired(theirs)) {
+      return null;
+    }
     if (theirs.getRank() > store.rank(id)) {
       return mayPull
               && !custody.hasDropped(id, theirs.getRank())
@@ -167,6 +170,12 @@ final class Exchange {
       extendLife(entry, theirs.getEndedMs());
     }
     return entry.durable || theirs.getRank() < entry.rank ? recordItem(entry) : null;
+  }
+
+  /** Each new copy is kept for a while, so newcomers could hand such a record round for ever. */
+  private boolean hasExpired(Item item) {
+    return item.getRank() == Chain.ENDED
+        && item.getEndedMs() < context.wallMs() - context.charter().getRetentionMs();
   }
 
   /** Many offer the same record at once. One is asked, and another if that one does not send it. */

@@ -298,6 +298,20 @@ class SurvivalTest {
   }
 
   @Test
+  void newcomersDoNotKeepAnExpiredRecordGoingRound() {
+    Bench bench = new Bench(1, 10);
+    bench.world.cooperative().amend(charter -> charter.setRetentionMs(60_000));
+    Hash id = bench.start().save().id();
+    bench.finish(id);
+    for (int i = 0; i < 15; i++) {
+      bench.up().getFirst().machine.powerOff();
+      bench.join();
+      bench.world.runFor(10_000);
+    }
+    assertThat(bench.up()).noneMatch(station -> station.holds(id));
+  }
+
+  @Test
   void hundredsOfResultsCostNoTrafficAndAreCopiedAgainWhenHoldersGo() {
     Bench bench = new Bench(1, 12).start();
     List<Hash> ids = new ArrayList<>();
