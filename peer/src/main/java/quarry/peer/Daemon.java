@@ -71,7 +71,8 @@ public final class Daemon implements AutoCloseable {
         new ProcessWorkers(
             loop,
             chunk -> Chunks.read(disk, Hash.from(chunk)),
-            new ProcessWorkers.Options(volunteer.preferences().memoryMb(), List.of()));
+            new ProcessWorkers.Options(
+                volunteer.preferences().memoryMb(), options.hooks().workerFlags()));
     // The loop uses the disk, so it must stop before that closes.
     parts.push(loop);
     parts.push(workers);
@@ -174,6 +175,7 @@ public final class Daemon implements AutoCloseable {
 
   private void tick() {
     volunteer.confined(workers.confinement());
+    volunteer.brokenDown(workers.breakdown());
     workers.tick();
     Volunteer.Offer next = volunteer.tick(hosted.connection(), hosted.trafficBytes());
     VolunteerStatus status = volunteer.status();

@@ -1,8 +1,6 @@
 package quarry.peer;
 
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import quarry.core.kernel.Env;
 import quarry.peer.keys.Address;
 
 /**
@@ -14,26 +12,25 @@ import quarry.peer.keys.Address;
  * @param slots how many steps may run at once; if null, the volunteer's limits decide
  * @param alwaysWilling for a dedicated machine: battery and other programs are ignored, and it may
  *     be a keeper at once
- * @param wrap may replace parts of what the protocols see; the lab injects its faults here
  */
 public record DaemonOptions(
     Address listen,
     @Nullable Address advertise,
     @Nullable Integer slots,
     boolean alwaysWilling,
-    UnaryOperator<Env> wrap) {
+    Hooks hooks) {
   /** A volunteer's machine. */
   public static DaemonOptions defaults() {
     return new DaemonOptions(
-        new Address("0.0.0.0", Address.DEFAULT_PORT), null, null, false, UnaryOperator.identity());
+        new Address("0.0.0.0", Address.DEFAULT_PORT), null, null, false, Hooks.NONE);
   }
 
   /** A dedicated machine. */
   public static DaemonOptions dedicated(Address listen, int slots) {
-    return new DaemonOptions(listen, null, slots, true, UnaryOperator.identity());
+    return new DaemonOptions(listen, null, slots, true, Hooks.NONE);
   }
 
-  public DaemonOptions wrapping(UnaryOperator<Env> wrap) {
-    return new DaemonOptions(listen, advertise, slots, alwaysWilling, wrap);
+  public DaemonOptions with(Hooks hooks) {
+    return new DaemonOptions(listen, advertise, slots, alwaysWilling, hooks);
   }
 }

@@ -32,6 +32,7 @@ import quarry.wire.VolunteerStatus;
 /** The protocols joined to the real network. All of it runs on the peer's thread. */
 final class Hosted implements Receiver {
   private final Host host;
+  private final Hooks hooks;
   private final TlsNetwork network;
   private final Peer peer;
   private final Members members;
@@ -57,6 +58,7 @@ final class Hosted implements Receiver {
       throws IOException {
     this.host = host;
     this.offer = offer;
+    hooks = options.hooks();
     charter = host.trust().charter();
     network = new TlsNetwork(host, profile.tlsKey(), this);
     network.trafficCap().setCeilingBytes(offer.trafficCeilingBytes());
@@ -72,7 +74,7 @@ final class Hosted implements Receiver {
             workers,
             random,
             host.monitor());
-    Env wrapped = host.loop().call(() -> options.wrap().apply(env));
+    Env wrapped = host.loop().call(() -> options.hooks().wrap(env));
     stepRunner = wrapped.workers();
     peer = host.loop().call(() -> new Peer(wrapped, new Rosters()));
     members = peer.membership().members();
@@ -194,7 +196,7 @@ final class Hosted implements Receiver {
 
   @Override
   public void serve(Identity client, ClientRequest request, Consumer<ClientReply> reply) {
-    peer.serve(client, request, reply);
+    hooks.serve(request, reply, answer -> peer.serve(client, request, answer));
   }
 
   @Override

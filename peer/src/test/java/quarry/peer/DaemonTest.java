@@ -77,6 +77,27 @@ class DaemonTest {
   }
 
   @Test
+  void aPeerOffersNoCoresWhileItsWorkerCannotStart() throws IOException {
+    Path flags = Files.writeString(folder.resolve("flags"), "-XX:+NoSuchFlag");
+    Hooks hooks =
+        new Hooks() {
+          @Override
+          public List<String> workerFlags() {
+            return List.of("@" + flags);
+          }
+        };
+    Daemon daemon =
+        Daemon.start(
+            cooperative.join("owner").folder(), DaemonOptions.dedicated(ANY_PORT, 1).with(hooks));
+    daemons.add(daemon);
+    eventually(
+        "it says why", () -> daemon.volunteer().status().getPausedBecause().contains("worker"));
+    assertThat(daemon.volunteer().status().getSlots()).isZero();
+    Files.writeString(flags, "");
+    eventually("it works again", () -> daemon.volunteer().status().getSlots() == 1);
+  }
+
+  @Test
   void aPeerThatMovesKeepsItsIdentityAndAKnownPeerRejoinsWithNoContactLeft() throws IOException {
     startGrid(4);
     Daemon mover = daemons.get(3);

@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -20,6 +19,7 @@ import quarry.cli.UserFolders;
 import quarry.peer.Daemon;
 import quarry.peer.DaemonOptions;
 import quarry.peer.DataFolder;
+import quarry.peer.Hooks;
 import quarry.peer.http.WebServer;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Profile;
@@ -107,7 +107,7 @@ public final class PeerCommand implements Callable<Integer> {
     if (slots != null) {
       Problem.requireRange("--slots", slots, 0, MAX_SLOTS);
     }
-    return new DaemonOptions(listen, advertise, slots, dedicated, UnaryOperator.identity());
+    return new DaemonOptions(listen, advertise, slots, dedicated, Hooks.NONE);
   }
 
   private void run(Path folder, DaemonOptions options) throws IOException {

@@ -54,6 +54,7 @@ public final class Volunteer {
   private final Willingness willingness = new Willingness();
   private Preferences preferences;
   private String confinement;
+  private Optional<String> breakdown = Optional.empty();
   private VolunteerStatus saved;
   private volatile VolunteerStatus status;
 
@@ -100,6 +101,11 @@ public final class Volunteer {
     confinement = report.isEmpty() ? confinement : report.replaceAll("\\p{Cc}", " ");
   }
 
+  /** While it has a reason, no cores are offered: each task that came here would be held. */
+  public synchronized void brokenDown(String reason) {
+    breakdown = Optional.of(reason).filter(it -> !it.isEmpty());
+  }
+
   /**
    * Looks at the machine and the volunteer's files. {@code bytes} is the traffic since the start.
    */
@@ -129,9 +135,11 @@ public final class Volunteer {
     long bytesToday = next.getTotals().getTrafficBytes();
     double othersShare = preferences.whenBusy() ? 0 : sensors.othersShare().getAsDouble();
     Optional<String> objection =
-        willingness.objection(
-            preferences,
-            new Willingness.Reading(controls.pausedUntil(now), power, othersShare, bytesToday));
+        willingness
+            .objection(
+                preferences,
+                new Willingness.Reading(controls.pausedUntil(now), power, othersShare, bytesToday))
+            .or(() -> breakdown.map(reason -> "no worker starts here (" + reason + ")"));
     int slots = objection.isPresent() ? 0 : preferences.cores();
     if (slots > 1 && !preferences.whenBusy() && sensors.inUse().getAsBoolean()) {
       // Not to none: some desktops never say that their user has left.

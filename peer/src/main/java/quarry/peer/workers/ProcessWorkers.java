@@ -25,8 +25,8 @@ import quarry.wire.Vertex;
  * alone, in a process of its own, and only one that kills that too reports trouble. New steps go to
  * a fresh shared worker meanwhile.
  *
- * <p>Only {@link #warm}, {@link #tick}, {@link #confinement} and {@link #close} may be called from
- * outside the peer's thread.
+ * <p>Only {@link #warm}, {@link #tick}, {@link #confinement}, {@link #breakdown} and {@link #close}
+ * may be called from outside the peer's thread.
  */
 public final class ProcessWorkers implements Workers, AutoCloseable {
   /** The cap on the worker's heap, which all of its steps share, and more flags for its JVM. */
@@ -35,6 +35,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   }
 
   static final int IDLE_TICKS = 300;
+  private static final int MAX_RESTART_TICKS = 10;
 
   private final Executor peerThread;
   private final Function<ByteString, @Nullable ByteString> chunks;
@@ -43,6 +44,11 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   private volatile boolean closed;
   private volatile String confinement = "";
 
+  /** Shared workers in a row that died before any job's code could have been the cause. */
+  private volatile int failedStarts;
+
+  private volatile String startFailure = "";
+  private int restartTicks;
   private @Nullable WorkerProcess shared;
   private boolean keptWarm;
   private int idleTicksLeft;
@@ -79,6 +85,8 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
       if (shared != null && shared.isIdle() && idleTicksLeft > 0 && --idleTicksLeft == 0) {
         shared.kill();
         shared = keptWarm ? launch() : null;
+      } else if (shared == null && failedStarts > 0 && --restartTicks <= 0) {
+        shared = launch();
       }
     });
   }
@@ -86,6 +94,11 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   /** What the latest worker said of how the operating system confines it; empty before any. */
   public String confinement() {
     return confinement;
+  }
+
+  /** Why this machine can run no step at all, or empty. One failure may be a stray signal. */
+  public String breakdown() {
+    return failedStarts > 1 ? startFailure : "";
   }
 
   @Override
@@ -141,13 +154,17 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
 
   private WorkerProcess launch() {
     WorkerProcess worker =
-        new WorkerProcess(
-            options, peerThread, chunks, this::report, said -> confinement = said, this::died);
+        new WorkerProcess(options, peerThread, chunks, this::report, this::started, this::died);
     alive.add(worker);
     if (closed) {
       worker.kill();
     }
     return worker;
+  }
+
+  private void started(String confinement) {
+    this.confinement = confinement;
+    failedStarts = 0;
   }
 
   private void cancel(RunningStep step) {
@@ -199,6 +216,11 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     if (worker == shared) {
       shared = null;
       suspects.addAll(steps);
+      if (!worker.hasStarted()) {
+        startFailure = reason;
+        restartTicks = Math.min(failedStarts + 1, MAX_RESTART_TICKS);
+        failedStarts = restartTicks;
+      }
     } else if (worker == solitary) {
       solitary = null;
       steps.forEach(step -> step.done.accept(StepReport.newBuilder().setTrouble(reason).build()));

@@ -33,6 +33,7 @@ final class WorkerProcess {
   private final LinkedHashMap<List<Blob>, Long> programs = new LinkedHashMap<>();
 
   private long lastId;
+  private boolean started;
 
   WorkerProcess(
       ProcessWorkers.Options options,
@@ -87,6 +88,11 @@ final class WorkerProcess {
     }
   }
 
+  /** Whether it came as far as reading its first step. */
+  boolean hasStarted() {
+    return started;
+  }
+
   boolean isIdle() {
     return runs.isEmpty();
   }
@@ -139,6 +145,7 @@ final class WorkerProcess {
 
   private void receive(FromWorker message) {
     if (message.hasConfinement()) {
+      started = true;
       confined.accept(message.getConfinement());
       return;
     }

@@ -1,0 +1,28 @@
+package quarry.peer;
+
+import java.util.List;
+import java.util.function.Consumer;
+import quarry.core.kernel.Env;
+import quarry.wire.ClientReply;
+import quarry.wire.ClientRequest;
+
+/** Where the lab injects its faults into a real peer. By default they change nothing. */
+public interface Hooks {
+  Hooks NONE = new Hooks() {};
+
+  /** May replace parts of what the protocols see. */
+  default Env wrap(Env env) {
+    return env;
+  }
+
+  /** Answers a client. {@code peer} has the protocols serve the request. */
+  default void serve(
+      ClientRequest request, Consumer<ClientReply> reply, Consumer<Consumer<ClientReply>> peer) {
+    peer.accept(reply);
+  }
+
+  /** Further options for the workers' JVMs. */
+  default List<String> workerFlags() {
+    return List.of();
+  }
+}
