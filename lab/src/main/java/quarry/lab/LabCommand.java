@@ -58,6 +58,7 @@ public final class LabCommand implements Extension {
           @Nullable List<Integer> roundTripsMs,
       @Mixin Output output) {
     Setup setup = options.setup();
+    options.refuseDrills();
     Problem.requireRange("--machines", machines, 1, setup.peers());
     List<Integer> trips = roundTripsMs == null ? List.of() : roundTripsMs;
     trips.forEach(ms -> Problem.requireRange("a round trip", ms, 0, 10_000));

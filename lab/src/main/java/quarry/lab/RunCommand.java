@@ -36,7 +36,9 @@ final class RunCommand implements Callable<Integer> {
     try (Scratch scratch = new Scratch("quarry-lab")) {
       Path records = out == null ? scratch.folder().resolve("records") : out;
       Layout layout = Layout.loopback(setup.peers());
-      Roll roll = new Roll(Cooperative.create(scratch.folder(), "lab", _ -> {}), layout);
+      Cooperative cooperative =
+          Cooperative.create(scratch.folder(), "lab", it -> options.scenario().amend(it, setup));
+      Roll roll = new Roll(cooperative, layout);
       new Share(setup, options.script(setup), layout, roll, scratch.folder(), output::note)
           .play(records, null);
       return LabCommand.show(Merger.merge(List.of(records)), output);

@@ -15,11 +15,13 @@ import quarry.cli.grid.PeerCommand;
 import quarry.core.identity.Certificates;
 import quarry.core.job.Job;
 import quarry.core.keepers.Shape;
+import quarry.lab.drills.Drill;
 import quarry.lab.script.RealScenario;
 import quarry.lab.script.Recipe;
 import quarry.lab.script.Script;
 import quarry.lab.script.Setup;
 import quarry.model.Hash;
+import quarry.sim.liars.Lie;
 
 /** The options that choose a run on real processes. */
 final class SetupOptions {
@@ -73,10 +75,28 @@ final class SetupOptions {
   @Option(names = "--leaf-ms", paramLabel = "MS", description = "For tree (default: 50).")
   private int leafMs = 50;
 
-  private RealScenario scenario() {
+  @Option(
+      names = "--lie",
+      paramLabel = "KIND",
+      description = "What all the scenario's liars tell, such as always_wrong (default: by seed).")
+  private @Nullable Lie lie;
+
+  @Option(
+      names = "--one-owner",
+      description = "The liars are one owner's machines, and hold each other's keys.")
+  private boolean oneOwner;
+
+  RealScenario scenario() {
     return RealScenario.find(scenario)
         .orElseThrow(
             () -> Problem.usage("no real scenario is named " + scenario + "; try:\n" + names()));
+  }
+
+  /** For commands that cannot see and reach every real peer. */
+  void refuseDrills() {
+    if (Drill.of(scenario()).isPresent()) {
+      throw Problem.usage(scenario + " reacts to the whole fleet, so only `lab run` can play it");
+    }
   }
 
   static Table names() {
@@ -122,6 +142,8 @@ final class SetupOptions {
         collusion,
         length.toMillis(),
         tasks == null ? oversubscribed : tasks == Tasks.WAIT,
-        Recipe.tree(shape.name().toLowerCase(Locale.ROOT), leaves, leafMs));
+        Recipe.tree(shape.name().toLowerCase(Locale.ROOT), leaves, leafMs),
+        lie,
+        oneOwner);
   }
 }

@@ -11,9 +11,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -26,14 +28,18 @@ import quarry.lab.clients.ComputingJobs;
 import quarry.lab.clients.Jobs;
 import quarry.lab.clients.Researcher;
 import quarry.lab.clients.WaitingJobs;
+import quarry.lab.drills.Drill;
+import quarry.lab.drills.Stage;
 import quarry.lab.fleet.Fleet;
 import quarry.lab.fleet.Layout;
 import quarry.lab.fleet.Roll;
 import quarry.lab.fleet.Saboteur;
 import quarry.lab.fleet.Sampler;
 import quarry.lab.fleet.Timeline;
+import quarry.lab.records.Findings;
 import quarry.lab.records.ShareRecord;
 import quarry.lab.script.Fault;
+import quarry.lab.script.RealScenario;
 import quarry.lab.script.Recipe;
 import quarry.lab.script.Script;
 import quarry.lab.script.Setup;
@@ -68,6 +74,8 @@ final class Share {
   private final History history = History.empty();
   private final Map<Integer, Researcher> researchers = new HashMap<>();
   private final Queue<Callable<?>> secondLooks = new ConcurrentLinkedQueue<>();
+  private final Findings findings = Findings.none();
+  private final CountDownLatch scriptEnded = new CountDownLatch(1);
 
   Share(Setup setup, Script script, Layout layout, Roll roll, Path scratch, Consumer<String> log) {
     this.setup = setup;
@@ -136,7 +144,11 @@ final class Share {
         for (Fault fault : script.faults().stream().filter(saboteur::isHere).toList()) {
           background.add(at(fault.atMs(), time, pool, () -> saboteur.inject(fault)));
         }
+        Future<?> drill = pool.submit(() -> drill(fleet, saboteur, time));
+        background.add(drill);
         await(placeOrders(solved, time, pool), background, limitMs, time);
+        scriptEnded.countDown();
+        await(List.of(drill), background, Long.MAX_VALUE, time);
         // The sampler finishes the second in which the last result came.
         long endMs = time.nowMs() + 1200;
         List<Future<?>> looks = secondLooks.stream().<Future<?>>map(pool::submit).toList();
@@ -159,7 +171,33 @@ final class Share {
         saboteur.injected(),
         sampler.seconds(),
         sampler.resources(),
-        notes);
+        notes,
+        findings);
+  }
+
+  private boolean drill(Fleet fleet, Saboteur saboteur, Timeline time)
+      throws IOException, InterruptedException, RefusedJob {
+    Optional<Drill> drill = RealScenario.find(setup.scenario()).flatMap(Drill::of);
+    if (drill.isPresent()) {
+      Profile profile = roll.admit("drill", 0, scratch.resolve("drill"));
+      Consumer<String> news = text -> tell(time, text);
+      drill
+          .get()
+          .play(
+              new Stage(
+                  setup,
+                  script,
+                  fleet,
+                  saboteur,
+                  time,
+                  profile,
+                  jobs,
+                  history,
+                  findings,
+                  scriptEnded,
+                  news));
+    }
+    return true;
   }
 
   private List<Future<?>> placeOrders(
@@ -200,7 +238,7 @@ final class Share {
       if (done == tasks.size() || time.nowMs() > limitMs) {
         return;
       }
-      if (time.nowMs() > nextNewsMs) {
+      if (tasks.size() > 1 && time.nowMs() > nextNewsMs) {
         tell(time, done + " of " + Units.count(tasks.size(), "job") + " ended");
         nextNewsMs += Math.max(10_000, setup.durationMs() / 60);
       }

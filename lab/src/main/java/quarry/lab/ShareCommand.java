@@ -79,6 +79,7 @@ final class ShareCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, RefusedJob {
     Setup setup = options.setup();
+    options.refuseDrills();
     if (options.tasks == null) {
       throw Problem.usage("say --tasks compute or --tasks wait, so that all machines agree");
     }

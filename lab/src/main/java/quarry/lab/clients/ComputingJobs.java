@@ -19,6 +19,7 @@ import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.PlainRun;
 import quarry.runtime.job.RefusedJob;
 import quarry.runtime.job.SequentialRun;
+import quarry.sim.history.History.State;
 import quarry.wire.Outcome;
 
 /** The examples themselves, timed as plain Java on one thread while nothing else runs. */
@@ -42,7 +43,8 @@ public final class ComputingJobs implements Jobs {
 
   @Override
   public Map<Recipe, Solved> solve(Collection<Recipe> recipes) throws IOException, RefusedJob {
-    double leafCost = time(LEAF_SAMPLE).cpuMs() / LEAF_SAMPLE.nominalMs();
+    boolean sampled = recipes.stream().anyMatch(Recipe::hasLeafMs);
+    double leafCost = sampled ? time(LEAF_SAMPLE).cpuMs() / LEAF_SAMPLE.nominalMs() : 0;
     Map<Recipe, Solved> solved = new HashMap<>();
     for (Recipe recipe : recipes) {
       solved.put(recipe, recipe.hasLeafMs() ? solveFromSample(recipe, leafCost) : solve(recipe));
@@ -70,6 +72,11 @@ public final class ComputingJobs implements Jobs {
 
   private Solved solve(Recipe recipe) throws IOException, RefusedJob {
     JobPackage job = prepare(recipe);
+    if (recipe.needsSandbox()) {
+      Outcome outcome = SequentialRun.run(job, System.err).outcome();
+      State state = outcome.hasFailure() ? State.FAILED : State.DONE;
+      return new Solved(Draft.of(job, "", collusion), state, text(outcome), 0, 0);
+    }
     Timed plain = time(recipe);
     // Plain Java's sine may differ in its last bit from the strict one that jobs get.
     String result =

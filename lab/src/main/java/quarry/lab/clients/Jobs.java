@@ -6,12 +6,22 @@ import java.util.Map;
 import quarry.lab.script.Recipe;
 import quarry.peer.client.Draft;
 import quarry.runtime.job.RefusedJob;
+import quarry.sim.history.History;
+import quarry.sim.history.History.State;
 import quarry.wire.Outcome;
 
 /** Turns recipes into jobs, and finds their answers and costs with no grid. */
 public interface Jobs {
   /** The result is in the form of {@link #text}. */
-  record Solved(Draft draft, String result, long cpuMs, long criticalPathMs) {}
+  record Solved(Draft draft, State state, String result, long cpuMs, long criticalPathMs) {
+    Solved(Draft draft, String value, long cpuMs, long criticalPathMs) {
+      this(draft, State.DONE, value, cpuMs, criticalPathMs);
+    }
+
+    History.Plan plan(String name, String researcher) {
+      return new History.Plan(name, researcher, state, result, cpuMs, criticalPathMs);
+    }
+  }
 
   Map<Recipe, Solved> solve(Collection<Recipe> recipes) throws IOException, RefusedJob;
 

@@ -45,18 +45,38 @@ public final class Researcher implements AutoCloseable {
   /** Returns the job's ID once it has ended, or null if it was refused. */
   public @Nullable Hash see(String plan, Jobs.Solved job, Timeline time)
       throws IOException, InterruptedException {
-    History.Plan wish =
-        new History.Plan(plan, name, State.DONE, job.result(), job.cpuMs(), job.criticalPathMs());
-    write(it -> it.plans().add(wish));
-    Hash id = save(plan, job, time);
+    Hash id = save(plan, job, null, time);
     if (id != null) {
-      follow(client, id, time);
+      follow(client, id, time, Long.MAX_VALUE);
     }
     return id;
   }
 
+  /** Finds a job its first keepers, and sends it to nobody. */
+  public Ticket sign(Jobs.Solved job) throws IOException {
+    return client.sign(job.draft());
+  }
+
+  /** Sends a signed job once, and leaves that out of the history. */
+  public Reply replay(Ticket ticket) throws IOException {
+    try {
+      client.retry(ticket);
+      return Reply.SAVED;
+    } catch (GridException.Refused e) {
+      return Reply.REFUSED;
+    } catch (GridException.NoAnswer e) {
+      return Reply.UNKNOWN;
+    }
+  }
+
+  /** Returns the job's end, or null if it has seen none by that time. */
+  public @Nullable Chain follow(Hash id, Timeline time, long untilMs)
+      throws IOException, InterruptedException {
+    return follow(client, id, time, untilMs);
+  }
+
   public void askAgain(Hash id, Timeline time) throws IOException, InterruptedException {
-    follow(witness, id, time);
+    follow(witness, id, time, Long.MAX_VALUE);
   }
 
   @Override
@@ -65,9 +85,11 @@ public final class Researcher implements AutoCloseable {
     witness.close();
   }
 
-  private @Nullable Hash save(String plan, Jobs.Solved job, Timeline time)
+  /** Returns the job's ID once it is saved, or null if it was refused. It may be signed already. */
+  public @Nullable Hash save(String plan, Jobs.Solved job, @Nullable Ticket ready, Timeline time)
       throws IOException, InterruptedException {
-    AtomicReference<@Nullable Ticket> signed = new AtomicReference<>();
+    write(it -> it.plans().add(job.plan(plan, name)));
+    AtomicReference<@Nullable Ticket> signed = new AtomicReference<>(ready);
     while (true) {
       long sentMs = time.nowMs();
       Reply reply = Reply.NONE;
@@ -103,14 +125,15 @@ public final class Researcher implements AutoCloseable {
     }
   }
 
-  private void follow(GridClient asked, Hash id, Timeline time)
+  private @Nullable Chain follow(GridClient asked, Hash id, Timeline time, long untilMs)
       throws IOException, InterruptedException {
-    State state = State.RUNNING;
-    while (!state.isFinal()) {
+    while (time.nowMs() < untilMs) {
+      Chain chain = null;
+      State state;
       long askedMs = time.nowMs();
       String result = "";
       try {
-        Chain chain = asked.result(id, FOLLOW).chain();
+        chain = asked.result(id, FOLLOW).chain();
         Outcome outcome = chain.outcome();
         state = State.valueOf(chain.state().name());
         result = outcome == null ? "" : jobs.text(outcome);
@@ -122,10 +145,13 @@ public final class Researcher implements AutoCloseable {
       History.Sighting sighting =
           new History.Sighting(id.hex(), askedMs, time.nowMs(), state, result);
       write(it -> it.sightings().add(sighting));
-      if (state == State.NO_SUCH_JOB) {
+      if (state.isFinal()) {
+        return chain;
+      } else if (state == State.NO_SUCH_JOB) {
         Thread.sleep(PAUSE_MS);
       }
     }
+    return null;
   }
 
   private void write(Consumer<History> change) {

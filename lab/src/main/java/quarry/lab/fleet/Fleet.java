@@ -9,9 +9,13 @@ import java.util.List;
 import java.util.Optional;
 import quarry.cli.grid.LocalGrid;
 import quarry.lab.peer.LabPeer;
+import quarry.lab.records.Entry;
+import quarry.lab.records.Stock;
 import quarry.lab.script.Script;
 import quarry.lab.script.Setup;
+import quarry.model.Hash;
 import quarry.peer.keys.Contact;
+import quarry.peer.keys.Invitation;
 import quarry.peer.keys.Profile;
 
 /** The peers that this machine runs. */
@@ -19,6 +23,7 @@ public final class Fleet implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(200);
 
   final Setup setup;
+  final Script script;
   final Layout layout;
   final Roll roll;
   final Path records;
@@ -28,6 +33,7 @@ public final class Fleet implements AutoCloseable {
 
   public Fleet(Setup setup, Script script, Layout layout, Roll roll, Path scratch, Path records) {
     this.setup = setup;
+    this.script = script;
     this.layout = layout;
     this.roll = roll;
     this.records = records;
@@ -40,6 +46,7 @@ public final class Fleet implements AutoCloseable {
 
   /** Starts the peers, and returns when each of them knows the whole fleet. */
   public void start(Instant deadline) throws IOException, InterruptedException {
+    admitClones();
     // Too many JVMs at once starve each other until their handshakes time out.
     int atOnce = Math.max(8, Runtime.getRuntime().availableProcessors());
     for (int i = 0; i < machines.size(); i++) {
@@ -55,6 +62,13 @@ public final class Fleet implements AutoCloseable {
 
   /** Until now every peer is honest, so that no liar is caught during the warm-up. */
   public void begin() throws IOException {
+    for (Machine clone : clones()) {
+      for (Machine other : clones()) {
+        if (other.index != clone.index) {
+          clone.cue(LabPeer.Cue.PLOT, other.folder.toString());
+        }
+      }
+    }
     for (Machine machine : machines) {
       machine.begin();
     }
@@ -69,12 +83,29 @@ public final class Fleet implements AutoCloseable {
     return deaths;
   }
 
+  public Stock stockOf(int peer) throws IOException, InterruptedException {
+    return machine(peer).stock();
+  }
+
+  /** The steps of the job that the peer has run so far. */
+  public List<Entry.Run> runsOf(int peer, Hash job) throws IOException {
+    return machine(peer).runsOf(job);
+  }
+
+  public Contact contactOf(int peer) {
+    return new Contact(machine(peer).address(), null);
+  }
+
   @Override
   public void close() throws IOException, InterruptedException {
     closed = true;
     for (Machine machine : machines) {
       machine.kill();
     }
+  }
+
+  Machine machine(int peer) {
+    return machines.get(peer / layout.shares());
   }
 
   boolean isClosed() {
@@ -92,19 +123,35 @@ public final class Fleet implements AutoCloseable {
     }
   }
 
-  private void await(Machine machine, int members, Instant deadline)
+  /** The liars here, if they are all one owner's. */
+  private List<Machine> clones() {
+    return machines.stream()
+        .filter(it -> setup.oneOwner() && script.conductOf(it.index).lie() != null)
+        .toList();
+  }
+
+  private void admitClones() throws IOException {
+    if (!clones().isEmpty()) {
+      int first = clones().getFirst().index;
+      Invitation invitation = roll.invite(Roll.ownerName(first, 0), setup.campusOf(first));
+      for (Machine clone : clones()) {
+        invitation.join(clone.folder);
+      }
+    }
+  }
+
+  void await(Machine machine, int members, Instant deadline)
       throws IOException, InterruptedException {
     Profile profile = Profile.open(machine.folder);
     long known;
-    while ((known = LocalGrid.steadyPeersKnown(profile, new Contact(machine.address(), null)))
-        < members) {
+    while ((known = LocalGrid.steadyPeersKnown(profile, contactOf(machine.index))) < members) {
       Optional<String> death = machine.death();
       if (death.isPresent()) {
         throw new IOException(death.get());
       }
       if (Instant.now().isAfter(deadline)) {
         throw new IOException(
-            "at the start, peer %d knew only %d of the %d peers"
+            "peer %d came to know only %d of the %d peers"
                 .formatted(machine.index, Math.max(0, known), setup.peers()));
       }
       Thread.sleep(POLL);

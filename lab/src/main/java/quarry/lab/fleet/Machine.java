@@ -17,12 +17,17 @@ import quarry.cli.grid.Scratch;
 import quarry.lab.peer.LabPeer;
 import quarry.lab.records.Entry;
 import quarry.lab.records.ShareRecord;
+import quarry.lab.records.Stock;
 import quarry.lab.script.Conduct;
+import quarry.model.Hash;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Profile;
 
 /** One peer's place in the fleet: its process, its folder, and what can be done to them. */
 final class Machine {
+  private static final long STOCK_POLL_MS = 5;
+  private static final long STOCK_PATIENCE_MS = 60_000;
+
   final int index;
   final Path folder;
 
@@ -49,11 +54,16 @@ final class Machine {
       return;
     }
     if (!Profile.exists(folder)) {
-      fleet.roll.admit("owner-" + index + "-" + owners++, fleet.setup.campusOf(index), folder);
+      fleet.roll.admit(Roll.ownerName(index, owners++), fleet.setup.campusOf(index), folder);
     }
     LabPeer.Options options =
         new LabPeer.Options(
-            folder, address(), fleet.setup.slots(), fleet.setup.waiting(), records());
+            folder,
+            address(),
+            fleet.setup.slots(),
+            fleet.setup.waiting(),
+            records(),
+            fleet.script.workerFlagsOf(index));
     Files.writeString(records(), "", CREATE, APPEND);
     process = JavaProcess.forPeer(LabPeer.class, options.toArgs(), log()).start();
     cue(LabPeer.Cue.CUT, fleet.cutCampus());
@@ -83,16 +93,30 @@ final class Machine {
     if (running == null) {
       return;
     }
-    // Java has no call that stops a process.
-    List<String> command =
-        new ArrayList<>(List.of("sh", "-c", "kill \"$@\"", "sh", pause ? "-STOP" : "-CONT"));
-    command.add("" + running.pid());
-    running.descendants().forEach(worker -> command.add("" + worker.pid()));
-    new ProcessBuilder(command).start().waitFor();
+    signal(pause, Stream.concat(Stream.of(running.toHandle()), running.descendants()));
     paused = pause;
     if (pause) {
       note(new Entry.Stop(Entry.nowUs(), false));
     }
+  }
+
+  /** Stops the peers at one moment, and only then looks for their workers, which takes a while. */
+  static void pauseAll(List<Machine> machines) throws IOException, InterruptedException {
+    signal(
+        true,
+        machines.stream().flatMap(it -> Stream.ofNullable(it.process)).map(Process::toHandle));
+    for (Machine machine : machines) {
+      machine.pause(true);
+    }
+  }
+
+  /** Java has no call that stops a process. */
+  private static void signal(boolean stop, Stream<ProcessHandle> processes)
+      throws IOException, InterruptedException {
+    List<String> command =
+        new ArrayList<>(List.of("sh", "-c", "kill \"$@\"", "sh", stop ? "-STOP" : "-CONT"));
+    processes.forEach(process -> command.add("" + process.pid()));
+    new ProcessBuilder(command).start().waitFor();
   }
 
   synchronized void roam() throws IOException {
@@ -148,6 +172,31 @@ final class Machine {
       }
     }
     return depth;
+  }
+
+  List<Entry.Run> runsOf(Hash job) throws IOException {
+    return Entry.read(records()).stream()
+        .filter(entry -> entry instanceof Entry.Run run && run.step().job() == job.a())
+        .map(Entry.Run.class::cast)
+        .toList();
+  }
+
+  /** Whether the peer has stopped its own thread, as {@link LabPeer.Cue#HANG_WHILE_VOTING} says. */
+  boolean hangs() throws IOException {
+    return Entry.read(records()).getLast() instanceof Entry.Stop;
+  }
+
+  Stock stock() throws IOException, InterruptedException {
+    Path file = folder.resolveSibling("stock-" + index);
+    Files.deleteIfExists(file);
+    cue(LabPeer.Cue.TAKE_STOCK, file.toString());
+    for (long waitedMs = 0; !Files.exists(file); waitedMs += STOCK_POLL_MS) {
+      if (waitedMs > STOCK_PATIENCE_MS) {
+        throw new IOException(death().orElse("peer " + index + " does not say what it holds"));
+      }
+      Thread.sleep(STOCK_POLL_MS);
+    }
+    return Stock.read(file);
   }
 
   /** A starting peer counts already: that time is the grid's to lose. */

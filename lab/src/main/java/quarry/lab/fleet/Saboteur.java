@@ -2,6 +2,8 @@ package quarry.lab.fleet;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,6 +17,8 @@ import quarry.lab.script.Fault.Kind;
 
 /** Injects this machine's share of the faults. */
 public final class Saboteur {
+  private static final Duration JOIN_PATIENCE = Duration.ofMinutes(2);
+
   private final Fleet fleet;
   private final Consumer<String> log;
   private final AtomicInteger injected = new AtomicInteger();
@@ -47,7 +51,7 @@ public final class Saboteur {
     List<Machine> victims =
         fault.kind() == Kind.BEHEAD
             ? shallowest(fault.target())
-            : List.of(fleet.machines.get(fault.target() / fleet.layout.shares()));
+            : List.of(fleet.machine(fault.target()));
     victims.forEach(victim -> victim.fault.lock());
     try {
       injected.addAndGet(victims.size());
@@ -62,6 +66,40 @@ public final class Saboteur {
       }
     } finally {
       victims.forEach(victim -> victim.fault.unlock());
+    }
+  }
+
+  /**
+   * The peers go without a word, as machines do that lose power: unlike a kill, this closes no
+   * socket. Only {@link #replace} fills their places.
+   */
+  public void vanish(List<Integer> peers) throws IOException, InterruptedException {
+    Machine.pauseAll(peers.stream().map(fleet::machine).toList());
+    injected.addAndGet(peers.size());
+  }
+
+  /** The peer will hang once it has sent so many messages with a keeper's vote. */
+  public void hangWhileVoting(int peer, int votes) throws IOException {
+    fleet.machine(peer).cue(LabPeer.Cue.HANG_WHILE_VOTING, "" + votes);
+  }
+
+  public boolean hangs(int peer) throws IOException {
+    return fleet.machine(peer).hangs();
+  }
+
+  /**
+   * Deletes the peers' disks, and returns when new owners' machines have joined in their places.
+   */
+  public void replace(List<Integer> peers) throws IOException, InterruptedException {
+    List<Repair> repairs = new ArrayList<>();
+    for (int peer : peers) {
+      repairs.add(strike(Kind.REPLACE, fleet.machine(peer)));
+    }
+    for (Repair repair : repairs) {
+      repair.run();
+    }
+    for (int peer : peers) {
+      fleet.await(fleet.machine(peer), fleet.setup.peers(), Instant.now().plus(JOIN_PATIENCE));
     }
   }
 

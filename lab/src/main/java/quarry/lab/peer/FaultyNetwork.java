@@ -6,12 +6,21 @@ import quarry.core.kernel.Env;
 import quarry.core.kernel.Network;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
+import quarry.wire.Stand;
 
 /** Delays and drops what a peer's protocols send. The sockets below stay open. */
 final class FaultyNetwork {
+  /** Time for the last vote to leave. */
+  private static final long FLUSH_MS = 2;
+
   private @Nullable Members members;
   private volatile long delayMs;
   private volatile String cutCampus = "";
+
+  /** The votes that it may still send, or -1 for any number. */
+  private int votesLeft = -1;
+
+  private Runnable whenMute = () -> {};
 
   void watch(Members members) {
     this.members = members;
@@ -26,10 +35,20 @@ final class FaultyNetwork {
     cutCampus = campus;
   }
 
+  /** It sends nothing more once it has sent so many messages with a keeper's vote. */
+  void muteAfterVotes(int votes, Runnable then) {
+    votesLeft = votes;
+    whenMute = then;
+  }
+
   Network wrap(Env env) {
     return (to, message) -> {
-      if (isAcrossCut(env, to)) {
+      if (votesLeft == 0 || isAcrossCut(env, to)) {
         return;
+      }
+      Stand stand = message.getKeepers().getStand();
+      if (votesLeft > 0 && (stand.hasPrepare() || stand.hasCommit()) && --votesLeft == 0) {
+        env.clock().after(FLUSH_MS, whenMute);
       }
       if (delayMs == 0 || to.equals(env.self().peer())) {
         env.network().send(to, message);

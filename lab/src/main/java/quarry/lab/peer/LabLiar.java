@@ -2,6 +2,7 @@ package quarry.lab.peer;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import quarry.cli.grid.DemoLiar;
 import quarry.cli.grid.JavaProcess;
 import quarry.lab.script.Conduct;
@@ -13,7 +14,7 @@ public final class LabLiar implements DemoLiar {
   @Override
   public Process start(Path profile, Address listen) throws IOException {
     LabPeer.Options options =
-        new LabPeer.Options(profile, listen, 1, false, profile.resolve("liar.record"));
+        new LabPeer.Options(profile, listen, 1, false, profile.resolve("liar.record"), List.of());
     Process liar =
         JavaProcess.forPeer(LabPeer.class, options.toArgs(), profile.resolve("liar.log")).start();
     LabPeer.Cue.BEHAVE.give(liar, Conduct.telling(Lie.ALWAYS_WRONG).toString());

@@ -1,32 +1,55 @@
 package quarry.lab.peer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quarry.core.identity.Signer;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Workers;
+import quarry.lab.records.Entry;
+import quarry.lab.records.Stock;
 import quarry.lab.script.Conduct;
 import quarry.peer.Daemon;
 import quarry.peer.DaemonOptions;
+import quarry.peer.Hooks;
 import quarry.peer.keys.Address;
+import quarry.peer.keys.Profile;
 import quarry.runtime.worker.HeapTrimmer;
 import quarry.sim.faults.Misconduct;
+import quarry.sim.liars.FalseGateway;
 import quarry.sim.liars.Liar;
+import quarry.sim.liars.Lie;
 import quarry.sim.liars.Plot;
+import quarry.wire.ClientReply;
+import quarry.wire.ClientRequest;
 
 /**
  * A real peer that records what it does and misbehaves to order. The lab that started it names
  * faults on its standard input, and it ends when that closes, so that none outlives its lab.
  */
-public final class LabPeer {
+public final class LabPeer implements Hooks {
   /** What the lab tells a new peer. */
-  public record Options(Path folder, Address listen, int slots, boolean waiting, Path records) {
+  public record Options(
+      Path folder,
+      Address listen,
+      int slots,
+      boolean waiting,
+      Path records,
+      List<String> workerFlags) {
     public List<String> toArgs() {
-      return List.of("" + folder, "" + listen, "" + slots, "" + waiting, "" + records);
+      return Stream.concat(Stream.of(folder, listen, slots, waiting, records), workerFlags.stream())
+          .map(Object::toString)
+          .toList();
     }
 
     static Options parse(String[] args) {
@@ -35,7 +58,8 @@ public final class LabPeer {
           Address.parse(args[1]),
           Integer.parseInt(args[2]),
           Boolean.parseBoolean(args[3]),
-          Path.of(args[4]));
+          Path.of(args[4]),
+          List.of(args).subList(5, args.length));
     }
   }
 
@@ -43,12 +67,18 @@ public final class LabPeer {
   public enum Cue {
     /** The warm-up is over: behave as this {@link Conduct} says. */
     BEHAVE,
+    /** Take the key in this profile's folder as an accomplice's. */
+    PLOT,
     /** By this many milliseconds. */
     DELAY,
     /** This campus from the others; with no argument, the cut heals. */
     CUT,
     /** To this address. */
-    ROAM;
+    ROAM,
+    /** Hang for good, after sending so many messages with a keeper's vote. */
+    HANG_WHILE_VOTING,
+    /** Write its {@link Stock} to this file. */
+    TAKE_STOCK;
 
     public void give(Process peer, String argument) throws IOException {
       peer.getOutputStream().write((this + " " + argument + "\n").getBytes(UTF_8));
@@ -60,6 +90,11 @@ public final class LabPeer {
   private final Recorder recorder;
   private final FaultyNetwork network = new FaultyNetwork();
   private volatile Conduct conduct = Conduct.HONEST;
+  private @Nullable Stocktaker stocktaker;
+  private @Nullable FalseGateway falseGateway;
+
+  /** Its own, and its accomplices'. */
+  private final List<Signer> keys = new CopyOnWriteArrayList<>();
 
   private LabPeer(Options options) throws IOException {
     this.options = options;
@@ -75,10 +110,10 @@ public final class LabPeer {
 
   private void run() throws IOException {
     DaemonOptions dedicated = DaemonOptions.dedicated(options.listen(), options.slots());
-    Daemon daemon = Daemon.start(options.folder(), dedicated.wrapping(this::wrap));
+    Daemon daemon = Daemon.start(options.folder(), dedicated.with(this));
     daemon.call(peer -> {
       network.watch(peer.membership().members());
-      recorder.watch(peer.work().workload(), daemon.metrics());
+      recorder.watch(peer.work(), daemon.metrics());
       return peer;
     });
     BufferedReader cues = new BufferedReader(new InputStreamReader(System.in, UTF_8));
@@ -86,21 +121,52 @@ public final class LabPeer {
       String[] words = line.split(" ", 2);
       switch (Cue.valueOf(words[0])) {
         case BEHAVE -> conduct = Conduct.parse(words[1]);
+        case PLOT -> keys.add(Profile.open(Path.of(words[1])).signer());
         case DELAY -> network.delay(Long.parseLong(words[1]));
         case CUT -> network.cut(words[1]);
         case ROAM -> daemon.moveTo(Address.parse(words[1]));
+        case HANG_WHILE_VOTING ->
+            daemon.execute(_ -> network.muteAfterVotes(Integer.parseInt(words[1]), this::hang));
+        case TAKE_STOCK ->
+            daemon.call(_ -> requireNonNull(stocktaker).take()).write(Path.of(words[1]));
       }
     }
   }
 
-  private Env wrap(Env env) {
+  /** Takes the peer's thread for good, with its sockets open. */
+  private void hang() {
+    recorder.write(new Entry.Stop(Entry.nowUs(), false));
+    new Semaphore(0).acquireUninterruptibly();
+  }
+
+  @Override
+  public Env wrap(Env env) {
     Workers cores = options.waiting() ? new WaitingWorkers(env.clock()) : env.workers();
-    Workers recorded = recorder.wrap(cores, env.clock());
+    stocktaker = new Stocktaker(cores, env.disk());
+    Workers recorded = recorder.wrap(stocktaker, env.clock());
     Env slowed =
         env.withNetwork(recorder.wrap(network.wrap(env)))
             .withWorkers(
                 Misconduct.workers(recorded, new Misbehaviour(() -> conduct, recorded, env)));
-    Plot alone = new Plot(env.random().nextLong(), List.of(env.signer()));
-    return Liar.wrap(slowed, alone, lie -> conduct.lie() == lie);
+    keys.add(env.signer());
+    // The machines of one owner give the same wrong answers.
+    Plot plot = new Plot(env.self().owner().key().a(), keys);
+    falseGateway = new FalseGateway(env, plot);
+    return Liar.wrap(slowed, plot, lie -> conduct.lie() == lie);
+  }
+
+  @Override
+  public void serve(
+      ClientRequest request, Consumer<ClientReply> reply, Consumer<Consumer<ClientReply>> peer) {
+    if (conduct.lie() == Lie.FALSE_GATEWAY) {
+      requireNonNull(falseGateway).serve(request, reply, peer);
+    } else {
+      peer.accept(reply);
+    }
+  }
+
+  @Override
+  public List<String> workerFlags() {
+    return options.workerFlags();
   }
 }

@@ -10,15 +10,21 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import quarry.core.facts.Conviction;
+import quarry.core.facts.LieProofs;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Network;
 import quarry.core.kernel.Workers;
 import quarry.core.stealing.Workload;
+import quarry.core.work.Work;
+import quarry.lab.fleet.Roll;
 import quarry.lab.records.Entry;
 import quarry.peer.Metrics;
 import quarry.sim.faults.Misconduct;
@@ -33,6 +39,7 @@ final class Recorder {
   private final OutputStream file;
   private final List<Timed> running = new ArrayList<>();
   private final Map<String, Long> counted = new HashMap<>();
+  private final Set<Integer> shunned = new HashSet<>();
   private @Nullable Clock clock;
   private @Nullable Workload workload;
   private long startedSteps;
@@ -44,9 +51,9 @@ final class Recorder {
     file = new FileOutputStream(records.toFile(), true);
   }
 
-  void watch(Workload workload, Metrics metrics) {
-    this.workload = workload;
-    tick(metrics, Entry.nowUs());
+  void watch(Work work, Metrics metrics) {
+    workload = work.workload();
+    tick(metrics, work.lies(), Entry.nowUs());
   }
 
   Workers wrap(Workers workers, Clock clock) {
@@ -90,7 +97,16 @@ final class Recorder {
     }
   }
 
-  private void tick(Metrics metrics, long lastTickUs) {
+  private void noteShuns(LieProofs lies) {
+    for (Conviction conviction : lies.convictions()) {
+      int peer = Roll.peerOf(conviction.liar());
+      if (shunned.add(peer)) {
+        write(new Entry.Shun(Entry.nowUs(), peer));
+      }
+    }
+  }
+
+  private void tick(Metrics metrics, LieProofs lies, long lastTickUs) {
     long nowUs = Entry.nowUs();
     write(
         new Entry.Tick(
@@ -100,8 +116,9 @@ final class Recorder {
             since(metrics, "stealing_requests_received"),
             since(metrics, Liar.LIES),
             running.stream().mapToLong(Timed::ranUs).sum()));
+    noteShuns(lies);
     look(true);
-    requireNonNull(clock).after(TICK_MS, () -> tick(metrics, nowUs));
+    requireNonNull(clock).after(TICK_MS, () -> tick(metrics, lies, nowUs));
   }
 
   private long since(Metrics metrics, String counter) {
@@ -111,7 +128,7 @@ final class Recorder {
     return now - before;
   }
 
-  private void write(Entry entry) {
+  void write(Entry entry) {
     try {
       file.write(entry.toLine().getBytes(US_ASCII));
     } catch (IOException e) {

@@ -32,6 +32,9 @@ public sealed interface Entry {
   /** The lab has killed or paused the peer. */
   record Stop(long atUs, boolean killed) implements Entry {}
 
+  /** The peer has begun to shun the owner of that peer. */
+  record Shun(long atUs, int peer) implements Entry {}
+
   static long nowUs() {
     return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   }
@@ -54,6 +57,7 @@ public sealed interface Entry {
       case Tick t ->
           line("tick", t.atUs(), t.spanUs(), t.messages(), t.requests(), t.lies(), t.sunkUs());
       case Stop s -> line("stop", s.atUs(), bit(s.killed()));
+      case Shun s -> line("shun", s.atUs(), s.peer());
     };
   }
 
@@ -76,6 +80,7 @@ public sealed interface Entry {
       case "load" -> new Load(n[0], new Waits.View(true, (int) n[1], (int) n[2], n[3]));
       case "tick" -> new Tick(n[0], n[1], n[2], n[3], n[4], n[5]);
       case "stop" -> new Stop(n[0], n[1] == 1);
+      case "shun" -> new Shun(n[0], (int) n[1]);
       default -> throw new IllegalArgumentException(line);
     };
   }

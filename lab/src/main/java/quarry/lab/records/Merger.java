@@ -10,9 +10,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import quarry.lab.records.ShareRecord.Resources;
@@ -109,6 +112,11 @@ public final class Merger {
       report.put("goodput_before_tail", (1 - TAIL_SHARE) * cpuMs / offeredMs);
     }
     addPeerFigures(report, setup, endMs);
+    report.put("longest_stall_s", longestStallMs() / 1000.0);
+    shares.stream()
+        .map(ShareRecord::findings)
+        .filter(Objects::nonNull)
+        .forEach(findings -> findings.addTo(report));
     report.put("runs_per_step_by_example", runsPerStep).put("resources", resources());
     shares.stream().flatMap(share -> share.notes().stream()).distinct().forEach(report::note);
     return report;
@@ -136,6 +144,32 @@ public final class Merger {
       }
     }
     return 1;
+  }
+
+  /** The longest time with a saved job unfinished, in which no step ended and no result came. */
+  private long longestStallMs() {
+    Map<String, Long> endsMs = new HashMap<>();
+    history.sightings().stream()
+        .filter(sighting -> sighting.state().isFinal())
+        .forEach(end -> endsMs.merge(end.id(), end.answeredMs(), Math::min));
+    NavigableSet<Long> progressMs = new TreeSet<>(endsMs.values());
+    for (Line line : lines) {
+      if (line.entry() instanceof Entry.Run run && run.finished()) {
+        progressMs.add(run.atUs() / 1000 - shares.getFirst().startMs());
+      }
+    }
+    long longestMs = 0;
+    for (History.Attempt attempt : history.attempts()) {
+      long lastMs = attempt.answeredMs();
+      long endMs = endsMs.getOrDefault(attempt.id(), lastMs);
+      if (attempt.reply() == History.Reply.SAVED && endMs > lastMs) {
+        for (long atMs : progressMs.subSet(lastMs, false, endMs, true)) {
+          longestMs = Math.max(longestMs, atMs - lastMs);
+          lastMs = atMs;
+        }
+      }
+    }
+    return longestMs;
   }
 
   /** Tells the history which jobs ran, and gives each example's mean runs per step. */
@@ -179,6 +213,7 @@ public final class Merger {
     List<Fault> cuts =
         script.faults().stream().filter(fault -> fault.kind() == Fault.Kind.CUT).toList();
     StepTally tally = new StepTally(setup.collusion());
+    LiarTally liars = new LiarTally(script);
     Waits waits = new Waits();
     Map<Integer, Long> sunkUs = new HashMap<>();
     double messages = 0;
@@ -203,11 +238,12 @@ public final class Merger {
         }
         case Entry.Tick tick -> {
           sunkUs.put(line.peer(), tick.sunkUs());
-          report.add("lies_told", tick.lies());
+          liars.lied(line.peer(), tick.lies());
           double seconds = Math.max(1, tick.spanUs() / 1e6);
           messages = Math.max(messages, measured ? tick.messages() / seconds : 0);
           requests = Math.max(requests, measured ? tick.requests() / seconds : 0);
         }
+        case Entry.Shun shun -> liars.shunned(shun.peer(), line.peer());
         case Entry.Stop stop -> {
           waits.observe(line.peer(), stop.atUs(), Waits.View.AWAY);
           tally.lose(stop.killed() && measured ? sunkUs.getOrDefault(line.peer(), 0L) : 0);
@@ -215,6 +251,7 @@ public final class Merger {
       }
     }
     tally.addTo(report);
+    liars.addTo(report);
     long proofLeaves = script.orders().stream().mapToLong(it -> it.recipe().proofLeaves()).sum();
     if (proofLeaves > 0) {
       report.put("checks_over_proof_tree", tally.checksInLeaves() / proofLeaves);

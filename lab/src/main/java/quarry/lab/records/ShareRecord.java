@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quarry.lab.script.Setup;
 import quarry.sim.history.History;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -14,6 +16,7 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param startMs Unix time
  * @param seconds one for each second of the run
+ * @param findings absent from the records of earlier versions
  */
 public record ShareRecord(
     int version,
@@ -25,11 +28,14 @@ public record ShareRecord(
     int faults,
     List<Second> seconds,
     List<Resources> resources,
-    List<String> notes) {
+    List<String> notes,
+    @Nullable Findings findings) {
   public static final int VERSION = 1;
   public static final String FILE_NAME = "share.json";
 
-  private static final JsonMapper JSON = JsonMapper.builder().build();
+  private static final JsonMapper JSON =
+      // Earlier records lack the later options.
+      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build();
 
   /** The core time that this machine's honest peers offered, and that they used, workers too. */
   public record Second(double offeredMs, double usedMs) {}

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import quarry.lab.script.Fault.Kind;
+import quarry.sim.liars.Lie;
 
 /** Writes a script, with every random choice drawn from the seed. */
 final class Author {
@@ -39,7 +40,11 @@ final class Author {
     int count = Math.max(least, (int) Math.round(share * setup.peers()));
     int first = random.nextInt(conducts.size());
     for (int i = 0; i < count; i++) {
-      script.conducts().put(unassigned.removeLast(), conducts.get((first + i) % conducts.size()));
+      Conduct conduct = conducts.get((first + i) % conducts.size());
+      Lie chosen = conduct.lie() == null ? null : setup.lie();
+      script
+          .conducts()
+          .put(unassigned.removeLast(), chosen == null ? conduct : Conduct.telling(chosen));
     }
     return count;
   }

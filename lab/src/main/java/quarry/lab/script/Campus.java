@@ -2,6 +2,7 @@ package quarry.lab.script;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import quarry.lab.script.Fault.Kind;
 import quarry.sim.liars.Lie;
@@ -36,11 +37,9 @@ final class Campus {
               Lie.FALSE_SPAWNS,
               Lie.FALSE_FAILURES));
 
-  /** Only the simulator can play a false gateway, and needless loans would never let a run rest. */
-  static final List<Conduct> ALL_LIARS =
-      Conduct.telling(
-          Stream.of(Lie.values())
-              .filter(lie -> lie != Lie.FALSE_GATEWAY && lie != Lie.NEEDLESS_LOANS));
+  /** Floods would be all that a run measured, and a false gateway is no hazard to work. */
+  private static final Set<Lie> LEFT_TO_OTHER_SCENARIOS =
+      Set.of(Lie.ENDLESS_CHECKS, Lie.NEEDLESS_LOANS, Lie.FALSE_GATEWAY);
 
   private Campus() {}
 
@@ -71,9 +70,11 @@ final class Campus {
     hazards(author);
   }
 
-  /** A flood of checks is left to the liars scenario, since it would be all that this measured. */
   static void hazards(Author author) {
-    day(author, ALL_LIARS.stream().filter(c -> c.lie() != Lie.ENDLESS_CHECKS).toList());
+    day(
+        author,
+        Conduct.telling(
+            Stream.of(Lie.values()).filter(lie -> !LEFT_TO_OTHER_SCENARIOS.contains(lie))));
     long briefMs = Math.min(60_000, author.setup.durationMs() / 12);
     author.recur(Kind.CRASH, 0.05, 1, briefMs);
     author.recur(Kind.DELAY, 0.25, 1, briefMs);

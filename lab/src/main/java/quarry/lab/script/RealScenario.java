@@ -7,6 +7,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import quarry.lab.script.Fault.Kind;
+import quarry.sim.liars.Lie;
+import quarry.wire.Charter;
 
 /** Every scenario that runs on real processes. */
 @SuppressWarnings("ImmutableEnumChecker")
@@ -18,6 +20,22 @@ public enum RealScenario {
   PARTITION("a campus is cut off, and disks go back in time", 60, RealScenario::partition),
   OVERLOAD("three times the work that fits, and a flood of jobs", 20, RealScenario::overload),
   LIARS("liars of every kind, hoarders and stragglers", 40, RealScenario::liars),
+  SLEEPERS(
+      "40% of the peers sleep for the whole duration, under load", 600, RealScenario::sleepers),
+  PAIRS(
+      "a job's keepers vanish pair after pair, until no first one is left",
+      100,
+      RealScenario::probe),
+  EVERY_PAIR(
+      "every pair of peers vanishes, at each of three moments of a job", 3, RealScenario::probe),
+  RETENTION(
+      "all holders of a result are replaced; it expires, and is replayed", 60, RealScenario::probe),
+  GATEWAYS(
+      "Java clients and the quarry command go to lying gateways first", 60, RealScenario::gateways),
+  MIXED_JVMS(
+      "workers under different JVM flags certify values, failures and limits",
+      60,
+      RealScenario::mixedJvms),
   STORM("1% of the peers have work", 20, RealScenario::storm),
   NEEDLE("one ready task and one idle peer", 30, RealScenario::needle),
   BURST("10,000 tasks are ready at once", 20, RealScenario::burst),
@@ -55,7 +73,14 @@ public enum RealScenario {
 
   /** Whether it has jobs for which the simulator has no stand-in. */
   public boolean mustCompute() {
-    return this == WITNESS || this == GAME || this == SOLUTION || this == CHAIN;
+    return List.of(WITNESS, GAME, SOLUTION, CHAIN, GATEWAYS, MIXED_JVMS).contains(this);
+  }
+
+  /** Changes what the scenario needs changed in a new cooperative's charter. */
+  public void amend(Charter.Body.Builder charter, Setup setup) {
+    if (this == RETENTION) {
+      charter.setRetentionMs(setup.durationMs());
+    }
   }
 
   public Script write(Setup setup) {
@@ -106,10 +131,49 @@ public enum RealScenario {
     Campus.orders(author, 0.6);
     int peers = author.setup.peers();
     // A small fleet must keep enough honest owners for its committees.
-    int liars = author.cast(0.02, Math.clamp(peers - 11, 1, 5), Campus.ALL_LIARS);
+    int liars =
+        author.cast(0.02, Math.clamp(peers - 11, 1, 5), Conduct.telling(Stream.of(Lie.values())));
     author.cast(0.025, 1, List.of(Conduct.HOARDER));
     author.cast(0.025, 1, List.of(Conduct.STRAGGLER));
     author.note("liars: %d of %d peers, beside hoarders and stragglers.".formatted(liars, peers));
+  }
+
+  /** Jobs are under way when the sleep begins, and new ones keep the others two-thirds busy. */
+  private static void sleepers(Author author) {
+    Setup setup = author.setup;
+    long sleepAtMs = 10_000;
+    for (int i = 0; i < 8; i++) {
+      author.order(0, i, setup.treeThatFills(sleepAtMs / 2));
+    }
+    long gapMs = Math.max(sleepAtMs, setup.durationMs() / 20);
+    for (long atMs = gapMs; atMs < sleepAtMs + setup.durationMs(); atMs += gapMs) {
+      author.order(atMs, author.random.nextInt(8), setup.treeThatFills(gapMs * 2 / 5));
+    }
+    for (int i = 0; i < setup.peers() * 2 / 5; i++) {
+      author.strike(sleepAtMs, Kind.PAUSE, setup.durationMs());
+    }
+  }
+
+  private static void gateways(Author author) {
+    author.cast(0.25, 1, List.of(Conduct.telling(Lie.FALSE_GATEWAY)));
+    probe(author);
+  }
+
+  private static void mixedJvms(Author author) {
+    Stream.of(
+            "-XX:+TieredCompilation",
+            "-Xint -Xss256k -ea -XX:AutoBoxCacheMax=20000",
+            "-XX:-UseLibmIntrinsic -Duser.language=tr -Duser.country=TR"
+                + " -Duser.timezone=Asia/Kathmandu -Dfile.encoding=ISO-8859-1",
+            "-XX:-TieredCompilation -XX:-UseCompactObjectHeaders -Xss64m -Duser.language=ar")
+        .forEach(flags -> author.script.workerFlags().add(List.of(flags.split(" ", -1))));
+    author.note("Workers take these flags in turn: " + author.script.workerFlags());
+    probe(author);
+  }
+
+  /** One small job with no fault. The rest is a drill's. */
+  private static void probe(Author author) {
+    author.order(0, 0, author.setup.treeThatFills(1000));
   }
 
   private static void storm(Author author) {

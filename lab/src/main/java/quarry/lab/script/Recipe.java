@@ -11,6 +11,7 @@ public record Recipe(String example, List<String> args, long nominalMs) {
   private static final String TREE = "Tree";
   private static final String GAME = "Game";
   private static final String CHAIN = "Chain";
+  private static final String QUIRKS = "Quirks";
 
   /** About how many times as many leaves a sequential search visits for each further move. */
   private static final double GAME_GROWTH = 2.2;
@@ -28,12 +29,21 @@ public record Recipe(String example, List<String> args, long nominalMs) {
     return of((long) rounds * width * taskMs, CHAIN, "" + rounds, "" + width, "" + taskMs);
   }
 
+  /** The lab's own job, which has no meaning as plain Java. */
+  public static Recipe quirks(String end, int leaves, long burn) {
+    return of(0, QUIRKS, end, "" + leaves, "" + burn);
+  }
+
   static Recipe of(long nominalMs, String example, String... args) {
     return new Recipe(example, List.of(args), nominalMs);
   }
 
   public boolean isTree() {
     return example.equals(TREE);
+  }
+
+  public boolean needsSandbox() {
+    return example.equals(QUIRKS);
   }
 
   /** Whether its last argument is the length of a leaf, which does not change the answer. */

@@ -1,11 +1,16 @@
 package quarry.lab.script;
 
+import org.jspecify.annotations.Nullable;
+import quarry.sim.liars.Lie;
+
 /**
  * What the user chose about a run.
  *
  * @param durationMs about how long the work should last
  * @param waiting whether tasks wait instead of computing
  * @param tree the job of the {@code tree} scenario
+ * @param lie what every liar tells; if null, the scenario and the seed choose
+ * @param oneOwner whether the liars are one owner's machines, and hold each other's keys
  */
 public record Setup(
     String scenario,
@@ -15,9 +20,12 @@ public record Setup(
     int collusion,
     long durationMs,
     boolean waiting,
-    Recipe tree) {
+    Recipe tree,
+    @Nullable Lie lie,
+    boolean oneOwner) {
 
   private static final int WARM_UP_LEAVES = 16;
+  private static final int LEAF_MS = 200;
 
   public int campuses() {
     return Math.clamp(peers / 4, 2, 12);
@@ -31,6 +39,11 @@ public record Setup(
   /** The untimed job that each of so many machines submits first. */
   public Recipe warmUp(int shares) {
     return Recipe.tree("binary", WARM_UP_LEAVES * peers * slots / shares, 50);
+  }
+
+  /** A job that keeps the fleet at work for about that long. */
+  public Recipe treeThatFills(long forMs) {
+    return Recipe.tree("binary", Math.clamp(capacityMs(forMs) / LEAF_MS, 1, 1_000_000), LEAF_MS);
   }
 
   /** The sequential CPU time that the fleet can be expected to get through in that long. */

@@ -22,7 +22,7 @@ import quarry.sim.history.Report;
 class MergerTest {
   private static final Hash JOB = new Hash(1, 2, 3, 4);
   private static final Setup SETUP =
-      new Setup("burst", 2, 1, 1, 1, 2000, false, Recipe.tree("wide", 2, 1));
+      new Setup("burst", 2, 1, 1, 1, 2000, false, Recipe.tree("wide", 2, 1), null, false);
 
   @TempDir Path dir;
 
@@ -79,7 +79,17 @@ class MergerTest {
     Path folder = Files.createDirectory(dir.resolve("machine-" + share));
     List<Second> seconds = List.of(new Second(1000, usedMs), new Second(1000, usedMs));
     new ShareRecord(
-            ShareRecord.VERSION, SETUP, share, 2, 0, history, 0, seconds, List.of(), List.of())
+            ShareRecord.VERSION,
+            SETUP,
+            share,
+            2,
+            0,
+            history,
+            0,
+            seconds,
+            List.of(),
+            List.of(),
+            null)
         .write(folder);
     Files.writeString(
         ShareRecord.peerFile(folder, share),

@@ -13,7 +13,7 @@ class ScriptTest {
   private static Script write(RealScenario scenario, int peers, long seed, long durationMs) {
     Recipe tree = Recipe.tree("binary", 64, 50);
     return scenario.write(
-        new Setup(scenario.toString(), peers, 1, seed, 1, durationMs, false, tree));
+        new Setup(scenario.toString(), peers, 1, seed, 1, durationMs, false, tree, null, false));
   }
 
   /** Versions are compared on this workload. If this fails, undo the change to it. */

@@ -2,13 +2,13 @@ package quarry.sim.grid;
 
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.core.Peer;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.core.members.Member;
+import quarry.sim.liars.FalseGateway;
 import quarry.sim.world.Machine;
 import quarry.sim.world.Program;
 import quarry.wire.ClientReply;
@@ -24,7 +24,7 @@ public final class Host {
   private final Machine machine;
   private final int slots;
   private @Nullable Peer peer;
-  private UnaryOperator<ClientReply> replies = UnaryOperator.identity();
+  private @Nullable FalseGateway falseGateway;
   private boolean honest = true;
   private boolean gone;
   private double offered;
@@ -60,12 +60,16 @@ public final class Host {
   }
 
   /** Makes it a lying gateway. */
-  public void changeReplies(UnaryOperator<ClientReply> change) {
-    replies = change;
+  public void serveThrough(FalseGateway liar) {
+    falseGateway = liar;
   }
 
   void serve(Identity client, ClientRequest request, Consumer<ClientReply> reply) {
-    peer().serve(client, request, answer -> reply.accept(replies.apply(answer)));
+    if (falseGateway == null) {
+      peer().serve(client, request, reply);
+    } else {
+      falseGateway.serve(request, reply, truth -> peer().serve(client, request, truth));
+    }
   }
 
   public boolean isGone() {

@@ -43,10 +43,7 @@ public final class Report {
 
   /** Checks a history, and adds its jobs, refusals and violations to the counts. */
   public Report check(History history) {
-    for (Violation violation : new Checker(history).violations()) {
-      violations.add(violation);
-      add(key(violation.kind()), 1);
-    }
+    new Checker(history).violations().forEach(this::broken);
     long refused =
         history.attempts().stream()
             .filter(a -> a.reply() == History.Reply.BUSY || a.reply() == History.Reply.REFUSED)
@@ -60,6 +57,11 @@ public final class Report {
     return add("jobs", history.plans().size())
         .add("never_saved", history.plans().size() - saved)
         .add("refused", refused);
+  }
+
+  public Report broken(Violation violation) {
+    violations.add(violation);
+    return add(key(violation.kind()), 1);
   }
 
   /** Adds another run's counts and violations to this one's. */

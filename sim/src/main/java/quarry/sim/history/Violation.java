@@ -13,7 +13,13 @@ public record Violation(Kind kind, String id, String detail) {
     /** A submission was turned away, and ran all the same. */
     BUSY_BUT_RAN,
     /** A submission went unanswered for more than 10 seconds. */
-    LATE
+    LATE,
+    /** A peer shunned an owner who told no lie. */
+    HONEST_PEERS_SHUNNED,
+    /** A peer kept a job's state after its end, or its record after the retention. */
+    NOT_FREED,
+    /** A job was saved or ran again after its retention. */
+    REPLAYED
   }
 
   @Override

@@ -21,7 +21,7 @@ public final class Cast {
       machine.wrap(env ->
           Liar.wrap(env, plot, lie -> lies.contains(lie) && machine.world().nowMs() >= fromMs));
       if (lies.contains(Lie.FALSE_GATEWAY)) {
-        host.changeReplies(reply -> FalseRoles.asGateway(reply, machine.env(), plot));
+        host.serveThrough(new FalseGateway(machine.env(), plot));
       }
     }
   }

@@ -8,9 +8,7 @@ import quarry.core.kernel.Env;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.sim.search.BoardLies;
-import quarry.wire.ClientReply;
 import quarry.wire.Fact;
-import quarry.wire.JobRecord;
 import quarry.wire.KeepersMessage;
 import quarry.wire.MembersMessage;
 import quarry.wire.Message;
@@ -18,8 +16,8 @@ import quarry.wire.Motion;
 import quarry.wire.Proposal;
 import quarry.wire.Submission;
 
-/** A liar as keeper, board, witness and gateway. */
-public final class FalseRoles {
+/** A liar as keeper, board and witness. */
+final class FalseRoles {
   private static final int BEATS_PER_OBITUARY = 40;
 
   private final Liar liar;
@@ -29,24 +27,6 @@ public final class FalseRoles {
   FalseRoles(Liar liar) {
     this.liar = liar;
     env = liar.env;
-  }
-
-  /** What {@link Lie#FALSE_GATEWAY} tells a client in place of the truth. */
-  public static ClientReply asGateway(ClientReply truth, Env env, Plot plot) {
-    ClientReply.Builder told = truth.toBuilder();
-    int choice = env.random().nextInt(3);
-    if (choice == 0) {
-      told.setRefused("no such job");
-    } else if (truth.hasFound()) {
-      JobRecord.Builder record = told.getFoundBuilder().getRecordBuilder();
-      record.getEndBuilder().setMotion(falseEnd(record.getSubmission(), env, plot));
-    } else if (truth.getReceipts().getReceiptsCount() > 1) {
-      told.getReceiptsBuilder().setReceipts(0, truth.getReceipts().getReceipts(1));
-    } else {
-      return truth;
-    }
-    env.monitor().count(Liar.LIES, 1);
-    return told.build();
   }
 
   Message change(PeerId to, Message truth) {
@@ -79,7 +59,7 @@ public final class FalseRoles {
     return told.build();
   }
 
-  private static Motion falseEnd(Submission submission, Env env, Plot plot) {
+  static Motion falseEnd(Submission submission, Env env, Plot plot) {
     Hash rootId = Job.verify(submission, env.trust().signatures()).rootId();
     Fact lie = plot.invent(Fact.newBuilder().setTaskId(rootId.bytes()).build());
     return Motion.newBuilder().setOutcome(lie).build();
