@@ -20,6 +20,7 @@ final class Following extends Errand<Answer<JobStatus>> {
   private final ClientRequest.Find request;
   private final Hash id;
   private final long untilMs;
+  private boolean unanswered;
 
   Following(
       Rotation rotation,
@@ -39,7 +40,9 @@ final class Following extends Errand<Answer<JobStatus>> {
   @Override
   void attempt(int gateway) {
     long sentMs = clock.nowMs();
-    int waitMs = (int) Math.clamp(untilMs - sentMs, 0, POLL_MS);
+    // A long poll hides a silent gateway for longer, and the time allows for only one of those.
+    int waitMs = unanswered ? 0 : (int) Math.clamp(untilMs - sentMs, 0, POLL_MS);
+    unanswered = true;
     ask(
         gateway,
         ClientRequest.newBuilder().setFind(request.toBuilder().setWaitMs(waitMs)).build(),
@@ -58,6 +61,7 @@ final class Following extends Errand<Answer<JobStatus>> {
   private void read(int gateway, ClientReply.Found found, long sentMs) {
     Chain chain = Chain.verify(found.getRecord(), trust.signatures());
     Malformed.unless(chain.id().equals(id), "a peer answered for another job");
+    unanswered = false;
     if (request.hasCancellation() && !chain.job().owner().equals(self)) {
       finish(new Answer.Refused<>("only its owner can cancel a job"));
       return;

@@ -46,7 +46,16 @@ final class Rotation {
   void ask(
       int gateway, ClientRequest request, long patienceMs, Reader reader, Consumer<String> failed) {
     Call call = new Call(reader, failed);
-    Clock.Timer timer = clock.after(patienceMs, () -> call.fail("a peer did not answer in time"));
+    Clock.Timer timer =
+        clock.after(
+            patienceMs,
+            () -> {
+              // Or every later errand would spend its time on the same silent gateways.
+              if (preferred() == gateway) {
+                prefer(gateway + 1);
+              }
+              call.fail("a peer did not answer in time");
+            });
     gateways.send(
         gateway,
         request,

@@ -298,6 +298,26 @@ class SurvivalTest {
   }
 
   @Test
+  void aClientThatWaitsForAResultGetsPastSilentGateways() {
+    Bench bench = new Bench(1, 12).start();
+    Hash id = bench.save().id();
+    bench.finish(id);
+    Station[] gateways = bench.stations.toArray(Station[]::new);
+    bench.stations.subList(0, 2).forEach(station -> station.machine.powerOff());
+    assertThat(awaitResult(bench, bench.client(gateways), id)).isInstanceOf(Answer.Got.class);
+
+    // Too many for one call, but the next goes on where that one stopped.
+    bench.stations.subList(2, 4).forEach(station -> station.machine.powerOff());
+    Client client = bench.client(gateways);
+    awaitResult(bench, client, id);
+    assertThat(awaitResult(bench, client, id)).isInstanceOf(Answer.Got.class);
+  }
+
+  private static Answer<JobStatus> awaitResult(Bench bench, Client client, Hash id) {
+    return bench.await(done -> client.result(id, 60_000, done), 10_000);
+  }
+
+  @Test
   void newcomersDoNotKeepAnExpiredRecordGoingRound() {
     Bench bench = new Bench(1, 10);
     bench.world.cooperative().amend(charter -> charter.setRetentionMs(60_000));
