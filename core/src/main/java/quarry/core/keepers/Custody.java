@@ -302,7 +302,7 @@ final class Custody implements Tenure.Holder {
       Entry entry = store.find(tenure.chain().id());
       if (entry != null && tenure.isSuperseded()) {
         context.env().monitor().event("keepers_superseded", entry.id.toString());
-        forget(entry, entry.rank + 1);
+        forget(entry, entry.rank + 2);
       } else if (entry != null && tenure.isDoomed() && pastIn(tenure.chain()) == Past.UNKNOWN) {
         abandon(entry);
       } else if (entry != null && entry.onTrial && tenure.hasWaitedInVain()) {

@@ -51,6 +51,7 @@ final class Entry {
   // Who has confirmed this rank, and when to ask again. They belong to Repair.
   final List<PeerId> holders = new ArrayList<>(0);
   final List<PeerId> listers = new ArrayList<>(0);
+  long awaitedUntilMs = Long.MIN_VALUE;
   long refreshMs = Long.MIN_VALUE;
   long retryMs = Long.MIN_VALUE;
   int retries;

@@ -52,7 +52,7 @@ public final class Keepers {
     desk = new Desk(context, store, custody);
     gateway = new Gateway(context, store, door, custody);
     exchange = new Exchange(context, store, index, custody, gateway::listed);
-    repair = new Repair(context, store, custody, exchange);
+    repair = new Repair(context, store, tokens, custody, exchange);
   }
 
   public void start() {
@@ -159,12 +159,13 @@ public final class Keepers {
       // The tail of a decided round. A keeper that has missed the decision asks again.
       return;
     } else if (entry == null && custody.hasDropped(id, rank)) {
+      // One rank more, as the asker may have promised itself to the next committee.
       excuse(
           from.peer(),
           stand,
           Stand.newBuilder()
               .setStatus(Stand.Status.ABANDONED)
-              .setSuperseded(store.isSuperseded(id, rank)));
+              .setSuperseded(store.isSuperseded(id, rank + 1)));
     } else if (entry == null || entry.rank != rank) {
       exchange.compare(from.peer(), id, rank);
     } else if (custody.isSaving(entry)) {

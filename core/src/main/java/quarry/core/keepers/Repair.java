@@ -38,6 +38,7 @@ final class Repair {
 
   private final Context context;
   private final Store store;
+  private final Tokens tokens;
   private final Custody custody;
   private final Exchange exchange;
   private final Set<Hash> due = new LinkedHashSet<>();
@@ -47,9 +48,10 @@ final class Repair {
   private int gridSize;
   private Hash cursor = new Hash(0, 0, 0, 0);
 
-  Repair(Context context, Store store, Custody custody, Exchange exchange) {
+  Repair(Context context, Store store, Tokens tokens, Custody custody, Exchange exchange) {
     this.context = context;
     this.store = store;
+    this.tokens = tokens;
     this.custody = custody;
     this.exchange = exchange;
   }
@@ -131,7 +133,10 @@ final class Repair {
     long wallMs = context.wallMs();
     boolean mayForget = !serves && nowMs >= entry.pinnedUntilMs && wallMs >= entry.owedUntilMs;
     long ageMs = wallMs - entry.sinceMs;
-    if (mayForget && ageMs > context.charter().getRetentionMs()) {
+    if (mayBeAwaited(entry)) {
+      entry.awaitedUntilMs = tokens.horizonMs();
+    }
+    if (mayForget && ageMs > context.charter().getRetentionMs() && nowMs >= entry.awaitedUntilMs) {
       custody.forget(entry);
       return;
     }
@@ -176,6 +181,21 @@ final class Repair {
       offer(offers, holders, entry.holders, Exchange.recordItem(entry));
       offer(offers, listers, entry.listers, Exchange.listingItem(entry));
     }
+  }
+
+  /**
+   * Whether a running job's keepers may yet need this copy, however old: it may be the only one of
+   * a hand-over, or they count on its promise. Once they are back, they get time to say so.
+   */
+  private boolean mayBeAwaited(Entry entry) {
+    boolean promised = !entry.nextToken.isEmpty();
+    if (entry.hasEnded() || entry.chain == null || (entry.rank == 1 && !promised)) {
+      return false;
+    }
+    Committee committee = entry.chain.committee();
+    List<PeerId> keepers = committee.peers();
+    return keepers.stream().filter(context.members()::isAlive).count() < committee.shape().quorum()
+        || (promised && keepers.stream().anyMatch(entry.holders::contains));
   }
 
   private boolean mayRetry(Entry entry) {

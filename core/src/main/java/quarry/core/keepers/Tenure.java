@@ -142,9 +142,7 @@ final class Tenure {
     }
   }
 
-  /**
-   * Whether an honest keeper says that this committee has decided, and no longer has the record.
-   */
+  /** Whether an honest keeper says that neither this committee nor the next has the job now. */
   boolean isSuperseded() {
     return movedOn.cardinality() > chain.committee().shape().lying();
   }

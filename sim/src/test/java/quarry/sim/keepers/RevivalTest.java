@@ -11,9 +11,9 @@ import quarry.core.client.JobStatus;
 import quarry.core.keepers.Chain;
 import quarry.model.Hash;
 import quarry.sim.world.SimDisk;
+import quarry.sim.world.SimNetwork;
 import quarry.wire.JobListing;
-import quarry.wire.Message;
-import quarry.wire.Stand;
+import quarry.wire.KeepersMessage;
 
 /**
  * Keepers that are apart for longer than the retention: what they drop, and what they must keep.
@@ -56,24 +56,61 @@ class RevivalTest {
   void oneKeepersWordThatTheJobIsOverDoesNotMakeTheOthersDropIt() {
     Bench bench = new Bench(1, 8);
     boolean[] lies = {false};
-    bench
-        .stations
-        .getFirst()
-        .machine
-        .wrap(env ->
-            env.withNetwork((to, message) -> {
-              Message.Builder told = message.toBuilder();
-              if (lies[0] && message.getKeepers().hasStand()) {
-                told.getKeepersBuilder()
-                    .getStandBuilder()
-                    .setStatus(Stand.Status.ABANDONED)
-                    .setSuperseded(true);
-              }
-              env.network().send(to, told.build());
-            }));
+    bench.stations.getFirst().sayJobsAreOver(() -> lies[0]);
     Chain job = start(bench).save();
     lies[0] = true;
     bench.world.runFor(2 * RETENTION_MS);
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
+  @Test
+  void keepersThatMissedAHandOverKeepTheJobWhenOnlyThoseWhoLeftAnswer() {
+    Bench bench = start(new Bench(1, 10));
+    Chain job = bench.save();
+    List<Station> keepers = bench.keepersOf(job);
+    List<Station> sleepers = keepers.subList(4, 6);
+    List<Station> leavers = keepers.subList(6, 8);
+    handOverUnseenBy(bench, job, leavers, sleepers);
+    sleepers.forEach(keeper -> keeper.machine.powerOff());
+    bench.world.runFor(2 * RETENTION_MS);
+    assertThat(leavers).noneMatch(station -> station.holds(job.id()));
+
+    List<Station> others = allBut(bench, leavers);
+    others.forEach(station -> station.machine.powerOff());
+    sleepers.forEach(keeper -> keeper.machine.restart());
+    bench.world.runFor(10_000);
+    List<Station> lost = keepers.subList(0, 2);
+    others.stream().filter(s -> !lost.contains(s)).forEach(s -> s.machine.restart());
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
+  @Test
+  void aHandOverThatOnlyThoseWhoLeftHaveSeenOutlastsTheRetention() {
+    Bench bench = start(new Bench(1, 11));
+    Chain job = bench.save();
+    List<Station> leavers = bench.keepersOf(job).subList(5, 8);
+    List<Station> others = allBut(bench, leavers);
+    handOverUnseenBy(bench, job, leavers, others);
+    others.forEach(station -> station.machine.powerOff());
+    bench.world.runFor(2 * RETENTION_MS);
+    others.forEach(station -> station.machine.restart());
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
+  @Test
+  void heirsKeepTheirPromisesWhileTheKeepersAreOff() {
+    Bench bench = start(new Bench(1, 11));
+    Chain job = bench.save();
+    List<Station> keepers = bench.keepersOf(job);
+    List<Station> heirs = bench.strangersTo(job);
+    handOverUnseenBy(bench, job, keepers.subList(5, 8), heirs);
+    bench.stations.forEach(station -> station.machine.powerOff());
+    heirs.forEach(heir -> heir.machine.restart());
+    bench.world.runFor(2 * RETENTION_MS);
+    keepers.subList(1, 8).forEach(keeper -> keeper.machine.restart());
     bench.finish(job.id());
     bench.assertAnswer(job.id());
   }
@@ -89,6 +126,33 @@ class RevivalTest {
     bench.stations.subList(4, 8).forEach(station -> station.machine.restart());
     bench.finish(job.id());
     bench.assertAnswer(job.id());
+  }
+
+  /** The unaware do their part in the hand-over, and do not hear that it is decided. */
+  private static void handOverUnseenBy(
+      Bench bench, Chain job, List<Station> leavers, List<Station> unaware) {
+    bench.world.runFor(1_000);
+    SimNetwork.Undo deaf =
+        bench
+            .world
+            .network()
+            .filter((_, to, message) -> {
+              KeepersMessage told = message.getKeepers();
+              return unaware.stream().noneMatch(station -> station.machine.equals(to))
+                  || !(told.getStand().hasCommit() || told.hasCopy());
+            });
+    leavers.forEach(leaver -> leaver.keepers.leave(() -> {}));
+    assertThat(bench.world.runUntil(() -> leavers.stream().noneMatch(s -> s.sitsIn(job)), 5_000))
+        .isTrue();
+    bench.world.runFor(200);
+    assertThat(unaware.stream().flatMap(station -> station.records().stream()))
+        .isNotEmpty()
+        .allMatch(record -> record.getHandoversCount() == 0);
+    deaf.undo();
+  }
+
+  private static List<Station> allBut(Bench bench, List<Station> excepted) {
+    return bench.up().stream().filter(station -> !excepted.contains(station)).toList();
   }
 
   private static Bench start(Bench bench) {

@@ -1,10 +1,13 @@
 package quarry.sim.keepers;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import quarry.core.blobs.BlobStore;
 import quarry.core.facts.Facts;
@@ -26,13 +29,17 @@ import quarry.sim.world.Program;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
 import quarry.wire.Fact;
+import quarry.wire.JobRecord;
 import quarry.wire.Message;
 import quarry.wire.Outcome;
 import quarry.wire.Progress;
+import quarry.wire.Stand;
 
 /** A peer of the {@link Bench}. It stands in for the running of roots itself. */
 final class Station implements Program, Roots {
   record Root(Job job, Consumer<Fact> certified) {}
+
+  private static final String RECORDS = "keeper_records_1";
 
   final Machine machine;
   final Map<Hash, Root> roots = new HashMap<>();
@@ -76,7 +83,34 @@ final class Station implements Program, Roots {
   }
 
   boolean holds(Hash id) {
-    return machine.disk().get("keeper_records_1", id.bytes()) != null;
+    return machine.disk().get(RECORDS, id.bytes()) != null;
+  }
+
+  List<JobRecord> records() {
+    List<JobRecord> records = new ArrayList<>();
+    for (ByteString key : machine.disk().keys(RECORDS)) {
+      try {
+        records.add(JobRecord.parseFrom(machine.disk().get(RECORDS, key)));
+      } catch (InvalidProtocolBufferException e) {
+        throw new AssertionError(e);
+      }
+    }
+    return records;
+  }
+
+  /** While it lies, each of its stands says that it has dropped the job as superseded. */
+  void sayJobsAreOver(BooleanSupplier lies) {
+    machine.wrap(env ->
+        env.withNetwork((to, message) -> {
+          Message.Builder told = message.toBuilder();
+          if (lies.getAsBoolean() && message.getKeepers().hasStand()) {
+            told.getKeepersBuilder()
+                .getStandBuilder()
+                .setStatus(Stand.Status.ABANDONED)
+                .setSuperseded(true);
+          }
+          env.network().send(to, told.build());
+        }));
   }
 
   void erase(String table) {

@@ -34,34 +34,26 @@ class StormTest {
         .forEach(seed -> new Storm(seed).play());
   }
 
-  static final class Storm {
+  static class Storm {
     private static final int FAULTS = 100;
     private static final int MAX_LOSSES = 2;
 
-    private final int seed;
-    private final Bench bench;
-    private final SplittableRandom random;
-    private final List<Bench.Attempt> attempts = new ArrayList<>();
+    final int seed;
+    final Bench bench;
+    final SplittableRandom random;
+    final List<Bench.Attempt> attempts = new ArrayList<>();
+    int losses;
     private final Map<Hash, Hash> decisions = new HashMap<>();
     private final List<Runnable> repairs = new ArrayList<>();
-    private int losses;
 
     Storm(int seed) {
       this.seed = seed;
       random = new SplittableRandom(seed);
-      bench = new Bench(seed, random.nextInt(10, 17)).start();
+      bench = new Bench(seed, random.nextInt(10, 17));
     }
 
     void play() {
-      bench.world.network().filter((_, _, message) -> watch(message.getKeepers()));
-      for (int i = 0; i < FAULTS; i++) {
-        if (i % 8 == 0) {
-          submit();
-        }
-        trouble(bench.stations.get(random.nextInt(bench.stations.size())));
-        bench.world.runFor(random.nextInt(1_000));
-      }
-      List.copyOf(repairs).forEach(this::repair);
+      rage();
       bench.world.runFor(30_000);
       attempts.forEach(this::settle);
       bench.world.runFor(60_000);
@@ -74,10 +66,28 @@ class StormTest {
       assertThat(bench.world.log().events("peer_messages_malformed")).isEmpty();
     }
 
+    /** Causes the faults, and then repairs what can be repaired. */
+    void rage() {
+      bench.start();
+      bench.world.network().filter((_, _, message) -> watch(message.getKeepers()));
+      for (int i = 0; i < FAULTS; i++) {
+        if (i % 8 == 0) {
+          submit();
+        }
+        trouble(bench.stations.get(random.nextInt(bench.stations.size())));
+        bench.world.runFor(delayMs(0, 1_000));
+      }
+      List.copyOf(repairs).forEach(this::repair);
+    }
+
+    long delayMs(int least, int bound) {
+      return random.nextInt(least, bound);
+    }
+
     private void submit() {
       Bench.Attempt attempt = bench.begin(bench.client(), bench.draft());
       attempts.add(attempt);
-      long endMs = random.nextInt(100, 30_000);
+      long endMs = delayMs(100, 30_000);
       bench.world.after(endMs, () -> withId(attempt, bench::finish));
       if (random.nextBoolean()) {
         bench.world.after(
@@ -107,7 +117,7 @@ class StormTest {
       }
     }
 
-    private void trouble(Station station) {
+    void trouble(Station station) {
       Machine machine = station.machine;
       SimNetwork network = bench.world.network();
       if (!machine.isAwake()) {
@@ -164,7 +174,7 @@ class StormTest {
       });
     }
 
-    private void stop(Machine machine, Runnable how) {
+    void stop(Machine machine, Runnable how) {
       if (machine.isUp()) {
         bench.world.after(0, how);
         later(() -> {
@@ -177,7 +187,7 @@ class StormTest {
 
     private void later(Runnable repair) {
       repairs.add(repair);
-      bench.world.after(random.nextInt(100, 8_000), () -> repair(repair));
+      bench.world.after(delayMs(100, 8_000), () -> repair(repair));
     }
 
     private void repair(Runnable repair) {
@@ -186,14 +196,14 @@ class StormTest {
       }
     }
 
-    private boolean watch(KeepersMessage message) {
+    boolean watch(KeepersMessage message) {
       watch(message.getCopy().getRecord());
       watch(message.getTell().getRecord());
       watch(message.getInvite().getRecord());
       return true;
     }
 
-    private void watch(JobRecord record) {
+    void watch(JobRecord record) {
       List<Decision> chain = new ArrayList<>(record.getHandoversList());
       if (record.hasEnd()) {
         chain.add(record.getEnd());
@@ -201,7 +211,9 @@ class StormTest {
       for (int epoch = 0; epoch < chain.size(); epoch++) {
         Hash question = Statements.question(Job.idOf(record.getSubmission().getBody()), epoch);
         Hash motion = Statements.motion(chain.get(epoch).getMotion());
-        assertThat(decisions.computeIfAbsent(question, _ -> motion)).isEqualTo(motion);
+        assertThat(decisions.computeIfAbsent(question, _ -> motion))
+            .as("seed %d", seed)
+            .isEqualTo(motion);
       }
     }
   }
