@@ -12,7 +12,7 @@ import quarry.wire.Motion;
 
 /** A keeper's answers to gateways. Those that asked lately are told of each change at once. */
 final class Desk {
-  private static final long WATCH_MS = 4_000;
+  static final long WATCH_MS = 4_000;
   private static final int MAX_WATCHED_JOBS = 4_096;
   private static final int MAX_WATCHERS = 16;
 

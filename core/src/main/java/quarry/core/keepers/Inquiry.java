@@ -33,6 +33,7 @@ abstract class Inquiry {
   static final long LONGEST_MS = 14_000;
 
   private static final long ROUND_MS = 800;
+  private static final long ROUNDS_PER_WATCH = Desk.WATCH_MS / ROUND_MS - 1;
 
   final Context context;
   final Call call;
@@ -75,9 +76,20 @@ abstract class Inquiry {
       int count = Shape.of(context.charter(), 0).size() + Canvass.SPARES;
       targets.addAll(Context.peers(context.closest(id.a(), count)));
     }
+    if (rounds % ROUNDS_PER_WATCH != 0) {
+      targets.removeIf(this::isWatching);
+    }
     targets.forEach(peer -> ask(peer, false));
     rounds++;
     call.after(ROUND_MS, this::round);
+  }
+
+  /** Such a keeper tells of any change unasked. */
+  private boolean isWatching(PeerId peer) {
+    return chain != null
+        && !hasMoreToAsk()
+        && serving.containsKey(chain.committee().seatOf(peer))
+        && ranks.getOrDefault(peer, 0) == rank();
   }
 
   final void receive(PeerId from, Tell tell) {
