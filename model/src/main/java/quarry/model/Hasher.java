@@ -5,42 +5,43 @@ import com.google.protobuf.MessageLite;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 
 /**
  * SHA-256 over a purpose and a sequence of fields. The purpose and the length prefixes keep a hash
  * or a signature made for one use from being valid in another.
  */
 public final class Hasher {
-  private final MessageDigest digest;
-  private final byte[] number = new byte[Long.BYTES];
+  /** Making a digest costs more than most hashes do. */
+  private static final ThreadLocal<MessageDigest> DIGEST = ThreadLocal.withInitial(Hasher::sha256);
 
-  private Hasher() {
-    try {
-      digest = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every JDK has SHA-256", e);
-    }
-  }
+  private static final int USUAL_BYTES = 160;
+
+  private byte[] fields = new byte[USUAL_BYTES];
+  private int size;
+
+  private Hasher() {}
 
   public static Hasher of(String purpose) {
     return new Hasher().add(purpose.getBytes(StandardCharsets.UTF_8));
   }
 
   public Hasher add(long value) {
-    for (int i = 0; i < number.length; i++) {
-      number[i] = (byte) (value >>> (56 - 8 * i));
+    int at = reserve(Long.BYTES);
+    for (int i = 0; i < Long.BYTES; i++) {
+      fields[at + i] = (byte) (value >>> (56 - 8 * i));
     }
-    digest.update(number);
     return this;
   }
 
   public Hasher add(Hash hash) {
-    digest.update(hash.toArray());
-    return this;
+    return add(hash.a()).add(hash.b()).add(hash.c()).add(hash.d());
   }
 
   public Hasher add(ByteString bytes) {
-    return add(bytes.toByteArray());
+    int at = add(bytes.size()).reserve(bytes.size());
+    bytes.copyTo(fields, at);
+    return this;
   }
 
   /** Only for messages without map fields, whose encoding is the same everywhere. */
@@ -49,12 +50,32 @@ public final class Hasher {
   }
 
   public Hasher add(byte[] bytes) {
-    add(bytes.length);
-    digest.update(bytes);
+    int at = add(bytes.length).reserve(bytes.length);
+    System.arraycopy(bytes, 0, fields, at, bytes.length);
     return this;
   }
 
   public Hash hash() {
+    MessageDigest digest = DIGEST.get();
+    digest.update(fields, 0, size);
     return Hash.from(digest.digest());
+  }
+
+  /** Gives the place of so many more bytes. */
+  private int reserve(int bytes) {
+    int at = size;
+    size = Math.addExact(size, bytes);
+    if (size > fields.length) {
+      fields = Arrays.copyOf(fields, Math.max(size + USUAL_BYTES, 2 * at));
+    }
+    return at;
+  }
+
+  private static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JDK has SHA-256", e);
+    }
   }
 }

@@ -84,17 +84,32 @@ public final class Cores {
     this.slots = slots;
   }
 
+  /** An express step that turns out to be long takes the next slot that frees. */
   public int free() {
-    return Math.max(0, slots - steps.size());
+    int free = slots;
+    for (Started step : steps) {
+      free -= step.express && 1000 * step.ranMs() <= EXPRESS_MICROS ? 0 : 1;
+    }
+    return Math.max(0, free);
   }
 
   /** Whose step each busy slot runs. */
   public List<OwnerId> researchers() {
-    return steps.stream().filter(it -> !it.paused).limit(slots).map(it -> it.job.owner()).toList();
+    List<OwnerId> researchers = new ArrayList<>();
+    for (Started step : steps) {
+      if (!step.paused && researchers.size() < slots) {
+        researchers.add(step.job.owner());
+      }
+    }
+    return researchers;
   }
 
   public boolean expressIsFree() {
-    return slots > 0 && steps.stream().noneMatch(step -> step.express);
+    boolean isFree = slots > 0;
+    for (Started step : steps) {
+      isFree &= !step.express;
+    }
+    return isFree;
   }
 
   /** A guess at when a slot frees. Step times are heavy-tailed, so an old step has long to go. */
@@ -108,11 +123,11 @@ public final class Cores {
 
   /** For how long the oldest of the job's steps here has had a core; 0 if there is none. */
   public long longestRunMs(Job job) {
-    return steps.stream()
-        .filter(step -> step.job.id().equals(job.id()))
-        .mapToLong(Started::ranMs)
-        .max()
-        .orElse(0);
+    long longestMs = 0;
+    for (Started step : steps) {
+      longestMs = step.job.id().equals(job.id()) ? Math.max(longestMs, step.ranMs()) : longestMs;
+    }
+    return longestMs;
   }
 
   /** Whether a job that has had so much CPU time in the whole grid is still small here. */
@@ -133,13 +148,18 @@ public final class Cores {
       return false;
     }
     long largerMicros = SMALLER_BY * attainedMicros + MARGIN_MICROS;
-    return steps.stream().filter(it -> !it.express && it.sizeMicros() < largerMicros).count()
-        < slots;
+    int rivals = 0;
+    for (Started step : steps) {
+      rivals += !step.express && step.sizeMicros() < largerMicros ? 1 : 0;
+    }
+    return rivals < slots;
   }
 
-  /** Starts all that can start. Every event that may have made work ends with this. */
+  /**
+   * Starts all that can start. Every event that may have made work ends with this, mostly in cold
+   * caches, where a loop costs much less than a stream.
+   */
   public void fill() {
-    takeTurns();
     while (startNext()) {}
     takeTurns();
     changed.run();
@@ -164,15 +184,20 @@ public final class Cores {
   }
 
   private boolean startNext() {
-    if (smallJobs.stream().anyMatch(BooleanSupplier::getAsBoolean)) {
-      return true;
+    for (BooleanSupplier smallJob : smallJobs) {
+      if (smallJob.getAsBoolean()) {
+        return true;
+      }
     }
     boolean expressOnly = free() == 0;
     if (expressOnly && !expressIsFree()) {
       return false;
     }
     startingExpress = expressOnly;
-    boolean acted = sources.stream().anyMatch(source -> source.startNext(expressOnly));
+    boolean acted = false;
+    for (int i = 0; i < sources.size() && !acted; i++) {
+      acted = sources.get(i).startNext(expressOnly);
+    }
     startingExpress = false;
     return acted;
   }
@@ -197,7 +222,7 @@ public final class Cores {
 
   private final class Started implements Run {
     final Job job;
-    boolean express = startingExpress;
+    boolean express = startingExpress && free() == 0;
     boolean paused;
     private final long attainedMicros;
     private final Workers.Step step;

@@ -2,7 +2,6 @@ package quarry.core.facts;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -111,11 +110,15 @@ public final class Checker implements Cores.Source {
   }
 
   private boolean start(Predicate<Batch> eligible, ToLongFunction<Batch> order) {
-    Batch next =
-        batches.values().stream()
-            .filter(batch -> batch.canStart() && !mustWait(batch) && eligible.test(batch))
-            .min(Comparator.comparingLong(order))
-            .orElse(null);
+    Batch next = null;
+    for (Batch batch : batches.values()) {
+      if (batch.canStart()
+          && !mustWait(batch)
+          && eligible.test(batch)
+          && (next == null || order.applyAsLong(batch) < order.applyAsLong(next))) {
+        next = batch;
+      }
+    }
     if (next != null) {
       startItem(next);
     }
@@ -193,12 +196,7 @@ public final class Checker implements Cores.Source {
     int count = request.getEntriesCount();
     Malformed.unless(count > 0 && count <= MAX_ITEMS, "a check has no items, or too many");
     Job job = library.admit(request.getSubmission());
-    boolean taken =
-        job != null
-            && request.hasMaxWaitMs()
-            && waitMs() > request.getMaxWaitMs()
-            && !cores.jumpsQueue(job, request.getAttainedMicros());
-    if (job == null || taken || !hasRoomFor(from, request.getSerializedSize())) {
+    if (job == null || bidIsStale(job, request) || !hasRoomFor(from, request.getSerializedSize())) {
       reply(key, CheckMessage.newBuilder().setRefuse(true));
       return;
     }
@@ -226,6 +224,13 @@ public final class Checker implements Cores.Source {
             refuse(batch);
           }
         });
+  }
+
+  /** Whether other work has come since this peer said how soon it could start. */
+  private boolean bidIsStale(Job job, CheckMessage.Request request) {
+    return request.hasMaxWaitMs()
+        && waitMs() > request.getMaxWaitMs()
+        && !cores.jumpsQueue(job, request.getAttainedMicros());
   }
 
   private void startItem(Batch batch) {

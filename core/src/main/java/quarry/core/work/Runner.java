@@ -3,9 +3,7 @@ package quarry.core.work;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cores.Cores;
 import quarry.core.identity.OwnerId;
@@ -58,11 +56,11 @@ final class Runner {
   }
 
   /** Decides again which of these siblings wait for their elders. */
-  void sortOut(Branches siblings) {
+  void sortOut(Share share, Branches siblings) {
+    share.leftToRight |= siblings.hasFirst();
     BitSet promising = siblings.promising();
     for (Node child : siblings.children()) {
-      child.holding.share.leftToRight |= siblings.hasFirst();
-      boolean speculative = !promising.get(child.vertex) && !child.holding.share.isExhaustive();
+      boolean speculative = !promising.get(child.vertex) && !share.isExhaustive();
       if (child.speculative != speculative) {
         child.speculative = speculative;
         if (child.is(State.READY)) {
@@ -108,13 +106,18 @@ final class Runner {
   }
 
   boolean hasReady(Share share) {
-    return !share.ready.isEmpty() || firstUrgent(share).isPresent();
+    return !share.ready.isEmpty() || firstUrgent(share) != null;
   }
 
-  private Optional<Node> firstUrgent(Share share) {
-    return Stream.concat(joins.stream(), pinned.stream())
-        .filter(node -> node.holding.share.equals(share))
-        .findFirst();
+  private @Nullable Node firstUrgent(Share share) {
+    for (LinkedHashSet<Node> nodes : List.of(joins, pinned)) {
+      for (Node node : nodes) {
+        if (node.holding.share.equals(share)) {
+          return node;
+        }
+      }
+    }
+    return null;
   }
 
   /** Starts the smallest job that may jump the queue. */
@@ -134,8 +137,8 @@ final class Runner {
   }
 
   private @Nullable Node next(Share share) {
-    return firstUrgent(share)
-        .orElseGet(() -> host.batcher.isFarAhead(share) ? null : deepest(share));
+    Node urgent = firstUrgent(share);
+    return urgent != null || host.batcher.isFarAhead(share) ? urgent : deepest(share);
   }
 
   /** Before checks. */

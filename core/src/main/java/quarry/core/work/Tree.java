@@ -336,7 +336,7 @@ final class Tree {
     }
     Outcome result = branches.join().result();
     if (result == null && (branches.hasAny() || branches.hasFirst())) {
-      host.runner.sortOut(branches);
+      host.runner.sortOut(node.holding.share, branches);
     }
     if (result != null) {
       BitSet proof = branches.proof(branches.graph().getVerticesCount() - 1);
