@@ -283,18 +283,33 @@ final class Runner {
         host.nowMs());
     host.tree.stepped(node, report);
     releaseIfExhaustive(share);
-    Node begun =
-        report.hasBegun()
-                && node.branches != null
-                && node.branches.graph().equals(report.getGraph())
-            ? node.branches.child(report.getBegun())
-            : null;
-    if (begun != null
-        && begun.is(State.READY)
-        && host.cores.free() > 0
-        && streakMicros < MAX_STREAK_MICROS
-        && !host.batcher.isFarAhead()) {
-      run(begun, streakMicros);
+    Node next = report.hasBegun() ? begun(node, report) : report.getHeld() ? following(node) : null;
+    if (next != null && next.is(State.READY) && (report.getHeld() || mayGoOn(streakMicros))) {
+      run(next, streakMicros);
     }
+  }
+
+  private boolean mayGoOn(long streakMicros) {
+    return host.cores.free() > 0 && streakMicros < MAX_STREAK_MICROS && !host.batcher.isFarAhead();
+  }
+
+  private static @Nullable Node begun(Node node, StepReport report) {
+    return node.branches != null && node.branches.graph().equals(report.getGraph())
+        ? node.branches.child(report.getBegun())
+        : null;
+  }
+
+  /** What a worker goes on with: the leftmost ready task of the deepest open graph. */
+  private static @Nullable Node following(Node node) {
+    Node open = node;
+    while (!open.is(State.OPEN) && open.parent != null) {
+      open = open.parent;
+    }
+    for (Node child : open.children()) {
+      if (child.is(State.READY)) {
+        return child;
+      }
+    }
+    return null;
   }
 }

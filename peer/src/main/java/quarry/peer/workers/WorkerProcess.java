@@ -156,9 +156,11 @@ final class WorkerProcess {
       pipe.send(ToWorker.newBuilder().setChunk(data == null ? chunk : chunk.setData(data)));
       return;
     }
-    RunningStep step = runs.get(message.getReport().getRun());
-    if (step != null) {
-      reported.accept(step, message.getReport());
+    for (FromWorker.Report report : message.getReports().getReportsList()) {
+      RunningStep step = runs.get(message.getReports().getRun());
+      if (step != null) {
+        reported.accept(step, report);
+      }
     }
   }
 

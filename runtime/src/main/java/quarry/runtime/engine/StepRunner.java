@@ -30,8 +30,8 @@ public final class StepRunner {
       return Long.MAX_VALUE;
     }
 
-    /** Blocks while the step is paused. Called every few milliseconds of a long task. */
-    default void awaitTurn() {}
+    /** Called every few milliseconds of a long task. It blocks while the step is paused. */
+    default void running(long usedFuel) {}
   }
 
   private static final long POLL_FUEL = 2 * Meter.FUEL_PER_MILLI;
@@ -208,7 +208,7 @@ public final class StepRunner {
           "one task ran for more than about 10 minutes' worth of instructions: split it into"
               + " smaller tasks");
     }
-    host.awaitTurn();
+    host.running(usedFuel);
     if (usedFuel > host.maxFuel()) {
       outOfFuel = true;
       throw new StepStopped(StepStopped.Reason.CANCELLED, "out of fuel");

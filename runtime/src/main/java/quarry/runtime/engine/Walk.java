@@ -75,6 +75,10 @@ public final class Walk {
     return outcome;
   }
 
+  public int openGraphs() {
+    return levels.size();
+  }
+
   /** The encoded size of the open graphs and the outcomes in them. */
   public long heldBytes() {
     return heldBytes;

@@ -38,7 +38,7 @@ final class WorkerRun implements StepRunner.Host {
 
   private final ToWorker.Run order;
   private final PipedProgram program;
-  private final Consumer<FromWorker> peer;
+  private final Reporter reporter;
 
   private Walk walk = new Walk();
   private long maxFuel;
@@ -53,7 +53,7 @@ final class WorkerRun implements StepRunner.Host {
   WorkerRun(ToWorker.Run order, PipedProgram program, Consumer<FromWorker> peer) {
     this.order = order;
     this.program = program;
-    this.peer = peer;
+    reporter = new Reporter(order.getRun(), peer);
     maxFuel = order.getMaxFuel();
   }
 
@@ -87,10 +87,10 @@ final class WorkerRun implements StepRunner.Host {
 
   @Override
   public void cut(StepReport report) {
-    send(account(report));
     walk.take(report);
     walk.carryOn(report.getBegun());
     forgetIfLarge();
+    reporter.add(account(report), walk.openGraphs());
   }
 
   @Override
@@ -99,8 +99,10 @@ final class WorkerRun implements StepRunner.Host {
   }
 
   @Override
-  public void awaitTurn() {
+  public void running(long usedFuel) {
+    reporter.running(usedFuel);
     while (paused) {
+      reporter.flush();
       LockSupport.park();
     }
   }
@@ -119,7 +121,11 @@ final class WorkerRun implements StepRunner.Host {
       forgetIfLarge();
       next = walk.next();
     }
-    send(next == null ? message : message.setNext(next));
+    if (next == null) {
+      reporter.add(message, 0);
+    } else {
+      reporter.add(message.setNext(next), walk.openGraphs());
+    }
     return next;
   }
 
@@ -172,10 +178,6 @@ final class WorkerRun implements StepRunner.Host {
   }
 
   private void send(StepReport.Builder report) {
-    send(FromWorker.Report.newBuilder().setReport(report));
-  }
-
-  private void send(FromWorker.Report.Builder report) {
-    peer.accept(FromWorker.newBuilder().setReport(report.setRun(order.getRun())).build());
+    reporter.add(FromWorker.Report.newBuilder().setReport(report), 0);
   }
 }
