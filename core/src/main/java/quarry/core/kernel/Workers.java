@@ -19,8 +19,8 @@ public interface Workers {
    *
    * <p>A worker does not wait between steps. It goes on with the report's begun vertex, or else
    * with the leftmost ready task of the deepest open graph, and with what is left of a bound on
-   * fuel. That work is kept if the callback starts the same step before it returns. After a
-   * report that was {@code held} it is worth keeping, whatever else waits.
+   * fuel. That work is kept if the callback starts the same step before it returns. After a report
+   * that was {@code held} it is worth keeping, whatever else waits.
    */
   Step run(Job job, Task task, long maxFuel, Consumer<StepReport> done);
 

@@ -22,7 +22,8 @@ class WorkerRunTest {
     program.deliver(ByteString.copyFrom(job.jar()));
     List<FromWorker.Report> reports = new ArrayList<>();
     ToWorker.Run order = ToWorker.Run.newBuilder().setTask(job.root()).setMaxFuel(maxFuel).build();
-    WorkerRun run = new WorkerRun(order, program, sent -> reports.addAll(sent.getReports().getReportsList()));
+    WorkerRun run =
+        new WorkerRun(order, program, sent -> reports.addAll(sent.getReports().getReportsList()));
     Thread thread = new StepThread(run::run, "step");
     thread.start();
     thread.join();

@@ -149,6 +149,7 @@ final class Station implements Program, Roots {
 
   @Override
   public void receive(Identity from, Message message) {
+    machine.monitor().count("asks_received", message.getKeepers().hasAsk() ? 1 : 0);
     try {
       switch (message.getConcernCase()) {
         case MEMBERS -> membership.receive(from, message.getMembers());

@@ -32,6 +32,21 @@ import quarry.wire.Submission;
 /** What a researcher is told, and that it is true. */
 class SubmissionTest {
   @Test
+  void aWaitingClientCostsEachKeeperOneQuestionForEachPollAndHearsOfTheEndAtOnce() {
+    Bench bench = new Bench(1, 16).start();
+    Chain job = bench.save();
+    Station gateway = bench.strangersTo(job).getFirst();
+    bench.status(job.id(), gateway);
+    long asksBefore = bench.count("asks_received");
+    long finishMs = bench.world.nowMs() + 7_000;
+    bench.world.after(7_000, () -> bench.finish(job.id()));
+    bench.assertAnswer(job.id(), gateway);
+    assertThat(bench.world.nowMs() - finishMs).isLessThan(500);
+    // Three polls. A gateway that is new to the job asks two peers beside its eight keepers.
+    assertThat(bench.count("asks_received") - asksBefore).isLessThanOrEqualTo(3 * 10);
+  }
+
+  @Test
   void aJobIsSavedRunsAndEndsWithAResultThatVerifiesOffline() {
     Bench bench = new Bench(1, 16).start();
     Chain job = bench.save();
