@@ -1,6 +1,7 @@
 package quarry.core.identity;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import quarry.core.kernel.Lru;
@@ -23,17 +24,32 @@ public final class Signatures {
   private final Hash rootKey;
   private final SigningKey.Verifier verifier;
   private final Map<Credential, Identity> identities;
+  private final SigningKey.Verifier plainVerifier;
 
   public Signatures(Hash rootKey, SigningKey.Verifier verifier, int cacheSize) {
-    this(rootKey, remembering(verifier, cacheSize), new Lru<>(cacheSize));
+    this(rootKey, remembering(verifier, cacheSize), new Lru<>(cacheSize), verifier);
   }
 
   /** Remembers only credentials, in the given map. It is as safe for threads as its arguments. */
   public Signatures(
       Hash rootKey, SigningKey.Verifier verifier, Map<Credential, Identity> identities) {
+    this(rootKey, verifier, identities, verifier);
+  }
+
+  private Signatures(
+      Hash rootKey,
+      SigningKey.Verifier verifier,
+      Map<Credential, Identity> identities,
+      SigningKey.Verifier plainVerifier) {
+    this.plainVerifier = plainVerifier;
     this.rootKey = rootKey;
     this.verifier = verifier;
     this.identities = identities;
+  }
+
+  /** For one use. It verifies everything afresh, and leaves nothing behind in this one. */
+  public Signatures forgetful() {
+    return new Signatures(rootKey, plainVerifier, new HashMap<>());
   }
 
   private static SigningKey.Verifier remembering(SigningKey.Verifier verifier, int cacheSize) {

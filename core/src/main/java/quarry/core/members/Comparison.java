@@ -13,20 +13,12 @@ import quarry.model.Malformed;
 import quarry.wire.MembersMessage;
 import quarry.wire.MembersMessage.Compare;
 import quarry.wire.MembersMessage.Difference;
-import quarry.wire.MembersMessage.Entries;
 import quarry.wire.MembersMessage.Notices;
 import quarry.wire.MembersMessage.Range;
 
-/**
- * Pulls what another peer's list has and this one lacks, descending only where digests differ. It
- * fetches a page at a time and verifies it in slices, so that a newcomer stays quick to answer.
- */
+/** Pulls what another peer's list has and this one lacks, descending only where digests differ. */
 final class Comparison {
-  static final int PAGE = 256;
-
-  /** A few milliseconds of signature checks. */
-  private static final int SLICE = 8;
-
+  private static final int PAGE = Intake.PAGE;
   private static final int MAX_RANGES = 64;
   private static final int LISTED_RANGE_SIZE = 32;
   private static final int MAX_NOTICES = MAX_RANGES * 2 * MemberList.MAX_MACHINES_PER_OWNER;
@@ -50,6 +42,7 @@ final class Comparison {
   private final Env env;
   private final MemberList list;
   private final Pulls pulls;
+  private final Intake intake;
   private final PeerId source;
   private final Gossip.Source kind;
   private final Listener listener;
@@ -62,7 +55,6 @@ final class Comparison {
   private int fruitlessRounds;
   private int tries;
   private boolean gained;
-  private boolean verifying;
 
   Comparison(
       Env env, MemberList list, Pulls pulls, PeerId source, Gossip.Source kind, Listener listener) {
@@ -72,6 +64,7 @@ final class Comparison {
     this.source = source;
     this.kind = kind;
     this.listener = listener;
+    intake = new Intake(env, list, pulls);
     deadlineMs = env.clock().nowMs() + MAX_DURATION_MS;
     ranges.add(Range.getDefaultInstance());
     next(Notices.newBuilder());
@@ -103,7 +96,7 @@ final class Comparison {
   }
 
   void receive(Identity from, Difference answer) {
-    if (verifying || !from.peer().equals(source) || answer.getRound() != request.getRound()) {
+    if (intake.isBusy() || !from.peer().equals(source) || answer.getRound() != request.getRound()) {
       return;
     }
     Malformed.unless(
@@ -118,37 +111,19 @@ final class Comparison {
       wants.add(new Want(notices.getPositions(i), notices.getTags(i), notices.getVersions(i)));
     }
     cancel();
-    verify(answer.getEntries(), 0, Notices.newBuilder());
+    intake.take(source, answer.getEntries(), kind, this::taken);
   }
 
-  private void verify(Entries page, int from, Notices.Builder again) {
-    Entries slice =
-        Entries.newBuilder()
-            .addAllEntries(slice(page.getEntriesList(), from))
-            .addAllShortEntries(slice(page.getShortEntriesList(), from))
-            .build();
-    long before = list.roster().digest;
-    try {
-      pulls.take(slice, kind, again);
-    } catch (Malformed e) {
-      env.monitor().event("peer_messages_malformed", source + ": " + e.getMessage());
-      listener.compared(false, gained);
-      return;
-    }
-    if (list.roster().digest != before) {
+  private void taken(boolean sound, boolean changed, Notices.Builder again) {
+    if (changed) {
       gained = true;
       fruitlessRounds = 0;
     }
-    verifying = from + SLICE < Math.max(page.getEntriesCount(), page.getShortEntriesCount());
-    if (verifying) {
-      timer = env.clock().after(0, () -> verify(page, from + SLICE, again));
-    } else {
+    if (sound) {
       next(again);
+    } else {
+      listener.compared(false, gained);
     }
-  }
-
-  private static <T> List<T> slice(List<T> all, int from) {
-    return all.subList(Math.min(from, all.size()), Math.min(from + SLICE, all.size()));
   }
 
   private List<Range> differingParts(List<Range> splits) {
@@ -199,6 +174,7 @@ final class Comparison {
   }
 
   void cancel() {
+    intake.cancel();
     if (timer != null) {
       timer.cancel();
     }

@@ -42,7 +42,7 @@ final class Contacts {
           Listing listing = list.verify(entry);
           remembered.add(listing);
           if (find(listing.peer()) == null) {
-            add(listing.member);
+            add(listing.member());
           }
         }
       }
@@ -94,7 +94,7 @@ final class Contacts {
     remembered = choose();
     if (!remembered.isEmpty()) {
       var entries = MembersMessage.Entries.newBuilder();
-      remembered.forEach(listing -> entries.addEntries(listing.entry));
+      remembered.forEach(listing -> entries.addEntries(listing.entry()));
       ByteString saved = entries.build().toByteString();
       // If this fails, the peers saved before are still there.
       env.disk().write(List.of(new Disk.Change(TABLE, ByteString.EMPTY, saved)), _ -> {});
@@ -117,14 +117,14 @@ final class Contacts {
     for (Listing old : remembered) {
       if (chosen.size() < REMEMBERED
           && list.get(old.peer()) == null
-          && env.trust().admits(old.member.identity())) {
+          && env.trust().admits(old.member().identity())) {
         chosen.add(old);
       }
     }
     Roster roster = list.roster();
     for (int i = 0; i < roster.size - roster.live && chosen.size() < REMEMBERED; i++) {
       Listing gone = roster.at(i, false);
-      if (isDialable(gone.member) && !gone.peer().equals(env.self().peer())) {
+      if (isDialable(gone.member()) && !gone.peer().equals(env.self().peer())) {
         chosen.add(gone.withVerdict(List.of()));
       }
     }

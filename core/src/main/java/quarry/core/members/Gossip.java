@@ -19,6 +19,8 @@ final class Gossip {
   private static final byte ANNOUNCEMENT_BURST = 127;
   private static final long ANNOUNCEMENT_REFILL_MS = 2000;
   private static final long REFUTATION_GAP_MS = 1000;
+  private static final int MISSES_THAT_SHOW_ABSENCE = 32;
+  private static final long MISSES_APART_MS = 3000;
 
   /** How an entry came, which decides how far a verdict in it is believed. */
   enum Source {
@@ -37,6 +39,9 @@ final class Gossip {
     void announced();
 
     void foundBuried();
+
+    /** More peers have died unknown to this one than it could confirm one by one. */
+    void missedDeaths();
   }
 
   private final Env env;
@@ -48,6 +53,8 @@ final class Gossip {
   private @Nullable Listing self;
   private long incarnationToBeat;
   private boolean refutedLately;
+  private int missedInARow;
+  private long lastMissedMs;
 
   Gossip(Env env, MemberList list, Probes probes, Listener listener) {
     this.env = env;
@@ -59,7 +66,7 @@ final class Gossip {
 
   void start(Member.Presence presence) {
     self = list.get(env.self().peer());
-    if (self == null || !self.member.presence().equals(presence)) {
+    if (self == null || !self.member().presence().equals(presence)) {
       announce(presence, false);
     }
   }
@@ -105,7 +112,6 @@ final class Gossip {
   }
 
   void accept(List<Entry> entries, Source source) {
-
     for (Entry entry : entries) {
       accept(list.verify(entry), source);
     }
@@ -120,7 +126,7 @@ final class Gossip {
     if (held != null
         && held.version >= offered.version
         && held.fingerprint != offered.fingerprint) {
-      Outbox.sendEntries(env, from, List.of(held.entry));
+      Outbox.sendEntries(env, from, List.of(held.entry()));
     }
   }
 
@@ -134,7 +140,9 @@ final class Gossip {
       return;
     }
     boolean isNewIncarnation = held == null || offered.incarnation() > held.incarnation();
-    if (source == Source.NEWS && isNewIncarnation && !announcements.take(offered.member.owner())) {
+    if (source == Source.NEWS
+        && isNewIncarnation
+        && !announcements.take(offered.member().owner())) {
       return;
     }
     if (offered.witnesses == 0) {
@@ -157,7 +165,7 @@ final class Gossip {
 
   private boolean hasRevokedWitness(Listing listing) {
     return env.trust().charter().getBody().getRevokedCount() > 0
-        && Listing.witnessesOf(listing.entry).stream()
+        && Listing.witnessesOf(listing.entry()).stream()
             .map(witness -> env.trust().signatures().identify(witness.getSigner()))
             .anyMatch(env.trust()::isRevoked);
   }
@@ -173,10 +181,27 @@ final class Gossip {
           }
           if (outcome == Probes.Outcome.SILENT) {
             bury(buried);
+            if (!isWeak(buried)) {
+              noteMissedDeath();
+            }
           } else if (outcome == Probes.Outcome.ANSWERED) {
-            Outbox.sendEntries(env, buried.peer(), List.of(buried.entry));
+            missedInARow = 0;
+            Outbox.sendEntries(env, buried.peer(), List.of(buried.entry()));
           }
         });
+  }
+
+  /**
+   * Verdicts that keep proving true are not from the far side of a partition, and there may be
+   * thousands more of them.
+   */
+  private void noteMissedDeath() {
+    long nowMs = env.clock().nowMs();
+    missedInARow = nowMs - lastMissedMs > MISSES_APART_MS ? 1 : missedInARow + 1;
+    lastMissedMs = nowMs;
+    if (missedInARow == MISSES_THAT_SHOW_ABSENCE) {
+      listener.missedDeaths();
+    }
   }
 
   void bury(Listing buried) {
@@ -205,7 +230,7 @@ final class Gossip {
     }
     refutedLately = true;
     env.monitor().count("members_refutations", 1);
-    announce(own.member.presence(), !own.alive);
+    announce(own.member().presence(), !own.alive);
     env.clock()
         .after(
             REFUTATION_GAP_MS,

@@ -100,7 +100,7 @@ final class Inquiries {
     List<PeerId> left = new ArrayList<>(neighbours);
     while (!left.isEmpty() && chosen.size() < WITNESSES_ASKED) {
       Listing next = list.get(left.remove(env.random().nextInt(left.size())));
-      if (next != null && !next.peer().equals(suspect) && owners.add(next.member.owner())) {
+      if (next != null && !next.peer().equals(suspect) && owners.add(next.member().owner())) {
         chosen.add(next.peer());
       }
     }
@@ -118,7 +118,7 @@ final class Inquiries {
       return;
     }
     if (suspect.version > 2 * question.getIncarnation()) {
-      Outbox.sendEntries(env, asker.peer(), List.of(suspect.entry));
+      Outbox.sendEntries(env, asker.peer(), List.of(suspect.entry()));
     }
     // Only an incarnation that it knows, or a liar could gather testimony against a future one.
     if (suspect.incarnation() != question.getIncarnation()) {

@@ -27,6 +27,12 @@ final class Link {
   /** Whether it says that it has the list. */
   boolean settled;
 
+  /** How many entries it last said that a large list has. */
+  int listSize;
+
+  /** Whether the other end opened it as a shortcut. */
+  boolean optional;
+
   boolean wantedThere;
   boolean suspected;
   int reopenings;

@@ -21,6 +21,12 @@ final class Links {
   static final int MAX_LINKS = 24;
 
   private static final int MAX_LINKS_PER_OWNER = 4;
+
+  /**
+   * Each link costs about 300 bytes a second in a large grid, and chance would bring some peers 10.
+   */
+  private static final int MAX_OPTIONAL = 4;
+
   private static final int OTHERS_NAMED = 3;
   private static final int MAX_REOPENINGS = 2;
   private static final int AVOIDED_PEERS = 16;
@@ -103,9 +109,12 @@ final class Links {
     Beat.Builder beat =
         listener
             .newBeat()
-            .setSelf(gossip.self().entry)
+            .setSelf(gossip.self().entry())
             .setOpens(opens)
             .setWanted(link.purpose != Purpose.NONE);
+    if (list.roster().size > Portions.WORTH_SHARING) {
+      beat.setListSize(list.roster().size).setOptional(link.purpose == Purpose.SHORTCUT);
+    }
     Outbox.send(env, link.peer, MembersMessage.newBuilder().setBeat(beat));
   }
 
@@ -135,7 +144,12 @@ final class Links {
             beat.getOpens() ? list.sample(OTHERS_NAMED, Contacts::isDialable) : List.of());
         return null;
       }
+      if (beat.getOptional() && links.stream().filter(l -> l.optional).count() >= MAX_OPTIONAL) {
+        part(from.peer(), List.of());
+        return null;
+      }
       link = new Link(from.peer(), Purpose.NONE);
+      link.optional = beat.getOptional();
       links.add(link);
     } else if (!link.isOpen() && link.purpose != Purpose.VISIT) {
       doubt.contacted(true);
@@ -146,6 +160,7 @@ final class Links {
     link.beatMs = Math.clamp(beat.getPeriodMs(), MIN_BEAT_MS, MAX_BEAT_MS);
     link.wantedThere = beat.getWanted();
     link.settled = beat.getSettled();
+    link.listSize = beat.hasSelf() ? Math.max(0, beat.getListSize()) : link.listSize;
     if (beat.getOpens()) {
       introduce(link, false);
     } else if (link.purpose == Purpose.NONE) {
@@ -164,7 +179,7 @@ final class Links {
     for (Member other : others) {
       Listing listing = list.get(other.peer());
       if (listing != null) {
-        part.addOthers(listing.entry);
+        part.addOthers(listing.entry());
       }
     }
     Outbox.send(env, peer, MembersMessage.newBuilder().setPart(part));

@@ -32,9 +32,7 @@ final class Listing {
   private static final int MAX_ADDRESS_CHARS = 300;
   private static final int MAX_RELAYS = 8;
   private static final long MAX_INCARNATION = 1L << 60;
-
-  final Entry entry;
-  final Member member;
+  private static final byte[] NOT_PACKED = {};
 
   /** Where the owner stands in the list. All of an owner's machines share it. */
   final long position;
@@ -47,23 +45,56 @@ final class Listing {
 
   final int witnesses;
   final boolean alive;
+  final boolean steady;
   final long fingerprint;
   final long campusBit;
 
+  private final PeerId peer;
+
+  /** The encoded entry of a {@link #packed} listing, which has none of the fields below. */
+  private final byte[] encoded;
+
+  private final @Nullable Entry entry;
+  private final @Nullable Member member;
   private @Nullable ShortEntry shortEntry;
 
   private Listing(Entry entry, Member member, int witnesses) {
-    this.entry = entry;
-    this.member = member;
+    this(entry, member, witnesses, NOT_PACKED);
+  }
+
+  private Listing(Entry entry, Member member, int witnesses, byte[] encoded) {
+    this.encoded = encoded;
+    this.entry = encoded.length == 0 ? entry : null;
+    this.member = encoded.length == 0 ? member : null;
     this.witnesses = witnesses;
+    peer = member.peer();
     position = positionOf(member.owner());
-    tag = tagOf(member.peer());
+    tag = tagOf(peer);
     version = 2 * entry.getAnnouncement().getIncarnation() + (witnesses > 0 ? 1 : 0);
     alive = witnesses == 0 && !entry.getAnnouncement().getLeft();
+    steady = member.presence().steady();
     // Leaves out who testified, so that two verdicts on one death make equal lists.
     fingerprint =
         Hasher.of("listing 1").add(entry.getSignature().getBytes()).add(version).hash().a();
     campusBit = campusBit(member.identity().campus());
+  }
+
+  /** The same in under half the memory. It takes microseconds to give its entry or its member. */
+  Listing packed() {
+    Entry whole = entry();
+    return new Listing(whole, member(), witnesses, whole.toByteArray());
+  }
+
+  Entry entry() {
+    try {
+      return entry != null ? entry : Entry.parseFrom(encoded);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("an entry that this peer encoded cannot be read", e);
+    }
+  }
+
+  Member member() {
+    return member != null ? member : memberOf(entry());
   }
 
   static Listing announce(Signer signer, Member.Presence presence, long incarnation, boolean left) {
@@ -97,16 +128,19 @@ final class Listing {
       Identity signer = signatures.signer(silence(who.peer(), said.getIncarnation()), witness);
       Malformed.unless(owners.add(signer.owner()), "an owner testifies twice");
     }
-    return new Listing(entry, member(who, said), owners.size());
+    return new Listing(entry, memberOf(who, said), owners.size());
   }
 
   /** For an entry that this peer has verified and kept on its own disk. */
   static Listing verifiedBefore(Entry entry) {
-    Identity who = Identity.of(entry.getSignature().getSigner());
-    return new Listing(entry, member(who, entry.getAnnouncement()), witnessesOf(entry).size());
+    return new Listing(entry, memberOf(entry), witnessesOf(entry).size());
   }
 
-  private static Member member(Identity who, Announcement said) {
+  private static Member memberOf(Entry entry) {
+    return memberOf(Identity.of(entry.getSignature().getSigner()), entry.getAnnouncement());
+  }
+
+  private static Member memberOf(Identity who, Announcement said) {
     List<PeerId> relays = List.copyOf(said.getRelaysList().stream().map(PeerId::from).toList());
     return new Member(who, new Member.Presence(said.getAddress(), relays, said.getSteady()));
   }
@@ -146,18 +180,22 @@ final class Listing {
   /** This announcement under the verified testimonies of different owners, or under none. */
   Listing withVerdict(Collection<Signature> testimonies) {
     ByteString verdict = Verdict.newBuilder().addAllWitnesses(testimonies).build().toByteString();
-    return new Listing(entry.toBuilder().setVerdict(verdict).build(), member, testimonies.size());
+    return new Listing(
+        entry().toBuilder().setVerdict(verdict).build(), member(), testimonies.size());
   }
 
   /** Credentials are most of an entry, and a peer that has the list has them already. */
   ShortEntry shortEntry() {
-    if (shortEntry == null) {
-      var builder = ShortEntry.newBuilder().setAnnouncement(entry.getAnnouncement());
-      builder.addSignatures(shorten(entry.getSignature()));
-      witnessesOf(entry).forEach(witness -> builder.addSignatures(shorten(witness)));
-      shortEntry = builder.build();
+    if (shortEntry != null) {
+      return shortEntry;
     }
-    return shortEntry;
+    Entry whole = entry();
+    var builder = ShortEntry.newBuilder().setAnnouncement(whole.getAnnouncement());
+    builder.addSignatures(shorten(whole.getSignature()));
+    witnessesOf(whole).forEach(witness -> builder.addSignatures(shorten(witness)));
+    ShortEntry built = builder.build();
+    shortEntry = entry == null ? null : built;
+    return built;
   }
 
   private static ShortSignature shorten(Signature signature) {
@@ -178,7 +216,7 @@ final class Listing {
         return null;
       }
       signatures.add(
-          signer.entry.getSignature().toBuilder().setBytes(signature.getBytes()).build());
+          signer.entry().getSignature().toBuilder().setBytes(signature.getBytes()).build());
     }
     return Entry.newBuilder()
         .setAnnouncement(entry.getAnnouncement())
@@ -188,7 +226,7 @@ final class Listing {
   }
 
   PeerId peer() {
-    return member.peer();
+    return peer;
   }
 
   long incarnation() {

@@ -72,7 +72,7 @@ final class Lookups implements Network {
     Listing listing = list.get(PeerId.from(key));
     Found.Builder found = Found.newBuilder().setPeer(key);
     if (listing != null) {
-      found.setEntry(listing.entry);
+      found.setEntry(listing.entry());
     }
     if (answers.take(asker.owner())) {
       Outbox.send(env, asker.peer(), MembersMessage.newBuilder().setFound(found));

@@ -106,8 +106,7 @@ final class MemberList {
     if (old == null ? !makeRoom(listing) : !old.peer().equals(listing.peer())) {
       return false;
     }
-    shared.note(listing);
-    change(listing.position, old, listing);
+    change(listing.position, old, shared.keep(listing));
     return true;
   }
 
@@ -135,8 +134,8 @@ final class MemberList {
 
   private boolean isObsolete(Listing listing) {
     return !listing.peer().equals(env.self().peer())
-        && (env.trust().isRevoked(listing.member.identity())
-            || (!listing.alive && env.trust().isExpired(listing.member.identity())));
+        && (env.trust().isRevoked(listing.member().identity())
+            || (!listing.alive && env.trust().isExpired(listing.member().identity())));
   }
 
   /** Drops the revoked, and the gone whose certificates have expired, from part of the list. */
@@ -162,7 +161,7 @@ final class MemberList {
 
   private void countLive(@Nullable Listing listing, int change) {
     if (listing != null && listing.alive) {
-      String campus = listing.member.identity().campus();
+      String campus = listing.member().identity().campus();
       if (liveByCampus.merge(campus, change, Integer::sum) == 0) {
         liveByCampus.remove(campus);
       }
@@ -174,13 +173,13 @@ final class MemberList {
     int tries = 4 * Math.min(count, roster.live) + 4;
     while (tries-- > 0 && drawn.size() < count && roster.live > 1) {
       List<Listing> machines = roster.liveOwner(env.random().nextInt(roster.liveOwners));
-      draw(machines.get(env.random().nextInt(machines.size())).member, wanted, drawn);
+      draw(machines.get(env.random().nextInt(machines.size())).member(), wanted, drawn);
     }
     // Few are wanted or few are left, so look in order. That finds all of them in a small grid.
     if (drawn.size() < count && roster.live > 1) {
       int first = env.random().nextInt(roster.live);
       for (int i = 0; i < Math.min(roster.live, MAX_SAMPLE_WALK) && drawn.size() < count; i++) {
-        draw(roster.at((first + i) % roster.live, true).member, wanted, drawn);
+        draw(roster.at((first + i) % roster.live, true).member(), wanted, drawn);
       }
     }
     return drawn;

@@ -132,7 +132,7 @@ public final class Membership {
 
   /** Tells the grid of a new address, new relays or a change in steadiness. */
   public void announce(Member.Presence presence) {
-    if (running && !presence.equals(gossip.self().member.presence())) {
+    if (running && !presence.equals(gossip.self().member().presence())) {
       gossip.announce(presence, false);
     }
   }
@@ -149,6 +149,8 @@ public final class Membership {
       case ENTRIES -> pulls.receive(from, message.getEntries());
       case COMPARE -> repair.answer(from, message.getCompare());
       case DIFFERENCE -> repair.receive(from, message.getDifference());
+      case PORTION_WANT -> repair.answer(from, message.getPortionWant());
+      case PORTION -> repair.receive(from, message.getPortion());
       case SEEK -> lookups.answer(from, message.getSeek());
       case FOUND -> lookups.receive(peer, message.getFound());
       case PING -> Outbox.send(env, peer, MembersMessage.newBuilder().setPong(message.getPing()));
@@ -183,6 +185,7 @@ public final class Membership {
     if (running) {
       probes.unreachable(peer);
       links.unreachable(peer);
+      repair.unreachable(peer);
     }
   }
 
@@ -191,7 +194,7 @@ public final class Membership {
    */
   public void leave(Runnable done) {
     if (running) {
-      gossip.announce(gossip.self().member.presence(), true);
+      gossip.announce(gossip.self().member().presence(), true);
       contacts.save();
       saveList();
       running = false;
@@ -333,6 +336,13 @@ public final class Membership {
     public void foundBuried() {
       if (env.clock().nowMs() < awayUntilMs && repair.settled()) {
         awayUntilMs = Long.MIN_VALUE;
+        repair.unsettle();
+      }
+    }
+
+    @Override
+    public void missedDeaths() {
+      if (repair.settled()) {
         repair.unsettle();
       }
     }

@@ -88,7 +88,7 @@ final class Picker implements Roster.Search {
 
   @Override
   public void offer(Listing listing) {
-    Member member = listing.member;
+    Member member = listing.member();
     String campus = member.identity().campus();
     if ((due.isEmpty() || due.contains(campus))
         && !owners.contains(member.owner())

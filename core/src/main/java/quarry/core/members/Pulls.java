@@ -70,7 +70,7 @@ final class Pulls {
     for (int i = from; i < to; i++) {
       Listing listing = list.roster().get(wants.getPositions(i), wants.getTags(i));
       if (listing != null && wants.getVersions(i) == 0) {
-        page.addEntries(listing.entry);
+        page.addEntries(listing.entry());
       } else if (listing != null) {
         page.addShortEntries(listing.shortEntry());
       }

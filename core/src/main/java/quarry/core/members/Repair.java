@@ -2,6 +2,7 @@ package quarry.core.members;
 
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
+import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.wire.MembersMessage;
 
@@ -28,6 +29,7 @@ final class Repair {
   private final Runnable changed;
   private final Ration answers;
   private @Nullable Comparison running;
+  private @Nullable Portions portions;
   private boolean settled;
   private long unsettledSinceMs;
   private long comparedMs;
@@ -63,7 +65,7 @@ final class Repair {
   }
 
   void tick() {
-    if (!settled && running == null && env.clock().nowMs() - unsettledSinceMs >= SETTLES_ALONE_MS) {
+    if (!settled && !isBusy() && env.clock().nowMs() - unsettledSinceMs >= SETTLES_ALONE_MS) {
       settled = true;
       changed.run();
     }
@@ -72,7 +74,7 @@ final class Repair {
   /** A neighbour has said what its list is like. */
   void consider(Link link, MembersMessage.Beat beat) {
     boolean catchesUp = !settled && beat.getSettled();
-    if (running != null) {
+    if (isBusy()) {
       return;
     }
     if (beat.getListDigest() == list.roster().digest) {
@@ -82,17 +84,29 @@ final class Repair {
         settled = true;
         changed.run();
       }
+    } else if (catchesUp && link.listSize - list.roster().size > Portions.WORTH_SHARING) {
+      PeerId guide = link.peer;
+      portions = new Portions(env, list, pulls, guide, link.listSize, () -> compare(guide, true));
     } else if (catchesUp || (isDue(link) && (beat.getSettled() || list.isSmall()))) {
-      env.monitor().count("members_comparisons", 1);
-      running =
-          new Comparison(
-              env,
-              list,
-              pulls,
-              link.peer,
-              catchesUp ? Gossip.Source.CATCH_UP : Gossip.Source.REPAIR,
-              (complete, gained) -> compared(catchesUp, complete, gained));
+      compare(link.peer, catchesUp);
     }
+  }
+
+  private boolean isBusy() {
+    return running != null || portions != null;
+  }
+
+  private void compare(PeerId source, boolean catchesUp) {
+    env.monitor().count("members_comparisons", 1);
+    portions = null;
+    running =
+        new Comparison(
+            env,
+            list,
+            pulls,
+            source,
+            catchesUp ? Gossip.Source.CATCH_UP : Gossip.Source.REPAIR,
+            (complete, gained) -> compared(catchesUp, complete, gained));
   }
 
   private void compared(boolean caughtUp, boolean complete, boolean gained) {
@@ -128,6 +142,25 @@ final class Repair {
   void receive(Identity from, MembersMessage.Difference difference) {
     if (running != null) {
       running.receive(from, difference);
+    }
+  }
+
+  void answer(Identity asker, MembersMessage.Span span) {
+    if (answers.take(asker.owner())) {
+      var portion = Portions.answer(span, list.roster());
+      Outbox.send(env, asker.peer(), MembersMessage.newBuilder().setPortion(portion));
+    }
+  }
+
+  void receive(Identity from, MembersMessage.Entries portion) {
+    if (portions != null) {
+      portions.receive(from.peer(), portion);
+    }
+  }
+
+  void unreachable(PeerId peer) {
+    if (portions != null) {
+      portions.passOver(peer);
     }
   }
 }

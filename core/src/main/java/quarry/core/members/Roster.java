@@ -60,8 +60,8 @@ final class Roster {
         alive++;
         owners += last == null || last.position != listing.position ? 1 : 0;
         last = listing;
-        steady |= listing.member.presence().steady() ? listing.campusBit : 0;
-        casual |= listing.member.presence().steady() ? 0 : listing.campusBit;
+        steady |= listing.steady ? listing.campusBit : 0;
+        casual |= listing.steady ? 0 : listing.campusBit;
       }
     }
     digest = sum;
@@ -281,7 +281,7 @@ final class Roster {
     for (Listing listing : byDistance) {
       if (listing.alive
           && (listing.campusBit & search.campuses()) != 0
-          && listing.member.presence().steady() == search.steady()) {
+          && listing.steady == search.steady()) {
         search.offer(listing);
       }
     }

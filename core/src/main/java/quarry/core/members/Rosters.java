@@ -29,6 +29,10 @@ public final class Rosters {
   private static final int VERSIONS_KEPT = 12;
 
   private static final int MAX_SAVED_LISTS = 2048;
+
+  /** Packing costs time at every look-up, and would save a shorter list under 1 MB. */
+  private static final int PACKED_FROM = 1024;
+
   private static final Listing[] NONE = {};
 
   /** Each peer's latest listings, the newest first. */
@@ -90,11 +94,17 @@ public final class Rosters {
   Listing verify(Entry entry, Signatures signatures) {
     PeerId peer = PeerId.from(entry.getSignature().getSigner().getMachineKey());
     for (Listing seen : known.getOrDefault(peer, NONE)) {
-      if (seen.entry.equals(entry)) {
+      if (seen.entry().equals(entry)) {
         return seen;
       }
     }
-    return Listing.verify(entry, signatures);
+    // The entries of a long list would only push others out of the cache.
+    return Listing.verify(entry, packs() ? signatures.forgetful() : signatures);
+  }
+
+  /** Lists that share their entries gain more from that, and are better off with them parsed. */
+  private boolean packs() {
+    return lists == 1 && known.size() >= PACKED_FROM;
   }
 
   /** The listing that this stands for, if it has been verified before. */
@@ -113,7 +123,14 @@ public final class Rosters {
     return seen == null ? null : seen[0];
   }
 
-  void note(Listing listing) {
+  /** The form in which a list should hold the listing. */
+  Listing keep(Listing listing) {
+    Listing kept = packs() ? listing.packed() : listing;
+    note(kept);
+    return kept;
+  }
+
+  private void note(Listing listing) {
     Listing[] seen = lists == 1 ? NONE : known.getOrDefault(listing.peer(), NONE);
     if (!Arrays.asList(seen).contains(listing)) {
       Listing[] more = new Listing[Math.min(VERSIONS_KEPT, seen.length + 1)];

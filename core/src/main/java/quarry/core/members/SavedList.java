@@ -23,6 +23,9 @@ final class SavedList {
   private static final int PART_DEPTH = 2;
   private static final long MIN_GAP_MS = 10_000;
 
+  /** A long list is not held in memory a second time while it is written. */
+  private static final long BATCH_BYTES = 1 << 20;
+
   /** It is saved again once one entry in so many has changed. */
   private static final int STALE_ONE_IN = 8;
 
@@ -72,7 +75,7 @@ final class SavedList {
   /** What the list has already has come from a neighbour just now. */
   private void restore(Entry entry) {
     Listing listing = Listing.verifiedBefore(entry);
-    if (list.get(listing.peer()) == null && env.trust().admits(listing.member.identity())) {
+    if (list.get(listing.peer()) == null && env.trust().admits(listing.member().identity())) {
       list.put(listing);
     }
   }
@@ -80,28 +83,50 @@ final class SavedList {
   void saveIfDue() {
     if ((list.changes() - savedAtChanges) * STALE_ONE_IN > list.roster().size
         && env.clock().nowMs() >= nextSaveMs) {
-      save();
+      save(BATCH_BYTES);
     }
   }
 
+  /** In one write, since the peer may be about to stop. */
   void save() {
-    if (loading || !list.isWorthSaving()) {
-      return;
+    save(Long.MAX_VALUE);
+  }
+
+  private void save(long batchBytes) {
+    if (!loading && list.isWorthSaving()) {
+      savedAtChanges = list.changes();
+      nextSaveMs = env.clock().nowMs() + MIN_GAP_MS;
+      write(0, batchBytes);
     }
-    savedAtChanges = list.changes();
-    nextSaveMs = env.clock().nowMs() + MIN_GAP_MS;
+  }
+
+  private void write(int first, long batchBytes) {
     List<Disk.Change> records = new ArrayList<>();
-    for (long part = 0; part < PARTS; part++) {
-      Entries.Builder entries = Entries.newBuilder();
-      list.roster()
-          .range(PART_DEPTH, part << (Long.SIZE - Byte.SIZE))
-          .forEach(listing -> entries.addEntries(listing.entry));
-      ByteString bytes = entries.build().toByteString();
-      ByteString key = ByteString.copyFrom(new byte[] {(byte) part});
-      records.add(new Disk.Change(TABLE, key, checksum(bytes).concat(bytes)));
+    for (long bytes = 0; bytes < batchBytes && first + records.size() < PARTS; ) {
+      int part = first + records.size();
+      ByteString record = record(part);
+      bytes += record.size();
+      records.add(new Disk.Change(TABLE, ByteString.copyFrom(new byte[] {(byte) part}), record));
     }
-    // If this fails, the copy before it is still there.
-    env.disk().write(records, _ -> {});
+    int next = first + records.size();
+    // If this fails, the parts before it are still there.
+    env.disk()
+        .write(
+            records,
+            written -> {
+              if (written && next < PARTS) {
+                write(next, batchBytes);
+              }
+            });
+  }
+
+  private ByteString record(long part) {
+    Entries.Builder entries = Entries.newBuilder();
+    list.roster()
+        .range(PART_DEPTH, part << (Long.SIZE - Byte.SIZE))
+        .forEach(listing -> entries.addEntries(listing.entry()));
+    ByteString bytes = entries.build().toByteString();
+    return checksum(bytes).concat(bytes);
   }
 
   /** With the root key in it, another cooperative's list counts as damaged. */

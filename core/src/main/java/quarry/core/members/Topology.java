@@ -83,8 +83,8 @@ final class Topology {
 
   /** Nobody could reach such a peer yet, so watching it would bury it. */
   private boolean isFindingRelays(Listing listing) {
-    return !Contacts.isDialable(listing.member)
-        && listing.member.presence().relays().isEmpty()
+    return !Contacts.isDialable(listing.member())
+        && listing.member().presence().relays().isEmpty()
         && Math.abs(env.clock().wallMs() - listing.incarnation()) < FINDS_RELAYS_MS;
   }
 

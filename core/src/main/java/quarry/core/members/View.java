@@ -12,7 +12,7 @@ record View(MemberList list, Contacts contacts, Links links, Repair repair) impl
   @Override
   public @Nullable Member find(PeerId peer) {
     Listing listing = list.get(peer);
-    return listing == null ? contacts.find(peer) : listing.member;
+    return listing == null ? contacts.find(peer) : listing.member();
   }
 
   @Override
@@ -36,7 +36,7 @@ record View(MemberList list, Contacts contacts, Links links, Repair repair) impl
     list.roster()
         .forEach(listing -> {
           if (listing.alive) {
-            live.add(listing.member);
+            live.add(listing.member());
           }
         });
     return live;

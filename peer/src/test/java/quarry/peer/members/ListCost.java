@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import quarry.core.identity.Certificates;
@@ -38,6 +40,7 @@ final class ListCost {
   private final Charter charter =
       Certificates.charter(root, Certificates.newCharter(root.publicKey(), "cost").build());
   private final ArrayDeque<Letter> mail = new ArrayDeque<>();
+  private final Still joinersClock = new Still();
 
   private ListCost() {}
 
@@ -67,18 +70,20 @@ final class ListCost {
     long longestNs = 0;
     long bytes = 0;
     while (!joiner.members().settled()) {
-      Letter letter = mail.remove();
       long beganNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-      var message = Message.parseFrom(letter.bytes()).getMembers();
-      if (letter.toJoiner()) {
-        joiner.receive(first.identity(), message);
-        long tookNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - beganNs;
-        totalNs += tookNs;
-        longestNs = Math.max(longestNs, tookNs);
+      Letter letter = mail.poll();
+      if (letter == null) {
+        joinersClock.runNextTimer();
+      } else if (letter.toJoiner()) {
+        joiner.receive(first.identity(), Message.parseFrom(letter.bytes()).getMembers());
         bytes += letter.bytes().size();
       } else {
-        source.receive(last.identity(), message);
+        source.receive(last.identity(), Message.parseFrom(letter.bytes()).getMembers());
+        continue;
       }
+      long tookNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - beganNs;
+      totalNs += tookNs;
+      longestNs = Math.max(longestNs, tookNs);
     }
     System.out.printf(
         "joined with %d MB and %d ms of CPU, at most %d ms at a time%n",
@@ -118,7 +123,7 @@ final class ListCost {
   }
 
   private Env env(Signer self, Signer other, boolean toJoiner) {
-    Still still = new Still();
+    Still still = toJoiner ? new Still() : joinersClock;
     var signatures = new Signatures(root.publicKey(), Ed25519Key.VERIFIER, 4096);
     return new Env(
         self,
@@ -135,11 +140,23 @@ final class ListCost {
         still);
   }
 
-  /** Surroundings in which no timer fires and nothing is stored or counted. */
+  /** Surroundings in which timers fire only when told to, and nothing is stored or counted. */
   private static final class Still implements Clock, Disk, Monitor {
+    private record Due(long atMs, Runnable action) {}
+
+    private final PriorityQueue<Due> timers =
+        new PriorityQueue<>(Comparator.comparingLong(Due::atMs));
+    private long nowMs;
+
+    void runNextTimer() {
+      Due next = timers.remove();
+      nowMs = next.atMs;
+      next.action.run();
+    }
+
     @Override
     public long nowMs() {
-      return System.nanoTime() / 1_000_000;
+      return nowMs;
     }
 
     @Override
@@ -149,7 +166,9 @@ final class ListCost {
 
     @Override
     public Timer after(long delayMs, Runnable action) {
-      return () -> {};
+      Due due = new Due(nowMs + delayMs, action);
+      timers.add(due);
+      return () -> timers.remove(due);
     }
 
     @Override

@@ -10,8 +10,8 @@ import quarry.sim.world.SimNetwork.Traffic;
 import quarry.sim.world.World;
 
 /**
- * What the honest peers sent and received over a stretch of time, and their links at its end.
- * Newcomers and those that went are left out.
+ * What the honest peers sent and received over a stretch of time, and their links at its end. Those
+ * that went are left out, and so are newcomers, even if they began to copy the list before.
  */
 public record NetworkLoad(Spread messagesPerS, Spread bytesPerS, Spread links) {
   private record Use(Traffic before, Traffic after) {}
@@ -20,7 +20,9 @@ public record NetworkLoad(Spread messagesPerS, Spread bytesPerS, Spread links) {
   public static NetworkLoad over(Grid grid, long durationMs) {
     World world = grid.world();
     Map<Host, Traffic> before = new LinkedHashMap<>();
-    grid.hosts().forEach(host -> before.put(host, world.network().traffic(host.machine())));
+    grid.hosts().stream()
+        .filter(host -> host.peer().membership().members().settled())
+        .forEach(host -> before.put(host, world.network().traffic(host.machine())));
     world.runFor(durationMs);
     List<Use> uses =
         before.entrySet().stream()

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -16,6 +17,7 @@ import quarry.core.kernel.Env;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
 import quarry.core.members.Membership;
+import quarry.core.members.Rosters;
 import quarry.model.Malformed;
 import quarry.sim.world.Machine;
 import quarry.sim.world.Program;
@@ -32,6 +34,9 @@ final class MemberGrid {
 
   /** Runs at each boot, before the start. */
   BiConsumer<Machine, Membership> beforeStart = (_, _) -> {};
+
+  /** Where a machine keeps its list at each boot. */
+  Function<Machine, Rosters> storage = Machine::rosters;
 
   private final Map<Machine, Membership> memberships = new HashMap<>();
 
@@ -81,7 +86,7 @@ final class MemberGrid {
 
   void boot(Machine machine, Supplier<Member.Presence> presence, List<Member> contacts) {
     machine.boot(env -> {
-      Membership membership = new Membership(env, machine.rosters());
+      Membership membership = new Membership(env, storage.apply(machine));
       memberships.put(machine, membership);
       beforeStart.accept(machine, membership);
       membership.start(presence.get(), contacts);

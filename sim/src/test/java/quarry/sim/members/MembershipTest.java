@@ -282,12 +282,40 @@ class MembershipTest {
   }
 
   @Test
+  void aPeerThatMissedHundredsOfDeathsLearnsThemAllAtOnce() {
+    MemberGrid grid = MemberGrid.converged(1, 900);
+    Machine behind = grid.machine(0);
+    List<Machine> others = grid.where(machine -> machine.index() > 0 && machine.index() < 600);
+    // It answers pings and so is never buried, like a peer whose watchers are among the dead.
+    var deafness =
+        grid.world
+            .network()
+            .filter((_, to, message) ->
+                !to.equals(behind)
+                    || !(message.getMembers().hasEntries()
+                        || message.getMembers().hasDifference()));
+    grid.where(machine -> machine.index() >= 600).forEach(Machine::powerOff);
+    assertThat(grid.world.runUntil(() -> allList(grid, others, 600), 60_000)).isTrue();
+    grid.world.runFor(10_000);
+    assertThat(grid.view(behind).size()).isGreaterThan(850);
+
+    deafness.undo();
+    assertThat(grid.world.runUntil(() -> grid.view(behind).size() < 850, 60_000)).isTrue();
+    assertThat(grid.world.runUntil(() -> grid.agreeInNumber(grid.awake()), 4000)).isTrue();
+  }
+
+  private static boolean allList(MemberGrid grid, List<Machine> machines, int size) {
+    return machines.stream().allMatch(machine -> grid.view(machine).size() == size);
+  }
+
+  @Test
   void anIdlePeerIsCheap() {
     MemberGrid grid = MemberGrid.converged(1, 2000);
     grid.world.network().resetMeters();
     grid.world.runFor(20_000);
     assertThat(grid.awake().stream().map(grid.world.network()::traffic))
         .allMatch(traffic -> traffic.bytes() < 20 * 2000 && traffic.links() <= 24);
+    assertThat(grid.awake()).allMatch(peer -> grid.view(peer).neighbours().size() <= 8);
   }
 
   @Test
