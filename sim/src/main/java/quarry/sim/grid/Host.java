@@ -7,7 +7,6 @@ import quarry.core.Peer;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
-import quarry.core.members.Member;
 import quarry.sim.liars.FalseGateway;
 import quarry.sim.world.Machine;
 import quarry.sim.world.Program;
@@ -119,8 +118,7 @@ public final class Host {
 
       @Override
       public boolean canDial(Machine other) {
-        Member known = started.membership().members().find(other.id());
-        return known != null && known.presence().address().equals(other.address());
+        return other.isFoundIn(started.membership().members());
       }
     };
   }

@@ -114,6 +114,11 @@ public final class Order {
     return grid.engine().books(id());
   }
 
+  /** All core time spent on it, over that of the sequential run. */
+  public double workOverSequential() {
+    return (double) books().totals().allUs() / answer.cpuUs();
+  }
+
   public boolean isSaved() {
     return saved;
   }

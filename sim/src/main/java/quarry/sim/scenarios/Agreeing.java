@@ -50,7 +50,7 @@ public record Agreeing(
     Order order = grid.newResearcher(0).submit(spec, settings.collusion());
     grid.finish(LIMIT_MS);
     return grid.report("agreeing")
-        .put("work_over_sequential", 1.0 * order.books().totals().allUs() / order.answer().cpuUs())
+        .put("work_over_sequential", order.workOverSequential())
         .put("redone", grid.world().log().count("work_discredited"));
   }
 }

@@ -55,7 +55,7 @@ public record Audits(Manner manner, double wrongShare, int leavesPerPeer) {
     Order order = grid.newResearcher(0).submit(spec.withSalt(settings.seed()), 0);
     grid.finish(LIMIT_MS);
     return grid.report("audits")
-        .put("work_over_sequential", 1.0 * order.books().totals().allUs() / order.answer().cpuUs())
+        .put("work_over_sequential", order.workOverSequential())
         .put("audits", grid.world().log().count("audits_begun"))
         .put("liar_shunned", grid.world().log().count("lies_proven") > 0 ? 1 : 0);
   }

@@ -11,6 +11,7 @@ import quarry.core.identity.Signer;
 import quarry.core.identity.SigningKey;
 import quarry.core.kernel.Env;
 import quarry.core.members.Member;
+import quarry.core.members.Members;
 import quarry.core.members.Rosters;
 import quarry.model.Hash;
 
@@ -26,6 +27,7 @@ public final class Machine {
   }
 
   final Lane lane;
+  final Clocks clocks;
   final Port port = new Port();
   Runnable afterEvent = () -> {};
 
@@ -46,16 +48,10 @@ public final class Machine {
   private int moves;
   private String address;
 
-  private boolean paused;
-  private SleepClock sleepClock = SleepClock.LEAPS;
-  private long pausedAtUs;
-  private long pausedTotalUs;
-  private long monotonicOffsetUs;
-  private long wallOffsetMs;
-
   Machine(World world, Lane lane, int index, int campus, Cooperative.Owner owner) {
     this.world = world;
     this.lane = lane;
+    clocks = new Clocks(lane);
     this.index = index;
     this.campus = campus;
     this.owner = owner;
@@ -113,6 +109,12 @@ public final class Machine {
   /** This machine as a steady member at its present address, for a list of contacts. */
   public Member member() {
     return new Member(identity(), new Member.Presence(address, List.of(), true));
+  }
+
+  /** Whether the list has this machine at its present address. */
+  public boolean isFoundIn(Members list) {
+    Member known = list.find(id());
+    return known != null && known.presence().address().equals(address);
   }
 
   public SimDisk disk() {
@@ -183,41 +185,37 @@ public final class Machine {
   }
 
   public boolean isPaused() {
-    return paused;
+    return clocks.isPaused();
   }
 
   public boolean isAwake() {
-    return process.alive && !paused;
+    return process.alive && !isPaused();
   }
 
   /** Kills the process. Its links are reset and dials are refused, so others soon hear of it. */
   public void crash() {
     stop();
-    world.network().dropLinks(this, true);
+    world.network().connections.drop(this, true);
   }
 
   /** The machine goes without a word. Others learn of it only from their own timeouts. */
   public void powerOff() {
     stop();
     powered = false;
-    world.network().dropLinks(this, false);
+    world.network().connections.drop(this, false);
   }
 
   /** Freezes the process and its workers. Messages wait for it while their links last. */
   public void pause(SleepClock clock) {
     if (isAwake()) {
-      paused = true;
-      sleepClock = clock;
-      pausedAtUs = lane.nowUs;
+      clocks.pause(clock);
       afterEvent.run();
     }
   }
 
   public void resume() {
-    if (paused) {
-      monotonicOffsetUs = monotonicUs() - lane.nowUs;
-      pausedTotalUs += lane.nowUs - pausedAtUs;
-      paused = false;
+    if (isPaused()) {
+      clocks.resume();
       process.drainLater();
       afterEvent.run();
     }
@@ -225,37 +223,18 @@ public final class Machine {
 
   /** Sets the wall clock forward or back. */
   public void shiftWallClock(long byMs) {
-    wallOffsetMs += byMs;
+    clocks.shiftWall(byMs);
   }
 
   /** Makes the monotonic clock leap. Timers that are set already keep their true times. */
   public void leapClock(long byMs) {
-    monotonicOffsetUs += byMs * 1000;
+    clocks.leap(byMs);
   }
 
   /** Moves to another network: its links die silently, and its old address leads nowhere. */
   public void changeAddress() {
     address = "m" + index + "-" + ++moves + ":1";
-    world.network().dropLinks(this, false);
-  }
-
-  /** How long it has not been paused since the world began. */
-  long awakeUs() {
-    return (paused ? pausedAtUs : lane.nowUs) - pausedTotalUs;
-  }
-
-  long monotonicUs() {
-    boolean still = paused && sleepClock == SleepClock.STANDS_STILL;
-    return (still ? pausedAtUs : lane.nowUs) + monotonicOffsetUs;
-  }
-
-  long wallMs() {
-    return World.START_WALL_MS + lane.nowUs / 1000 + wallOffsetMs;
-  }
-
-  /** By the world's clock, since other lanes ask. */
-  long pausedForUs() {
-    return paused ? world.nowUs() - pausedAtUs : 0;
+    world.network().connections.drop(this, false);
   }
 
   public boolean isPowered() {

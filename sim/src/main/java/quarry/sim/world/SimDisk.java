@@ -83,14 +83,6 @@ public final class SimDisk implements Disk {
     tables = copy(snapshot.tables);
   }
 
-  /** The size of all keys and values. */
-  public long bytes() {
-    return tables.values().stream()
-        .flatMap(rows -> rows.entrySet().stream())
-        .mapToLong(row -> row.getKey().size() + row.getValue().size())
-        .sum();
-  }
-
   /** Of the writes that were not yet reported, some first ones made it and the rest are lost. */
   void loseUnsynced() {
     for (int kept = random.nextInt(unsynced.size() + 1); kept > 0; kept--) {

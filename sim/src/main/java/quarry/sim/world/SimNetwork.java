@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Network;
 import quarry.wire.Message;
@@ -14,16 +13,6 @@ import quarry.wire.Message;
  * a handshake. Messages on one link stay in order unless the {@link Weather} is bad.
  */
 public final class SimNetwork {
-  private static final long DIAL_TIMEOUT_US = 5_000_000;
-
-  /** How long an open link's messages go unanswered before it counts as broken. */
-  private static final long LINK_TIMEOUT_US = 15_000_000;
-
-  /** TCP, TLS and the hellos. */
-  private static final int HANDSHAKE_ROUND_TRIPS = 3;
-
-  private static final long HANDSHAKE_CPU_US = 2000;
-  private static final int HANDSHAKE_BYTES = 2500;
   private static final int FRAME_BYTES = 80;
   private static final long MESSAGE_CPU_US = 200;
 
@@ -54,14 +43,17 @@ public final class SimNetwork {
   /** One machine's messages and bytes, sent and received together, since the meters were reset. */
   public record Traffic(long messages, long bytes, long dials, int peakMessagesPerS, int links) {}
 
+  final Connections connections;
+  Geography geography = Geography.CAMPUSES;
+
   private final World world;
   private final List<BiPredicate<Machine, Machine>> cuts = new ArrayList<>();
   private final List<Filter> filters = new ArrayList<>();
-  private Geography geography = Geography.CAMPUSES;
   private Weather weather = Weather.CLEAR;
 
   SimNetwork(World world) {
     this.world = world;
+    connections = new Connections(world, this);
   }
 
   public void setWeather(Weather weather) {
@@ -144,7 +136,7 @@ public final class SimNetwork {
     for (Machine other : from.port.closeSpareLinks(from.lane.nowUs)) {
       from.lane.tell(other.lane, () -> other.port.links.remove(from));
     }
-    Link link = connect(from, to);
+    Link link = connections.connect(from, to);
     if (link == null || !passes(from, to, message)) {
       return;
     }
@@ -162,84 +154,7 @@ public final class SimNetwork {
   /** An action that dials again every link that the machine has now. */
   public Runnable redial(Machine machine) {
     List<Machine> others = List.copyOf(machine.port.links.keySet());
-    return () -> others.forEach(other -> connect(machine, other));
-  }
-
-  /** Ends all of a machine's links, with a reset to each other end or in silence. */
-  void dropLinks(Machine machine, boolean reset) {
-    List<Machine> others = List.copyOf(machine.port.links.keySet());
-    machine.port.links.clear();
-    for (Machine other : others) {
-      Link theirs = other.port.link(machine, world.nowUs());
-      if (theirs != null) {
-        theirs.stale = true;
-        if (reset && !isCut(machine, other)) {
-          fail(other, machine, theirs, 2 * delayUs(machine, other));
-        }
-      }
-    }
-  }
-
-  /** The link that will carry a message now, or null if the message is lost. */
-  private @Nullable Link connect(Machine from, Machine to) {
-    long nowUs = from.lane.nowUs;
-    long roundTripUs = 2 * delayUs(from, to);
-    boolean silent = !to.isPowered() || isCut(from, to) || to.pausedForUs() > LINK_TIMEOUT_US;
-    Link link = from.port.link(to, nowUs);
-    if (link == null) {
-      long openingUs = HANDSHAKE_ROUND_TRIPS * roundTripUs + geography.handshakeUs();
-      link = from.port.open(to, nowUs, nowUs + openingUs);
-      from.port.dials++;
-      silent |= to.isPaused() || isCut(to, from);
-      if (!from.process().program.canDial(to)) {
-        link.stale = true;
-        fail(from, to, link, roundTripUs);
-      } else if (silent || !to.isUp()) {
-        link.stale = true;
-        fail(from, to, link, silent ? DIAL_TIMEOUT_US : roundTripUs);
-      } else {
-        shakeHands(from);
-        SimProcess caller = from.process();
-        long readyUs = link.readyUs;
-        from.lane.tell(to.lane, () -> accept(to, caller, readyUs));
-      }
-    }
-    link.lastUsedUs = nowUs;
-    if (!silent && !link.stale) {
-      return link;
-    }
-    fail(from, to, link, silent ? LINK_TIMEOUT_US : roundTripUs);
-    return null;
-  }
-
-  private static void accept(Machine machine, SimProcess caller, long readyUs) {
-    shakeHands(machine);
-    Link known = machine.port.link(caller.machine, machine.lane.nowUs);
-    if (machine.isUp() && (known == null || known.stale)) {
-      machine.port.open(caller.machine, machine.lane.nowUs, readyUs).stale = !caller.alive;
-    }
-  }
-
-  private static void shakeHands(Machine machine) {
-    machine.process().spend(HANDSHAKE_CPU_US);
-    machine.port.bytes += HANDSHAKE_BYTES;
-  }
-
-  /** After the delay, this end closes the link and tells its program. */
-  private static void fail(Machine end, Machine other, Link link, long delayUs) {
-    long atUs = end.lane.nowUs + delayUs;
-    if (link.failsUs <= atUs) {
-      return;
-    }
-    link.failsUs = atUs;
-    SimProcess process = end.process();
-    process.afterUs(
-        delayUs,
-        () -> {
-          if (end.port.links.remove(other, link)) {
-            process.program.unreachable(other.id());
-          }
-        });
+    return () -> others.forEach(other -> connections.connect(machine, other));
   }
 
   private static long leave(Port port, long readyUs, int size, boolean bulk) {

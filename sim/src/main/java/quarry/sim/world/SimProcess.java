@@ -31,12 +31,12 @@ final class SimProcess implements Clock {
 
   @Override
   public long nowMs() {
-    return (clockOriginUs + machine.monotonicUs()) / 1000;
+    return (clockOriginUs + machine.clocks.monotonicUs()) / 1000;
   }
 
   @Override
   public long wallMs() {
-    return machine.wallMs();
+    return machine.clocks.wallMs();
   }
 
   @Override
@@ -45,7 +45,7 @@ final class SimProcess implements Clock {
   }
 
   Timer afterUs(long delayUs, Runnable action) {
-    Alarm alarm = new Alarm(this, machine.monotonicUs() + delayUs, action);
+    Alarm alarm = new Alarm(this, machine.clocks.monotonicUs() + delayUs, action);
     lane.schedule(alarm, lane.nowUs + delayUs);
     return alarm;
   }
@@ -118,7 +118,7 @@ final class SimProcess implements Clock {
 
     @Override
     long remainingUs() {
-      return dueUs - process.machine.monotonicUs();
+      return dueUs - process.machine.clocks.monotonicUs();
     }
 
     @Override

@@ -86,12 +86,12 @@ final class SimWorkers implements Workers {
       this.fuel = fuel;
       this.done = done;
       cpuUs = (long) (fuel / (Engine.FUEL_PER_US * machine.speed()));
-      endAwakeUs = machine.awakeUs() + cpuUs + STEP_OVERHEAD_US;
+      endAwakeUs = machine.clocks.awakeUs() + cpuUs + STEP_OVERHEAD_US;
     }
 
     @Override
     long remainingUs() {
-      return paused ? 0 : endAwakeUs - machine.awakeUs();
+      return paused ? 0 : endAwakeUs - machine.clocks.awakeUs();
     }
 
     @Override
@@ -99,7 +99,7 @@ final class SimWorkers implements Workers {
       if (pause) {
         leftWhenPausedUs = Math.max(0, remainingUs());
       } else {
-        endAwakeUs = machine.awakeUs() + leftWhenPausedUs;
+        endAwakeUs = machine.clocks.awakeUs() + leftWhenPausedUs;
       }
       paused = pause;
       if (missed) {

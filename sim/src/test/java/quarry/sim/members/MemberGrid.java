@@ -174,8 +174,7 @@ final class MemberGrid {
 
     @Override
     public boolean canDial(Machine other) {
-      Member known = membership.members().find(other.id());
-      return known != null && known.presence().address().equals(other.address());
+      return other.isFoundIn(membership.members());
     }
   }
 }
