@@ -33,12 +33,15 @@ final class Amendments {
     }
   }
 
-  /** Has the profile adopt the charter, and hands it to a peer. */
-  static void publish(Charter charter, GridOptions grid, Output output, String ifNoAnswer)
+  /**
+   * Has the profile adopt the charter, hands it to a peer, and returns the sentence that says so.
+   */
+  static String publish(Charter charter, GridOptions grid, Output output, String ifNoAnswer)
       throws IOException {
     grid.profile(output).adopt(charter);
     try {
       meetGrid(grid, output);
+      return "A peer has the new charter, and gossip spreads it.";
     } catch (GridException.NoAnswer e) {
       throw new Problem(Exit.NO_ANSWER, ifNoAnswer + ": " + e.getMessage());
     }

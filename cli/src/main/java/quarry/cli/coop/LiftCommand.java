@@ -35,13 +35,12 @@ public final class LiftCommand implements Callable<Integer> {
     Conviction lie = find();
     Amendments.requireNewestKey(cooperative, grid.profile(output));
     Charter charter = cooperative.lift(lie.id());
-    Amendments.publish(charter, grid, output, "the lift is signed, but run this again");
+    String told =
+        Amendments.publish(charter, grid, output, "the lift is signed, but run this again");
     String name = lie.liar().ownerName();
     output.answer(
         Map.of("lifted", lie.id().hex(), "owner", name, "charter", charter.getBody().getSerial()),
-        "Lifted the proof against "
-            + name
-            + ". A peer has the new charter, and gossip spreads it.");
+        "Lifted the proof against " + name + ". " + told);
     return Exit.OK;
   }
 

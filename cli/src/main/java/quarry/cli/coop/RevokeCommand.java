@@ -32,18 +32,18 @@ public final class RevokeCommand implements Callable<Integer> {
     Cooperative cooperative = Cooperative.open(folder.dir);
     Profile profile = grid.profile(output);
     Amendments.requireNewestKey(cooperative, profile);
-    if (who.strip().equals(profile.identity().ownerName())
-        || who.strip().equalsIgnoreCase(profile.identity().peer().key().hex())) {
+    String name = who.strip();
+    if (name.equals(profile.identity().ownerName())
+        || name.equalsIgnoreCase(profile.identity().peer().key().hex())) {
       throw Problem.usage("a revoked profile cannot tell the grid; use another member's profile");
     }
     Charter charter =
-        Hash.isHex(who.strip())
-            ? cooperative.revoke(Hash.fromHex(who.strip()))
-            : cooperative.revoke(who);
-    Amendments.publish(charter, grid, output, "the revocation is signed, but run this again");
+        Hash.isHex(name) ? cooperative.revoke(Hash.fromHex(name)) : cooperative.revoke(name);
+    String told =
+        Amendments.publish(charter, grid, output, "the revocation is signed, but run this again");
     output.answer(
-        Map.of("revoked", who, "charter", charter.getBody().getSerial()),
-        "Revoked " + who + ". A peer has the new charter, and gossip spreads it.");
+        Map.of("revoked", name, "charter", charter.getBody().getSerial()),
+        "Revoked " + name + ". " + told);
     return Exit.OK;
   }
 }

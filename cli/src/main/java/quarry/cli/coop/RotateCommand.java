@@ -25,18 +25,19 @@ public final class RotateCommand implements Callable<Integer> {
     Amendments.meetGrid(grid, output);
     Amendments.requireNewestKey(cooperative, grid.profile(output));
     Charter charter = cooperative.rotate();
-    Amendments.publish(
-        charter, grid, output, "the key is rotated, but run `quarry peers` to tell the grid");
+    String told =
+        Amendments.publish(
+            charter, grid, output, "the key is rotated, but run `quarry peers` to tell the grid");
     Charter.Body body = charter.getBody();
     output.answer(
         Map.of("rotations", body.getSuccessionsCount(), "charter", body.getSerial()),
         """
-        Rotated the root key. A peer has the new charter, and gossip spreads it.
+        Rotated the root key. %s
         Copy %s now: older copies can no longer change the charter.
         What the old key signs as a membership stays valid, so destroy those copies.
         If one was stolen, this is not enough: see "After a theft" in docs/operating.md.\
         """
-            .formatted(folder.dir));
+            .formatted(told, folder.dir));
     return Exit.OK;
   }
 }

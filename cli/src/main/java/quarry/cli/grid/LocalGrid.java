@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import quarry.cli.Patience;
 import quarry.cli.Problem;
 import quarry.cli.Quarry;
 import quarry.peer.client.GridException;
@@ -36,7 +37,6 @@ public final class LocalGrid {
   private static final int FIRST_CONTACTS = 16;
   private static final Duration MEMBERSHIP = Duration.ofDays(3650);
   private static final Duration PATIENCE = Duration.ofSeconds(90);
-  private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration ANSWER_TIME = Duration.ofSeconds(10);
   private static final JsonMapper JSON =
       JsonMapper.builder().enable(SerializationFeature.INDENT_OUTPUT).build();
@@ -130,7 +130,7 @@ public final class LocalGrid {
   }
 
   /** Kills the peers: with all of them going, there is nobody to hand anything over to. */
-  public int down() throws InterruptedException {
+  public int down() throws IOException, InterruptedException {
     List<ProcessHandle> running = peers.stream().flatMap(peer -> peer.process().stream()).toList();
     running.forEach(JavaProcess::kill);
     for (Entry peer : peers) {
@@ -215,18 +215,19 @@ public final class LocalGrid {
   /** Waits until the peer listens, and knows of that many steady peers. */
   private void awaitPeer(int index, int members) throws IOException, InterruptedException {
     Entry peer = peers.get(index);
-    Instant deadline = Instant.now().plus(PATIENCE);
     Profile profile = Profile.open(Path.of(peer.data()));
     Path token = httpFolder(index).resolve(Access.TOKEN_FILE_NAME);
-    while (!Files.exists(token)
-        || steadyPeersKnown(profile, Contact.parse(peer.address())) < members) {
-      if (ProcessHandle.of(peer.pid()).isEmpty()) {
-        throw new IOException("peer " + index + " stopped: " + JavaProcess.lastWords(log(index)));
-      }
-      if (Instant.now().isAfter(deadline)) {
-        throw new GridException.NoAnswer("peer " + index + " did not join; see " + log(index));
-      }
-      Thread.sleep(POLL);
+    Patience.Condition joined =
+        () -> {
+          if (ProcessHandle.of(peer.pid()).isEmpty()) {
+            throw new IOException(
+                "peer " + index + " stopped: " + JavaProcess.lastWords(log(index)));
+          }
+          return Files.exists(token)
+              && steadyPeersKnown(profile, Contact.parse(peer.address())) >= members;
+        };
+    if (!Patience.await(PATIENCE, joined)) {
+      throw new GridException.NoAnswer("peer " + index + " did not join; see " + log(index));
     }
   }
 
@@ -245,12 +246,9 @@ public final class LocalGrid {
     }
   }
 
-  private static boolean awaitExit(Entry peer, Duration patience) throws InterruptedException {
-    Instant deadline = Instant.now().plus(patience);
-    while (peer.process().isPresent() && Instant.now().isBefore(deadline)) {
-      Thread.sleep(POLL);
-    }
-    return peer.process().isEmpty();
+  private static boolean awaitExit(Entry peer, Duration limit)
+      throws IOException, InterruptedException {
+    return Patience.await(limit, () -> peer.process().isEmpty());
   }
 
   private void save() throws IOException {

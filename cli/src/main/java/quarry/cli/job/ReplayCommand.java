@@ -42,7 +42,7 @@ public final class ReplayCommand implements Callable<Integer> {
       Failures.Code code = Results.download(chain.job(), client);
       var replay =
           Replay.run(code.jar(), code.inputs(), outcome.getFailure().getTask(), System.err);
-      return RunCommand.show(replay.outcome(), replay.thrown(), output);
+      return Results.show(replay.outcome(), replay.thrown(), output);
     }
   }
 }

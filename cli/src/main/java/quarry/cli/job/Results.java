@@ -47,6 +47,17 @@ public final class Results {
     return exitStatus(chain);
   }
 
+  /** For a run on this machine. Returns the exit status. */
+  static int show(Outcome outcome, List<Trace> thrown, Output output) {
+    if (outcome.hasValue()) {
+      output.answer(JobJson.outcome(outcome), output.isJson() ? "" : text(outcome));
+      return Exit.OK;
+    }
+    output.note(Failures.describe(outcome.getFailure(), thrown));
+    output.answerScripts(JobJson.outcome(outcome));
+    return Exit.FAILED;
+  }
+
   /** A value as people see it. */
   static String text(Outcome outcome) {
     @Nullable Object value = PlainValues.decode(outcome.getValue());

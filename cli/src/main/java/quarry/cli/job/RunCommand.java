@@ -5,9 +5,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import quarry.cli.Exit;
 import quarry.cli.Output;
-import quarry.peer.client.JobJson;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.RefusedJob;
 import quarry.runtime.job.SequentialRun;
@@ -29,16 +27,6 @@ public final class RunCommand implements Callable<Integer> {
     Outcome outcome = SequentialRun.run(job, System.err).outcome();
     Failures.Code code = new Failures.Code(job.jar(), job.inputs());
     List<Trace> thrown = Failures.replayQuickly(outcome.getFailure(), () -> code);
-    return show(outcome, thrown, output);
-  }
-
-  static int show(Outcome outcome, List<Trace> thrown, Output output) {
-    if (outcome.hasValue()) {
-      output.answer(JobJson.outcome(outcome), output.isJson() ? "" : Results.text(outcome));
-      return Exit.OK;
-    }
-    output.note(Failures.describe(outcome.getFailure(), thrown));
-    output.answerScripts(JobJson.outcome(outcome));
-    return Exit.FAILED;
+    return Results.show(outcome, thrown, output);
   }
 }

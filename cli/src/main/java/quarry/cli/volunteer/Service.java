@@ -8,10 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import quarry.cli.Patience;
 import quarry.cli.Quarry;
 import quarry.model.Hasher;
 import quarry.peer.DataFolder;
@@ -31,7 +31,6 @@ final class Service {
   private static final String ARCHIVE_NAME = "quarry.jsa";
   private static final String OPTIONS_NAME = "options-1.txt";
   private static final Duration START_TIME = Duration.ofSeconds(60);
-  private static final Duration POLL = Duration.ofMillis(100);
 
   /** A peer opens its HTTP port after its first status, and that too can fail. */
   private static final Duration SETTLE_TIME = Duration.ofMillis(1500);
@@ -118,10 +117,7 @@ final class Service {
             : Optional.empty();
     DataFolder.stopPeer(profile);
     // Windows deletes no jar while a process has it open.
-    Instant deadline = Instant.now().plusSeconds(5);
-    while (peer.filter(ProcessHandle::isAlive).isPresent() && Instant.now().isBefore(deadline)) {
-      Thread.sleep(POLL);
-    }
+    Patience.await(Duration.ofSeconds(5), () -> peer.filter(ProcessHandle::isAlive).isEmpty());
     for (List<String> command : manager.removeCommands(file, name)) {
       new ProcessBuilder(command)
           .redirectErrorStream(true)
@@ -149,12 +145,11 @@ final class Service {
     for (List<String> command : manager.startCommands(file, name)) {
       run(command);
     }
-    Instant deadline = Instant.now().plus(START_TIME);
-    while (Volunteer.lastStatus(profile).getUpdatedMs() == earlierMs
-        && DataFolder.startFailure(profile).isEmpty()
-        && Instant.now().isBefore(deadline)) {
-      Thread.sleep(POLL);
-    }
+    Patience.await(
+        START_TIME,
+        () ->
+            Volunteer.lastStatus(profile).getUpdatedMs() != earlierMs
+                || DataFolder.startFailure(profile).isPresent());
     Thread.sleep(SETTLE_TIME);
     if (!FolderLock.isHeld(profile)) {
       throw new IOException(
