@@ -109,6 +109,8 @@ class ClientTest(unittest.TestCase):
     def test_refusals_name_their_cause(self):
         self.assertRaisesRegex(quarry.Refused, "parameter n", self.client.submit, FIB, "ten")
         self.assertRaisesRegex(quarry.Refused, "not a job", self.client.submit, ROOT / "pom.xml")
+        for items in (["Smith, J."], [[1], [2]], [" a"]):
+            self.assertRaisesRegex(quarry.Refused, "item of a list", self.client.submit, FIB, items)
         self.assertRaises(FileNotFoundError, self.client.submit, "Missing.java")
         self.assertRaises(quarry.NotFound, self.client.job, "no such name")
 

@@ -94,7 +94,18 @@ def _argument(value: object) -> str:
     if isinstance(value, bool | float):
         return json.dumps(value)
     if isinstance(value, list | tuple):
-        return ",".join(map(_argument, value))
+        return ",".join(map(_item, value))
     if value is None:
         raise TypeError("a job's argument cannot be None")
     return str(value)
+
+
+def _item(value: object) -> str:
+    """The peer splits a list at its commas and strips the items, which must not change them."""
+    text = _argument(value)
+    if isinstance(value, list | tuple) or "," in text or text != text.strip():
+        raise Refused(
+            f"{value!r} cannot be an item of a list argument, which takes no lists, commas"
+            " or outer spaces; pass such data in `inputs`"
+        )
+    return text

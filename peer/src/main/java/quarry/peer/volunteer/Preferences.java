@@ -98,7 +98,12 @@ public record Preferences(
   private static Map<String, String> settings(List<String> lines) {
     Map<String, String> settings = new LinkedHashMap<>();
     for (String line : lines) {
-      String[] parts = line.replaceFirst("#.*", "").toLowerCase(Locale.ROOT).split("=", 2);
+      // Text copied from a web page has no-break spaces.
+      String[] parts =
+          line.replaceFirst("#.*", "")
+              .replace('\u00a0', ' ')
+              .toLowerCase(Locale.ROOT)
+              .split("=", 2);
       if (parts.length == 2) {
         settings.put(parts[0].strip(), parts[1].strip());
       } else if (!parts[0].isBlank()) {

@@ -188,7 +188,7 @@ class VolunteerTest {
   @Test
   void anEditedLimitsFileAppliesAtOnceAndAMistakeInItIsNamed() throws IOException {
     Path file = profile.folder().resolve(Preferences.FILE_NAME);
-    Files.writeString(file, "\uFEFFCores = 5 # of eight\r\n\r\non_battery=yes\r\n");
+    Files.writeString(file, "\uFEFFCores =\u00a05 # of eight\r\n\r\non_battery=yes\r\n");
     power = Power.BATTERY;
     assertThat(after(1).slots()).isEqualTo(5);
     Files.writeString(file, "cores = many");
