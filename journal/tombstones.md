@@ -36,6 +36,6 @@ up for a whole retention *since its own start*. After a power cut, four keepers 
 dropped an acknowledged job, and the other four then did too.
 
 A keeper now stores that it has seen a quorum, and never gives such a job up. It writes that at its next tick, within half
-a second, so that a short job pays no extra sync. The loss now needs the power cut to fall in that half second too.
+a second, so that a short job pays no extra sync. That left a loss if the power cut fell in that half second, which is closed below.
 
 `RevivalTest` holds these cases. Four of its six fail on the code before.

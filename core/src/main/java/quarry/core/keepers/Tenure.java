@@ -148,14 +148,17 @@ final class Tenure {
   }
 
   /**
-   * Whether the job has never run, and too many first keepers lack it, or no quorum has shown up in
-   * a whole retention.
+   * Whether too many first keepers lack the job for it ever to have been saved. Their silence shows
+   * nothing, so only a keeper that has given no receipt stops waiting, after a whole retention.
    */
   boolean isDoomed() {
+    boolean tired =
+        !started
+            && status() == Stand.Status.BLANK
+            && ticks * TICK_MS > context.charter().getRetentionMs();
     return chain.epoch() == 0
         && !agreement.hasSeenQuorum()
-        && (lacking.cardinality() > question.size() - question.quorum()
-            || (!started && ticks * TICK_MS > context.charter().getRetentionMs()));
+        && (tired || lacking.cardinality() > question.size() - question.quorum());
   }
 
   /** Whether no quorum has come in time, so that this keeper has nothing to forget. */

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.client.Answer;
 import quarry.core.client.JobStatus;
 import quarry.core.keepers.Chain;
@@ -115,17 +116,32 @@ class RevivalTest {
     bench.assertAnswer(job.id());
   }
 
-  @Test
-  void keepersOfASavedJobKeepItHoweverLongTheyLackAQuorum() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1_000})
+  void keepersOfASavedJobKeepItHoweverLongTheyLackAQuorum(long powerCutAfterMs) {
     Bench bench = start(new Bench(1, 8));
     Chain job = bench.save();
-    bench.world.runFor(1_000);
+    bench.world.runFor(powerCutAfterMs);
     bench.stations.forEach(station -> station.machine.powerOff());
     bench.stations.subList(0, 4).forEach(station -> station.machine.restart());
     bench.world.runFor(2 * RETENTION_MS);
     bench.stations.subList(4, 8).forEach(station -> station.machine.restart());
     bench.finish(job.id());
     bench.assertAnswer(job.id());
+  }
+
+  @Test
+  void aHalfSavedJobIsGivenUpWhenThoseWhoNeverGotItReturnTooLate() {
+    Bench bench = start(new Bench(1, 8));
+    Chain job = bench.ticketOf(bench.begin(bench.client(bench.stations.getFirst()), bench.draft()));
+    List<Station> absent = bench.stations.subList(4, 8);
+    absent.forEach(station -> station.machine.powerOff());
+    bench.world.runFor(2 * RETENTION_MS);
+    assertThat(bench.up()).allMatch(station -> station.holds(job.id()));
+    absent.forEach(station -> station.machine.restart());
+    bench.world.runFor(4 * RETENTION_MS);
+    assertThat(bench.stations).noneMatch(station -> station.holds(job.id()));
+    assertThat(bench.ran).isEmpty();
   }
 
   /** The unaware do their part in the hand-over, and do not hear that it is decided. */
