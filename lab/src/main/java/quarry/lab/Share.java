@@ -224,13 +224,16 @@ final class Share {
 
   /** Waits for the tasks until the limit. A broken helper ends the run: its figures would lie. */
   private void await(List<Future<?>> tasks, List<Future<?>> helpers, long limitMs, Timeline time)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     long nextNewsMs = time.nowMs() + 10_000;
     while (true) {
       long done = tasks.stream().filter(Future::isDone).count();
       for (List<Future<?>> group : List.of(tasks, helpers)) {
         for (Future<?> task : group) {
           if (task.state() == Future.State.FAILED) {
+            if (task.exceptionNow() instanceof IOException e) {
+              throw e;
+            }
             throw new IllegalStateException(task.exceptionNow());
           }
         }

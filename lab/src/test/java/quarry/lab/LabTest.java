@@ -54,6 +54,7 @@ class LabTest {
     assertThat(lab(Exit.USAGE, "run campsu").toString()).contains("campus-baseline");
     assertThat(lab(Exit.USAGE, "sim campsu").toString()).contains("orphans");
     assertThat(lab(Exit.USAGE, "run campus --peers 8").toString()).contains("8 honest keepers");
+    assertThat(lab(Exit.USAGE, "predict pairs").toString()).contains("only `lab run`");
     assertThat(lab(Exit.USAGE, "run tree --peers 8 --collusion 2").toString()).contains("from 11");
   }
 }

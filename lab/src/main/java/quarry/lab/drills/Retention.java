@@ -39,12 +39,14 @@ final class Retention {
     Ended moved = drill.run(job);
     drill.replaceHolders(moved);
     stage.askEach(stage.peers(), List.of(moved.id()));
-    drill.awaitExpiry(moved, true);
-    drill.replay(moved.ticket());
+    if (drill.awaitExpiry(moved, true)) {
+      drill.replay(moved.ticket());
+    }
     // This one's first keepers are all there to be offered the replay.
     Ended unmoved = drill.run(job);
-    drill.awaitExpiry(unmoved, false);
-    drill.replay(unmoved.ticket());
+    if (drill.awaitExpiry(unmoved, false)) {
+      drill.replay(unmoved.ticket());
+    }
   }
 
   private Ended run(Jobs.Solved job) throws IOException, InterruptedException {
@@ -74,8 +76,8 @@ final class Retention {
     }
   }
 
-  /** A new copy stays for up to a retention, so with churn the last one goes that much later. */
-  private void awaitExpiry(Ended job, boolean churn) throws IOException, InterruptedException {
+  /** Says whether the record went. A late copy may stay for up to another retention. */
+  private boolean awaitExpiry(Ended job, boolean churn) throws IOException, InterruptedException {
     long retentionMs = stage.setup().durationMs();
     long expiryMs = job.atMs() + retentionMs;
     long lastCallMs = expiryMs - retentionMs / 10;
@@ -89,7 +91,7 @@ final class Retention {
         stage
             .findings()
             .broken(Violation.Kind.NOT_FREED, job.id().hex(), "its record is still held");
-        return;
+        return false;
       }
       if (churn && turn % CHURN_GAP_S == 0) {
         stage.saboteur().replace(List.of(turn / CHURN_GAP_S % stage.setup().peers()));
@@ -99,6 +101,7 @@ final class Retention {
     String key = churn ? "gone_after_retention_with_churn_s" : "gone_after_retention_s";
     stage.findings().worst(key, stage.time().nowMs() - expiryMs);
     stage.log().accept("the record " + job.id() + " has left the disks");
+    return true;
   }
 
   private void replay(Ticket ticket) throws IOException, InterruptedException {

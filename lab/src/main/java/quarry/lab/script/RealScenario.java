@@ -29,7 +29,9 @@ public enum RealScenario {
   EVERY_PAIR(
       "every pair of peers vanishes, at each of three moments of a job", 3, RealScenario::probe),
   RETENTION(
-      "all holders of a result are replaced; it expires, and is replayed", 60, RealScenario::probe),
+      "all holders of a result are replaced; it expires, and is replayed",
+      120,
+      RealScenario::probe),
   GATEWAYS(
       "Java clients and the quarry command go to lying gateways first", 60, RealScenario::gateways),
   MIXED_JVMS(

@@ -57,6 +57,35 @@ class MergerTest {
   }
 
   @Test
+  void aStallLastsFromTheLastStepToTheResult() throws IOException {
+    writeShare(0, history("42"), 1000, List.of(run(1, true)));
+    writeShare(1, History.empty(), 1000, List.of());
+    assertThat(Merger.merge(List.of(dir)).number("longest_stall_s")).isEqualTo(1.5);
+  }
+
+  @Test
+  void shunningAnHonestPeerBreaksTheRun() throws IOException {
+    writeShare(0, history("42"), 1000, List.of(new Entry.Shun(1, 1)));
+    writeShare(1, History.empty(), 1000, List.of());
+    Report report = Merger.merge(List.of(dir));
+    assertThat(report.number("honest_peers_shunned")).isEqualTo(1);
+    assertThat(report.ok()).isFalse();
+  }
+
+  @Test
+  void recordsFromBeforeDrillsStillOpen() throws IOException {
+    writeShare(0, history("42"), 1000, List.of(run(1, true)));
+    writeShare(1, History.empty(), 1000, List.of());
+    Path file = dir.resolve("machine-0").resolve(ShareRecord.FILE_NAME);
+    String now = Files.readString(file);
+    String before = now.replaceAll(",\"(lie|oneOwner|findings)\":\\w+", "");
+    assertThat(now).contains("oneOwner");
+    assertThat(before).doesNotContain("oneOwner", "findings");
+    Files.writeString(file, before);
+    assertThat(Merger.merge(List.of(dir)).ok()).isTrue();
+  }
+
+  @Test
   void aMissingShareIsRefused() throws IOException {
     writeShare(1, History.empty(), 1000, List.of());
     assertThatThrownBy(() -> Merger.merge(List.of(dir))).hasMessageContaining("2 shares");
