@@ -38,4 +38,28 @@ dropped an acknowledged job, and the other four then did too.
 A keeper now stores that it has seen a quorum, and never gives such a job up. It writes that at its next tick, within half
 a second, so that a short job pays no extra sync. That left a loss if the power cut fell in that half second, which is closed below.
 
-`RevivalTest` holds these cases. Four of its six fail on the code before.
+`RevivalTest` holds these cases. Four of its first six failed on the code before.
+
+## A second reading
+
+A reader who had written none of this asked what else a keeper forgets, and whether anyone still counts on it. Each case
+below could stall a saved job for good. Each needs keepers that are apart for longer than the retention.
+
+| Case | Why it stalled | Fix |
+|---|---|---|
+| Two keepers miss a hand-over, and later only those who left it answer | A tombstone said that *this* committee had decided. The two dropped the job, and with it their promises to sit in the next | "Superseded" now means ended, or past the next committee too |
+| Only the keepers who left have seen the hand-over, and the rest are off | They held no seat, so they dropped the only copy by its age | Such a copy waits until a quorum of its keepers have been alive for an hour |
+| Heirs are on while the keepers are off | They dropped their promises by age, and could then join only through a quorum that needed them | The same wait, and a promise stays while a keeper confirms the record |
+| The power fails within half a second of the acknowledgement, and no quorum returns in a retention | Nobody had stored that it had seen a quorum, so silence was taken for a half-saved job | A keeper that has given a receipt gives up only on b + c + 1 keepers' word that they lack the job |
+
+The common mistake was ours: we had treated time as evidence. The price of the fixes is a record that can stay for good if
+its keepers never return, which the [limits](../docs/protocol/keepers.md#limits) state.
+
+`LongStormTest` is `StormTest` with faults that outlast the retention, replays of old records, and a keeper that says every
+job is over.
+
+## A record that never left
+
+The first run of retention on real processes found the opposite fault. A new copy of a record is pinned for up to an hour
+and offered to all its holders. Under churn, newcomers so handed an expired record back to peers that had dropped it. Nobody
+now takes a copy whose retention is over.
