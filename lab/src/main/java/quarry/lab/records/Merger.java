@@ -213,6 +213,9 @@ public final class Merger {
     List<Fault> cuts =
         script.faults().stream().filter(fault -> fault.kind() == Fault.Kind.CUT).toList();
     StepTally tally = new StepTally(setup.collusion());
+    ReworkTally rework =
+        new ReworkTally(setup.collusion(), peer -> script.conductOf(peer).isHonest());
+    Set<Long> transposing = transposingJobs();
     LiarTally liars = new LiarTally(script);
     Waits waits = new Waits();
     Map<Integer, Long> sunkUs = new HashMap<>();
@@ -228,6 +231,9 @@ public final class Merger {
         case Entry.Run run -> {
           if (atUs >= 0) {
             tally.add(run);
+            if (!transposing.contains(run.step().job())) {
+              rework.add(line.peer(), run);
+            }
           }
         }
         case Entry.Load load -> {
@@ -246,11 +252,13 @@ public final class Merger {
         case Entry.Shun shun -> liars.shunned(shun.peer(), line.peer());
         case Entry.Stop stop -> {
           waits.observe(line.peer(), stop.atUs(), Waits.View.AWAY);
-          tally.lose(stop.killed() && measured ? sunkUs.getOrDefault(line.peer(), 0L) : 0);
+          long lostUs = stop.killed() && measured ? sunkUs.getOrDefault(line.peer(), 0L) : 0;
+          rework.stopped(line.peer(), stop.atUs(), lostUs);
         }
       }
     }
     tally.addTo(report);
+    rework.addTo(report);
     liars.addTo(report);
     long proofLeaves = script.orders().stream().mapToLong(it -> it.recipe().proofLeaves()).sum();
     if (proofLeaves > 0) {
@@ -260,6 +268,17 @@ public final class Merger {
         .put("wait_for_work_s", waits.spread(lines.getLast().entry().atUs()))
         .put("busiest_victim_requests_per_s", Math.round(requests))
         .put("busiest_peer_messages_per_s", Math.round(messages));
+  }
+
+  /** These reach one position by several paths, and so repeat steps with no fault. */
+  private Set<Long> transposingJobs() {
+    Set<Long> jobs = new HashSet<>();
+    for (History.Attempt attempt : history.attempts()) {
+      if (attempt.id() != null && attempt.plan().startsWith("ConnectFour ")) {
+        jobs.add(Hash.fromHex(attempt.id()).a());
+      }
+    }
+    return jobs;
   }
 
   private double coreMs(long fromMs, long toMs, ToDoubleFunction<Second> measure) {

@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import quarry.sim.history.Report;
 
-/** Sorts the CPU time of all runs of steps into first runs, checks and rework. */
+/** Sorts the CPU time of all runs of steps into first runs, checks and repeats. */
 final class StepTally {
   private static final class Counts {
     int hosted;
@@ -21,7 +21,7 @@ final class StepTally {
   private long wallUs;
   private long firstUs;
   private long checkUs;
-  private long reworkUs;
+  private long repeatedUs;
   private long abandonedUs;
 
   StepTally(int collusion) {
@@ -41,15 +41,10 @@ final class StepTally {
       firstUs += run.cpuUs();
       leaves += run.cpuUs() >= LEAF_US ? 1 : 0;
     } else if (run.step().hosted() || (++counts.checked > collusion && counts.hosted > 1)) {
-      reworkUs += run.cpuUs();
+      repeatedUs += run.cpuUs();
     } else {
       checkUs += run.cpuUs();
     }
-  }
-
-  /** Time sunk in steps that died with their peer. */
-  void lose(long cpuUs) {
-    reworkUs += cpuUs;
   }
 
   /** The CPU time of all checks, in units of what a leaf cost its host, with the steps above it. */
@@ -65,11 +60,10 @@ final class StepTally {
     double neededUs = Math.max(1, firstUs + checkUs);
     report
         .put("check_cost", (double) checkUs / Math.max(1, firstUs))
-        .put("rework", reworkUs / neededUs)
         .put("abandoned", abandonedUs / neededUs)
         .put("runs_per_step", runsPerStep())
         .put("steps", steps.size())
         .put("first_runs_cpu_s", firstUs / 1e6)
-        .put("step_wall_over_cpu", wallUs / (neededUs + reworkUs));
+        .put("step_wall_over_cpu", wallUs / (neededUs + repeatedUs));
   }
 }

@@ -48,6 +48,15 @@ class MergerTest {
   }
 
   @Test
+  void aPositionThatIsReachedTwiceIsNoRework() throws IOException {
+    writeShare(0, history("ConnectFour #0", "42"), 1000, List.of(run(1, true), run(1, true)));
+    writeShare(1, History.empty(), 1000, List.of(run(1, false), run(1, false)));
+    Report report = Merger.merge(List.of(dir));
+    assertThat(report.number("runs_per_step")).isEqualTo(4);
+    assertThat(report.number("rework")).isZero();
+  }
+
+  @Test
   void aWrongAnswerBreaksTheRunAndEarnsNoGoodput() throws IOException {
     writeShare(0, history("41"), 1000, List.of(run(1, true)));
     writeShare(1, History.empty(), 1000, List.of());
@@ -96,9 +105,13 @@ class MergerTest {
   }
 
   private static History history(String result) {
+    return history("Tree #0", result);
+  }
+
+  private static History history(String plan, String result) {
     History history = History.empty();
-    history.plans().add(new History.Plan("Tree #0", "researcher", State.DONE, "42", 1000, 0));
-    history.attempts().add(new History.Attempt("Tree #0", 0, 10, History.Reply.SAVED, JOB.hex()));
+    history.plans().add(new History.Plan(plan, "researcher", State.DONE, "42", 1000, 0));
+    history.attempts().add(new History.Attempt(plan, 0, 10, History.Reply.SAVED, JOB.hex()));
     history.sightings().add(new History.Sighting(JOB.hex(), 10, 2000, State.DONE, result));
     return history;
   }
