@@ -1,6 +1,7 @@
 package quarry.core.stealing;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -8,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
@@ -33,11 +35,18 @@ final class Board implements Uplink.Source {
   private static final int MAX_WANTED = 1024;
   private static final int MAX_GIVEN = 2048;
 
-  /** A name that was given out is left alone while the offer that follows is on its way. */
+  /**
+   * A name that was given out is left alone while the offer that follows is on its way. That holds
+   * for names from above too, or a lying root could turn every victim's offers on one peer.
+   */
   private static final long REST_MS = 300;
 
   private static final long TOTALS_MS = 100;
   private static final int NOTICE_BURST = 128;
+  private static final long NOTICE_MS = 2;
+
+  /** Tasks go before backups but for one deal in so many, since the tasks may be made up. */
+  private static final int BACKUPS_TURN = 8;
 
   /** A peer, or with {@code post} the lower board that it holds. */
   private record Key(PeerId peer, @Nullable Post post) {}
@@ -61,6 +70,7 @@ final class Board implements Uplink.Source {
     int wantedAgain;
 
     boolean served;
+    boolean onlyBackups;
 
     Child(Identity identity, Report report) {
       this.identity = identity;
@@ -68,6 +78,10 @@ final class Board implements Uplink.Source {
       if (report.hasFrom()) {
         notice.setFrom(report.getFrom());
       }
+    }
+
+    int stillWants() {
+      return Math.max(wanted, wantedAgain);
     }
   }
 
@@ -80,7 +94,7 @@ final class Board implements Uplink.Source {
   private @Nullable Usage totals;
   private long totalsAtMs;
 
-  /** Each notice that answers no report costs a millisecond of this. */
+  /** Each notice that answers no report costs {@link #NOTICE_MS} of this. */
   private long noticesPaidMs = Long.MIN_VALUE;
 
   Board(Env env, Members members, Post post) {
@@ -100,6 +114,7 @@ final class Board implements Uplink.Source {
         children.computeIfAbsent(new Key(sender.peer(), from), _ -> new Child(sender, report));
     child.expiresMs = env.clock().nowMs() + 5L * report.getPeriodMs() / 2;
     child.wanted = Math.min(report.getWanted(), from == null ? MAX_NAMES : MAX_WANTED);
+    child.onlyBackups = report.getOnlyBackups();
     child.wantedAgain = child.served ? child.wanted : 0;
     child.served &= child.wanted > 0;
     if (!report.getIdleLeftOut()) {
@@ -182,15 +197,12 @@ final class Board implements Uplink.Source {
       }
     }
     if (!takers.isEmpty() && !(givers.isEmpty() && fromAbove.isEmpty())) {
-      Collections.shuffle(takers, env.random());
-      takers = takers.subList(0, Math.clamp(affordableNotices(), 1, takers.size()));
-      dealFromAbove(fromAbove, takers);
-      dealFromBelow(givers, takers);
+      takers = deal(fromAbove, givers, takers);
     }
     for (Child taker : takers) {
       if (taker.notice.getThievesCount() > 0 && !taker.equals(reporter)) {
         tell(taker);
-        noticesPaidMs++;
+        noticesPaidMs += NOTICE_MS;
       }
     }
     if (reporter != null) {
@@ -201,50 +213,77 @@ final class Board implements Uplink.Source {
     }
   }
 
+  /** Returns the takers that it dealt among. */
+  private List<Child> deal(List<Idle> fromAbove, List<Child> givers, List<Child> takers) {
+    boolean backupsFirst = env.random().nextInt(BACKUPS_TURN) == 0;
+    Collections.shuffle(takers, env.random());
+    // One with many tasks still has some when the thief comes. But so says a liar: hence by chance.
+    if (env.random().nextBoolean()) {
+      takers.sort(Comparator.comparingInt(taker -> -taker.stillWants()));
+    }
+    takers.sort(Comparator.comparing(taker -> taker.onlyBackups != backupsFirst));
+    List<Child> served = takers.subList(0, Math.clamp(affordableNotices(), 1, takers.size()));
+    List<Map.Entry<Child, Idle>> fromBelow = interleaved(givers);
+    fromBelow.removeIf(name -> isResting(name.getValue()));
+    // A name that stays listed though it was given out may be dead or made up.
+    fromBelow.sort(Comparator.comparingInt(name -> given(name.getValue()).times()));
+    for (boolean onlyBackups : List.of(backupsFirst, !backupsFirst)) {
+      List<Child> turn = served.stream().filter(it -> it.onlyBackups == onlyBackups).toList();
+      dealFromAbove(fromAbove, turn);
+      dealFromBelow(fromBelow, turn);
+    }
+    return served;
+  }
+
   /** Dealing each report's names among all takers would cost the square of their number. */
   private long affordableNotices() {
-    noticesPaidMs = Math.max(noticesPaidMs, env.clock().nowMs() - NOTICE_BURST);
-    return env.clock().nowMs() - noticesPaidMs;
+    noticesPaidMs = Math.max(noticesPaidMs, env.clock().nowMs() - NOTICE_BURST * NOTICE_MS);
+    return (env.clock().nowMs() - noticesPaidMs) / NOTICE_MS;
   }
 
   private void dealFromAbove(List<Idle> names, List<Child> takers) {
-    int dealt = 0;
-    for (int round = 0; round < MAX_NAMES && dealt < names.size(); round++) {
-      for (Child taker : takers) {
-        if (dealt < names.size() && Math.max(taker.wanted, taker.wantedAgain) > 0) {
-          taker.wantedAgain = Math.max(0, taker.wantedAgain - 1);
-          give(taker, names.get(dealt++));
-        }
+    Queue<Child> hungry = new ArrayDeque<>(takers);
+    for (Idle name : names) {
+      hungry.removeIf(taker -> taker.stillWants() == 0);
+      if (!hungry.isEmpty() && !isResting(name)) {
+        Child taker = nextInTurn(hungry);
+        taker.wantedAgain = Math.max(0, taker.wantedAgain - 1);
+        give(taker, name);
       }
     }
   }
 
   /** Deals one name to each taker in turn, so that none can take all by wanting more. */
-  private void dealFromBelow(List<Child> givers, List<Child> takers) {
-    long nowMs = env.clock().nowMs();
-    List<Map.Entry<Child, Idle>> names = interleaved(givers);
-    names.removeIf(name -> given(name.getValue()).atMs() > nowMs - REST_MS);
-    // A name that stays listed though it was given out may be dead or made up.
-    names.sort(Comparator.comparingInt(name -> given(name.getValue()).times()));
-    List<Child> hungry = new ArrayList<>(takers);
-    int turn = 0;
+  private void dealFromBelow(List<Map.Entry<Child, Idle>> names, List<Child> takers) {
+    Queue<Child> hungry = new ArrayDeque<>(takers);
     for (Map.Entry<Child, Idle> name : names) {
       hungry.removeIf(taker -> taker.wanted == 0 || taker.notice.getThievesCount() >= MAX_NAMES);
       if (hungry.isEmpty()) {
         return;
       }
-      Child taker = hungry.get(turn++ % hungry.size());
-      // A child has tried its own names already.
-      taker = taker.equals(name.getKey()) ? hungry.get(turn++ % hungry.size()) : taker;
-      if (!taker.equals(name.getKey())) {
-        given.put(name.getValue().getPeer(), new Given(given(name.getValue()).times() + 1, nowMs));
-        give(taker, name.getValue());
+      if (!isResting(name.getValue())) {
+        Child taker = nextInTurn(hungry);
+        // A child has tried its own names already.
+        taker = taker.equals(name.getKey()) ? nextInTurn(hungry) : taker;
+        if (!taker.equals(name.getKey())) {
+          give(taker, name.getValue());
+        }
       }
     }
   }
 
+  private static Child nextInTurn(Queue<Child> takers) {
+    Child taker = takers.remove();
+    takers.add(taker);
+    return taker;
+  }
+
   private Given given(Idle name) {
     return given.getOrDefault(name.getPeer(), NOT_GIVEN);
+  }
+
+  private boolean isResting(Idle name) {
+    return given(name).atMs() > env.clock().nowMs() - REST_MS;
   }
 
   /** One name of each child in turn, so that none can hide the others by listing more. */
@@ -262,7 +301,8 @@ final class Board implements Uplink.Source {
     return names;
   }
 
-  private static void give(Child taker, Idle name) {
+  private void give(Child taker, Idle name) {
+    given.put(name.getPeer(), new Given(given(name).times() + 1, env.clock().nowMs()));
     taker.notice.addThieves(name);
     taker.wanted = Math.max(0, taker.wanted - 1);
     taker.served = true;
@@ -305,10 +345,21 @@ final class Board implements Uplink.Source {
   @Override
   public int wanted() {
     int wanted = 0;
+    boolean onlyBackups = onlyBackups();
     for (Child child : children.values()) {
-      wanted += Math.max(child.wanted, child.wantedAgain);
+      wanted += child.onlyBackups == onlyBackups ? child.stillWants() : 0;
     }
     return Math.min(wanted, MAX_WANTED);
+  }
+
+  @Override
+  public boolean onlyBackups() {
+    for (Child child : children.values()) {
+      if (!child.onlyBackups && child.stillWants() > 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   @Override

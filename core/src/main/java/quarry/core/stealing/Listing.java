@@ -27,6 +27,8 @@ final class Listing implements Uplink.Source {
 
     int thievesWanted();
 
+    boolean hasOnlyBackups();
+
     boolean isBusy();
 
     boolean hasNewAddress();
@@ -139,6 +141,11 @@ final class Listing implements Uplink.Source {
   @Override
   public int wanted() {
     return subject.spareSinceMs() <= env.clock().nowMs() - delayMs ? subject.thievesWanted() : 0;
+  }
+
+  @Override
+  public boolean onlyBackups() {
+    return subject.hasOnlyBackups();
   }
 
   @Override

@@ -19,6 +19,7 @@ import quarry.wire.StealingMessage.Introduction;
 import quarry.wire.StealingMessage.Notice;
 import quarry.wire.StealingMessage.Offer;
 import quarry.wire.StealingMessage.Usage;
+import quarry.wire.StealingMessage.Watch;
 
 /**
  * Finds work for idle cores, and cores for researchers who have too few: over lifelines first, and
@@ -114,12 +115,13 @@ public final class Stealing implements Finder {
   public void receive(Identity from, StealingMessage message) {
     switch (message.getKindCase()) {
       case ASK -> asked(from, message.getAsk());
+      case WATCH -> watched(from, message.getWatch());
       case SHORTFALL ->
           thief.fellShort(
               from.peer(),
               checkCount(message.getShortfall().getTasks()),
               message.getShortfall().getParked());
-      case OFFER -> offered(from, from.peer(), message.getOffer());
+      case OFFER -> offered(from, message.getOffer());
       case CLAIM -> claimed(from, message.getClaim());
       case PASS -> victim.passed(from.peer());
       case INTRODUCTION -> introduced(from, message.getIntroduction());
@@ -164,9 +166,16 @@ public final class Stealing implements Finder {
     }
   }
 
-  private void offered(Identity from, PeerId lender, Offer offer) {
+  private void watched(Identity from, Watch watch) {
+    env.monitor().count("stealing_requests_received", 1);
     if (admits(from)) {
-      thief.offered(lender, offer);
+      victim.watched(from, watch);
+    }
+  }
+
+  private void offered(Identity from, Offer offer) {
+    if (admits(from)) {
+      thief.offered(from.peer(), offer);
     }
   }
 
@@ -180,9 +189,12 @@ public final class Stealing implements Finder {
   }
 
   private void introduced(Identity from, Introduction introduction) {
+    if (!admits(from)) {
+      return;
+    }
     if (introduction.hasVictim()) {
-      offered(from, PeerId.from(introduction.getVictim()), introduction.getOffer());
-    } else if (admits(from)) {
+      thief.introduced(PeerId.from(introduction.getVictim()), introduction.getOffer());
+    } else {
       boards.introduce(from.peer(), introduction);
     }
   }
@@ -256,6 +268,11 @@ public final class Stealing implements Finder {
     @Override
     public int thievesWanted() {
       return victim.thievesWanted();
+    }
+
+    @Override
+    public boolean hasOnlyBackups() {
+      return victim.hasOnlyBackups();
     }
 
     @Override

@@ -2,6 +2,8 @@ package quarry.core.stealing;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
@@ -11,17 +13,32 @@ import quarry.wire.StealingMessage;
 import quarry.wire.StealingMessage.Ask;
 import quarry.wire.StealingMessage.Offer;
 import quarry.wire.StealingMessage.Pass;
+import quarry.wire.StealingMessage.Watch;
 
 /**
  * Asks for work for idle cores, never for more tasks than it can start.
  *
  * <p>It keeps a few lifelines. Each either may have work, or has said that it has none and will
- * make an offer when it does. So an idle core asks the first kind in turn, and then falls silent.
+ * make an offer when it does. So an idle core tries the first kind in turn, and then falls silent.
+ *
+ * <p>A request holds its cores until the answer comes, and offers must be passed up meanwhile. So
+ * it asks on a guess only at first, and after that sends watches, which hold nothing.
  */
 final class Thief {
   static final int MAX_TASKS_ASKED = 16;
   private static final int MAX_LIFELINES = 24;
-  private static final long ANSWER_MS = 300;
+  private static final long ANSWER_MS = 400;
+
+  /** How long into an idle spell it asks lifelines that have made no offer. */
+  private static final long GUESS_MS = 80;
+
+  /** A link that is quiet for longer may have been closed. */
+  private static final long LINK_MS = 10_000;
+
+  /** Watches are this far apart, or a part of the spell's age: by then the boards are at work. */
+  private static final long WATCH_GAP_MS = 30;
+
+  private static final int WATCH_SLOWING = 5;
 
   /** A victim may forget a parked request, so one this old is made again in a new idle spell. */
   private static final long PARKED_MS = 3_000;
@@ -33,22 +50,28 @@ final class Thief {
 
   private static final long NEVER = Long.MAX_VALUE;
 
+  /** From when an idle spell makes it worth trying, and when it last answered or made an offer. */
+  private record Lifeline(long worthFromMs, long heardMs) {}
+
   private record Pending(int tasks, long deadlineMs) {}
+
+  private record Passed(PeerId victim, int tasks) {}
 
   private final Env env;
   private final Members members;
   private final Workload workload;
   private final Alarm alarm;
 
-  /** From when an idle spell makes each lifeline worth asking. The one to drop next comes first. */
-  private final LinkedHashMap<PeerId, Long> lifelines = new LinkedHashMap<>(4);
+  /** The one to drop next comes first. */
+  private final LinkedHashMap<PeerId, Lifeline> lifelines = new LinkedHashMap<>(4);
 
   private final Map<PeerId, Pending> pending = new LinkedHashMap<>(4);
   private final Lru<PeerId, Pending> welcome = new Lru<>(MAX_LIFELINES);
   private long idleSinceMs = NEVER;
+  private long watchAtMs = Long.MIN_VALUE;
 
-  /** Whose offer it last passed up while idle, because another answer was due. It is asked next. */
-  private @Nullable PeerId passedUp;
+  /** The largest offer that it passed up while idle, as another answer was due. It goes next. */
+  private @Nullable Passed passedUp;
 
   Thief(Env env, Members members, Workload workload) {
     this.env = env;
@@ -68,10 +91,7 @@ final class Thief {
   /** Takes new neighbours as lifelines, and on a small grid everyone. */
   void meetNeighbours() {
     members.neighbours().forEach(this::meet);
-    // The first few entries of a newcomer's list are strangers, and each would cost a dial.
-    if (members.settled()
-        && members.size() <= MAX_LIFELINES
-        && lifelines.size() < members.size() - 1) {
+    if (isSmallGrid() && lifelines.size() < members.size() - 1) {
       members.sample(MAX_LIFELINES, _ -> true).forEach(member -> meet(member.peer()));
     }
   }
@@ -79,15 +99,40 @@ final class Thief {
   void seek() {
     long nowMs = env.clock().nowMs();
     forgetSilent(nowMs);
-    idleSinceMs = idleSlots() == 0 ? NEVER : Math.min(idleSinceMs, nowMs);
-    PeerId victim = hasUnclaimedSlot() ? nextVictim() : null;
-    if (victim != null) {
-      ask(victim);
+    if (idleSlots() == 0) {
+      endSpell();
+    } else {
+      idleSinceMs = Math.min(idleSinceMs, nowMs);
+    }
+    if (!hasUnclaimedSlot()) {
+      return;
+    }
+    Passed offer = passedUp;
+    passedUp = null;
+    if (offer != null && !pending.containsKey(offer.victim())) {
+      ask(offer.victim());
+      return;
+    }
+    PeerId guess = nowMs < idleSinceMs + GUESS_MS ? drawLifeline(this::answersSoon) : null;
+    if (guess != null) {
+      ask(guess);
+    } else if (nowMs < watchAtMs) {
+      alarm.ringBy(watchAtMs);
+    } else {
+      Optional.ofNullable(drawLifeline(_ -> true)).ifPresent(this::watch);
+    }
+  }
+
+  /** An offer by way of a board. The answer needs a dial, which is too slow to hold a core for. */
+  void introduced(PeerId victim, Offer offer) {
+    if (idleSlots() > 0 && (!offer.getOnlyBackups() || takesBackups())) {
+      watch(victim);
     }
   }
 
   void offered(PeerId victim, Offer offer) {
-    if (!offer.getOnlyBackups()) {
+    // Were busy peers to take it up too, a victim that offers widely would be everyone's lifeline.
+    if (!offer.getOnlyBackups() && (idleSlots() > 0 || lifelines.containsKey(victim))) {
       keep(victim);
     }
     if (hasUnclaimedSlot()
@@ -95,8 +140,10 @@ final class Thief {
         && (!offer.getOnlyBackups() || takesBackups())) {
       ask(victim);
     } else {
-      if (idleSlots() > 0 && !offer.getOnlyBackups()) {
-        passedUp = victim;
+      if (idleSlots() > 0
+          && !offer.getOnlyBackups()
+          && (passedUp == null || offer.getTasks() >= passedUp.tasks())) {
+        passedUp = new Passed(victim, offer.getTasks());
       }
       Wire.send(env, victim, StealingMessage.newBuilder().setPass(Pass.getDefaultInstance()));
     }
@@ -122,15 +169,15 @@ final class Thief {
   void borrowed(PeerId lender) {
     settle(lender, 1);
     keep(lender);
-    passedUp = null;
-    idleSinceMs = NEVER;
+    endSpell();
   }
 
   void fellShort(PeerId victim, int tasks, boolean parked) {
     settle(victim, tasks);
     welcome.remove(victim);
     if (parked) {
-      lifelines.replace(victim, env.clock().nowMs() + PARKED_MS);
+      long nowMs = env.clock().nowMs();
+      lifelines.replace(victim, new Lifeline(nowMs + PARKED_MS, nowMs));
     }
   }
 
@@ -139,15 +186,21 @@ final class Thief {
     pending.remove(peer);
   }
 
+  private void endSpell() {
+    passedUp = null;
+    idleSinceMs = NEVER;
+    watchAtMs = Long.MIN_VALUE;
+  }
+
   private void meet(PeerId peer) {
     if (lifelines.size() < MAX_LIFELINES && !lifelines.containsKey(peer)) {
-      lifelines.putFirst(peer, Long.MIN_VALUE);
+      lifelines.putFirst(peer, new Lifeline(Long.MIN_VALUE, Long.MIN_VALUE));
     }
   }
 
   /** Notes a peer that has just had work to spare. */
   private void keep(PeerId peer) {
-    lifelines.putLast(peer, Long.MIN_VALUE);
+    lifelines.putLast(peer, new Lifeline(Long.MIN_VALUE, env.clock().nowMs()));
     if (lifelines.size() > MAX_LIFELINES) {
       lifelines.pollFirstEntry();
     }
@@ -169,24 +222,42 @@ final class Thief {
     return members.settled() && idleSinceMs <= env.clock().nowMs() - BACKUPS_AFTER_MS;
   }
 
-  private @Nullable PeerId nextVictim() {
-    PeerId offerer = passedUp;
-    passedUp = null;
-    return offerer == null || pending.containsKey(offerer) ? drawLifeline() : offerer;
+  /** The first few entries of a newcomer's list are no small grid: each would cost a dial. */
+  private boolean isSmallGrid() {
+    return members.settled() && members.size() <= MAX_LIFELINES;
+  }
+
+  /** A dial can outlast the wait for an answer, and a loan that comes late finds its core taken. */
+  private boolean answersSoon(Lifeline lifeline) {
+    return isSmallGrid() || lifeline.heardMs() > env.clock().nowMs() - LINK_MS;
   }
 
   /** At random: going back to the last lender drains it down to its smallest tasks. */
-  private @Nullable PeerId drawLifeline() {
+  private @Nullable PeerId drawLifeline(Predicate<Lifeline> wanted) {
     PeerId drawn = null;
     int open = 0;
-    for (Map.Entry<PeerId, Long> lifeline : lifelines.entrySet()) {
-      if (lifeline.getValue() <= idleSinceMs
+    for (Map.Entry<PeerId, Lifeline> lifeline : lifelines.entrySet()) {
+      if (lifeline.getValue().worthFromMs() <= idleSinceMs
+          && wanted.test(lifeline.getValue())
           && !pending.containsKey(lifeline.getKey())
           && env.random().nextInt(++open) == 0) {
         drawn = lifeline.getKey();
       }
     }
     return drawn;
+  }
+
+  private void watch(PeerId victim) {
+    long nowMs = env.clock().nowMs();
+    lifelines.computeIfPresent(victim, (_, was) -> new Lifeline(nowMs + PARKED_MS, was.heardMs()));
+    watchAtMs =
+        nowMs + Math.max(WATCH_GAP_MS, (nowMs - Math.min(idleSinceMs, nowMs)) / WATCH_SLOWING);
+    alarm.ringBy(watchAtMs);
+    env.monitor().count("stealing_requests_sent", 1);
+    Wire.send(
+        env,
+        victim,
+        StealingMessage.newBuilder().setWatch(Watch.newBuilder().setBackups(takesBackups())));
   }
 
   private void ask(PeerId victim) {

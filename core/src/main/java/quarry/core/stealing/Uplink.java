@@ -37,6 +37,9 @@ final class Uplink {
 
     int wanted();
 
+    /** Whether all that it wants them for is backups. */
+    boolean onlyBackups();
+
     Usage usage();
 
     int periodMs();
@@ -60,6 +63,8 @@ final class Uplink {
 
   /** How many idle peers the board still means to name. */
   private int standing;
+
+  private boolean sentOnlyBackups;
 
   Uplink(Env env, Members members, Source source, @Nullable Post from) {
     this.env = env;
@@ -117,7 +122,8 @@ final class Uplink {
     boolean news =
         source.idleVersion() != sentVersion
             || wanted > 2 * standing
-            || (wanted == 0 && standing > 0);
+            || (wanted == 0 && standing > 0)
+            || (wanted > 0 && source.onlyBackups() != sentOnlyBackups);
     return Math.max(sentMs + GAP_MS, news ? sentMs : usageSentMs + source.periodMs());
   }
 
@@ -162,10 +168,12 @@ final class Uplink {
     sentMs = nowMs;
     sentVersion = source.idleVersion();
     standing = source.wanted();
+    sentOnlyBackups = source.onlyBackups();
     Report.Builder report =
         Report.newBuilder()
             .setBoard(source.board().wire())
             .setWanted(standing)
+            .setOnlyBackups(sentOnlyBackups)
             .setIdleVersion(sentVersion)
             .setPeriodMs(source.periodMs());
     if (from != null) {

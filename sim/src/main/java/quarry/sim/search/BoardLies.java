@@ -31,6 +31,7 @@ public final class BoardLies {
     } else if (lie.getReport().hasFrom()) {
       lie.getReportBuilder()
           .setWanted(Integer.MAX_VALUE)
+          .setOnlyBackups(false)
           .setIdleVersion(0)
           .setIdleLeftOut(false)
           .clearIdle()

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
@@ -39,6 +40,7 @@ public final class Field {
   private final int campuses;
   private final ToIntFunction<RandomGenerator> slots;
   private long liesTold;
+  private @Nullable PeerId liarsTarget;
 
   /** Peers of 2 to 8 cores on 12 campuses. */
   public static Field campuses(int peers, long seed, Scheme scheme) {
@@ -143,6 +145,11 @@ public final class Field {
     }
   }
 
+  /** Makes lying boards name this peer alone, in place of random ones. */
+  public void aimLiesAt(Machine target) {
+    liarsTarget = target.id();
+  }
+
   public long liesTold() {
     return liesTold;
   }
@@ -191,7 +198,12 @@ public final class Field {
 
   private void send(Machine from, Env env, Members members, PeerId to, Message message) {
     Supplier<List<PeerId>> strangers =
-        () -> members.sample(BoardLies.FALSE_NAMES, _ -> true).stream().map(Member::peer).toList();
+        () ->
+            liarsTarget != null
+                ? Collections.nCopies(BoardLies.FALSE_NAMES, liarsTarget)
+                : members.sample(BoardLies.FALSE_NAMES, _ -> true).stream()
+                    .map(Member::peer)
+                    .toList();
     Message sent = liars.contains(from) ? BoardLies.distort(message, strangers) : message;
     liesTold += sent.equals(message) ? 0 : 1;
     env.network().send(to, sent);

@@ -172,7 +172,7 @@ public final class Pool implements Workload, Program {
   @Override
   public void receive(Identity from, Message message) {
     if (message.hasStealing()) {
-      if (message.getStealing().hasAsk()) {
+      if (message.getStealing().hasAsk() || message.getStealing().hasWatch()) {
         field.tally().asked(machine);
       }
       search.receive().accept(from, message.getStealing());

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import quarry.core.identity.OwnerId;
 import quarry.sim.history.Spread;
 import quarry.sim.search.Batch;
 import quarry.sim.search.Field;
@@ -14,6 +16,7 @@ import quarry.sim.search.Pool;
 import quarry.sim.search.Scheme;
 import quarry.sim.search.Trials;
 import quarry.sim.search.Trouble;
+import quarry.sim.world.Geography;
 import quarry.sim.world.Machine;
 import quarry.sim.world.SimNetwork.Weather;
 import quarry.wire.Message;
@@ -22,6 +25,24 @@ import quarry.wire.StealingMessage;
 /** Ready tasks and idle cores meet within two seconds. All times are simulated. */
 class FindingWorkTest {
   private static final int PEERS = 200;
+  private static final Message OFFER =
+      Message.newBuilder()
+          .setStealing(StealingMessage.newBuilder().setOffer(StealingMessage.Offer.newBuilder()))
+          .build();
+
+  /** A dial and one answer take half a second. */
+  private static final Geography FAR_APART =
+      new Geography() {
+        @Override
+        public long delayUs(Machine from, Machine to) {
+          return 62_500;
+        }
+
+        @Override
+        public long jitterUs(long delayUs) {
+          return 500;
+        }
+      };
 
   private static Trials trials(int peers, Scheme scheme, Trouble trouble) {
     return new Trials(Field.campuses(peers, 1, scheme), trouble);
@@ -29,6 +50,12 @@ class FindingWorkTest {
 
   private static Batch task(Field field) {
     return new Batch(field.newResearcher(), 1, 1, _ -> 1);
+  }
+
+  private static Batch[] longTasks(OwnerId researcher, int count) {
+    return Stream.generate(() -> new Batch(researcher, 1, 1, _ -> 600_000))
+        .limit(count)
+        .toArray(Batch[]::new);
   }
 
   /** A grid whose cores are all busy. */
@@ -70,11 +97,98 @@ class FindingWorkTest {
         .filter((_, to, message) -> !message.getStealing().hasAsk() || asked.add(to));
     thief.hold(0);
     Machine offerer = field.pools().get(asked.getFirst().index() == 1 ? 2 : 1).machine();
-    StealingMessage.Builder offer =
-        StealingMessage.newBuilder().setOffer(StealingMessage.Offer.getDefaultInstance());
-    thief.receive(offerer.identity(), Message.newBuilder().setStealing(offer).build());
+    thief.receive(offerer.identity(), OFFER);
     field.world().runFor(1_000);
     assertThat(asked.get(1)).isEqualTo(offerer);
+  }
+
+  @Test
+  void aThiefThatIsStillTryingItsLifelinesTakesAnOfferAtOnce() {
+    Field field = busy(16);
+    field.world().runFor(5_000);
+    List<Pool> pair = field.draw(2);
+    Machine thief = pair.get(0).machine();
+    List<Machine> asked = new ArrayList<>();
+    // Nobody hears it, so each lifeline takes as long as one can.
+    field
+        .world()
+        .network()
+        .filter((from, to, message) -> {
+          if (from.equals(thief) && message.getStealing().hasAsk()) {
+            asked.add(to);
+          }
+          return !from.equals(thief);
+        });
+    pair.get(0).hold(pair.get(0).slots() - 1);
+    field.world().runFor(500);
+    asked.clear();
+    pair.get(0).receive(pair.get(1).machine().identity(), OFFER);
+    assertThat(asked).containsExactly(pair.get(1).machine());
+  }
+
+  @Test
+  void newcomersFarAwayBorrowNoMoreThanTheyCanStart() {
+    Field field = busy(40);
+    field.world().network().setGeography(FAR_APART);
+    OwnerId researcher = field.newResearcher();
+    field.draw(4).forEach(pool -> pool.submit(longTasks(researcher, 40)));
+    field.world().runFor(1_000);
+    List<Pool> newcomers = Stream.generate(field::addNewcomer).limit(10).toList();
+    field.world().runFor(4_000);
+    assertThat(newcomers).allMatch(newcomer -> newcomer.idleSlots() == 0);
+    assertThat(field.tally().loansToBusy()).isZero();
+  }
+
+  @Test
+  void peersWithOnlyBackupsDoNotKeepTheNamesFromOneWithTasks() {
+    Field field = busy(PEERS);
+    List<Pool> peers = field.draw(PEERS);
+    for (Pool pool : peers.subList(0, 150)) {
+      pool.refuse(_ -> true);
+      pool.submitBackup(task(field));
+    }
+    peers.subList(150, 170).forEach(pool -> pool.hold(pool.slots() - 1));
+    field.world().runFor(2_000);
+    peers.getLast().submit(longTasks(field.newResearcher(), 15));
+    assertThat(field.world().runUntil(() -> peers.getLast().surplus().isEmpty(), 2_000)).isTrue();
+  }
+
+  @Test
+  void aLyingRootCannotTurnEveryVictimOnOnePeer() {
+    Field field = busy(PEERS);
+    Machine root = field.boardsAbove(field.pools().getFirst(), 0).getLast();
+    field.setLying(root, true);
+    List<Pool> peers = field.draw(PEERS - 1);
+    Machine target = peers.getFirst().machine();
+    field.aimLiesAt(target);
+    OwnerId researcher = field.newResearcher();
+    peers.forEach(pool -> pool.submit(longTasks(researcher, 10)));
+    field.world().runFor(1_000);
+    List<Machine> offerers = new ArrayList<>();
+    field
+        .world()
+        .network()
+        .filter((from, to, message) ->
+            !(to.equals(target) && message.getStealing().hasOffer()) || offerers.add(from));
+    field.world().runFor(2_000);
+    // Each of the root's eight boards passes a name on at most once in 300 ms.
+    assertThat(offerers.size()).isBetween(1, 8 * 7);
+  }
+
+  @Test
+  void aLyingBoardWastesFewOfAVictimsDials() {
+    Field field = busy(PEERS);
+    Pool victim = field.pools().getFirst();
+    field.setLying(field.boardsAbove(victim, 0).getFirst(), true);
+    victim.submit(longTasks(field.newResearcher(), 30));
+    field.world().runFor(3_000);
+    List<Machine> offered = new ArrayList<>();
+    field
+        .world()
+        .network()
+        .filter((_, to, message) -> !message.getStealing().hasOffer() || offered.add(to));
+    field.world().runFor(2_000);
+    assertThat(offered.size()).isBetween(1, 25);
   }
 
   @Test
