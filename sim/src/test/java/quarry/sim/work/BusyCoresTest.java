@@ -14,6 +14,7 @@ import quarry.model.Hash;
 import quarry.sim.faults.Misconduct;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
+import quarry.sim.grid.Host;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
 import quarry.wire.Submission;
@@ -58,24 +59,24 @@ class BusyCoresTest {
 
   @Test
   void noCheckGoesBeforeTheStepAfterAHeldReport() {
-    int[] usual = countChecksAfterFirstRuns(1, false);
-    int[] held = countChecksAfterFirstRuns(2, true);
+    int[] usual = countChecksBeforeReadyTasks(grid.hosts().get(1), false);
+    int[] held = countChecksBeforeReadyTasks(grid.hosts().get(2), true);
     grid.start();
     grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 8192, 50), 1);
     assertThat(grid.finish(600_000)).isTrue();
-    // Some are left, which come when the peer has finished all that it had.
-    assertThat(held[0]).isLessThan(usual[0] / 4);
+    // Some are left, which come at the end of one loan while another has ready tasks.
+    assertThat(held[0]).isLessThan(usual[0] / 6);
   }
 
-  private int[] countChecksAfterFirstRuns(int host, boolean held) {
+  private static int[] countChecksBeforeReadyTasks(Host host, boolean held) {
     int[] checks = {0};
     boolean[] reporting = {false};
     Misconduct.wrapWorkers(
-        grid.hosts().get(host),
+        host,
         env ->
             (job, task, maxFuel, done) -> {
               boolean hosted = maxFuel == Workers.ANY_FUEL;
-              checks[0] += reporting[0] && !hosted ? 1 : 0;
+              checks[0] += reporting[0] && !hosted && hasReadyTasks(host) ? 1 : 0;
               return env.workers()
                   .run(
                       job,
@@ -88,5 +89,9 @@ class BusyCoresTest {
                       });
             });
     return checks;
+  }
+
+  private static boolean hasReadyTasks(Host host) {
+    return host.peer().work().workload().surplus().stream().anyMatch(spare -> spare.tasks() > 0);
   }
 }
