@@ -121,8 +121,7 @@ public final class Client {
             failed.accept(result.failure());
           }
         };
-    new Reservation(rotation, trust, request, reserved)
-        .start(Math.min(Reservation.RESERVE_LIMIT_MS, saveLimitMs));
+    new Reservation(rotation, trust, request, reserved).reserve(saveLimitMs);
   }
 
   /** Sends the same signed job again. However often that is done, it is one job. */

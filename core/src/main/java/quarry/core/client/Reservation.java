@@ -19,7 +19,10 @@ import quarry.wire.ClientRequest;
  * gateway proposes, and b others must nominate the same keepers: a liar cannot seat its friends.
  */
 final class Reservation extends Errand<Reservation.Result> {
-  static final long RESERVE_LIMIT_MS = 5_000;
+  private static final long RESERVE_LIMIT_MS = 5_000;
+
+  /** A hearing may run past that limit, if it leaves this long to save the job. */
+  private static final long LEFT_TO_SAVE_MS = 2_000;
 
   /** Short, as asking twice costs nothing, and two dead gateways must leave time for a third. */
   private static final long PROPOSER_PATIENCE_MS = 1_000;
@@ -35,12 +38,20 @@ final class Reservation extends Errand<Reservation.Result> {
   private final ClientRequest.Reserve request;
   private final BitSet saidNo = new BitSet();
   private @Nullable Submitted failure;
+  private long hearingsUntilMs;
 
   Reservation(
       Rotation rotation, Trust trust, ClientRequest.Reserve request, Consumer<Result> done) {
     super(rotation, done);
     this.trust = trust;
     this.request = request;
+  }
+
+  /** Begins, within the time that the whole submission has. */
+  void reserve(long submitLimitMs) {
+    long limitMs = Math.min(RESERVE_LIMIT_MS, submitLimitMs);
+    hearingsUntilMs = clock.nowMs() + Math.max(limitMs, submitLimitMs - LEFT_TO_SAVE_MS);
+    start(limitMs);
   }
 
   @Override
@@ -116,6 +127,8 @@ final class Reservation extends Errand<Reservation.Result> {
     }
 
     void begin() {
+      // The gateways that were silent as proposers take their time again as witnesses.
+      allow(Math.max(0, hearingsUntilMs - clock.nowMs()));
       proceed(committee.shape().lying());
     }
 

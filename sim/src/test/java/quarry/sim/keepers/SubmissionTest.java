@@ -47,6 +47,16 @@ class SubmissionTest {
   }
 
   @Test
+  void aJobIsSavedThroughTheOneGatewayOfFourThatIsAwake() {
+    Bench bench = new Bench(1, 16).start();
+    List<Station> gateways = bench.stations.subList(0, 4);
+    gateways.subList(0, 3).forEach(station -> station.machine.powerOff());
+    bench.world.runFor(60_000);
+    assertThat(bench.submit(bench.laptop.client(gateways), bench.draft()).reply)
+        .isInstanceOf(Submitted.Saved.class);
+  }
+
+  @Test
   void aJobIsSavedRunsAndEndsWithAResultThatVerifiesOffline() {
     Bench bench = new Bench(1, 16).start();
     Chain job = bench.save();
