@@ -94,8 +94,10 @@ final class SetupOptions {
 
   /** For commands that cannot see and reach every real peer. */
   void refuseDrills() {
-    if (Drill.of(scenario()).isPresent()) {
+    if (Drill.of(scenario()) != null) {
       throw Problem.usage(scenario + " reacts to the whole fleet, so only `lab run` can play it");
+    } else if (setup().liarsAgree()) {
+      throw Problem.usage("only `lab run` can play liars who agree or plot");
     }
   }
 
@@ -110,6 +112,9 @@ final class SetupOptions {
     if (setup.waiting() && scenario().mustCompute()) {
       throw Problem.usage(
           scenario + " needs --tasks compute, and a core for each slot if its times are to count");
+    }
+    if (!setup.waiting() && scenario().mustWait()) {
+      throw Problem.usage(scenario + " needs --tasks wait");
     }
     Script script = scenario().write(setup);
     long liars = script.conducts().values().stream().filter(it -> !it.isHonest()).count();

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -39,7 +38,6 @@ import quarry.lab.fleet.Timeline;
 import quarry.lab.records.Findings;
 import quarry.lab.records.ShareRecord;
 import quarry.lab.script.Fault;
-import quarry.lab.script.RealScenario;
 import quarry.lab.script.Recipe;
 import quarry.lab.script.Script;
 import quarry.lab.script.Setup;
@@ -66,6 +64,7 @@ final class Share {
 
   private final Setup setup;
   private final Script script;
+  private final @Nullable Drill drill;
   private final Layout layout;
   private final Roll roll;
   private final Path scratch;
@@ -77,9 +76,17 @@ final class Share {
   private final Findings findings = Findings.none();
   private final CountDownLatch scriptEnded = new CountDownLatch(1);
 
-  Share(Setup setup, Script script, Layout layout, Roll roll, Path scratch, Consumer<String> log) {
+  Share(
+      Setup setup,
+      Script script,
+      @Nullable Drill drill,
+      Layout layout,
+      Roll roll,
+      Path scratch,
+      Consumer<String> log) {
     this.setup = setup;
     this.script = script;
+    this.drill = drill;
     this.layout = layout;
     this.roll = roll;
     this.scratch = scratch;
@@ -144,11 +151,11 @@ final class Share {
         for (Fault fault : script.faults().stream().filter(saboteur::isHere).toList()) {
           background.add(at(fault.atMs(), time, pool, () -> saboteur.inject(fault)));
         }
-        Future<?> drill = pool.submit(() -> drill(fleet, saboteur, time));
-        background.add(drill);
+        Future<?> drilled = pool.submit(() -> drill(fleet, saboteur, time));
+        background.add(drilled);
         await(placeOrders(solved, time, pool), background, limitMs, time);
         scriptEnded.countDown();
-        await(List.of(drill), background, Long.MAX_VALUE, time);
+        await(List.of(drilled), background, Long.MAX_VALUE, time);
         // The sampler finishes the second in which the last result came.
         long endMs = time.nowMs() + 1200;
         List<Future<?>> looks = secondLooks.stream().<Future<?>>map(pool::submit).toList();
@@ -177,25 +184,22 @@ final class Share {
 
   private boolean drill(Fleet fleet, Saboteur saboteur, Timeline time)
       throws IOException, InterruptedException, RefusedJob {
-    Optional<Drill> drill = RealScenario.find(setup.scenario()).flatMap(Drill::of);
-    if (drill.isPresent()) {
+    if (drill != null) {
       Profile profile = roll.admit("drill", 0, scratch.resolve("drill"));
       Consumer<String> news = text -> tell(time, text);
-      drill
-          .get()
-          .play(
-              new Stage(
-                  setup,
-                  script,
-                  fleet,
-                  saboteur,
-                  time,
-                  profile,
-                  jobs,
-                  history,
-                  findings,
-                  scriptEnded,
-                  news));
+      drill.play(
+          new Stage(
+              setup,
+              script,
+              fleet,
+              saboteur,
+              time,
+              profile,
+              jobs,
+              history,
+              findings,
+              scriptEnded,
+              news));
     }
     return true;
   }

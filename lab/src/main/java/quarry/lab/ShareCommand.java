@@ -99,7 +99,7 @@ final class ShareCommand implements Callable<Integer> {
       Cooperative.open(cooperative);
       Scratch.copy(cooperative, copy);
       Roll roll = new Roll(Cooperative.open(copy), layout);
-      new Share(setup, options.script(setup), layout, roll, scratch.folder(), output::note)
+      new Share(setup, options.script(setup), null, layout, roll, scratch.folder(), output::note)
           .play(out, rendezvous);
     }
     output.answer(

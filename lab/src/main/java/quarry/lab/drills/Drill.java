@@ -1,7 +1,7 @@
 package quarry.lab.drills;
 
 import java.io.IOException;
-import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import quarry.lab.script.RealScenario;
 import quarry.runtime.job.RefusedJob;
 
@@ -13,16 +13,17 @@ public interface Drill {
   /** Runs beside the script. Each of its waits has a limit, and the run lasts until it returns. */
   void play(Stage stage) throws IOException, InterruptedException, RefusedJob;
 
-  static Optional<Drill> of(RealScenario scenario) {
-    return Optional.ofNullable(
-        switch (scenario) {
-          case SLEEPERS -> Sleepers::play;
-          case PAIRS -> Pairs::succession;
-          case EVERY_PAIR -> Pairs::everyPair;
-          case RETENTION -> Retention::play;
-          case GATEWAYS -> Gateways::play;
-          case MIXED_JVMS -> MixedJvms::play;
-          default -> null;
-        });
+  static @Nullable Drill of(RealScenario scenario) {
+    return switch (scenario) {
+      case SLEEPERS -> Sleepers::play;
+      case STRAGGLERS -> Stragglers::play;
+      case WIDE_JOIN -> WideJoin::play;
+      case PAIRS -> Pairs::succession;
+      case EVERY_PAIR -> Pairs::everyPair;
+      case RETENTION -> Retention::play;
+      case GATEWAYS -> Gateways::play;
+      case MIXED_JVMS -> MixedJvms::play;
+      default -> null;
+    };
   }
 }

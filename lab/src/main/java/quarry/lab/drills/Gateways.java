@@ -30,15 +30,23 @@ final class Gateways {
         stage.findings().add("jobs_by_the_java_client", 1);
       }
 
-      QuarryCommand command =
-          new QuarryCommand(
-              stage.profile(), stage.fleet().contactOf(liar), stage.history(), stage.time());
-      Hash id = command.submit(recipe + " by command", recipe, job);
-      if (id != null) {
-        command.awaitResult(id);
-        command.awaitResult(id);
-        stage.findings().add("jobs_by_the_command", 1);
+      // The command can submit only real code.
+      if (!stage.setup().waiting()) {
+        submitByCommand(stage, liar, recipe, job);
       }
+    }
+  }
+
+  private static void submitByCommand(Stage stage, int liar, Recipe recipe, Jobs.Solved job)
+      throws IOException, InterruptedException {
+    QuarryCommand command =
+        new QuarryCommand(
+            stage.profile(), stage.fleet().contactOf(liar), stage.history(), stage.time());
+    Hash id = command.submit(recipe + " by command", recipe, job);
+    if (id != null) {
+      command.awaitResult(id);
+      command.awaitResult(id);
+      stage.findings().add("jobs_by_the_command", 1);
     }
   }
 

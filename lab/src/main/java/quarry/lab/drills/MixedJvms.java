@@ -17,6 +17,8 @@ import quarry.sim.history.History.State;
  * limit on fuel. One that disagreed with the others would be shunned, or change a result.
  */
 final class MixedJvms {
+  static final List<String> ENDS = List.of("text", "thrown", "fault", "depth");
+
   private static final int LEAVES = 24;
   private static final int MOST_JOBS_OF_A_KIND = 20;
 
@@ -25,13 +27,16 @@ final class MixedJvms {
   static void play(Stage stage) throws IOException, InterruptedException, RefusedJob {
     long most = mostThatCanBeBurnt(stage);
     stage.scriptEnded().await();
-    for (String end : List.of("text", "thrown", "fault", "depth")) {
+    for (String end : ENDS) {
       // So much that no leaf runs inside its parent's step.
-      State state = end.equals("text") ? State.DONE : State.FAILED;
-      runOnEveryJvm(stage, end, Recipe.quirks(end, LEAVES, Cuts.SLICE_FUEL), state);
+      runOnEveryJvm(stage, end, Recipe.quirks(end, LEAVES, Cuts.SLICE_FUEL), stateAfter(end));
     }
     runOnEveryJvm(stage, "within_fuel", Recipe.quirks("false", LEAVES, most), State.DONE);
     runOnEveryJvm(stage, "past_fuel", Recipe.quirks("false", LEAVES, most + 1), State.FAILED);
+  }
+
+  static State stateAfter(String end) {
+    return end.equals("text") ? State.DONE : State.FAILED;
   }
 
   /** One more is two more units of fuel, out of three trillion. */

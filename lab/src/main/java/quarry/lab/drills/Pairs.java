@@ -21,7 +21,7 @@ final class Pairs {
   private final Jobs.Solved job;
   private final Random random;
 
-  private Pairs(Stage stage) throws IOException, InterruptedException, RefusedJob {
+  Pairs(Stage stage) throws IOException, InterruptedException, RefusedJob {
     this.stage = stage;
     job = stage.solve(stage.setup().treeThatFills(stage.setup().durationMs()));
     random = new Random(stage.setup().seed());
@@ -72,8 +72,7 @@ final class Pairs {
   }
 
   /** The keepers count by their seats, and the other peers follow. The first is the gateway. */
-  private void destroy(int first, int second, Moment moment)
-      throws IOException, InterruptedException {
+  void destroy(int first, int second, Moment moment) throws IOException, InterruptedException {
     Ticket ticket = stage.sign(job);
     List<Integer> keepers = stage.keepersOf(ticket).stream().map(Roll::peerOf).toList();
     if (moment == Moment.DECIDING && second >= keepers.size()) {

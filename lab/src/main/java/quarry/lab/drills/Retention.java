@@ -20,7 +20,7 @@ final class Retention {
   /** Time for a replay to spread, or to start, if it is going to. */
   private static final long AFTERMATH_MS = 15_000;
 
-  private record Ended(Ticket ticket, long atMs) {
+  record Ended(Ticket ticket, long atMs) {
     Hash id() {
       return ticket.id();
     }
@@ -28,7 +28,7 @@ final class Retention {
 
   private final Stage stage;
 
-  private Retention(Stage stage) {
+  Retention(Stage stage) {
     this.stage = stage;
   }
 
@@ -37,7 +37,7 @@ final class Retention {
     stage.scriptEnded().await();
     Retention drill = new Retention(stage);
     Ended moved = drill.run(job);
-    drill.replaceHolders(moved);
+    drill.replace(moved, drill.awaitCopies(moved, stage.peers()));
     stage.askEach(stage.peers(), List.of(moved.id()));
     if (drill.awaitExpiry(moved, true)) {
       drill.replay(moved.ticket());
@@ -49,7 +49,7 @@ final class Retention {
     }
   }
 
-  private Ended run(Jobs.Solved job) throws IOException, InterruptedException {
+  Ended run(Jobs.Solved job) throws IOException, InterruptedException {
     Ticket ticket = stage.sign(job);
     try (Researcher researcher = stage.through(stage.peers())) {
       stage.follow(researcher, stage.save(researcher, job, ticket));
@@ -57,18 +57,23 @@ final class Retention {
     return new Ended(ticket, stage.time().nowMs());
   }
 
-  /** The next two go as soon as the record has as many copies as it had keepers. */
-  private void replaceHolders(Ended job) throws IOException, InterruptedException {
+  /** Returns the holders, once the record has as many as it had keepers. */
+  List<Integer> awaitCopies(Ended job, List<Integer> peers)
+      throws IOException, InterruptedException {
     int copies = stage.keepersOf(job.ticket()).size();
-    stage.await(() -> holders(stage.peers(), job.id()).size() >= copies);
-    List<Integer> first = holders(stage.peers(), job.id());
-    for (int i = 0; i < first.size(); i += 2) {
-      List<Integer> pair = first.subList(i, Math.min(i + 2, first.size()));
+    if (!stage.await(() -> holders(peers, job.id()).size() >= copies)) {
+      stage.findings().broken(Violation.Kind.LOST, job.id().hex(), "its record lacks copies");
+    }
+    return holders(peers, job.id());
+  }
+
+  /** The next two go as soon as the record is repaired. */
+  void replace(Ended job, List<Integer> holders) throws IOException, InterruptedException {
+    for (int i = 0; i < holders.size(); i += 2) {
+      List<Integer> pair = holders.subList(i, Math.min(i + 2, holders.size()));
       stage.saboteur().vanish(pair);
       long lostMs = stage.time().nowMs();
-      if (!stage.await(() -> holders(stage.peersBut(pair), job.id()).size() >= copies)) {
-        stage.findings().broken(Violation.Kind.LOST, job.id().hex(), "its record was not repaired");
-      }
+      awaitCopies(job, stage.peersBut(pair));
       stage.findings().worst("slowest_repair_s", stage.time().nowMs() - lostMs);
       stage.findings().add("holders_replaced", pair.size());
       stage.log().accept("the record is repaired after the loss of peers " + pair);

@@ -14,13 +14,26 @@ final class Sleepers {
   private Sleepers() {}
 
   static void play(Stage stage) throws IOException, InterruptedException {
+    List<Hash> ended = askOnWaking(stage);
+    Fault sleep = stage.script().faults().getFirst();
+    stage.awaitFreed(sleepers(stage), "a job that ended while it slept", anyLive(ended));
+    long sinceWakingMs = stage.time().nowMs() - sleep.atMs() - sleep.forMs();
+    stage.findings().worst("freed_after_waking_s", sinceWakingMs);
+
+    stage.scriptEnded().await();
+    List<Hash> all = stage.endedJobs();
+    stage.awaitFreed(stage.peers(), "an ended job", anyLive(all));
+    stage.askEach(stage.peers(), all);
+  }
+
+  /** Returns the jobs that ended during the sleep. */
+  static List<Hash> askOnWaking(Stage stage) throws IOException, InterruptedException {
     Findings findings = stage.findings();
-    List<Integer> sleepers = stage.script().faults().stream().map(Fault::target).toList();
+    List<Integer> sleepers = sleepers(stage);
     Fault sleep = stage.script().faults().getFirst();
     stage.time().sleepUntil(sleep.atMs());
     List<Hash> endedBefore = stage.endedJobs();
-    long wakeMs = sleep.atMs() + sleep.forMs();
-    stage.time().sleepUntil(wakeMs);
+    stage.time().sleepUntil(sleep.atMs() + sleep.forMs());
     List<Hash> ended = stage.endedJobs().stream().filter(id -> !endedBefore.contains(id)).toList();
     findings.add("jobs_ended_during_the_sleep", ended.size());
     findings.add("sleepers_that_woke_with_one", stage.holding(sleepers, anyLive(ended)).size());
@@ -29,14 +42,11 @@ final class Sleepers {
     List<Hash> asked =
         IntStream.range(0, ended.size() / 2).mapToObj(i -> ended.get(2 * i)).toList();
     stage.askEach(sleepers, asked);
-    stage.awaitFreed(sleepers, "a job that ended while it slept", anyLive(ended));
-    findings.worst("freed_after_waking_s", stage.time().nowMs() - wakeMs);
+    return ended;
+  }
 
-    stage.scriptEnded().await();
-    List<Hash> all = stage.endedJobs();
-    findings.add("jobs_ended_after_the_sleep", all.size() - ended.size() - endedBefore.size());
-    stage.awaitFreed(stage.peers(), "an ended job", anyLive(all));
-    stage.askEach(stage.peers(), all);
+  private static List<Integer> sleepers(Stage stage) {
+    return stage.script().faults().stream().map(Fault::target).toList();
   }
 
   private static Predicate<Stock> anyLive(List<Hash> jobs) {

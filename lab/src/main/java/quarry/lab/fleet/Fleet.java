@@ -62,10 +62,10 @@ public final class Fleet implements AutoCloseable {
 
   /** Until now every peer is honest, so that no liar is caught during the warm-up. */
   public void begin() throws IOException {
-    for (Machine clone : clones()) {
-      for (Machine other : clones()) {
-        if (other.index != clone.index) {
-          clone.cue(LabPeer.Cue.PLOT, other.folder.toString());
+    for (Machine liar : liars()) {
+      for (Machine other : liars()) {
+        if (setup.liarsPlot() && other.index != liar.index) {
+          liar.cue(LabPeer.Cue.PLOT, other.folder.toString());
         }
       }
     }
@@ -123,18 +123,15 @@ public final class Fleet implements AutoCloseable {
     }
   }
 
-  /** The liars here, if they are all one owner's. */
-  private List<Machine> clones() {
-    return machines.stream()
-        .filter(it -> setup.oneOwner() && script.conductOf(it.index).lie() != null)
-        .toList();
+  private List<Machine> liars() {
+    return machines.stream().filter(it -> script.conductOf(it.index).lie() != null).toList();
   }
 
   private void admitClones() throws IOException {
-    if (!clones().isEmpty()) {
-      int first = clones().getFirst().index;
+    if (setup.oneOwner() && !liars().isEmpty()) {
+      int first = liars().getFirst().index;
       Invitation invitation = roll.invite(Roll.ownerName(first, 0), setup.campusOf(first));
-      for (Machine clone : clones()) {
+      for (Machine clone : liars()) {
         invitation.join(clone.folder);
       }
     }

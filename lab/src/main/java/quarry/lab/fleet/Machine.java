@@ -63,6 +63,7 @@ final class Machine {
             fleet.setup.slots(),
             fleet.setup.waiting(),
             records(),
+            fleet.setup.liarsAgree() ? 0 : index,
             fleet.script.workerFlagsOf(index));
     Files.writeString(records(), "", CREATE, APPEND);
     process = JavaProcess.forPeer(LabPeer.class, options.toArgs(), log()).start();
@@ -75,6 +76,11 @@ final class Machine {
   synchronized void begin() throws IOException {
     begun = true;
     cue(LabPeer.Cue.BEHAVE, conduct.toString());
+  }
+
+  synchronized void behave(Conduct changed) throws IOException {
+    conduct = changed;
+    begin();
   }
 
   synchronized void kill() throws IOException, InterruptedException {

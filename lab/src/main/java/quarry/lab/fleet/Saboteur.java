@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import quarry.lab.peer.LabPeer;
+import quarry.lab.script.Conduct;
 import quarry.lab.script.Fault;
 import quarry.lab.script.Fault.Kind;
 
@@ -76,6 +77,13 @@ public final class Saboteur {
   public void vanish(List<Integer> peers) throws IOException, InterruptedException {
     Machine.pauseAll(peers.stream().map(fleet::machine).toList());
     injected.addAndGet(peers.size());
+  }
+
+  public void behave(List<Integer> peers, Conduct conduct) throws IOException {
+    for (int peer : peers) {
+      fleet.machine(peer).behave(conduct);
+    }
+    injected.addAndGet(conduct.equals(Conduct.HONEST) ? 0 : peers.size());
   }
 
   /** The peer will hang once it has sent so many messages with a keeper's vote. */

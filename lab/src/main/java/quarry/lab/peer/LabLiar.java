@@ -14,7 +14,8 @@ public final class LabLiar implements DemoLiar {
   @Override
   public Process start(Path profile, Address listen) throws IOException {
     LabPeer.Options options =
-        new LabPeer.Options(profile, listen, 1, false, profile.resolve("liar.record"), List.of());
+        new LabPeer.Options(
+            profile, listen, 1, false, profile.resolve("liar.record"), 0, List.of());
     Process liar =
         JavaProcess.forPeer(LabPeer.class, options.toArgs(), profile.resolve("liar.log")).start();
     LabPeer.Cue.BEHAVE.give(liar, Conduct.telling(Lie.ALWAYS_WRONG).toString());

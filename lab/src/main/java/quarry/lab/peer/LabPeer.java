@@ -38,16 +38,22 @@ import quarry.wire.ClientRequest;
  * faults on its standard input, and it ends when that closes, so that none outlives its lab.
  */
 public final class LabPeer implements Hooks {
-  /** What the lab tells a new peer. */
+  /**
+   * What the lab tells a new peer.
+   *
+   * @param quirk liars with the same one give the same wrong answers
+   */
   public record Options(
       Path folder,
       Address listen,
       int slots,
       boolean waiting,
       Path records,
+      long quirk,
       List<String> workerFlags) {
     public List<String> toArgs() {
-      return Stream.concat(Stream.of(folder, listen, slots, waiting, records), workerFlags.stream())
+      return Stream.concat(
+              Stream.of(folder, listen, slots, waiting, records, quirk), workerFlags.stream())
           .map(Object::toString)
           .toList();
     }
@@ -59,7 +65,8 @@ public final class LabPeer implements Hooks {
           Integer.parseInt(args[2]),
           Boolean.parseBoolean(args[3]),
           Path.of(args[4]),
-          List.of(args).subList(5, args.length));
+          Long.parseLong(args[5]),
+          List.of(args).subList(6, args.length));
     }
   }
 
@@ -149,8 +156,7 @@ public final class LabPeer implements Hooks {
             .withWorkers(
                 Misconduct.workers(recorded, new Misbehaviour(() -> conduct, recorded, env)));
     keys.add(env.signer());
-    // The machines of one owner give the same wrong answers.
-    Plot plot = new Plot(env.self().owner().key().a(), keys);
+    Plot plot = new Plot(options.quirk(), keys);
     falseGateway = new FalseGateway(env, plot);
     return Liar.wrap(slowed, plot, lie -> conduct.lie() == lie);
   }

@@ -19,7 +19,11 @@ public record Findings(Map<String, Number> figures, List<Violation> violations) 
 
   /** Keeps the longest of the times under this key, in seconds. */
   public void worst(String key, long ms) {
-    figures.merge(key, ms / 1000.0, (a, b) -> Math.max(a.doubleValue(), b.doubleValue()));
+    atLeast(key, ms / 1000.0);
+  }
+
+  public void atLeast(String key, double value) {
+    figures.merge(key, value, (a, b) -> Math.max(a.doubleValue(), b.doubleValue()));
   }
 
   public void broken(Violation.Kind kind, String id, String detail) {

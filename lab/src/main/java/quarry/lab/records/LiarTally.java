@@ -1,11 +1,10 @@
 package quarry.lab.records;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import quarry.lab.script.Script;
 import quarry.sim.history.Report;
@@ -15,7 +14,9 @@ import quarry.sim.history.Violation;
 final class LiarTally {
   private final Script script;
   private final Map<Integer, Long> lies = new HashMap<>();
-  private final Map<Integer, Set<Integer>> shunners = new TreeMap<>();
+
+  /** For each shunned peer, when each honest peer first shunned it. */
+  private final Map<Integer, Map<Integer, Long>> shunners = new TreeMap<>();
 
   LiarTally(Script script) {
     this.script = script;
@@ -25,9 +26,9 @@ final class LiarTally {
     lies.merge(peer, times, Long::sum);
   }
 
-  void shunned(int peer, int by) {
+  void shunned(Entry.Shun shun, int by) {
     if (script.conductOf(by).isHonest()) {
-      shunners.computeIfAbsent(peer, _ -> new HashSet<>()).add(by);
+      shunners.computeIfAbsent(shun.peer(), _ -> new TreeMap<>()).putIfAbsent(by, shun.atUs());
     }
   }
 
@@ -37,8 +38,11 @@ final class LiarTally {
     shunners.forEach((peer, by) -> {
       if (script.conductOf(peer).isHonest()) {
         report.broken(
-            new Violation(Violation.Kind.HONEST_PEERS_SHUNNED, "peer " + peer, "by peers " + by));
+            new Violation(
+                Violation.Kind.HONEST_PEERS_SHUNNED, "peer " + peer, "by peers " + by.keySet()));
       }
+      long spreadUs = Collections.max(by.values()) - Collections.min(by.values());
+      report.atLeast("shunned_everywhere_s", spreadUs / 1e6);
     });
     List<Map<String, Object>> liars = new ArrayList<>();
     script
@@ -48,7 +52,7 @@ final class LiarTally {
             Map<String, Object> row = new TreeMap<>();
             row.put("kind", conduct.toString());
             row.put("lies", lies.getOrDefault(peer, 0L));
-            row.put("shunned_by", shunners.getOrDefault(peer, Set.of()).size());
+            row.put("shunned_by", shunners.getOrDefault(peer, Map.of()).size());
             liars.add(row);
           }
         });

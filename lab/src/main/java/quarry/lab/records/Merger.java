@@ -113,6 +113,9 @@ public final class Merger {
     }
     addPeerFigures(report, setup, endMs);
     report.put("longest_stall_s", longestStallMs() / 1000.0);
+    for (History.Attempt attempt : history.attempts()) {
+      report.atLeast("slowest_answer_s", (attempt.answeredMs() - attempt.sentMs()) / 1000.0);
+    }
     shares.stream()
         .map(ShareRecord::findings)
         .filter(Objects::nonNull)
@@ -249,7 +252,7 @@ public final class Merger {
           messages = Math.max(messages, measured ? tick.messages() / seconds : 0);
           requests = Math.max(requests, measured ? tick.requests() / seconds : 0);
         }
-        case Entry.Shun shun -> liars.shunned(shun.peer(), line.peer());
+        case Entry.Shun shun -> liars.shunned(shun, line.peer());
         case Entry.Stop stop -> {
           waits.observe(line.peer(), stop.atUs(), Waits.View.AWAY);
           long lostUs = stop.killed() && measured ? sunkUs.getOrDefault(line.peer(), 0L) : 0;

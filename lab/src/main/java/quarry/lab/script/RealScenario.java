@@ -19,7 +19,12 @@ public enum RealScenario {
   ORPHANS("the hosts of a deep spine and a wide join die in pairs", 40, RealScenario::orphans),
   PARTITION("a campus is cut off, and disks go back in time", 60, RealScenario::partition),
   OVERLOAD("three times the work that fits, and a flood of jobs", 20, RealScenario::overload),
-  LIARS("liars of every kind, hoarders and stragglers", 40, RealScenario::liars),
+  LIARS("liars of every kind, hoarders and stragglers", 40, Liars::scattered),
+  BLOC("exactly f owners plot together", 40, Liars::bloc),
+  BLOC_TOO_LARGE("the control: f + 1 owners plot, and win", 40, Liars::largerBloc),
+  AGREEING("2% of the peers give the same wrong answers", 40, Liars::agreeing),
+  STRAGGLERS("5% of the peers are 20 times slower, or never finish", 20, RealScenario::probe),
+  WIDE_JOIN("a wide join's holder and its lender vanish at 90%", 45, RealScenario::probe),
   SLEEPERS(
       "40% of the peers sleep for the whole duration, under load", 600, RealScenario::sleepers),
   PAIRS(
@@ -75,7 +80,12 @@ public enum RealScenario {
 
   /** Whether it has jobs for which the simulator has no stand-in. */
   public boolean mustCompute() {
-    return List.of(WITNESS, GAME, SOLUTION, CHAIN, GATEWAYS, MIXED_JVMS).contains(this);
+    return List.of(WITNESS, GAME, SOLUTION, CHAIN, MIXED_JVMS).contains(this);
+  }
+
+  /** Whether its job is the simulator's alone. */
+  public boolean mustWait() {
+    return this == WIDE_JOIN;
   }
 
   /** Changes what the scenario needs changed in a new cooperative's charter. */
@@ -127,17 +137,6 @@ public enum RealScenario {
     for (int i = 0; i < jobs; i++) {
       author.order(1000 + 20 * i, 1, Recipe.tree("binary", leaves, LEAF_MS));
     }
-  }
-
-  private static void liars(Author author) {
-    Campus.orders(author, 0.6);
-    int peers = author.setup.peers();
-    // A small fleet must keep enough honest owners for its committees.
-    int liars =
-        author.cast(0.02, Math.clamp(peers - 11, 1, 5), Conduct.telling(Stream.of(Lie.values())));
-    author.cast(0.025, 1, List.of(Conduct.HOARDER));
-    author.cast(0.025, 1, List.of(Conduct.STRAGGLER));
-    author.note("liars: %d of %d peers, beside hoarders and stragglers.".formatted(liars, peers));
   }
 
   /** Jobs are under way when the sleep begins, and new ones keep the others two-thirds busy. */

@@ -36,6 +36,20 @@ public record Setup(
     return index % campuses();
   }
 
+  /** Whether the liars hold each other's keys. */
+  public boolean liarsPlot() {
+    return oneOwner || is(RealScenario.BLOC) || is(RealScenario.BLOC_TOO_LARGE);
+  }
+
+  /** Whether the liars give the same wrong answers. */
+  public boolean liarsAgree() {
+    return liarsPlot() || is(RealScenario.AGREEING);
+  }
+
+  private boolean is(RealScenario other) {
+    return scenario.equals(other.toString());
+  }
+
   /** The untimed job that each of so many machines submits first. */
   public Recipe warmUp(int shares) {
     return Recipe.tree("binary", WARM_UP_LEAVES * peers * slots / shares, 50);

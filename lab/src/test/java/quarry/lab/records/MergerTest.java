@@ -75,9 +75,10 @@ class MergerTest {
   @Test
   void shunningAnHonestPeerBreaksTheRun() throws IOException {
     writeShare(0, history("42"), 1000, List.of(new Entry.Shun(1, 1)));
-    writeShare(1, History.empty(), 1000, List.of());
+    writeShare(1, History.empty(), 1000, List.of(new Entry.Shun(250_001, 1)));
     Report report = Merger.merge(List.of(dir));
     assertThat(report.number("honest_peers_shunned")).isEqualTo(1);
+    assertThat(report.number("shunned_everywhere_s")).isEqualTo(0.25);
     assertThat(report.ok()).isFalse();
   }
 

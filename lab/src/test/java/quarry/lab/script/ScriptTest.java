@@ -47,6 +47,12 @@ class ScriptTest {
   }
 
   @Test
+  void aBlocHasFOwnersAndItsControlOneMore() {
+    assertThat(write(RealScenario.BLOC, 16, 1, 1000).conducts()).hasSize(1);
+    assertThat(write(RealScenario.BLOC_TOO_LARGE, 16, 1, 1000).conducts()).hasSize(2);
+  }
+
+  @Test
   void noFaultLetsALiarOff() {
     Script script = write(RealScenario.CAMPUS, 100, 1, 3_600_000);
     assertThat(script.conducts().values()).anyMatch(conduct -> !conduct.isHonest());
