@@ -30,7 +30,7 @@ import quarry.wire.StealingMessage.Usage;
 final class Board implements Uplink.Source {
   static final int MAX_NAMES = 48;
   static final int BUSY_PERIOD_MS = 500;
-  static final int QUIET_PERIOD_MS = 3_000;
+  static final int QUIET_PERIOD_MS = 5_000;
   private static final int MAX_CHILDREN = 128;
   private static final int MAX_WANTED = 1024;
   private static final int MAX_GIVEN = 2048;
@@ -90,6 +90,7 @@ final class Board implements Uplink.Source {
   private final @Nullable Uplink uplink;
   private final LinkedHashMap<Key, Child> children = new LinkedHashMap<>();
   private final Lru<ByteString, Given> given = new Lru<>(MAX_GIVEN);
+  private List<Idle> sentUp = List.of();
   private long idleVersion;
   private @Nullable Usage totals;
   private long totalsAtMs;
@@ -163,13 +164,19 @@ final class Board implements Uplink.Source {
 
   private void relist(Child child, List<Idle> idle) {
     if (!idle.equals(child.idle)) {
-      Set<Idle> kept = new HashSet<>(idle);
-      child.idle.stream()
-          .filter(name -> !kept.contains(name))
-          .forEach(name -> given.remove(name.getPeer()));
+      Set<Idle> gone = new HashSet<>(child.idle);
+      gone.removeAll(new HashSet<>(idle));
+      gone.forEach(name -> given.remove(name.getPeer()));
       child.idle = idle;
-      idleVersion++;
+      if (!isQuietAndFull() || !Collections.disjoint(gone, sentUp)) {
+        idleVersion++;
+      }
     }
+  }
+
+  /** Then a list that is still true will do, or each join would send a new one up to the root. */
+  private boolean isQuietAndFull() {
+    return sentUp.size() == MAX_NAMES && periodMs() == QUIET_PERIOD_MS;
   }
 
   /** A peer can name only itself. */
@@ -339,7 +346,8 @@ final class Board implements Uplink.Source {
   public List<Idle> idle() {
     List<Child> givers = new ArrayList<>(children.values());
     givers.removeIf(child -> child.idle.isEmpty());
-    return interleaved(givers).stream().limit(MAX_NAMES).map(Map.Entry::getValue).toList();
+    sentUp = interleaved(givers).stream().limit(MAX_NAMES).map(Map.Entry::getValue).toList();
+    return sentUp;
   }
 
   @Override

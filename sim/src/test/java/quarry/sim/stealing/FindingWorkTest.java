@@ -250,6 +250,26 @@ class FindingWorkTest {
   }
 
   @Test
+  void aQuietGridSendsItsRootsANewListOnlyWhenAListedPeerStopsBeingIdle() {
+    Field field = Field.campuses(1100, 1, Scheme.BOARDS);
+    List<StealingMessage.Report> lists = new ArrayList<>();
+    field
+        .world()
+        .network()
+        .filter((_, _, message) -> {
+          StealingMessage.Report report = message.getStealing().getReport();
+          return report.getIdleCount() == 0 || report.getBoard().getBits() > 0 || lists.add(report);
+        });
+    field.addNewcomer();
+    field.world().runFor(6_000);
+    assertThat(lists).isEmpty();
+
+    field.draw(200).forEach(pool -> pool.setAccepting(false));
+    field.world().runFor(1_000);
+    assertThat(lists).isNotEmpty();
+  }
+
+  @Test
   void deadRootsOfAllTreesAreReplaced() {
     Field field = busy(PEERS);
     for (int tree = 0; tree < 3; tree++) {
