@@ -6,7 +6,6 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * SHA-256 over a purpose and a sequence of fields. The purpose and the length prefixes keep a hash
@@ -18,25 +17,10 @@ public final class Hasher {
 
   private static final int USUAL_BYTES = 160;
 
-  private static final int LONG_BYTES = 64 << 10;
-
-  private static volatile Accelerator accelerator = (_, _) -> null;
-
-  /** A faster way to the same hash. */
-  public interface Accelerator {
-    /** The hash of the first {@code length} bytes, or null to leave it to the JDK. */
-    @Nullable Hash sha256(byte[] bytes, int length);
-  }
-
   private byte[] fields = new byte[USUAL_BYTES];
   private int size;
 
   private Hasher() {}
-
-  /** Offers it every long input of this process. */
-  public static void accelerate(Accelerator faster) {
-    accelerator = faster;
-  }
 
   public static Hasher of(String purpose) {
     return new Hasher().add(purpose.getBytes(StandardCharsets.UTF_8));
@@ -72,10 +56,6 @@ public final class Hasher {
   }
 
   public Hash hash() {
-    Hash fast = size >= LONG_BYTES ? accelerator.sha256(fields, size) : null;
-    if (fast != null) {
-      return fast;
-    }
     MessageDigest digest = DIGEST.get();
     digest.update(fields, 0, size);
     return Hash.from(digest.digest());

@@ -18,7 +18,6 @@ import quarry.peer.disk.FolderLock;
 import quarry.peer.disk.SqliteDisk;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Profile;
-import quarry.peer.keys.SystemSha256;
 import quarry.peer.net.Host;
 import quarry.peer.net.Limits;
 import quarry.peer.net.Loop;
@@ -88,7 +87,6 @@ public final class Daemon implements AutoCloseable {
 
   /** Starts from a profile's folder, which also takes its data, and returns once it listens. */
   public static Daemon start(Path folder, DaemonOptions options) throws IOException {
-    SystemSha256.install();
     Profile profile = Profile.open(folder);
     FolderLock lock = FolderLock.acquire(folder);
     Metrics metrics = new Metrics(new EventLog(folder));

@@ -24,7 +24,6 @@ import quarry.model.Hash;
 import quarry.peer.Daemon;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Profile;
-import quarry.peer.keys.SystemSha256;
 import quarry.wire.Blob;
 import quarry.wire.JobListing;
 import quarry.wire.JobRecord;
@@ -51,7 +50,6 @@ public final class GridClient implements AutoCloseable {
   }
 
   private GridClient(Profile profile, Function<Executor, Transport> transport) {
-    SystemSha256.install();
     connections = transport.apply(loop);
     client = new Client(profile.signer(), profile.trust(), connections, loop, new SecureRandom());
   }
