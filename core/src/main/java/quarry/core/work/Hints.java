@@ -65,7 +65,7 @@ final class Hints {
       if (node.kind == Vertex.Kind.THEN
           && node.parent != null
           && ageMs > MIN_RESTING_MS + RESTING_FACTOR * (node.bornMs - node.parent.bornMs)) {
-        host.tree.wantInput(node);
+        host.proofs.wantInput(node);
       }
     }
   }

@@ -34,6 +34,7 @@ final class Host {
   final Certifier certifier;
   final Provenance provenance;
   final Tree tree = new Tree(this);
+  final Proofs proofs = new Proofs(this);
   final Runner runner = new Runner(this);
   final Batcher batcher = new Batcher(this);
   final Lender lender = new Lender(this);

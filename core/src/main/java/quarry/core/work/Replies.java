@@ -96,7 +96,7 @@ final class Replies {
       host.tree.hinted(node, from.peer(), result.getHint());
       long tookMs = Math.min(host.nowMs() - loan.sinceMs, loan.progress.getCpuMicros() / 1000);
       if (host.scrutiny.doubtsHint(tookMs, node.holding.share.longestStepMs)) {
-        host.tree.want(node);
+        host.proofs.want(node);
       }
     } else if (open != null && node.wanted) {
       if (Hints.leads(node, result.getHint())) {

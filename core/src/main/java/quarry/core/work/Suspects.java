@@ -48,7 +48,7 @@ final class Suspects {
       if (root.holding.share.equals(share)) {
         for (Loan loan : List.copyOf(root.holding.loans)) {
           if (loan.isParked() && include(loan.thief)) {
-            host.tree.want(loan.node);
+            host.proofs.want(loan.node);
           }
         }
       }

@@ -224,7 +224,7 @@ final class Thief implements Holding.Destination {
     Node root = borrowing.root();
     if (certify) {
       lease.parked = false;
-      host.tree.want(root);
+      host.proofs.want(root);
     }
     boolean hasResult = root.certificate != null || (root.is(State.DONE) && !certify);
     if (hasResult && Integer.bitCount(++lease.renewalsSinceResult) == 1) {

@@ -3,8 +3,6 @@ package quarry.core.work;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.core.work.Node.State;
@@ -16,10 +14,7 @@ import quarry.wire.Snapshot;
 import quarry.wire.StepReport;
 import quarry.wire.Vertex;
 
-/**
- * Moves nodes from ready to certified. A node's outcome goes to its parent at once, certified or
- * not; the parent is signed only when all that it rests on is this peer's own or certified.
- */
+/** Grows and prunes the trees of tasks. An outcome goes to the parent at once, certified or not. */
 final class Tree {
   private final Host host;
 
@@ -104,66 +99,12 @@ final class Tree {
         node,
         () -> {
           if (node.is(State.LENT) && Hints.needsCertificate(node, hinter, hint)) {
-            want(node);
+            host.proofs.want(node);
           } else if (node.is(State.LENT)) {
             node.hinter = hinter;
             finish(node, hint);
           }
         });
-  }
-
-  /** Gets the node certified, with all that its outcome turns out to rest on. */
-  void want(Node node) {
-    on(
-        node,
-        () -> {
-          if (node.wanted || node.vouched) {
-            return;
-          }
-          node.wanted = true;
-          Branches branches = node.branches;
-          if (node.plan != null || (branches != null && node.certifiedSpawn == null)) {
-            host.batcher.add(node);
-          }
-          for (Node child : node.children()) {
-            if (node.is(State.DONE) || Objects.requireNonNull(branches).isCertain(child.vertex)) {
-              want(child);
-            }
-          }
-          host.lender.wanted(node);
-          review(node);
-        });
-  }
-
-  /** Certifies the values that a waiting task fired with, so that no false hint leads it astray. */
-  void wantInput(Node node) {
-    Branches siblings = node.parent == null ? null : node.parent.branches;
-    if (siblings != null) {
-      BitSet proof = siblings.proof(siblings.graph().getVertices(node.vertex).getInputs(0));
-      proof.stream().mapToObj(siblings::child).filter(Objects::nonNull).forEach(this::want);
-    }
-  }
-
-  /** Does again whatever under this node rests on the word of proven liars alone. */
-  void doubt(Node top) {
-    Predicate<@Nullable Fact> discredited = host.provenance::isDiscredited;
-    Predicate<Node> tainted =
-        node ->
-            discredited.test(node.certificate)
-                || discredited.test(node.certifiedSpawn)
-                || (node.plan != null && node.plan.facts().stream().anyMatch(discredited));
-    for (Node node : top.subtree(tainted.negate())) {
-      if (tainted.test(node)) {
-        host.count("work_discredited");
-        Snapshots.below(host, node).forEach(node.holding.knowledge::add);
-        node.certificate = null;
-        node.certifiedSpawn = null;
-        node.vouched = false;
-        node.holding.dirty = true;
-        reset(node, false);
-        place(node);
-      }
-    }
   }
 
   /** Ends a node and all below it. Thieves are told, unless someone else is to adopt them. */
@@ -204,7 +145,8 @@ final class Tree {
     }
   }
 
-  private void on(Node node, Runnable change) {
+  /** Queues a change, which is skipped if the node has been dropped by then. */
+  void on(Node node, Runnable change) {
     together(() -> {
       if (!node.is(State.DROPPED)) {
         change.run();
@@ -260,7 +202,7 @@ final class Tree {
     if (node.branches != null && node.branches.graph().equals(fact.getGraph())) {
       node.certifiedSpawn = fact;
       host.batcher.remove(node);
-      review(node);
+      host.proofs.fold(node);
       return true;
     }
     Branches branches;
@@ -281,7 +223,7 @@ final class Tree {
   private void cutShort(Node node, Node tail, Fact fact) {
     host.batcher.remove(node);
     if (!node.is(State.OPEN) || tail.is(State.DROPPED) || tail.parent == null) {
-      review(node);
+      host.proofs.fold(node);
       return;
     }
     host.count("work_shortcuts");
@@ -327,7 +269,7 @@ final class Tree {
         branches.setChild(vertex, child);
         place(child);
         if (child.wanted && child.kind == Vertex.Kind.THEN) {
-          wantInput(child);
+          host.proofs.wantInput(child);
         }
       }
     }
@@ -345,7 +287,7 @@ final class Tree {
           branches.setChild(child.vertex, null);
           drop(child, true);
         } else if (node.wanted) {
-          want(child);
+          host.proofs.want(child);
         }
       }
       finish(node, result);
@@ -359,7 +301,7 @@ final class Tree {
     if (node.plan != null && node.wanted) {
       host.batcher.add(node);
     }
-    review(node);
+    host.proofs.fold(node);
     on(node, () -> tell(node));
   }
 
@@ -385,7 +327,7 @@ final class Tree {
       siblings.join().resolve(node.vertex, outcome);
       grow(parent, siblings, null);
     } else if (node.told.equals(outcome)) {
-      review(parent);
+      host.proofs.fold(parent);
     } else {
       host.count("work_outcomes_revised");
       if (node.hinter != null) {
@@ -393,50 +335,6 @@ final class Tree {
         node.hinter = null;
       }
       expand(parent, new Branches(siblings.graph()));
-    }
-  }
-
-  /** Folds a finished node's children into its plan, if they are all certified or small and own. */
-  private void review(Node node) {
-    Branches branches = node.branches;
-    if (!node.is(State.DONE) || branches == null || node.question != null) {
-      return;
-    }
-    long ownMicros = 0;
-    long ownBytes = 0;
-    for (Node child : branches.children()) {
-      boolean foldable = child.plan != null && child.question == null;
-      if (!(foldable || child.certificate != null) || !Objects.equals(child.outcome, child.told)) {
-        return;
-      }
-      if (child.plan != null && !child.vouched) {
-        ownMicros += child.plan.cpuMicros();
-        ownBytes += child.plan.bytes();
-      }
-    }
-    if (!Batcher.fitsOneItem(ownMicros, ownBytes)) {
-      return;
-    }
-    Reduction reduction = Reduction.isNeeded(branches) ? Reduction.first(node, branches) : null;
-    if (reduction != null) {
-      if (node.wanted) {
-        host.batcher.remove(node);
-        node.rewrite = reduction;
-        host.batcher.add(node);
-      }
-      return;
-    }
-    Plan plan = Plan.of(node, branches.children(), branches.isWhole());
-    branches.children().forEach(child -> drop(child, true));
-    host.batcher.remove(node);
-    node.branches = null;
-    node.plan = plan;
-    if (node.wanted) {
-      host.batcher.add(node);
-    }
-    Node parent = node.parent;
-    if (parent != null) {
-      on(parent, () -> review(parent));
     }
   }
 }

@@ -170,7 +170,7 @@ public final class Work {
         0,
         () -> {
           checker.abandon(env.trust()::isShunned);
-          host.tree.together(() -> host.thief.roots().forEach(host.tree::doubt));
+          host.tree.together(() -> host.thief.roots().forEach(host.proofs::doubt));
         });
   }
 
