@@ -8,6 +8,8 @@ import quarry.wire.LoanMessage;
 
 /** Gives a lent task a second holder when {@link Lending} says so, and ends with one again. */
 final class Backups {
+  private static final int MERGES_UNTIL_SUSPECT = 3;
+
   private final Host host;
 
   Backups(Host host) {
@@ -25,6 +27,9 @@ final class Backups {
   void review(Node node, long nowMs) {
     Lending lending = Objects.requireNonNull(node.lending);
     withdraw(node);
+    if (node.holding.adrift) {
+      return;
+    }
     Share share = node.holding.share;
     switch (lending.due(nowMs, host.roots.patienceMs(node, lending), node.holding)) {
       case ANY_CORE -> share.overdue.add(node);
@@ -65,7 +70,12 @@ final class Backups {
         node.loans().stream().filter(loan -> loan.stage == LoanMessage.Stage.SPAWNED).toList();
     if (spawned.size() > 1) {
       host.count("loans_merged");
-      host.lender.offer(spawned.getLast());
+      Loan newer = spawned.getLast();
+      host.lender.offer(newer);
+      // Only a root has so many lenders that an honest holder may refuse for long.
+      if (++newer.merges == MERGES_UNTIL_SUSPECT && newer.backup && !node.holding.kept) {
+        node.holding.share.suspects.add(spawned.getFirst().thief);
+      }
     }
   }
 

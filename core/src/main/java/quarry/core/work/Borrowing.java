@@ -12,7 +12,10 @@ final class Borrowing {
   /** Homes come and go, so a snapshot is stored again even if it has not changed. */
   private static final int REDEPOSIT_TICKS = 30;
 
-  private static final int OWN_PART_OF_AGE = 16;
+  private static final int OWN_PART_OF_AGE = 4;
+
+  /** Ticks and renewals come at the same rate, so one silent tick is usual. */
+  private static final int MISSED_RENEWAL_TICKS = 2;
 
   /** A snapshot is worth sending to each home once it saves a second for every so many bytes. */
   private static final int BYTES_PER_SECOND = 16 << 10;
@@ -29,6 +32,12 @@ final class Borrowing {
     /** The lender has the hint, and renews rarely. */
     boolean parked;
 
+    /** The lender has handed over. */
+    boolean resigned;
+
+    /** The lender says that nobody waits for its own task. */
+    boolean adrift;
+
     Lease(PeerId lender, long ticket) {
       this.lender = lender;
       this.ticket = ticket;
@@ -40,6 +49,9 @@ final class Borrowing {
 
   /** The task that the latest lender holds. Its homes hear of this one if the lender vanishes. */
   @Nullable Hash lenderTaskId;
+
+  /** The task whose homes have this peer's note, if any have. */
+  @Nullable Hash notedTaskId;
 
   /** The latest lease that ran out. Its lender may only have been asleep. */
   @Nullable Lease lapsed;
@@ -81,14 +93,26 @@ final class Borrowing {
   }
 
   /**
-   * Anyone can take a lease and then ask for a hand-over. While another lender waits, this peer
-   * first works for a part of the task's age, so that no such thief can stop all progress.
+   * Anyone can take a lease, so only the oldest may order a hand-over. A job's root has a lease for
+   * each keeper, and obeys the others once this peer has worked for a part of the job's age: all of
+   * it, if the successor is a suspect.
    */
-  boolean mayHandOver(long nowMs) {
-    // A lender that has itself handed over leaves a silent lease behind.
-    long waiting =
-        leases.values().stream().filter(lease -> lease.parked || lease.silentTicks < 2).count();
-    return waiting <= 1 || nowMs - root().bornMs >= holding.inheritedMs / OWN_PART_OF_AGE;
+  boolean mayHandOver(long ticket, PeerId successor, long nowMs) {
+    Lease senior = seniorLease();
+    long ownMs =
+        holding.inheritedMs / (holding.share.suspects.include(successor) ? 1 : OWN_PART_OF_AGE);
+    return senior == null
+        || senior.ticket == ticket
+        || (root().id.equals(holding.job().rootId()) && nowMs - root().bornMs >= ownMs);
+  }
+
+  /** The oldest lease whose lender is still there, and waits for work to be done. */
+  private @Nullable Lease seniorLease() {
+    return leases.values().stream()
+        .filter(lease -> !lease.parked && !lease.resigned)
+        .filter(lease -> lease.silentTicks < MISSED_RENEWAL_TICKS)
+        .findFirst()
+        .orElse(null);
   }
 
   boolean hasDeposited() {

@@ -15,9 +15,6 @@ import quarry.wire.Vertex;
 final class Handover {
   private static final int LARGE_FACT_BYTES = 64 << 10;
 
-  /** By then an honest successor has stored its own snapshot. */
-  private static final long SUPERSEDED_MS = 30_000;
-
   private final Host host;
 
   Handover(Host host) {
@@ -30,8 +27,7 @@ final class Handover {
       if (!borrowing.root().is(State.DONE)) {
         boolean started = borrowing.root().is(State.OPEN);
         if (started) {
-          host.recovery.deposit(
-              borrowing.root().id, borrowing.root().id, dissolve(borrowing, false));
+          host.recovery.deposit(borrowing.root().id, borrowing.holding, dissolve(borrowing, false));
         }
         host.thief.giveBack(
             borrowing,
@@ -56,24 +52,31 @@ final class Handover {
       return;
     }
     Node root = borrowing.root();
-    boolean dissolves = borrowing.mayHandOver(host.nowMs()) && root.branches != null;
-    Snapshot snapshot =
-        dissolves ? dissolve(borrowing, true) : Snapshots.forHomes(host, borrowing.holding);
+    if (borrowing.mayHandOver(ticket, successor, host.nowMs()) && root.branches != null) {
+      handOver(borrowing, successor);
+      return;
+    }
+    Snapshot snapshot = Snapshots.forHomes(host, borrowing.holding);
+    answer(successor, root, snapshot);
+    if (borrowing.leases.isEmpty()) {
+      finishedElsewhere(borrowing, successor, ticket);
+    }
+  }
+
+  private void handOver(Borrowing borrowing, PeerId successor) {
+    host.count("loans_handed_over");
+    Snapshot snapshot = dissolve(borrowing, true);
+    host.lender.resign(borrowing.holding);
+    answer(successor, borrowing.root(), snapshot);
+    host.thief.giveBack(
+        borrowing, LoanMessage.GiveBack.newBuilder().setSuccessor(successor.bytes()));
+    host.thief.end(borrowing, false);
+  }
+
+  private void answer(PeerId successor, Node root, Snapshot snapshot) {
     var found = HomeMessage.Found.newBuilder().setTaskId(root.id.bytes()).setFromHolder(true);
     host.send(
         successor, HomeMessage.newBuilder().setFound(found.addSnapshots(snapshot.toByteString())));
-    if (dissolves) {
-      host.count("loans_handed_over");
-      host.thief.giveBack(
-          borrowing, LoanMessage.GiveBack.newBuilder().setSuccessor(successor.bytes()));
-      host.thief.end(borrowing, false);
-      if (borrowing.hasDeposited()) {
-        // A successor that stores nothing has been replaced by the time the age has doubled.
-        host.thief.eraseLater(root.id, SUPERSEDED_MS + borrowing.holding.ageMs(host.nowMs()));
-      }
-    } else if (borrowing.leases.isEmpty()) {
-      finishedElsewhere(borrowing, successor, ticket);
-    }
   }
 
   /** A lender that has given this peer up still takes a result, but has no use for more work. */

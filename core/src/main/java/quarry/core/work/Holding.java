@@ -41,8 +41,14 @@ final class Holding {
   /** Whether its snapshot has changed since its homes last heard. */
   boolean dirty;
 
-  /** How long others had the task before this peer. */
+  /** How long others had the task before this peer, by its lender's word. */
   long inheritedMs;
+
+  /** The age of the snapshot that it began from. That may be a lie, so it only orders snapshots. */
+  long predecessorAgeMs;
+
+  /** Nobody is waiting for it, here or further up, so its ready tasks get no core. */
+  boolean adrift;
 
   /** Whether its lender will want a certificate if the outcome is true. */
   boolean decisive;
@@ -63,6 +69,7 @@ final class Holding {
     share = root.holding.share;
     destination = root.holding.destination;
     kept = false;
+    adrift = root.holding.adrift;
     progressedMs = nowMs;
     this.root = root;
   }

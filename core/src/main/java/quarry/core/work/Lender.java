@@ -78,15 +78,30 @@ final class Lender {
     renew(List.of(rival));
   }
 
+  /** A thief that was given up for lost is still at work. Whoever has the task now takes over. */
+  void recall(Loan gone) {
+    Node node = gone.node;
+    if (node.loans().isEmpty()) {
+      // A keeper has no use for a frontier. The root's next holder will ask for it.
+      if (!node.holding.kept) {
+        host.send(gone.thief, LoanMessage.newBuilder().setTakeOver(gone.asTicket()));
+      }
+    } else if (!lendingOf(node).isHeldBy(gone.thief) && Integer.bitCount(++gone.recalls) == 1) {
+      offer(node.loans().getLast(), List.of(gone));
+    }
+  }
+
   /** Sends the task, with the tickets of its other loans, which the thief is to take over. */
   void offer(Loan loan) {
+    offer(loan, loan.node.loans().stream().filter(other -> !other.equals(loan)).toList());
+  }
+
+  private void offer(Loan loan, List<Loan> earlier) {
     Node node = loan.node;
     Share share = node.holding.share;
     Lending lending = lendingOf(node);
     boolean resumed =
-        node.unread
-            || lending.loans.size() > 1
-            || (node.holding.kept && node.holding.inheritedMs > 0);
+        node.unread || !earlier.isEmpty() || (node.holding.kept && node.holding.inheritedMs > 0);
     var lend =
         LoanMessage.Lend.newBuilder()
             .setTicket(loan.ticket)
@@ -101,9 +116,7 @@ final class Lender {
             .addAllSuspects(share.suspects.names())
             .setExhaustive(share.isExhaustive());
     node.holding.knowledge.passOn(lend);
-    lending.loans.stream()
-        .filter(other -> !other.equals(loan))
-        .forEach(other -> lend.addEarlier(other.asTicket()));
+    earlier.forEach(other -> lend.addEarlier(other.asTicket()));
     host.send(loan.thief, LoanMessage.newBuilder().setLend(lend));
   }
 
@@ -130,6 +143,10 @@ final class Lender {
     } else {
       press(loan);
     }
+    // The renewal has given a suspect the ticket to hand over to.
+    if (!loan.isParked() && isHopeless(loan)) {
+      lose(loan);
+    }
   }
 
   /** The node's certificate is now needed, so its thieves are asked for that. */
@@ -138,6 +155,11 @@ final class Lender {
       node.lending.restart(host.nowMs());
     }
     node.loans().forEach(this::press);
+  }
+
+  /** Tells a holding's thieves that its successor may give them orders from now on. */
+  void resign(Holding holding) {
+    renew(holding.loans.stream().filter(loan -> !loan.isParked()).toList(), true);
   }
 
   void closeAll(Node node, boolean release) {
@@ -235,7 +257,7 @@ final class Lender {
     }
   }
 
-  /** A suspect's claim to a task lasts one renewal, which gives it the ticket to hand over to. */
+  /** A task that a suspect only claims to hold is not left to it. */
   private boolean isHopeless(Loan loan) {
     return host.isGone(loan.thief)
         || (loan.adopted && loan.node.holding.share.suspects.include(loan.thief));
@@ -285,6 +307,10 @@ final class Lender {
   }
 
   void renew(List<Loan> toRenew) {
+    renew(toRenew, false);
+  }
+
+  private void renew(List<Loan> toRenew, boolean resigned) {
     Map<PeerId, LoanMessage.Renew.Builder> byThief = new LinkedHashMap<>();
     for (Loan loan : toRenew) {
       byThief
@@ -294,6 +320,8 @@ final class Lender {
                   .setTicket(loan.ticket)
                   .setTaskId(loan.node.id.bytes())
                   .setCertify(loan.node.wanted)
+                  .setAdrift(loan.node.holding.adrift)
+                  .setResigned(resigned)
                   .setLenderTaskId(lenderTaskId(loan.node)));
     }
     byThief.forEach((thief, renew) -> host.send(thief, LoanMessage.newBuilder().setRenew(renew)));

@@ -24,6 +24,12 @@ final class Loan {
   /** How many "not held" answers to overlook, since a large task may still be on its way. */
   int doubtsLeft;
 
+  /** How often its thief has been told to take a rival over. */
+  int merges;
+
+  /** Reports since it was given up for lost. They are acted on at powers of two. */
+  int recalls;
+
   /** Whether the thief has ever said that it holds the task. */
   boolean confirmed;
 

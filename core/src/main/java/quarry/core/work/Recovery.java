@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,6 +18,7 @@ import quarry.core.work.Node.State;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Malformed;
+import quarry.wire.Fact;
 import quarry.wire.HomeMessage;
 import quarry.wire.LoanMessage;
 import quarry.wire.Progress;
@@ -36,6 +38,8 @@ final class Recovery {
   /** Homes are a cache: past this, recomputing is better than waiting. */
   private static final long WAIT_MS = 800;
 
+  private static final int MAX_ENDING_BYTES = 64 << 10;
+
   /** A home passes on what it gets soon after a lookup, such as an orphan's note. */
   static final long LATE_NEWS_MS = 10_000;
 
@@ -46,13 +50,37 @@ final class Recovery {
     this.host = host;
   }
 
-  void deposit(Hash taskId, Hash subjectId, Snapshot snapshot) {
-    var deposit =
+  /** Stores what there is to say of a holding at the homes of its own task, or its lender's. */
+  void deposit(Hash taskId, Holding subject, Snapshot snapshot) {
+    write(
+        taskId,
         HomeMessage.Deposit.newBuilder()
-            .setTaskId(taskId.bytes())
-            .setSubjectId(subjectId.bytes())
+            .setSubjectId(subject.root.id.bytes())
             .setSnapshot(snapshot.toByteString())
-            .build();
+            .setAgeMs(subject.ageMs(host.nowMs()))
+            .setJobId(subject.job().id().bytes())
+            .setSuccessors(1 + Math.max(1, subject.job().collusion())));
+  }
+
+  /** Frees what earlier holders of a task stored, which only a certificate can show to be stale. */
+  void announceEnd(Node root, Fact certificate) {
+    Fact fact = host.provenance.pruned(certificate);
+    if (fact.getSerializedSize() <= MAX_ENDING_BYTES) {
+      var deposit =
+          HomeMessage.Deposit.newBuilder()
+              .setSubjectId(root.id.bytes())
+              .setAgeMs(root.holding.ageMs(host.nowMs()));
+      deposit.getEndingBuilder().setSubmission(root.holding.job().submission()).setFact(fact);
+      write(root.id, deposit);
+    }
+  }
+
+  void erase(Hash taskId, Hash subjectId) {
+    write(taskId, HomeMessage.Deposit.newBuilder().setSubjectId(subjectId.bytes()));
+  }
+
+  private void write(Hash taskId, HomeMessage.Deposit.Builder content) {
+    HomeMessage.Deposit deposit = content.setTaskId(taskId.bytes()).build();
     for (PeerId home : homes(taskId, HOMES)) {
       host.send(home, HomeMessage.newBuilder().setDeposit(deposit));
     }
@@ -118,7 +146,7 @@ final class Recovery {
         Snapshot snapshot =
             earlier == null ? verified(node.holding.job(), bytes) : earlier.snapshot();
         reading.seen.put(hash, new Sighting(from.peer(), credit, snapshot));
-        learn(reading, snapshot, credit);
+        learn(reading, credit == Credit.TWO_HOMES ? snapshot : bareClaims(snapshot, from), credit);
         if (snapshot.getAgeMs() == 0) {
           snapshot.getEntriesList().forEach(entry -> orphans.add(Hash.from(entry.getTaskId())));
         }
@@ -159,6 +187,7 @@ final class Recovery {
    */
   private void learn(Reading reading, Snapshot snapshot, Credit credit) {
     Knowledge knowledge = reading.node.holding.knowledge;
+    reading.node.holding.share.suspects.addAll(snapshot.getSuspectsList());
     // An orphan's note has no age, and speaks only of itself.
     boolean newest =
         credit == Credit.HOLDER
@@ -180,17 +209,33 @@ final class Recovery {
     }
   }
 
+  /**
+   * A peer's word on its own loans puts no backup off and settles no task. If it has a hint, it
+   * gives that as any thief does.
+   */
+  private Snapshot bareClaims(Snapshot snapshot, Identity teller) {
+    Snapshot.Builder bare = snapshot.toBuilder();
+    for (Snapshot.Entry.Builder entry : bare.getEntriesBuilderList()) {
+      Member holder =
+          entry.getHolder().isEmpty() ? null : host.members.find(PeerId.from(entry.getHolder()));
+      if (holder != null && holder.owner().equals(teller.owner())) {
+        entry.clearAgeMs().clearHeldMs().clearHint();
+      }
+    }
+    return bare.build();
+  }
+
   private void proceed(Reading reading) {
     Node node = reading.node;
     if (node.is(State.RECOVERING) && !reading.over) {
       reading.over = true;
+      suspectSilentHolders(reading);
       Progress wasted =
           Progress.newBuilder().setReworkCpuMicros(reading.lost.getCpuMicros()).build();
       node.holding.addFinished(
           reading.seen.isEmpty() ? wasted : reading.newest.getFinished(), host.nowMs());
-      if (node.parent == null) {
-        long ageMs = Math.clamp(reading.newest.getAgeMs(), 0, Integer.MAX_VALUE);
-        node.holding.inheritedMs = Math.max(node.holding.inheritedMs, ageMs);
+      if (node.parent == null && reading.newest.getAgeMs() < Integer.MAX_VALUE) {
+        node.holding.predecessorAgeMs = Math.max(0, reading.newest.getAgeMs());
       }
       host.count(reading.seen.isEmpty() ? "homes_misses" : "homes_hits");
       if ((node.parent != null || !reading.seen.isEmpty())
@@ -199,6 +244,15 @@ final class Recovery {
         node.holding.knowledge.add(Knowledge.entry(node.id, null).build());
       }
       host.tree.replace(node);
+    }
+  }
+
+  /** An honest holder answers even if it will not hand over. Only a root is taken by strangers. */
+  private static void suspectSilentHolders(Reading reading) {
+    Holding holding = reading.node.holding;
+    if (reading.node.id.equals(holding.job().rootId())) {
+      List<Source> silent = reading.awaited.stream().filter(Source::holder).toList();
+      silent.forEach(source -> holding.share.suspects.add(source.peer()));
     }
   }
 
@@ -274,7 +328,7 @@ final class Recovery {
   private static final class Reading {
     final Node node;
     final Set<Source> sources = new HashSet<>();
-    final Set<Source> awaited = new HashSet<>();
+    final Set<Source> awaited = new LinkedHashSet<>();
     final Map<Hash, Sighting> seen = new HashMap<>();
     Snapshot newest = Snapshot.getDefaultInstance();
     Progress lost = Progress.getDefaultInstance();

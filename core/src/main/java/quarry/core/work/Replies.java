@@ -32,7 +32,7 @@ final class Replies {
     if (loan == null) {
       Loan gone = host.lender.findLost(from, entry.getTicket());
       if (gone != null && entry.getStage() != LoanMessage.Stage.NOT_HELD) {
-        host.send(from.peer(), LoanMessage.newBuilder().setTakeOver(gone.asTicket()));
+        host.lender.recall(gone);
       }
     } else if (entry.getStage() == LoanMessage.Stage.NOT_HELD) {
       if (loan.doubtsLeft-- <= 0 && !loan.isParked()) {
@@ -94,8 +94,7 @@ final class Replies {
           .forEach(l -> host.lender.close(l, true));
       Backups.withdraw(node);
       host.tree.hinted(node, from.peer(), result.getHint());
-      long tookMs = Math.min(host.nowMs() - loan.sinceMs, loan.progress.getCpuMicros() / 1000);
-      if (host.scrutiny.doubtsHint(tookMs, node.holding.share.longestStepMs)) {
+      if (isDoubted(loan)) {
         host.proofs.want(node);
       }
     } else if (open != null && node.wanted) {
@@ -107,6 +106,16 @@ final class Replies {
         host.lender.renew(List.of(loan));
       }
     }
+  }
+
+  /** The sooner a hint came, the likelier it is a guess. Nobody here timed an inherited loan. */
+  private boolean isDoubted(Loan loan) {
+    long stepMs = loan.node.holding.share.longestStepMs;
+    long workedMs = loan.progress.getCpuMicros() / 1000;
+    boolean inherited = Objects.requireNonNull(loan.node.lending).attempts == 0;
+    long tookMs =
+        inherited ? Math.max(stepMs, workedMs) : Math.min(host.nowMs() - loan.sinceMs, workedMs);
+    return host.scrutiny.doubtsHint(tookMs, stepMs);
   }
 
   private void givenBack(Identity from, LoanMessage.GiveBack back) {

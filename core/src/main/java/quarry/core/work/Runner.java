@@ -50,7 +50,7 @@ final class Runner {
       joins.add(node);
     } else if (node.parent == null || node.pinned || node.kind == Vertex.Kind.CHECK) {
       pinned.add(node);
-    } else {
+    } else if (!node.holding.adrift) {
       (node.speculative ? share.speculative : share.ready).add(node);
     }
   }

@@ -57,7 +57,12 @@ final class Snapshots {
     // Whoever uses this snapshot will run again what was finished here and not yet certified.
     Progress.Builder finished = holding.finished.clone();
     finished.setReworkCpuMicros(finished.getReworkCpuMicros() + unsavedMicros);
-    return snapshot.setFinished(finished).setAgeMs(1 + holding.ageMs(host.nowMs())).build();
+    long leadMs = Math.max(0, holding.predecessorAgeMs - holding.inheritedMs);
+    return snapshot
+        .setFinished(finished)
+        .setAgeMs(1 + leadMs + holding.ageMs(host.nowMs()))
+        .addAllSuspects(holding.share.suspects.names())
+        .build();
   }
 
   private void addTree(Node top, Predicate<Node> stays) {

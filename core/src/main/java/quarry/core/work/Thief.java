@@ -22,7 +22,6 @@ import quarry.core.work.Node.State;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.LoanMessage;
-import quarry.wire.Snapshot;
 
 /** Takes loans, and answers their lenders. */
 final class Thief implements Holding.Destination {
@@ -123,7 +122,7 @@ final class Thief implements Holding.Destination {
     Knowledge passedOn = Knowledge.passedOn(lend);
     Borrowing held = job == null ? null : borrowings.get(job.taskId(lend.getTask()));
     if (held != null) {
-      lease(held, lender.peer(), lend.getTicket(), lend.getCertify(), lenderTaskId);
+      lease(held, lender.peer(), lend.getTicket(), lend.getCertify(), false, lenderTaskId);
       if (!earlier.isEmpty()) {
         host.recovery.merge(held.root(), earlier);
       }
@@ -154,7 +153,7 @@ final class Thief implements Holding.Destination {
     add(borrowing);
     arriving.add(root);
     root.wanted = lend.getCertify();
-    lease(borrowing, lender.peer(), lend.getTicket(), false, lenderTaskId);
+    lease(borrowing, lender.peer(), lend.getTicket(), false, false, lenderTaskId);
     borrowed.accept(lender, job.owner());
     host.library.open(
         job,
@@ -193,14 +192,26 @@ final class Thief implements Holding.Destination {
   private void renewed(Identity lender, LoanMessage.Renew renew) {
     List<LoanMessage.Report.Entry> reports = new ArrayList<>();
     for (LoanMessage.Renew.Entry entry : renew.getEntriesList()) {
+      if (entry.getResigned()) {
+        resigned(entry.getTicket());
+        continue;
+      }
       Borrowing borrowing = borrowings.get(Hash.from(entry.getTaskId()));
       Hash lenderTaskId = optionalHash(entry.getLenderTaskId());
       if (borrowing != null) {
-        lease(borrowing, lender.peer(), entry.getTicket(), entry.getCertify(), lenderTaskId);
+        lease(
+            borrowing,
+            lender.peer(),
+            entry.getTicket(),
+            entry.getCertify(),
+            entry.getAdrift(),
+            lenderTaskId);
       }
       reports.add(report(borrowing, entry.getTicket()));
     }
-    answer(lender.peer(), reports);
+    if (!reports.isEmpty()) {
+      answer(lender.peer(), reports);
+    }
   }
 
   private void lease(
@@ -208,6 +219,7 @@ final class Thief implements Holding.Destination {
       PeerId lender,
       long ticket,
       boolean certify,
+      boolean adrift,
       @Nullable Hash lenderTaskId) {
     Lease lease = borrowing.leases.get(ticket);
     if (lease == null) {
@@ -221,6 +233,8 @@ final class Thief implements Holding.Destination {
       borrowing.lenderTaskId = lenderTaskId;
     }
     lease.silentTicks = 0;
+    lease.adrift = adrift;
+    host.upkeep.reviewDrift(borrowing);
     Node root = borrowing.root();
     if (certify) {
       lease.parked = false;
@@ -277,6 +291,13 @@ final class Thief implements Holding.Destination {
     }
   }
 
+  private void resigned(long ticket) {
+    Borrowing borrowing = byTicket.get(ticket);
+    if (borrowing != null) {
+      Objects.requireNonNull(borrowing.leases.get(ticket)).resigned = true;
+    }
+  }
+
   void giveBack(Borrowing borrowing, LoanMessage.GiveBack.Builder back) {
     for (Lease lease : borrowing.leases.values()) {
       host.send(lease.lender, LoanMessage.newBuilder().setGiveBack(back.setTicket(lease.ticket)));
@@ -294,23 +315,28 @@ final class Thief implements Holding.Destination {
     borrowings.remove(root.id);
     borrowing.leases.keySet().forEach(byTicket::remove);
     host.tree.drop(root, needless);
+    if (needless && root.certificate != null && borrowing.holding.inheritedMs > 0) {
+      host.recovery.announceEnd(root, root.certificate);
+    }
     if (needless && borrowing.hasDeposited()) {
-      // The lender, or whoever has just taken over from it, may die before storing the result.
-      eraseLater(root.id, Recovery.LATE_NEWS_MS);
+      eraseLater(root.id, root.id);
+    }
+    if (needless && borrowing.notedTaskId != null) {
+      eraseLater(borrowing.notedTaskId, root.id);
     }
     host.leave(borrowing.holding.share);
     host.library.close(borrowing.holding.job());
   }
 
-  /** Only its writer can erase a snapshot. */
-  void eraseLater(Hash taskId, long delayMs) {
+  /** The lender, or whoever has just taken over from it, may die before storing the result. */
+  private void eraseLater(Hash taskId, Hash subjectId) {
     Runnable erase =
         () -> {
-          if (!borrowings.containsKey(taskId)) {
-            host.recovery.deposit(taskId, taskId, Snapshot.getDefaultInstance());
+          if (!holds(subjectId)) {
+            host.recovery.erase(taskId, subjectId);
           }
         };
-    host.env.clock().after(delayMs, erase);
+    host.env.clock().after(Recovery.LATE_NEWS_MS, erase);
   }
 
   private static @Nullable Hash optionalHash(ByteString bytes) {

@@ -51,19 +51,51 @@ final class Upkeep {
     }
   }
 
-  private void tend(Borrowing borrowing) {
+  /**
+   * An orphan may be a copy of work that has gone on elsewhere, so it rests until it is adopted.
+   */
+  void reviewDrift(Borrowing borrowing) {
     Holding holding = borrowing.holding;
-    holding.knowledge.tick();
-    holding.updateShare();
+    boolean adrift =
+        borrowing.leases.values().stream().allMatch(lease -> lease.adrift || isSilent(lease));
+    if (holding.adrift == adrift) {
+      return;
+    }
+    holding.adrift = adrift;
+    for (Node node : holding.root.subtree(_ -> true)) {
+      if (node.is(State.READY)) {
+        host.runner.remove(node);
+        host.runner.add(node);
+      }
+    }
+    host.lender.renew(holding.loans.stream().filter(loan -> !loan.isParked()).toList());
+  }
+
+  /** How many ticks an orphan waits to be adopted. */
+  private long graceTicks(Borrowing borrowing) {
+    Node root = borrowing.root();
     // Nobody checks for a shunned peer, so its work is never nearly done.
     boolean nearlyDone =
-        (holding.root.is(State.RUNNING) || holding.root.question != null)
+        (root.is(State.RUNNING) || root.question != null)
             && host.env.trust().reliesOn(host.env.self());
-    boolean abandoned = borrowing.orphanTicks > (nearlyDone ? LAST_STEP_TICKS : ORPHAN_TICKS);
-    if (borrowing.tickToDeposit() || abandoned) {
+    return nearlyDone ? LAST_STEP_TICKS : ORPHAN_TICKS;
+  }
+
+  private void tend(Borrowing borrowing) {
+    Holding holding = borrowing.holding;
+    // What has just stayed behind at a hand-over is about to be adopted.
+    if (borrowing.orphanTicks != 1) {
+      reviewDrift(borrowing);
+    }
+    holding.knowledge.tick();
+    holding.updateShare();
+    boolean abandoned = borrowing.orphanTicks > graceTicks(borrowing);
+    // Only the successor at a hand-over ever knew of it, and the note has told that its result.
+    boolean noted = borrowing.lapsed == null && holding.root.certificate != null;
+    if (borrowing.tickToDeposit() || (abandoned && !noted)) {
       Snapshot snapshot = Snapshots.forHomes(host, holding);
       borrowing.deposited(snapshot.getSerializedSize());
-      host.recovery.deposit(holding.root.id, holding.root.id, snapshot);
+      host.recovery.deposit(holding.root.id, holding, snapshot);
     }
     if (abandoned) {
       host.count("loans_orphans_abandoned");
@@ -88,7 +120,7 @@ final class Upkeep {
       if (lease.silentTicks < SUSPECT_TICKS && host.isGone(lease.lender)) {
         lease.silentTicks = SUSPECT_TICKS;
       }
-      allSilent &= !lease.parked && lease.silentTicks >= SUSPECT_TICKS;
+      allSilent &= isSilent(lease);
       newlySilent |= lease.silentTicks == SUSPECT_TICKS;
       if (lease.silentTicks > (lease.parked ? PARKED_LEASE_TICKS : LEASE_TICKS)) {
         host.thief.removeLease(borrowing, lease.ticket);
@@ -100,12 +132,17 @@ final class Upkeep {
     }
   }
 
+  private static boolean isSilent(Lease lease) {
+    return !lease.parked && lease.silentTicks >= SUSPECT_TICKS;
+  }
+
   /** Tells whoever takes the lender's task next that this part of it is done, or in hand. */
   void leaveNote(Borrowing borrowing) {
     if (borrowing.lenderTaskId != null) {
       host.count("loans_orphan_notes");
       Snapshot note = Snapshots.note(host, borrowing.holding);
-      host.recovery.deposit(borrowing.lenderTaskId, borrowing.root().id, note);
+      host.recovery.deposit(borrowing.lenderTaskId, borrowing.holding, note);
+      borrowing.notedTaskId = borrowing.lenderTaskId;
     }
   }
 }

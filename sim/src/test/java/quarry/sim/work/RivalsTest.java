@@ -1,0 +1,145 @@
+package quarry.sim.work;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.sim.faults.Faults;
+import quarry.sim.grid.Fleet;
+import quarry.sim.grid.Grid;
+import quarry.sim.grid.Host;
+import quarry.sim.grid.Order;
+import quarry.sim.jobs.JobSpec;
+import quarry.sim.jobs.Shape;
+import quarry.sim.liars.Cast;
+import quarry.sim.liars.Lie;
+import quarry.wire.HomeMessage;
+import quarry.wire.LoanMessage;
+import quarry.wire.Snapshot;
+
+/** A task that has had two holders soon has one again. */
+class RivalsTest {
+  private static final int PEERS = 16;
+  private static final int SEEDS = 6;
+
+  /** A holder that believed such an age would wait for days before it handed over to a rival. */
+  @Test
+  void aFalseAgeInASnapshotIsNotPassedOn() {
+    Grid grid = new Grid(1, Fleet.uniform(PEERS));
+    Host liar = grid.hosts().getLast();
+    Cast.alone(liar, Lie.FALSE_SNAPSHOTS, 0);
+    List<Long> agesMs = new ArrayList<>();
+    grid.world()
+        .network()
+        .filter((from, _, message) -> {
+          if (!from.equals(liar.machine()) && message.getWork().getHome().hasDeposit()) {
+            agesMs.add(ageMs(message.getWork().getHome().getDeposit()));
+          }
+          return true;
+        });
+    submit(grid.start(), JobSpec.of(Shape.BINARY, 2048, 200));
+    finish(grid);
+    assertThat(grid.world().log().count("lies_told")).isPositive();
+    assertThat(agesMs).isNotEmpty().allMatch(ms -> ms < grid.world().nowMs());
+  }
+
+  /** As a home, it hears of each new holder, and takes a lease there. */
+  @Test
+  void aLiarThatPosesAsALenderGetsNoTaskFromItsHolder() {
+    Grid grid = new Grid(1, Fleet.uniform(PEERS));
+    Host liar = grid.hosts().getLast();
+    Cast.alone(liar, Lie.HIJACKED_LOANS, 0);
+    Set<Long> falseTickets = new HashSet<>();
+    List<Long> surrendered = new ArrayList<>();
+    grid.world()
+        .network()
+        .filter((from, _, message) -> {
+          LoanMessage loan = message.getWork().getLoan();
+          for (LoanMessage.Renew.Entry entry : loan.getRenew().getEntriesList()) {
+            if (from.equals(liar.machine())
+                && entry.getLenderTaskId().isEmpty()
+                && !entry.getTaskId().equals(rootId(grid))) {
+              falseTickets.add(entry.getTicket());
+            }
+          }
+          if (falseTickets.contains(loan.getGiveBack().getTicket())
+              && loan.getGiveBack().getSuccessor().equals(liar.machine().id().bytes())) {
+            surrendered.add(loan.getGiveBack().getTicket());
+          }
+          return true;
+        });
+    submit(grid.start(), JobSpec.of(Shape.BINARY, 2048, 200));
+    finish(grid);
+    assertThat(falseTickets).hasSizeGreaterThan(10);
+    assertThat(surrendered)
+        .as("only orphans can be taken")
+        .hasSizeLessThan(falseTickets.size() / 10);
+  }
+
+  /** Two holders of a chain would each run every round. */
+  @ParameterizedTest
+  @EnumSource(names = {"FALSE_SNAPSHOTS", "HIJACKED_LOANS"})
+  void aLiarDoesNotMakeAChainRunTwice(Lie lie) {
+    long lies = 0;
+    double runsPerStep = 0;
+    for (long seed = 1; seed <= SEEDS; seed++) {
+      Grid grid = new Grid(seed, Fleet.uniform(PEERS));
+      Cast.alone(grid.hosts().getLast(), lie, 0);
+      JobSpec chain = JobSpec.of(Shape.ROUNDS, 6400, 50).withDepth(800).withSalt(seed);
+      Order order = submit(grid.start(), chain);
+      finish(grid);
+      lies += grid.world().log().count("lies_told");
+      runsPerStep += order.books().totals().runsPerStep() / SEEDS;
+    }
+    assertThat(lies).isPositive();
+    assertThat(runsPerStep).isLessThan(2.15);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 4, 5})
+  void sleepersThatWakeAfterTheirJobSoonStop(long seed) {
+    Grid grid = new Grid(seed, Fleet.uniform(PEERS));
+    Order order = submit(grid.start(), JobSpec.of(Shape.BINARY, 2048, 200));
+    grid.world().runFor(6_000);
+    Faults faults = new Faults(grid);
+    grid.pick(3, host -> !order.chain().committee().peers().contains(host.machine().id()))
+        .forEach(host -> faults.pause(host, 90_000));
+    grid.world().runFor(80_000);
+    assertThat(order.isClosed()).isTrue();
+    submit(grid, JobSpec.of(Shape.WIDE, 2048, 200));
+    grid.world().runFor(15_000);
+    long awakeForFiveSecondsUs = order.books().totals().allUs();
+    grid.world().runFor(25_000);
+    assertThat(order.books().totals().allUs() - awakeForFiveSecondsUs).isLessThan(3_000_000);
+    finish(grid);
+  }
+
+  private static long ageMs(HomeMessage.Deposit deposit) {
+    try {
+      return Snapshot.parseFrom(deposit.getSnapshot()).getAgeMs();
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private static Order submit(Grid grid, JobSpec spec) {
+    return grid.newResearcher(0).submit(spec, 1);
+  }
+
+  private static void finish(Grid grid) {
+    assertThat(grid.finish(600_000)).isTrue();
+    assertThat(grid.report("rivals").violations()).isEmpty();
+  }
+
+  private static ByteString rootId(Grid grid) {
+    return grid.orders().getFirst().chain().job().rootId().bytes();
+  }
+}
