@@ -59,13 +59,19 @@ class BusyCoresTest {
 
   @Test
   void noCheckGoesBeforeTheStepAfterAHeldReport() {
-    int[] usual = countChecksBeforeReadyTasks(grid.hosts().get(1), false);
-    int[] held = countChecksBeforeReadyTasks(grid.hosts().get(2), true);
-    grid.start();
-    grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 8192, 50), 1);
-    assertThat(grid.finish(600_000)).isTrue();
+    int usualChecks = 0;
+    int heldChecks = 0;
+    for (long seed = 1; seed <= 4; seed++) {
+      Grid busy = new Grid(seed, Fleet.uniform(16));
+      int[] usual = countChecksBeforeReadyTasks(busy.hosts().get(1), false);
+      int[] held = countChecksBeforeReadyTasks(busy.hosts().get(2), true);
+      busy.start().newResearcher(0).submit(JobSpec.of(Shape.BINARY, 8192, 50), 1);
+      assertThat(busy.finish(600_000)).isTrue();
+      usualChecks += usual[0];
+      heldChecks += held[0];
+    }
     // Some are left, which come at the end of one loan while another has ready tasks.
-    assertThat(held[0]).isLessThan(usual[0] / 6);
+    assertThat(heldChecks).isLessThan(usualChecks / 6);
   }
 
   private static int[] countChecksBeforeReadyTasks(Host host, boolean held) {
