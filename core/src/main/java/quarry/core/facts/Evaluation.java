@@ -2,7 +2,9 @@ package quarry.core.facts;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,11 +34,14 @@ import quarry.wire.Vertex;
  */
 final class Evaluation {
   private static final int UNPLANNED = -1;
+  private static final int MAX_EXPECTED_CHECKS = 32;
+  private static final int MAX_EXPECTED_BYTES = 64 << 10;
 
   private final Job job;
   private final long attainedMicros;
   private final CheckItem item;
   private final Cores cores;
+  private final Workers workers;
   private final LongPredicate mayGoOn;
 
   /** For each line of the plan that has children, the line of each vertex. */
@@ -66,6 +71,7 @@ final class Evaluation {
     this.job = job;
     this.item = item;
     this.cores = cores;
+    workers = env.workers();
     fuelLeft = item.getFuel();
     requireValid(job, item, env.trust().signatures());
     for (int i = 1; i < item.getPlanCount(); i++) {
@@ -149,6 +155,9 @@ final class Evaluation {
         stack.push(child);
       } else if (!frame.useCertificate()) {
         if (mayRun) {
+          if (frame.mustVouch) {
+            workers.expect(laterChecks());
+          }
           step =
               cores.run(
                   job,
@@ -162,6 +171,22 @@ final class Evaluation {
         return;
       }
     }
+  }
+
+  /** The witnesses after the one at hand. Checking one costs far less than waking a worker. */
+  private List<Task> laterChecks() {
+    Iterator<Frame> frames = stack.iterator();
+    frames.next();
+    List<Task> later = new ArrayList<>();
+    long bytes = 0;
+    for (Frame witness : frames.next().witnesses) {
+      bytes += witness.task.getSerializedSize();
+      if (later.size() == MAX_EXPECTED_CHECKS || bytes > MAX_EXPECTED_BYTES) {
+        break;
+      }
+      later.add(witness.task);
+    }
+    return later;
   }
 
   private void stepped(Frame frame, StepReport report) {

@@ -1,5 +1,6 @@
 package quarry.core.kernel;
 
+import java.util.List;
 import java.util.function.Consumer;
 import quarry.core.job.Job;
 import quarry.wire.StepReport;
@@ -19,10 +20,17 @@ public interface Workers {
    *
    * <p>A worker does not wait between steps. It goes on with the report's begun vertex, or else
    * with the leftmost ready task of the deepest open graph, and with what is left of a bound on
-   * fuel. That work is kept if the callback starts the same step before it returns. After a report
-   * that was {@code held} it is worth keeping, whatever else waits.
+   * fuel; under a bound it solves no checked task unasked. That work is kept if the callback starts
+   * the same step before it returns. After a report that was {@code held} it is worth keeping,
+   * whatever else waits.
    */
   Step run(Job job, Task task, long maxFuel, Consumer<StepReport> done);
+
+  /**
+   * A hint for the very next {@link #run}: after that task, the worker may go on with these, in the
+   * same way and on the same fuel.
+   */
+  default void expect(List<Task> later) {}
 
   /** This peer has nothing more to do for the job, for now. */
   void forget(Job job);

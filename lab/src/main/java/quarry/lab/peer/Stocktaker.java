@@ -1,6 +1,7 @@
 package quarry.lab.peer;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -43,6 +44,11 @@ final class Stocktaker implements Workers {
   public Step run(Job job, Task task, long maxFuel, Consumer<StepReport> done) {
     loaded.add(job.id());
     return workers.run(job, task, maxFuel, done);
+  }
+
+  @Override
+  public void expect(List<Task> later) {
+    workers.expect(later);
   }
 
   @Override

@@ -3,6 +3,7 @@ package quarry.peer.volunteer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -92,6 +93,11 @@ public final class Ledger {
             step.cancel();
           }
         };
+      }
+
+      @Override
+      public void expect(List<Task> later) {
+        workers.expect(later);
       }
 
       @Override

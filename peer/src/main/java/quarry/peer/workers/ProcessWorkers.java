@@ -58,6 +58,8 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   /** While a report's callback runs, the step that the worker has gone on with. */
   private @Nullable RunningStep ahead;
 
+  private List<Task> expected = List.of();
+
   /**
    * {@code chunks} reads a blob's chunk by its hash, or gives null. It runs on the peer's thread.
    */
@@ -107,6 +109,11 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   }
 
   @Override
+  public void expect(List<Task> later) {
+    expected = later;
+  }
+
+  @Override
   public Step run(Job job, Task task, long maxFuel, Consumer<StepReport> done) {
     idleTicksLeft = IDLE_TICKS;
     RunningStep step = ahead;
@@ -116,8 +123,9 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
       step.setPaused(false);
     } else {
       step = new RunningStep(job, task, maxFuel, done);
-      shared().start(step);
+      shared().start(step, expected);
     }
+    expected = List.of();
     RunningStep started = step;
     return new Step() {
       @Override
@@ -235,7 +243,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     }
     if (solitary == null && !suspects.isEmpty()) {
       solitary = launch();
-      solitary.start(suspects.remove());
+      solitary.start(suspects.remove(), List.of());
     }
   }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
 import quarry.wire.Blob;
 import quarry.wire.FromWorker;
+import quarry.wire.Task;
 import quarry.wire.ToWorker;
 
 /** What one worker is running and has loaded. Used on the peer's thread, but for {@link #kill}. */
@@ -49,14 +50,15 @@ final class WorkerProcess {
     pipe = new WorkerPipe(options, peerThread, this::receive, reason -> died.accept(this, reason));
   }
 
-  void start(RunningStep step) {
+  void start(RunningStep step, List<Task> later) {
     follow(++lastId, step);
     ToWorker.Run.Builder run =
         ToWorker.Run.newBuilder()
             .setRun(step.run)
             .setProgram(program(step.job.blobs()))
             .setTask(step.task)
-            .setMaxFuel(step.maxFuel);
+            .setMaxFuel(step.maxFuel)
+            .addAllLater(later);
     pipe.send(ToWorker.newBuilder().setRun(run));
     if (step.paused) {
       setPaused(step.run, true);

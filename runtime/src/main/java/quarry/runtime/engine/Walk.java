@@ -38,6 +38,16 @@ public final class Walk {
   private @Nullable Outcome outcome;
   private long heldBytes;
 
+  /** Whether it is the costly half of a {@link quarry.api.CheckedTask}. */
+  public static boolean solves(Task task) {
+    return new Body(task.getBody()).kind() == Body.SOLVE;
+  }
+
+  /** Whether it is the other half, which spawns nothing and is never lent. */
+  public static boolean checks(Task task) {
+    return new Body(task.getBody()).kind() == Body.CHECK;
+  }
+
   /** Takes the outcome or graph of the running step. */
   public void take(StepReport report) {
     if (report.hasGraph()) {

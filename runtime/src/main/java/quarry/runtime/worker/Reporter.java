@@ -22,6 +22,7 @@ final class Reporter {
   private long heldFuel;
   private long heldBytes;
   private int openGraphs;
+  private boolean isChecking;
 
   /** How many of the open graphs the peer has heard of, and so may have lent from. */
   private int knownGraphs;
@@ -33,14 +34,23 @@ final class Reporter {
 
   /** {@code openGraphs} is how many the step that follows lies within; 0 if none follows. */
   void add(FromWorker.Report.Builder report, int openGraphs) {
+    add(report, openGraphs, false);
+  }
+
+  /** A witness's check is meant to be short, so the report before it waits for it. */
+  void addBeforeCheck(FromWorker.Report.Builder report, int openGraphs) {
+    add(report, openGraphs, true);
+  }
+
+  private void add(FromWorker.Report.Builder report, int openGraphs, boolean checkFollows) {
     this.openGraphs = openGraphs;
+    isChecking = checkFollows;
     runFuel += report.getReport().getFuel();
     heldFuel += report.getReport().getFuel();
     heldBytes += report.build().getSerializedSize();
-    if (openGraphs > knownGraphs
-        && runFuel >= SETTLED_FUEL
-        && heldFuel < Cuts.SLICE_FUEL
-        && heldBytes <= MAX_HELD_BYTES) {
+    boolean withinSmallSubtree =
+        openGraphs > knownGraphs && runFuel >= SETTLED_FUEL && heldFuel < Cuts.SLICE_FUEL;
+    if ((checkFollows || withinSmallSubtree) && heldBytes <= MAX_HELD_BYTES) {
       report.getReportBuilder().setHeld(true);
       held.addReports(report);
     } else {
@@ -49,9 +59,11 @@ final class Reporter {
     }
   }
 
-  /** A task that takes long must not hold up the reports before it. */
+  /**
+   * A task that takes long must not hold up the reports before it. First called after some 6 ms.
+   */
   void running(long taskFuel) {
-    if (taskFuel >= Cuts.SLICE_FUEL) {
+    if (isChecking || taskFuel >= Cuts.SLICE_FUEL) {
       flush();
     }
   }

@@ -3,6 +3,8 @@ package quarry.runtime.worker;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +41,7 @@ final class WorkerRun implements StepRunner.Host {
   private final ToWorker.Run order;
   private final PipedProgram program;
   private final Reporter reporter;
+  private final Queue<Task> later;
 
   private Walk walk = new Walk();
   private long maxFuel;
@@ -54,6 +57,7 @@ final class WorkerRun implements StepRunner.Host {
     this.order = order;
     this.program = program;
     reporter = new Reporter(order.getRun(), peer);
+    later = new ArrayDeque<>(order.getLaterList());
     maxFuel = order.getMaxFuel();
   }
 
@@ -119,14 +123,26 @@ final class WorkerRun implements StepRunner.Host {
     if (!report.getOutOfFuel()) {
       walk.take(report);
       forgetIfLarge();
-      next = walk.next();
+      next = next();
     }
     if (next == null) {
       reporter.add(message, 0);
+    } else if (Walk.checks(next)) {
+      reporter.addBeforeCheck(message.setNext(next), walk.openGraphs());
     } else {
       reporter.add(message.setNext(next), walk.openGraphs());
     }
     return next;
+  }
+
+  private @Nullable Task next() {
+    Task next = walk.next();
+    if (next == null) {
+      walk = new Walk();
+      return later.poll();
+    }
+    // Only a checker sets a bound, and it tries the host's witness before it solves anything.
+    return maxFuel != Long.MAX_VALUE && Walk.solves(next) ? null : next;
   }
 
   /** A bound on fuel is for the whole subtree, as a checker's is. */

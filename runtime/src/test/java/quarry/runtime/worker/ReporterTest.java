@@ -77,6 +77,16 @@ class ReporterTest {
   }
 
   @Test
+  void aSolutionWaitsForItsCheckUnlessThatIsLong() {
+    reporter.addBeforeCheck(FromWorker.Report.newBuilder(), 1);
+    step(1, 1);
+    reporter.addBeforeCheck(FromWorker.Report.newBuilder(), 1);
+    assertThat(sent).containsExactly(List.of(true, false));
+    reporter.running(Cuts.INLINE_FUEL);
+    assertThat(sent).containsExactly(List.of(true, false), List.of(true));
+  }
+
+  @Test
   void largeValuesDoNotPileUp() {
     settle();
     Outcome large = Outcome.newBuilder().setValue(ByteString.copyFrom(new byte[40_000])).build();

@@ -1,6 +1,7 @@
 package quarry.sim.faults;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -95,6 +96,11 @@ public final class Misconduct {
       @Override
       public Step run(Job job, Task task, long maxFuel, Consumer<StepReport> done) {
         return runner.run(job, task, maxFuel, done);
+      }
+
+      @Override
+      public void expect(List<Task> later) {
+        real.expect(later);
       }
 
       @Override
