@@ -28,6 +28,11 @@ and that a longer outage still makes every peer announce itself again.
 the campus passed verdicts before they doubted, and 11 of 1,100 outsiders had to refute. Counting the links that are late
 at each beat brought that to 0.
 
+**What confirmation cost.** Five minutes after 10,000 of 30,000 fell asleep at once, 13 lists were still wrong. Those peers had
+missed hundreds of verdicts, and confirmed only 64 a minute. Verdicts from the far side of a partition fail their pings at
+once, so 32 in a row that prove true mean a real loss. The peer then copies a neighbour's list like a newcomer. All 20,000
+lists are now right after 107 s.
+
 **Considered, not built.** "The longer list wins" at a merge needs no pings. But a peer that slept through the evening has
 the longer list and the wrong one, and a liar can claim any length.
 

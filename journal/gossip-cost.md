@@ -52,3 +52,20 @@ A newcomer copies the list through the same comparison that repairs it, 64 entri
 With Ed25519 under C1 (`ListCost`), 30,000 entries took 7.5 s of CPU, at most 39 ms at a time, and
 then 31 MB of heap. That was cheap enough that verifying lazily, with its unverified entries in every query, was not built.
 A restart copied its 10 MB again, until the list was [kept on disk](working-without-the-list.md#the-list-on-disk).
+
+## Who sends a newcomer's copy
+
+The median idle peer used 1.7 KB/s, but the busiest 93 KB/s over two minutes, against a target of 5. It was a newcomer's guide,
+which sent all 10.7 MB. Slowing that copy to the target would take over half an hour. So a newcomer now asks about 235 peers
+for a portion each, and learns whom to ask next from the portions before. The comparison with the guide still follows, so a
+peer that sends half, nothing or forgeries costs only a retry.
+
+| 30,000 peers | From the guide | **In portions** |
+|---|---|---|
+| Sent by any one peer | 10.7 MB | about 45 KB |
+| The newcomer has the list after | 5.6 s | 1.5 s |
+| 5% churn an hour, bytes a second: median, p99 | 1,670, 3,362 | 1,839, 2,885 |
+| The same, the busiest peer's messages in a second | 126 | 366 |
+
+The price is some 240 handshakes for each newcomer, who is also that busiest peer. The p99 fell for another reason: by chance
+some peers had ten random links, at about 300 bytes a second each, and a peer now accepts four.

@@ -80,7 +80,20 @@ of 6 MB with heaps of 16 gave 202 MiB in all, and these give 198.
 - One allocation arena and string deduplication together saved 2 to 3 MiB in the peer, and were left out.
 - The class archive is 62 MB and nearly all resident, though `javac` is only a seventh of its classes. An archive for
   peers alone was not built.
-- Keeping entries of the list as bytes is the next saving. The simulator relies on sharing the parsed ones.
+- Keeping entries of the list as bytes was the next saving; see below.
 
 Adding the two processes' resident sizes counts the archive twice. Taking the larger of each file's counts too little,
 since they touch different pages. The benchmark therefore reads the page tables.
+
+## And in 200 MB
+
+We had read the target as MiB, and 199.6 MiB is 209 MB. A real peer now keeps the entries of a list of over 1,024 encoded, and parses
+one when it is asked for. Simulated peers share their entries and keep them parsed. The list also goes to disk a megabyte at
+a time, where it had been held in memory a second time, and its signatures stay out of the cache.
+
+| Peer and worker together, on different days and machines | Before | After |
+|---|---|---|
+| In the first five minutes | 209 MB | 203 MB |
+| After the next full collection | not recorded | 192 MB |
+
+The three changes were not measured apart.
