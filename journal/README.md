@@ -11,7 +11,7 @@ To see why the design is as it is, begin with [prior art](prior-art.md), [checki
 | The sandbox | [The bytecode check](bytecode-check.md), [metering](metering.md), [static fields](static-state.md), [repeatable collections](repeatable-collections.md) |
 | Right answers | [Checking](checking.md), [what one liar could do](liars.md), [liars who agree](agreeing-liars.md), [audits at f = 0](audits.md), [a long critical path](critical-path.md) |
 | Keeping jobs | [Saving a job](saving-a-job.md), [half-saved jobs](half-saved-jobs.md), [finding a job](finding-a-job.md), [denied jobs](denied-jobs.md), [a restarted keeper](keeper-catch-up.md), [tombstones](tombstones.md) |
-| Losing little | [Prior art](prior-art.md), [recovery](recovery.md), [backups](backups.md) |
+| Losing little | [Prior art](prior-art.md), [recovery](recovery.md), [backups](backups.md), [two holders of one task](rivals.md) |
 | Scheduling | [Finding work](finding-work.md), [fair shares](fair-shares.md), [small jobs](small-jobs.md), [speculation](speculation.md) |
 | Members | [The cost of gossip](gossip-cost.md), [false deaths](false-deaths.md), [the order of owners](member-order.md), [working without the list](working-without-the-list.md) |
 | The network | [Transport](transport.md), [relays](relays.md), [serving a blob to a crowd](blob-crowds.md) |

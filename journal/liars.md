@@ -80,7 +80,7 @@ false one would have spoilt the proof against that host.
 ## Found by reading, with no failing run
 
 - Anyone could take a lease on a task and then ask for its hand-over. `HIJACKED_LOANS` only doubled a job's time, but
-  nothing bounded it. A thief now first holds the task for a sixteenth of its age.
+  nothing bounded it. A thief now first holds the task for a sixteenth of its age. [That was not enough](rivals.md).
 - Signatures do not cover unknown fields, so a padded vote could swell an honest peer's messages. Both are now capped.
 - Peers kept the latest proof against an owner while the bulletins kept the first, so one lift could miss some peers.
   A lifted proof also stayed on the board, where it blocked the next one for an hour.

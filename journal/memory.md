@@ -71,6 +71,21 @@ plans and up to 100,000 inherited facts. They now go when the job leaves the pee
 What stays has a fixed size, except for a job's entry during its retention. The 8 peers of the short jobs each held all
 5,173, in about 2 MB.
 
+## Homes that filled with old snapshots
+
+In `huge` on 100 peers the median home grew from 1.3 to 2.7 MB, and still had 1.9 after the job. Sorting what homes held
+by who held the task showed that live holders' snapshots were level. The growth was those of earlier holders, kept for as
+long as the task had run in case the successor was a liar, and long after the task had ended.
+
+| Rule | Median home at each fifth, and 11 s after the end, KB |
+|---|---|
+| The old holder erases its snapshot after 30 s plus the task's age | 1,255, 1,542, 1,793, 2,724; 1,905 |
+| The home does that, and also after two later holders | 1,309, 1,472, 1,807, 2,475; 1,779 |
+| **And a certified outcome takes the place of all** | 1,424, 1,549, 1,618, 1,703; 104 |
+
+A successor's plain word that the task has ended would let a liar undo it. So the home checks the certificate, and keeps
+it. The same job on 20 peers with no liars lasts 870 s, and the mean home stays between 1.6 and 3.2 MB throughout.
+
 ## An idle peer in 200 MiB
 
 The list of 30,000 is about 35 MB of live objects, and it made the young generation grow to 23 MB. Capping that at 4 MB,
