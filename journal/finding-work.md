@@ -8,7 +8,7 @@ tasks, with campus delays, handshakes and CPU queues. The member list never chan
 
 ## Three schemes at 30,000 peers
 
-Waits in seconds, as median / worst. The simulator gives up at 10 s.
+Waits in seconds, as median / worst, when the choice was made. The simulator gives up at 10 s.
 
 | | Random, 10 probes/s | Lifelines alone | **Lifelines, then boards** |
 |---|---|---|---|
@@ -27,8 +27,7 @@ neighbours fill up and have nothing to pass on. The two losers are `Scheme.RANDO
 
 **Names go to the victim; tickets do not go to thieves.** With tickets, three trees and their retries multiply the
 requests at a victim, and a lying board can aim a crowd. A name costs the victim one offer, which it paces itself, so
-duplicate and false names are harmless and all three trees can run at once. No victim saw over 54 requests a second.
-Tickets were not built.
+duplicate and false names are harmless and all three trees can run at once. Tickets were not built.
 
 **Three trees, split by owner.** An owner's key fixes the one tree in which it may hold posts, so two bad boards always
 leave a whole tree. With two lying boards the worst of 500 needles at 2,000 peers took 1.2 s. With 2% dead peers as well,
@@ -51,6 +50,40 @@ board. The price is that a match ignores distance.
   while boards are naming idle peers, and none took over 2 s.
 - **Hashed keys for posts** gave one idle peer several posts, 143 links and 7.1 KB/s. Evenly spaced keys gave 73 links
   and 4.2 KB/s.
+
+## The waits over 2 s
+
+`burst-scarce` with newcomers took 2.55 s, and one real run of `orphans` 2.30 s. Traces of the longest waits showed four
+causes. They were cured together, so the figures do not say what each cure is worth.
+
+| Cause | Cure |
+|---|---|
+| A thief held its core for each of 24 lifelines in turn, and passed offers up meanwhile | After 80 ms it sends watches, which hold no core |
+| A request over a new link timed out, so two loans came for one core and one of them waited | It asks only over a link that is open |
+| Peers with only backups took most of the boards' names | Tasks go first in seven deals of eight. Always would let made-up tasks starve backups |
+| Stale or false names used up a victim's one budget of offers | Each tree earns its own |
+
+Asking all lifelines at once would be quicker, but brings more loans than there are cores.
+
+| Worst wait in seconds | Before | After |
+|---|---|---|
+| `burst-scarce` at 30,000, undisturbed | 1.63 | 1.08 |
+| with newcomers | 2.55 | 0.99 |
+| with all troubles at once | 2.39 | 1.27 |
+| `lab predict orphans` at 1,000, seeds 1 to 3 | 1.32, 1.54, 1.57 | 1.09, 0.96, 0.83 |
+
+The price is at the victim, whose busiest second in `burst-scarce` rose from 55 requests to 74, of the 100 allowed. The
+median wait hardly moved (0.49 to 0.47 s).
+
+## An idle root
+
+With a newcomer's copy of the member list spread over many peers, the busiest idle peer of 30,000 had 6.9 KB/s, and 16
+were over the target of 5. A count by kind of message found two groups. The three roots got 48 fresh names for each join
+or death, 3.6 KB/s. The boards below them spent 2.4 KB/s on reports that said nothing new.
+
+A quiet board now keeps a full list until a name on it stops being true, and reports every 5 s instead of 3. The most
+is then 4.99 KB/s, at lowest boards that also serve gossip and newcomers. Idle peers could report less often too, but a
+restarted board would take that much longer to learn of them; that was not tried.
 
 ## Not measured
 

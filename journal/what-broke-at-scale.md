@@ -53,6 +53,17 @@ still has a gap of 14 s whose cause was not found. On 256 real cores every job t
 did not shorten `campus`: it took 88 s
 before and 97 s after, when one job trailed the other 199 by 28 s.
 
+## A lying root aimed the whole grid at its children
+
+In simulated `campus` at 10,000 and 30,000 peers, the busiest honest peer had 2,100 to 2,300 messages a second and over 4,000
+links. We had thought false names harmless, since each costs a victim only one offer. But a lying root gave the same few
+names to every victim in the grid, and each victim dialled them.
+
+Boards let a name from below rest for 300 ms after giving it out, and now do the same with names from above. Each of a
+root's 32 children then passes one name on about three times a second, whatever the size of the grid. At 10,000 peers,
+ten seconds of the full grid then had at most 820 messages a second and 630 links, of which the offers are 50 a second.
+Shunning the board was no option: a stale name and a false one look alike.
+
 ## The simulator was too quick
 
 It charged two round trips for a link, where TCP, TLS and the hellos take three. It charged 20 µs for a message, but the
