@@ -39,11 +39,27 @@ So a peer that runs a rich researcher now looks for a poorer one itself.
 | claims alone | 0.82 to 1.02 | 18.4 |
 | **and peers leave the rich** (before the faster turns above) | 0.84 to 1.06 | 7.5 |
 
+## A census with a memory
+
+A new job claims its cores one by one, and is never paid back for the wait. So we let each root keep a 20 s average of
+every researcher's cores over the level, and count the cores of one who had had none for half. A newcomer then claims
+past its share for a while.
+
+| | Plain census | With a memory |
+|---|---|---|
+| `flood`, 16 peers, f = 1: worst `slowdown` in seeds 1 to 3 | 3.5, 3.8, 3.7 | 3.0, 3.4, 4.1 |
+| the median | 2.4, 2.3, 2.4 | 2.1, 2.2, 2.4 |
+| `flood-search`, 4,000 peers, 80 researchers: others' shares | 0.87 to 1.12 | 0.85 to 1.42 |
+| the flooder's | 2.6 | 1.5 |
+| code loads for each core and minute | 0.29 | 0.61 |
+
+It missed the target of 3 in every seed, took shares out of their 20% and doubled the code loads, so it was dropped.
+Other weights were not measured.
+
 ## Where it falls short
 
 - With about 20 machines to a share (4,000 peers, 200 researchers) shares spread from 0.71 to 1.32, over
-  60 s as over 20 s. The loop has no memory, so a researcher who was short is not paid back. An integral term in the
-  census is the next thing to try.
+  60 s as over 20 s. The loop has no memory, so a researcher who was short is not paid back.
 - With 30 researchers on 16 cores the least share is about 0.56.
 - On 16 one-core peers a small job could take over 2 s to start, until [steps could pause](small-jobs.md#pausing-a-step).
 - At f = 1 checks come out of a researcher's share, so slowdown starts at 2. A job of 10 s then has
