@@ -50,7 +50,7 @@ class DrillsTest {
   }
 
   private static void playEach(Stage stage) throws IOException, InterruptedException, RefusedJob {
-    // A peer keeps an ended job's code for a minute, which is too long to wait for.
+    // A peer keeps an ended job's code for 20 s or more, which is too long to wait for.
     Sleepers.askOnWaking(stage);
     stage.scriptEnded().await();
     Stragglers.compare(stage, "binary");
