@@ -43,3 +43,33 @@ of what was offered and what the honest peers and their workers used.
 
 Stretching short real tasks with sleeps would change how the runtime cuts work into steps, as it inlines small tasks.
 So an oversubscribed fleet runs the simulator's jobs on timers, which also saves a worker JVM for each peer.
+
+## Drills
+
+A script cannot say "kill this job's third keeper as it votes", because seats follow from a nonce that is drawn at run
+time. Drills therefore watch the fleet, and give up running across machines. Their victims are stopped, not killed: a kill
+resets every socket, which tells the other peers at once, and a power cut does not.
+
+The simulator passed all these cases before real processes tried them. The drills still found four faults:
+
+| Fault | Seen as | Cure |
+|---|---|---|
+| Two long polls to dead gateways used up a call's time, and each later call began with the same two | a result 70 s late in `every-pair` | Poll without waiting after a silence, and start the next call at the next gateway |
+| Each new copy of a record was pinned for up to an hour, so newcomers handed an expired one back to peers that had dropped it | a record that never left the disks under churn | Take no copy whose retention is over |
+| A peer whose worker could not start took task after task, and gave each back as troublesome | three such peers of twelve held a job of 2 s for over two minutes | Offer no cores until the worker starts |
+| With three of a client's four gateways asleep, finding the fourth took 3 s and asking the three again as witnesses 2.4 s, past the limit of 5 s | in `sleepers`, one researcher got no answer for 340 s | A hearing may run on until 2 s before the submission's limit. The same seed then saved all 28 jobs at the first try |
+
+The last fault broke no rule of the history checker, since "no answer" within 10 s is allowed. It showed only in the list of
+attempts, which was read to explain a stall of 40 s. Skipping witnesses that had just been silent would have been faster, but a
+slow honest gateway could then not object to a liar's committee.
+
+A hoarder held short jobs up for 15 s in two cases of three, though it was one peer in twenty. That looked like a fault in
+stealing. The records showed that the same peer hosted the root of two of the other eight jobs too: it was often the first
+keeper, which lends the root to itself, and the second keeper waits 15 s before a backup. That wait stays, as two backups
+at once leave two holders.
+
+## Testing the drills
+
+Starting a fleet costs more than one round of a drill, and the full drills take most of an hour. `DrillsTest` plays one
+round of each on one fleet, in about a minute. It leaves out what needs long waits or a second fleet: the expiry of a
+record, the freeing of a sleeper's jobs, all eight keepers in turn, the `quarry` command as a client, and mixed workers.
