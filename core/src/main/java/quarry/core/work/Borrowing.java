@@ -61,6 +61,9 @@ final class Borrowing {
 
   int orphanTicks;
 
+  /** It has gone adrift since the last tick. */
+  boolean driftedLately;
+
   private int ticksSinceDeposit;
   private int depositedBytes;
   private long depositedMicros;

@@ -52,16 +52,18 @@ final class Upkeep {
   }
 
   /**
-   * An orphan may be a copy of work that has gone on elsewhere, so it rests until it is adopted.
+   * An orphan may be a copy of work that has gone on elsewhere, so it rests until it is adopted. It
+   * goes to rest once a tick at most, since a lender's every change of mind reaches all below it.
    */
   void reviewDrift(Borrowing borrowing) {
     Holding holding = borrowing.holding;
     boolean adrift =
         borrowing.leases.values().stream().allMatch(lease -> lease.adrift || isSilent(lease));
-    if (holding.adrift == adrift) {
+    if (holding.adrift == adrift || (adrift && borrowing.driftedLately)) {
       return;
     }
     holding.adrift = adrift;
+    borrowing.driftedLately |= adrift;
     for (Node node : holding.root.subtree(_ -> true)) {
       if (node.is(State.READY)) {
         host.runner.remove(node);
@@ -83,6 +85,7 @@ final class Upkeep {
 
   private void tend(Borrowing borrowing) {
     Holding holding = borrowing.holding;
+    borrowing.driftedLately = false;
     // What has just stayed behind at a hand-over is about to be adopted.
     if (borrowing.orphanTicks != 1) {
       reviewDrift(borrowing);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,8 +22,10 @@ import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
 import quarry.sim.liars.Cast;
 import quarry.sim.liars.Lie;
+import quarry.sim.world.Machine;
 import quarry.wire.HomeMessage;
 import quarry.wire.LoanMessage;
+import quarry.wire.Message;
 import quarry.wire.Snapshot;
 
 /** A task that has had two holders soon has one again. */
@@ -120,6 +123,51 @@ class RivalsTest {
     grid.world().runFor(25_000);
     assertThat(order.books().totals().allUs() - awakeForFiveSecondsUs).isLessThan(3_000_000);
     finish(grid);
+  }
+
+  /** Each change of mind goes through the holder's whole tree, and on to all thieves below it. */
+  @Test
+  void aLenderThatKeepsChangingItsMindCannotSwampTheThievesBelowIt() {
+    Grid grid = new Grid(1, Fleet.uniform(PEERS));
+    List<Renewal> renewals = new ArrayList<>();
+    grid.world()
+        .network()
+        .filter((from, to, message) -> {
+          LoanMessage.Renew renew = message.getWork().getLoan().getRenew();
+          renew.getEntriesList().forEach(entry -> renewals.add(new Renewal(from, to, entry)));
+          return true;
+        });
+    submit(grid.start(), JobSpec.of(Shape.BINARY, 2048, 200));
+    grid.world().runFor(4_000);
+    renewals.clear();
+    grid.world().runFor(1_000);
+    int usual = renewals.size();
+    Renewal lent =
+        renewals.stream()
+            .filter(it -> !it.entry.getLenderTaskId().isEmpty() && !it.from.equals(it.to))
+            .max(Comparator.comparingLong(it -> countBelow(it, renewals)))
+            .orElseThrow();
+    assertThat(countBelow(lent, renewals)).isPositive();
+
+    Message.Builder lie = Message.newBuilder();
+    LoanMessage.Renew.Builder renew = lie.getWorkBuilder().getLoanBuilder().getRenewBuilder();
+    for (int i = 0; i < 1_000; i++) {
+      renew.addEntries(lent.entry.toBuilder().setAdrift(i % 2 == 0));
+    }
+    lent.from.env().network().send(lent.to.id(), lie.build());
+    renewals.clear();
+    grid.world().runFor(1_000);
+    renewals.removeIf(it -> it.from.equals(lent.from));
+    assertThat(renewals.size()).isLessThan(5 * usual);
+    finish(grid);
+  }
+
+  private record Renewal(Machine from, Machine to, LoanMessage.Renew.Entry entry) {}
+
+  private static long countBelow(Renewal lent, List<Renewal> all) {
+    return all.stream()
+        .filter(it -> it.entry.getLenderTaskId().equals(lent.entry.getTaskId()))
+        .count();
   }
 
   private static long ageMs(HomeMessage.Deposit deposit) {
