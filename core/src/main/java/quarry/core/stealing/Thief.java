@@ -40,6 +40,11 @@ final class Thief {
 
   private static final int WATCH_SLOWING = 5;
 
+  /** Anyone can name a victim, and the dials to it must leave room for this peer's own. */
+  private static final long INTRODUCTION_MS = 50;
+
+  private static final int INTRODUCTION_BURST = 8;
+
   /** A victim may forget a parked request, so one this old is made again in a new idle spell. */
   private static final long PARKED_MS = 3_000;
 
@@ -69,6 +74,7 @@ final class Thief {
   private final Lru<PeerId, Pending> welcome = new Lru<>(MAX_LIFELINES);
   private long idleSinceMs = NEVER;
   private long watchAtMs = Long.MIN_VALUE;
+  private long introductionsPaidMs = Long.MIN_VALUE;
 
   /** The largest offer that it passed up while idle, as another answer was due. It goes next. */
   private @Nullable Passed passedUp;
@@ -125,7 +131,13 @@ final class Thief {
 
   /** An offer by way of a board. The answer needs a dial, which is too slow to hold a core for. */
   void introduced(PeerId victim, Offer offer) {
-    if (idleSlots() > 0 && (!offer.getOnlyBackups() || takesBackups())) {
+    long nowMs = env.clock().nowMs();
+    if (idleSlots() > 0
+        && (!offer.getOnlyBackups() || takesBackups())
+        && introductionsPaidMs < nowMs) {
+      introductionsPaidMs =
+          Math.max(introductionsPaidMs, nowMs - INTRODUCTION_BURST * INTRODUCTION_MS)
+              + INTRODUCTION_MS;
       watch(victim);
     }
   }

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quarry.core.identity.Identity;
 import quarry.core.stealing.Post;
+import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.sim.search.Batch;
 import quarry.sim.search.Field;
@@ -122,6 +123,19 @@ class BadMessagesTest {
     root.submit(task);
     other.hold(0);
     assertThat(field.world().runUntil(task::isDone, 2_000)).isTrue();
+  }
+
+  /** A real peer dials 50 times a second, and its own messages would wait behind these. */
+  @Test
+  void falseIntroductionsCostAnIdlePeerFewDials() {
+    field.world().runFor(5_000);
+    long before = rootMachine.monitor().value("stealing_requests_sent");
+    for (int i = 0; i < 1_000; i++) {
+      ByteString stranger = new Hash(i, 0, 0, 0).bytes();
+      deliver(sender, message().setIntroduction(Introduction.newBuilder().setVictim(stranger)));
+      field.world().runFor(1);
+    }
+    assertThat(rootMachine.monitor().value("stealing_requests_sent") - before).isBetween(1L, 30L);
   }
 
   @Test
