@@ -71,9 +71,12 @@ Asking all lifelines at once would be quicker, but brings more loans than there 
 | with newcomers | 2.55 | 0.99 |
 | with all troubles at once | 2.39 | 1.27 |
 | `lab predict orphans` at 1,000, seeds 1 to 3 | 1.32, 1.54, 1.57 | 1.09, 0.96, 0.83 |
+| 65 tasks on one of 1,000 peers, one idle core a thief; worst of three seeds | 1.00 | 0.65 |
+| 150 tasks | 3.01 | 1.85 |
+| 300 tasks | 6.64 | 4.12 |
 
 The price is at the victim, whose busiest second in `burst-scarce` rose from 55 requests to 74, of the 100 allowed. The
-median wait hardly moved (0.49 to 0.47 s).
+median wait hardly moved (0.49 to 0.47 s). That limit of 100 is also why 300 tasks on one peer still miss the target.
 
 ## An idle root
 
