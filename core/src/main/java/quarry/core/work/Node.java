@@ -62,6 +62,7 @@ final class Node {
 
   int troubles;
   String trouble = "";
+  long heldSinceMs;
   Cores.@Nullable Run step;
   long stepStartedMs;
   long fuel;

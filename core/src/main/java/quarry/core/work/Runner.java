@@ -199,16 +199,20 @@ final class Runner {
     }
     host.tree.reset(node, true);
     node.vouched = false;
-    hold(node, reason);
+    hold(node, reason, 0);
   }
 
-  /** Carries on an earlier host's hold, from its first slow retry, since that host may lie. */
-  void holdAgain(Node node, String reason) {
+  /**
+   * Carries on an earlier host's hold, from its first slow retry, since that host may lie. The time
+   * already waited counts, because hand-overs can come more often than retries.
+   */
+  void holdAgain(Node node, String reason, long waitedMs) {
     node.troubles = QUICK_RETRIES;
-    hold(node, reason);
+    hold(node, reason, Math.clamp(waitedMs, 0, SLOW_RETRY_MS));
   }
 
-  private void hold(Node node, String reason) {
+  private void hold(Node node, String reason, long waitedMs) {
+    node.heldSinceMs = host.nowMs() - waitedMs;
     node.trouble = shortened(reason);
     node.become(State.HELD);
     int slowRetries = ++node.troubles - QUICK_RETRIES;
@@ -221,7 +225,7 @@ final class Runner {
             ? 0
             : Math.min(MAX_RETRY_MS, SLOW_RETRY_MS << Math.min(slowRetries - 1, 10));
     host.cores.after(
-        delayMs,
+        delayMs - waitedMs,
         () -> {
           if (node.is(State.HELD)) {
             retry(node);

@@ -80,7 +80,8 @@ final class Snapshots {
         // The next host finds that this peer does not hold it, and reads its homes in turn.
         addHeldHere(node);
       } else if (node.is(State.HELD)) {
-        add(Knowledge.entry(node.id, null).setTrouble(node.trouble).build());
+        long waitedMs = host.nowMs() - node.heldSinceMs;
+        add(Knowledge.entry(node.id, null).setTrouble(node.trouble).setHeldMs(waitedMs).build());
       } else if (node.plan != null) {
         unsavedMicros += node.plan.cpuMicros();
         node.plan.entries().forEach(this::add);

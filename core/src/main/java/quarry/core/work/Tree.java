@@ -173,7 +173,7 @@ final class Tree {
       return true;
     }
     if (node.parent != null && !known.getTrouble().isEmpty()) {
-      host.runner.holdAgain(node, known.getTrouble());
+      host.runner.holdAgain(node, known.getTrouble(), known.getHeldMs());
       return true;
     }
     return known.hasFact() && spawnCertified(node, known.getFact());

@@ -142,6 +142,26 @@ class WorkTest {
     finish(order);
   }
 
+  /** Idle peers take its parent over every few seconds, which is sooner than its next try. */
+  @Test
+  void aHeldTaskIsTriedAgainHoweverOftenItsParentIsHandedOver() {
+    boolean[] failing = {true};
+    grid.forEveryHost(host ->
+        Misconduct.changeReports(
+            host,
+            report ->
+                report.hasOutcome() && failing[0]
+                    ? StepReport.newBuilder().setTrouble("out of memory").build()
+                    : report));
+    grid.start();
+    Order order = submit(JobSpec.of(Shape.BINARY, 16, 50), 1);
+    grid.world().runFor(5_000);
+    failing[0] = false;
+    finish(order);
+    assertThat(grid.world().log().count("loans_handed_over")).isPositive();
+    assertThat(order.tookMs()).isBetween(10_000L, 20_000L);
+  }
+
   @Test
   void pausingStopsStepsAtOnceAndLosesLittle() {
     grid.start();
