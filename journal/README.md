@@ -17,5 +17,5 @@ To see why the design is as it is, begin with [prior art](prior-art.md), [checki
 | The network | [Transport](transport.md), [relays](relays.md), [serving a blob to a crowd](blob-crowds.md) |
 | Researchers | [First use](first-use.md), [the launcher](launcher.md), [HTTP](http-submission.md), [the page and the demo](page.md) |
 | Volunteers and operators | [Idle capacity](volunteer.md), [the service](service.md), [rotating the root key](root-rotation.md) |
-| Speed and scale | [The baseline](baseline.md), [goodput](goodput.md), [memory](memory.md), [what broke at 1,000 processes](what-broke-at-scale.md) |
+| Speed and scale | [The baseline](baseline.md), [goodput](goodput.md), [waking the peer](waking-the-peer.md), [memory](memory.md), [what broke at 1,000 processes](what-broke-at-scale.md) |
 | Testing | [The simulator](simulator.md), [running it on many threads](parallel-simulation.md), [predicting real runs](predicting-real-runs.md), [level goodput](level-goodput.md), [the lab](real-lab.md), [judging runs](judging-runs.md), [the promises from outside](promise-check.md) |

@@ -47,6 +47,7 @@ The ceiling for a black box is 0.5. The `check` row was as fast at f = 1 as at f
 What is left is not checking. In `witness`, checks are under 1% of first runs. But a leaf of `Factor` took 45 ms in a worker
 against 40 ms as plain Java, and the peers' own threads took 6.5% of the cores, at about 1 ms for each of 3.4 steps a leaf. I
 guessed that the 5 ms came from cores that share a divider; eight plain threads at once were only 3% slower than one.
+[A later run](waking-the-peer.md#why-factor-is-slow-on-a-full-machine) with sixteen supports the guess after all.
 
 A liar that falsifies snapshots raised a search's `check_cost` from 0.007 to 0.09. I blamed the rule that certifies suspects'
 hints, but exempting a "false" from it in such searches gave 0.062 against 0.068 in the simulator. My next guess, untested, is

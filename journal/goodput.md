@@ -140,9 +140,10 @@ Zen 3 it stayed within 4%, and the loss was real. The yardstick was left as it i
 
 - **Young JVMs.** With 30,000 leaves, 200 s on 8 cores, first runs have 0.931 of the cores (0.893 at `a3acf0d`), and
   efficiency is 0.92. The lab starts new processes for each run, and its warm-up was left alone.
-- **Long leaves still cost 2.5 steps each.** Two designs were worked out and not built. A rule that lets subtrees of a few
+- **Long leaves still cost 2.5 steps each.** Two designs were worked out and not built then. A rule that lets subtrees of a few
   long leaves run whole makes the checker of a lone spawn waste that long on leaves just over the limit. Holding reports
-  back, to send a finished subtree as one, hides ready tasks from thieves and loses the held work when a check goes first.
+  back, to send a finished subtree as one, hides ready tasks from thieves and loses the held work when a check goes first;
+  [a bounded form of it](waking-the-peer.md) came later.
 - **Checks of lone spawns.** At f = 1, checks cost 1.04 and 1.07 times the first runs of the two trees of 50 ms
   leaves at `ecc36fd`, probably for the 6 ms that each such check drops; at `e99e6a1` it was 1.01. The f = 1 rows at
   `ecc36fd` (0.40 to 0.42) were below the single runs at `fff0426` (0.39 to 0.45) in three rows of five. The two were

@@ -51,3 +51,24 @@ without `nodelay`, and 3 ms with it.
   values now take turns, are streamed, and have at most 2 million objects. The price is a second fetch: 718 ms for 15 MB,
   up from 466. With the heap cut to 600 MB, a peer served 32 such results at once, and then two 74 MiB uploads.
 - A list costs 10 ms at 100 jobs and 42 ms at 1,000, whatever `limit` is, as its holders read all of it. Not fixed.
+
+## Where a large input's time goes
+
+A 70 MiB submission to 16 peers takes 4 s on 8 Zen 5 cores and 5 s on 16 Zen 3 cores. In a profile, 48% of the peers' own
+threads was SHA-256. The JDK uses the processor's instructions for it only in the optimising compiler, which peers go without.
+
+`550082c` called the system's OpenSSL for long inputs, where there was one. On the 8 cores, with busy neighbours, medians of three:
+
+| | JDK | OpenSSL |
+|---|---|---|
+| The peers' own threads, CPU time for each submission | 10.1 s | 5.5 s |
+| Collecting garbage; writing to disk | 3.0 s; 2.7 s | 4.3 s; 3.0 s |
+| Time to the ID, with the profiler | 4.3 s | 4.3 s |
+| Time to the ID, without | 4.0 s, 4.1 s | 3.5 s |
+
+It was taken back. A hash that everything rests on stays one library call, with nothing to detect and no fallback.
+
+**The wrong guess** was that the top of the profile was the wait. Of the 3.5 s, decoding the request took 0.55, starting
+the job and hashing 0.35, and the gateway's disk 0.45. The keepers' copies took 1.85: three at a time share the gateway's ration
+of 128 MiB a second, which alone makes 1.6 s. That ration is about a gigabit link, so it was left. Sending each chunk once, and
+letting the keepers swap them, would be the next thing to try.
