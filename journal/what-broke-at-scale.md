@@ -62,6 +62,7 @@ names to every victim in the grid, and each victim dialled them.
 Boards let a name from below rest for 300 ms after giving it out, and now do the same with names from above. Each of a
 root's 32 children then passes one name on about three times a second, whatever the size of the grid. At 10,000 peers,
 ten seconds of the full grid then had at most 820 messages a second and 630 links, of which the offers are 50 a second.
+At 30,000 the busiest honest peer fell to 1,253 and 1,385. The root has twice as many children there, which may be why.
 Shunning the board was no option: a stale name and a false one look alike.
 
 ## The simulator was too quick

@@ -84,8 +84,8 @@ def main():
     rows = table("Simulated: goodput")
     bars(
         "goodput-simulated.svg",
-        "Goodput in campus, simulated, f = 1",
-        [row["Peers"] + " peers" for row in rows],
+        "Goodput in campus by peers (seed), simulated, f = 1",
+        [f"{row['Peers']} ({row['Seed']})" for row in rows],
         {kind.lower(): [float(row[kind]) for row in rows] for kind in ("While full", "Whole run")},
         0.5,
         "0.5",
