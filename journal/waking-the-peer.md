@@ -47,6 +47,15 @@ that it would have sent. And a checker's worker no longer begins to solve what i
 The trees gained about 0.01; other tenants took 3% of the cores in the release's first run. The next two rows prove nothing, as
 they took [up to 14%](../docs/performance.md#the-main-job). Only the second runs were both quiet.
 
+Fine trees were measured on 16 cores only while [the host was crowded](../docs/performance.md#on-a-crowded-host). To see whether
+those low figures hid a loss, 8 peers ran on 4 Zen 5 cores at f = 0, in turn. The medians are equal at 5 ms, and 3% worse at
+1 ms, where the ranges overlap.
+
+| Seconds | `3f45c1d` | `1b11950` |
+|---|---|---|
+| 12,000 leaves of 5 ms | 19.5, 19.0, 19.5 | 20.0, 19.5, 19.0 |
+| 60,000 leaves of 1 ms | 20.2, 20.0, 20.4 | 19.9, 20.8, 21.2 |
+
 `game` and `solution` at `71b130d` were stopped after 110 and 60 to 70 s, by a limit on the benchmark that was shorter than
 they are known to take. They gave no figures.
 
@@ -61,8 +70,8 @@ they are known to take. They gave no figures.
 | 16, six times | 0.79 to 1.47, mostly near 1.1 | 0.55 to 2.11 | 152 to 157 ms |
 
 A turn of 0.55 means that plain Java itself ran at nearly half its speed. That fits two virtual cores on one divider, though
-the host does not show its layout. On Zen 5, first runs in `witness` mostly took 1 to 2% more than plain Java, and goodput was 0.85 and
-0.86, with 9 peers on 8 cores. The lab times its yardstick on an idle machine. It was left so, since timing it under load would
+the host does not show its layout. On Zen 5, with 9 peers on 8 cores, first runs in `witness` took 1 to 4% more than plain Java
+and goodput was 0.81 to 0.86 in four runs before `71b130d`. The one run with it gave 9% and 0.79. The lab times its yardstick on an idle machine. It was left so, since timing it under load would
 raise the figure and speed up no job.
 
 ## What is left
