@@ -80,6 +80,18 @@ check now gets 120 s, and leaves its certificate at the homes. On 16 peers with 
 this took 693, 912 and 1,294 s, and now take 60, 128 and 204 s. The 10,000-peer run now takes 267 s, but on another trace.
 The longer wait first applied to a shunned peer too, whose stale lies then outlived a lift; a test caught that.
 
+**A liar that gives way one level at a time.** In `campus` on 1,000 simulated peers (seed 1, `a51c4d0`), the last job ran no new
+step from 240 s to 524 s. We suspected the new rules for hand-overs. A dump of every holding of that job, each 30 s, showed an
+older cause. A liar had finished a subtree four levels deep, and never got it certified. Each backup came on time and was
+handed the task, but the liar kept the unchecked children as loans to itself, as an honest holder does. The successor adopted those
+with a fresh patience, which steps of 28 s had made 84 s. It never became a suspect, since it always handed over.
+
+This is not fixed. Suspecting a holder whose kept loan needs a backup in its turn would end it after two levels. But an honest
+holder keeps a running step that may spawn a large subtree, so that rule needs its cost in rework measured first.
+
+**A hoarder in the first keeper's seat** holds a root for 15 s, which on real processes made a job of 3 s take 7.7 times as long.
+Less patience in later keepers is the option that lost above, so it stays.
+
 **The hour's soak** had 5.5% of rework on real processes, on a build from before the keepers counted each other's backups.
 Its script, played in the simulator, gives 2.17 runs a step with the older timing (seeds 1 to 3), and 2.01 and 2.04 with
 the present one (seeds 1 and 3; seed 2 was stopped unfinished, as its liar's own pile of loans slows the simulator).
