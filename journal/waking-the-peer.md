@@ -32,7 +32,7 @@ peer's worker. Now a solution's report waits for its check, for at most 6 ms. A 
 advance, and its worker goes on with them as with any next step: the peer takes a step over only if task and fuel are the ones
 that it would have sent. And a checker's worker no longer begins to solve what it is about to be shown. Cuts and fuel are unchanged.
 
-## Together, against the release
+## Together
 
 `3f45c1d` and `71b130d` in turn, 16 peers on 16 Zen 3 cores. Other changes lie between them too.
 
@@ -44,7 +44,7 @@ that it would have sent. And a checker's worker no longer begins to solve what i
 | `witness`, seeds 1 to 3 | stopped unfinished at 130 s, 0.69, 0.74 | 0.73, 0.72, 0.82 |
 | Submitting 70 MiB | 5.4, 5.0, 5.0 s | 4.9, 5.0, 4.9 s |
 
-The trees gained about 0.01; other tenants took 3% of the cores in the release's first run. The next two rows prove nothing, as
+The trees gained about 0.01; other tenants took 3% of the cores in the older commit's first run. The next two rows prove nothing, as
 they took [up to 14%](../docs/performance.md#the-main-job). Only the second runs were both quiet.
 
 Fine trees were measured on 16 cores only while [the host was crowded](../docs/performance.md#on-a-crowded-host). To see whether
