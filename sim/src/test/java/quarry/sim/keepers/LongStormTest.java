@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quarry.core.client.Submitted;
 import quarry.core.job.Job;
@@ -22,8 +21,7 @@ import quarry.wire.Message;
 class LongStormTest {
   @Test
   void everySavedJobEndsAndEachCommitteeDecidesOnce() {
-    IntStream.range(0, Integer.getInteger("storm.seeds", 8))
-        .forEach(seed -> new LongStorm(seed).play());
+    StormTest.seeds(8).forEach(seed -> new LongStorm(seed).play());
   }
 
   static final class LongStorm extends StormTest.Storm {

@@ -25,13 +25,17 @@ import quarry.wire.KeepersMessage;
 /**
  * Faults come about twice a second, at keepers alone, while jobs are saved, ended and cancelled.
  * Every record that crosses the network is watched for a committee that has decided two things. Set
- * the property storm.seeds for a longer run.
+ * the properties storm.seeds and storm.first for a longer run, or for other seeds.
  */
 class StormTest {
   @Test
   void everyAnswerIsTrueAndEachCommitteeDecidesOnce() {
-    IntStream.range(0, Integer.getInteger("storm.seeds", 25))
-        .forEach(seed -> new Storm(seed).play());
+    seeds(25).forEach(seed -> new Storm(seed).play());
+  }
+
+  static IntStream seeds(int usualCount) {
+    int first = Integer.getInteger("storm.first", 0);
+    return IntStream.range(first, first + Integer.getInteger("storm.seeds", usualCount));
   }
 
   static class Storm {
