@@ -30,6 +30,7 @@ beside the small ones, `unsettled` was a rule and was 0, and busy counted as a v
 | 590d5b3 with ec88857 | 30 | a flood of long jobs, short of the limit; six paused, old and empty disks, a three-way split, 5% loss with 20 ms each way | 383 | 369 | 9 | **2** | 10.7 s |
 | e99e6a1 | 10 | all workers killed; kill, pause, old, empty and full disks, 4/6 and one-way splits, 5% loss, power cut of two and of all; 3 times the gateway and one more destroyed | 562 | 339 | 220 | 0 | 6.0 s |
 | f093613 | 10 | those of the run before. The pause lasted 40 s and the 4/6 split 45 s, past an orphan's usual 30 | 1,045 | 859 | 183 | 0 | 9.0 s |
+| 1b11950 | 10 | those of the run before. An unsynced file on each machine came back empty from the power cut, and the logs show failed writes | 1,651 | 1,373 | 274 | 0 | 9.3 s |
 
 At e99e6a1, 81 of the ended jobs had f = 0, 45 were chains, and peers paused steps over 5,400 times. No submission
 came back unknown, so only the two runs before it (5 jobs) tried `unsettled`. Chaos seeds 420000 to 422999 passed at
@@ -42,6 +43,9 @@ one retry saved it. Every busy came during or just after a split, or from a full
 orphans: it shows that the change broke no promise there, not that it cures the stall for which it was made. `StormTest`'s
 5,000 seeds were not repeated.
 
+At 1b11950, 345 of the ended jobs had f = 0 and 24 had 4 s steps. Every busy came during or just after a split, or from a full
+disk. No submission came back unknown.
+
 The two late answers at 590d5b3 were the first commands of their run, on four cores where six peers had just started. Both were
 saved. The manual allows for that if starting and compiling take over 6 s, but the record does not show whether they did.
 
@@ -50,6 +54,7 @@ loaded grid (5 times). In mid-run, one of 5 s ended 2.3 to 7.9 s later; near the
 With long steps filling the grid just after a power cut, the first took 14 and 65 s from its submission, and the second 28
 and 34 s. That is within the promise, but slow for a job that should have a head start, and the cause was not traced.
 It is the same at f093613: about 39 s each. The five jobs with 4 s steps that were submitted just after the power cut took 128 to 157 s.
+At 1b11950 those figures were 32 and 17 s, and 123 to 174 s.
 
 A model of that load in the simulator (ten peers, five loops of 4 s steps, ten of small jobs; 12 seeds) accounts for a part:
 
@@ -71,6 +76,9 @@ The model lacks the audit's own clients, whose JVMs share four cores with worker
 | a trial of the HTTP API | A lab of three owners saved a job at collusion 4, which it could never certify | busy, f71640a |
 | reading, then eight real peers with `disk_mb = 1` | At their quota, keepers still offered seats: the test write replaces a row, and so always fits. Every job was signed and then got "no answer", never busy. A full drive did give busy, and so does the simulator's disk, which fails every write | keepers hold back a tenth of the quota, ec88857. With `disk_mb = 2`, 18 jobs ended and the rest were busy, with no failed write |
 | a benchmark's cold starts | Peers that each met one first contact could stay two grids for half an hour | they go on dialling the others, 44d2aac |
+| chaos seeds 451721 and 452390 | **A saved job never ended.** Peers with full disks had given a task back four times, so it was held for 10 s. Each new holder of its parent began that wait afresh, and idle peers take a deep task over every 8 or 9 s. 3f45c1d has the fault too; 13,600 earlier seeds had missed it | a snapshot carries the time already waited, 1b11950 |
+| reading, then the simulator | Each entry of a renewal could send a holding to rest or wake it, and every thief below it too. One message from a lying lender drew 2,017 renewals from honest peers in a second, where 25 are usual | a holding goes to rest once a tick at most, 2631109 |
+| reading, then the simulator | An idle peer sent a watch, and so a dial, to whomever an introduction named: 1,000 a second, where a real peer dials 50 | 20 a second, 6fe272e |
 
 A reported stall of 8 peers with one liar was no fault. Once the liar was shunned, seven owners remained, and the missing
 jobs had all been told busy.
@@ -100,6 +108,26 @@ The third was first written down as a limit, and is now fixed: see [tombstones.m
 | Dated proofs of lies | reading | A host may date a lie as early as its job, so in a job over a week old it is not shunned. Stated; no promise at f >= 1 rests on shunning |
 | Witnesses, suspects, the saved member list | reading | A job at f = 0 now needs two owners, which the guarantees did not say. The other two only change who is asked or checked |
 
+## The changes after 3f45c1d
+
+The reader had written none of them. The three faults that turned up are the last three [above](#what-was-broken).
+
+| Part | Tried | Finding |
+|---|---|---|
+| Tombstones, and what keepers keep | reading; `StormTest` and `LongStormTest`, seeds 450000 to 450999 at ecd8785 and the next 1,000 at 1b11950 | nothing |
+| Reservation, rotation, portions of the list | reading; `MessageFuzzTest` with 100 seeds at 6fe272e | nothing. No real grid here was large enough for portions |
+| Loans, homes and stealing | reading; `chaos` from seed 450000; `liars` and `bloc` at f = 1, 2 and 3, with 1,200 seeds before the last fix and 900 at 1b11950 | the three faults. Before the last fix, 2 of about 2,400 chaos seeds failed; at 1b11950, none of 5,000. No `liars` or `bloc` seed failed |
+| Held reports and `Workers.expect` | the audits; `Factor` with 4 to 2,000 checked tasks on nine real peers at 1b11950 | all equal `quarry run`. Simulated workers do neither, so the sweeps say nothing of them |
+| Old data, and two versions in one grid | ten real peers of 3f45c1d under the audit's load. Five restarted on their folders as 6fe272e, as did one client; then all were killed, and gateways destroyed | 74 jobs, no violation. An old peer ignores watches, so the 2 seconds may not hold in such a grid |
+| `audit local` at 6fe272e | on four cores, and on twelve | On twelve, 37 jobs and no violation. On four, **3 of 15 answers were late**, at up to 13.3 s, and with 3f45c1d 3 of 20. Even `status` took up to 12 s. The likely cause is that Linux shares cores by session, and all clients had one against the peers' ten |
+
+Left open:
+
+- A member who knows a task that a peer holds can still make it dial whom they like, through a loan's earlier tickets.
+  By reading, nothing limits that but the 10,000 packets a second of one member.
+- A peer with a full disk goes on asking for tasks and giving them back: seed 452390 had 757 such troubles. A task that
+  meets four of them waits 10 s or more.
+
 ## Tests whose demands changed
 
 | Test | Against what it replaced |
@@ -111,6 +139,14 @@ The third was first written down as a limit, and is now fixed: see [tombstones.m
 | `LiesTest`, audits at f = 0 | Stricter: two tests replace one, and both also demand the right answer |
 | `HeapTrimmerTest`, 64 MiB to 150, and 5 minutes to 20 | Looser, following a deliberate change. It still fails with no trimming, by its author's figure of 305 MiB. No promise rests on it |
 | `LabTest`, `VolunteerCommandsTest`, `WorldTest` | New options and wording only |
+| `LiarsTest.aReplayOfAForgottenJob...` | Stricter. With the tombstones erased it makes the old demands, and with them no keeper may even take the seat |
+| `StormTest`, split up for `LongStormTest` | The same faults, draws and demands |
+| `BusyCoresTest`, 6623e59 and 5ca489f | Changed twice after a failure: it counts fewer checks against a sixth in place of a quarter, and sums four seeds, as seed 1 alone fails. The claim holds: 24 seeds give 115 checks against 1,688, and 113 against 1,651 before 530d0ba, each with one seed over the limit. With held reports ignored it fails, 272 against a limit of 45. Kept |
+| `RivalsTest`, with seeds 1, 4 and 5 for its sleepers | New. Seeds 1 to 24 pass, and so do six fresh ones for its chains |
+| `RevivalTest`, `FindingWorkTest`, `MergerTest`, `MembershipTest`, `WorkerRunTest`, the Python tests | Cases and demands were only added. Watches count as requests, so the limits on those still bind |
+| The lab's drills | The retention drill got 120 s in place of 60 for a busy machine; a record that stays is still a violation. `DrillsTest` leaves out the freeing after a sleep, the expiry and the `quarry` command, which only the full drills play |
+| The simulator's `NetworkLoad` | Leaves out peers that are still copying the list. That lowers the published peak, which says so. No test reads it |
+| The simulator's false gateway | Stricter: it also swallows submissions, and gives other jobs' receipts and ends |
 
 ## Two rules that the keepers' storm test did not demand
 
