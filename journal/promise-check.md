@@ -116,7 +116,7 @@ The reader had written none of them. The three faults that turned up are the las
 |---|---|---|
 | Tombstones, and what keepers keep | reading; `StormTest` and `LongStormTest`, seeds 450000 to 450999 at ecd8785 and the next 1,000 at 1b11950 | nothing |
 | Reservation, rotation, portions of the list | reading; `MessageFuzzTest` with 100 seeds at 6fe272e | nothing. No real grid here was large enough for portions |
-| Loans, homes and stealing | reading; `chaos` from seed 450000; `liars` and `bloc` at f = 1, 2 and 3, with 1,200 seeds before the last fix and 900 at 1b11950 | the three faults. Before the last fix, 2 of about 2,400 chaos seeds failed; at 1b11950, none of 5,000. No `liars` or `bloc` seed failed |
+| Loans, homes and stealing | reading; `chaos` from seed 450000; `liars` and `bloc` at f = 1, 2 and 3, with 1,200 seeds before the last fix and 900 at 1b11950 | the three faults. Before the last fix, 2 of about 2,400 chaos seeds failed; at 1b11950, none of 10,000. No `liars` or `bloc` seed failed |
 | Held reports and `Workers.expect` | the audits; `Factor` with 4 to 2,000 checked tasks on nine real peers at 1b11950 | all equal `quarry run`. Simulated workers do neither, so the sweeps say nothing of them |
 | Old data, and two versions in one grid | ten real peers of 3f45c1d under the audit's load. Five restarted on their folders as 6fe272e, as did one client; then all were killed, and gateways destroyed | 74 jobs, no violation. An old peer ignores watches, so the 2 seconds may not hold in such a grid |
 | `audit local` at 6fe272e | on four cores, and on twelve | On twelve, 37 jobs and no violation. On four, **3 of 15 answers were late**, at up to 13.3 s, and with 3f45c1d 3 of 20. Even `status` took up to 12 s. The likely cause is that Linux shares cores by session, and all clients had one against the peers' ten |
