@@ -95,4 +95,5 @@ Less patience in later keepers is the option that lost above, so it stays.
 **The hour's soak** had 5.5% of rework on real processes, on a build from before the keepers counted each other's backups.
 Its script, played in the simulator, gives 2.17 runs a step with the older timing (seeds 1 to 3), and 2.01 and 2.04 with
 the present one (seeds 1 and 3; seed 2 was stopped unfinished, as its liar's own pile of loans slows the simulator).
-That points at rival holders, but the real hour has not been run again.
+That pointed at rival holders. A second real hour, at `ecd8785` with [the rules for rivals](rivals.md) and the new count, had 1.0%
+and 2.01 runs a step. Its liar was shunned, and it had 12 peers, not 16, so it does not show which change mattered.
