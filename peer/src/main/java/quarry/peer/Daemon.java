@@ -45,6 +45,7 @@ public final class Daemon implements AutoCloseable {
   private final CountDownLatch stopWanted = new CountDownLatch(1);
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private Volunteer.Offer offer;
+  private double workerCores;
   private List<String> warnings = List.of();
 
   private Daemon(
@@ -58,7 +59,7 @@ public final class Daemon implements AutoCloseable {
             profile,
             Preferences.defaults(options.alwaysWilling(), options.slots()),
             options.alwaysWilling(),
-            Volunteer.Sensors.real());
+            Volunteer.Sensors.real(() -> workerCores));
     volunteer.controls().takeStopRequest();
     offer = volunteer.tick(VolunteerStatus.Connection.getDefaultInstance(), 0);
     Loop loop = new Loop(metrics);
@@ -176,6 +177,7 @@ public final class Daemon implements AutoCloseable {
   private void tick() {
     volunteer.confined(workers.confinement());
     volunteer.brokenDown(workers.breakdown());
+    workerCores = workers.busyCores();
     workers.tick();
     Volunteer.Offer next = volunteer.tick(hosted.connection(), hosted.trafficBytes());
     VolunteerStatus status = volunteer.status();

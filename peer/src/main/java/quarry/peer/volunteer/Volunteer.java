@@ -36,9 +36,9 @@ public final class Volunteer {
       Supplier<Power> power,
       DoubleSupplier othersShare,
       BooleanSupplier inUse) {
-    public static Sensors real() {
+    public static Sensors real(DoubleSupplier workerCores) {
       return new Sensors(
-          InstantSource.system(), Power::now, new OtherPrograms(), new UserActivity());
+          InstantSource.system(), Power::now, new OtherPrograms(workerCores), new UserActivity());
     }
   }
 

@@ -25,8 +25,8 @@ import quarry.wire.Vertex;
  * alone, in a process of its own, and only one that kills that too reports trouble. New steps go to
  * a fresh shared worker meanwhile.
  *
- * <p>Only {@link #warm}, {@link #tick}, {@link #confinement}, {@link #breakdown} and {@link #close}
- * may be called from outside the peer's thread.
+ * <p>Only {@link #warm}, {@link #tick}, {@link #confinement}, {@link #breakdown}, {@link
+ * #busyCores} and {@link #close} may be called from outside the peer's thread.
  */
 public final class ProcessWorkers implements Workers, AutoCloseable {
   /** The cap on the worker's heap, which all of its steps share, and more flags for its JVM. */
@@ -101,6 +101,11 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   /** Why this machine can run no step at all, or empty. One failure may be a stray signal. */
   public String breakdown() {
     return failedStarts > 1 ? startFailure : "";
+  }
+
+  /** How many cores the workers say that they kept busy in the last second. */
+  public double busyCores() {
+    return alive.stream().mapToDouble(WorkerProcess::busyCores).sum();
   }
 
   @Override

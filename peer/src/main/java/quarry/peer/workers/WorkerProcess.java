@@ -16,7 +16,10 @@ import quarry.wire.FromWorker;
 import quarry.wire.Task;
 import quarry.wire.ToWorker;
 
-/** What one worker is running and has loaded. Used on the peer's thread, but for {@link #kill}. */
+/**
+ * What one worker is running and has loaded. Used on the peer's thread, but for {@link #kill} and
+ * {@link #busyCores}.
+ */
 final class WorkerProcess {
   private static final int MAX_IDLE_PROGRAMS = 64;
 
@@ -35,6 +38,7 @@ final class WorkerProcess {
 
   private long lastId;
   private boolean started;
+  private volatile double busyCores;
 
   WorkerProcess(
       ProcessWorkers.Options options,
@@ -95,6 +99,10 @@ final class WorkerProcess {
     return started;
   }
 
+  double busyCores() {
+    return busyCores;
+  }
+
   boolean isIdle() {
     return runs.isEmpty();
   }
@@ -149,6 +157,10 @@ final class WorkerProcess {
     if (message.hasConfinement()) {
       started = true;
       confined.accept(message.getConfinement());
+      return;
+    }
+    if (message.hasBusyCores()) {
+      busyCores = message.getBusyCores();
       return;
     }
     if (message.hasNeed()) {

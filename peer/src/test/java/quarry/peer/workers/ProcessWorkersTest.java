@@ -206,6 +206,18 @@ class ProcessWorkersTest {
   }
 
   @Test
+  void aWorkerSaysHowBusyItIs() throws Exception {
+    Job job = job("spin", FOR_EVER);
+    Workers.Step step = workers.run(job, job.body().getRoot(), Workers.ANY_FUEL, _ -> {});
+    while (workers.busyCores() == 0) {
+      events.take().run();
+    }
+    step.cancel();
+    assertThat(workers.busyCores())
+        .isBetween(0.0, 1.0 + Runtime.getRuntime().availableProcessors());
+  }
+
+  @Test
   void aStepStopsAtItsFuelBoundWhetherFreshOrBegun() throws Exception {
     assertThat(await(start(job("spin", FOR_EVER), 50_000_000)).getOutOfFuel()).isTrue();
     assertThat(solve(job("spawn", FOR_EVER), 50_000_000).get(1).getOutOfFuel()).isTrue();

@@ -52,6 +52,7 @@ public final class Worker {
     HeapTrimmer.start();
     Worker worker = new Worker();
     worker.send(FromWorker.newBuilder().setConfinement(Confinement.apply()).build());
+    CpuGauge.report(cores -> worker.send(FromWorker.newBuilder().setBusyCores(cores).build()));
     worker.threads.execute(WarmUp::run);
     worker.serve();
   }
