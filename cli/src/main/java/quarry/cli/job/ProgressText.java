@@ -67,11 +67,10 @@ final class ProgressText {
         .row("Keepers", keepers(status));
   }
 
-  /** A gateway stops counting once a quorum has answered. */
   private static String keepers(JobStatus status) {
     Shape shape = status.chain().committee().shape();
-    return status.keepersAnswering() >= shape.quorum()
-        ? "enough of the %d are answering".formatted(shape.size())
+    return status.keepersAnswering() == shape.size()
+        ? "all %d answer".formatted(shape.size())
         : "%d of %d answer; a decision needs %d"
             .formatted(status.keepersAnswering(), shape.size(), shape.quorum());
   }

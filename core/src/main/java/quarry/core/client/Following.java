@@ -68,7 +68,7 @@ final class Following extends Errand<Answer<JobStatus>> {
     }
     if (chain.hasEnded()) {
       rotation.prefer(gateway);
-      finish(new Answer.Got<>(new JobStatus(chain, Progress.getDefaultInstance(), 0)));
+      finish(new Answer.Got<>(new JobStatus(chain, chain.account().getProgress(), 0)));
       return;
     }
     Progress progress = found.getProgress();

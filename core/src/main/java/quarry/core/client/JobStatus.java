@@ -7,7 +7,7 @@ import quarry.wire.Progress;
  * Where a job stands.
  *
  * @param chain verified. It has the state, the outcome, the submission and the record to export
- * @param progress as peers report it, with the reason for any wait; empty once the job has ended
+ * @param progress as peers report it, with the reason for any wait; of an ended job, the last
  * @param keepersAnswering as the gateway reports it; 0 once the job has ended
  */
 public record JobStatus(Chain chain, Progress progress, int keepersAnswering) {}

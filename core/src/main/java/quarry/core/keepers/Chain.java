@@ -24,6 +24,8 @@ public final class Chain {
   /** The rank of every chain that has ended. */
   static final int ENDED = Integer.MAX_VALUE;
 
+  static final int MAX_ACCOUNT_BYTES = 4 << 10;
+
   private static final int VERSION = 1;
 
   private final JobRecord record;
@@ -109,6 +111,8 @@ public final class Chain {
 
   /** Throws {@link Malformed} unless it is a certified outcome or the owner's cancellation. */
   void requireEnding(Motion motion) {
+    Malformed.unless(
+        motion.getAccount().getSerializedSize() <= MAX_ACCOUNT_BYTES, "an account is too large");
     if (motion.hasOutcome()) {
       Facts.requireRoot(job, motion.getOutcome(), signatures);
       return;
@@ -179,6 +183,11 @@ public final class Chain {
   public @Nullable Outcome outcome() {
     Motion end = record.getEnd().getMotion();
     return end.hasOutcome() ? end.getOutcome().getOutcome() : null;
+  }
+
+  /** What peers reported of its cost. Empty while it runs, and if release 0.1.0 ended it. */
+  public Motion.Account account() {
+    return record.getEnd().getMotion().getAccount();
   }
 
   public JobListing.State state() {

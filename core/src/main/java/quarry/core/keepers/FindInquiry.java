@@ -14,7 +14,12 @@ import quarry.wire.Progress;
 final class FindInquiry extends Inquiry {
   private static final long MAX_WAIT_MS = 10_000;
 
+  /** How long after a quorum the other keepers may answer, and still be counted. */
+  private static final long STRAGGLERS_MS = 400;
+
   private final ClientRequest.Find request;
+  private boolean counting;
+  private boolean counted;
   private boolean waited;
   private boolean timeIsUp;
 
@@ -62,8 +67,24 @@ final class FindInquiry extends Inquiry {
       return;
     } else if (known == null || !isHeld(known)) {
       concludeUnknown();
-    } else if (timeIsUp || (waited && serving.size() >= known.committee().shape().quorum())) {
+    } else if (timeIsUp) {
       found(known);
+    } else if (serving.size() >= known.committee().shape().quorum()) {
+      concludeRunning(known);
+    }
+  }
+
+  private void concludeRunning(Chain known) {
+    if (waited && (counted || serving.size() == known.committee().shape().size())) {
+      found(known);
+    } else if (!counting) {
+      counting = true;
+      call.after(
+          STRAGGLERS_MS,
+          () -> {
+            counted = true;
+            conclude();
+          });
     }
   }
 

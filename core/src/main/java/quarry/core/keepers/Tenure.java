@@ -169,7 +169,13 @@ final class Tenure {
 
   /** Puts an outcome or a cancellation before the committee. */
   void move(Motion motion) {
-    consider(self, Proposal.newBuilder().setMotion(motion).build());
+    Motion.Account.Builder account = Motion.Account.newBuilder().setEndedMs(context.wallMs());
+    account.setProgress(context.roots().progress(chain.id()).toBuilder().clearParts());
+    if (account.build().getSerializedSize() > Chain.MAX_ACCOUNT_BYTES) {
+      // Other peers wrote it, and must not be able to hold up the end with it.
+      account.clearProgress();
+    }
+    consider(self, Proposal.newBuilder().setMotion(motion.toBuilder().setAccount(account)).build());
   }
 
   void receive(Identity from, Proposal proposal) {
