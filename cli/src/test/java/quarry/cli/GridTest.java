@@ -120,6 +120,20 @@ class GridTest {
   }
 
   @Test
+  void aBugInTheLastJoinIsMendedWithoutTheJobsWork() throws IOException {
+    String id = asResearcher("submit", testJob("Mean"), "--json", "--", 100).expect(1).text("id");
+    Path mended = Files.createDirectory(scratch.resolve("mended")).resolve("Mean.java");
+    String source = Files.readString(testJob("Mean"));
+    // The mended leaves would give another answer if they ran again.
+    Files.writeString(mended, source.replace("/ 0", "/ values.size()").replace("i * i", "0"));
+    assertThat(asResearcher("replay", id, "--with", mended).expect(Exit.OK).out())
+        .isEqualTo("3283\n");
+    Files.writeString(mended, source.replace("/ 0", "/ values.get(100)"));
+    assertThat(asResearcher("replay", id, "--with", mended).expect(Exit.FAILED).err())
+        .contains("IndexOutOfBounds", "Mean.java:");
+  }
+
+  @Test
   void anInputTravelsAndAResultAtCollusionZeroIsAudited() throws IOException {
     Path input = Files.writeString(scratch.resolve("in.txt"), "x".repeat(1_500_000) + "the end");
     Path value = scratch.resolve("value.json");

@@ -1,17 +1,23 @@
 package quarry.cli.job;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import quarry.cli.GridOptions;
 import quarry.cli.Output;
 import quarry.cli.Problem;
+import quarry.cli.UserFolders;
 import quarry.core.keepers.Chain;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
+import quarry.runtime.job.MendedRun;
 import quarry.runtime.job.RefusedJob;
 import quarry.runtime.job.Replay;
+import quarry.wire.Failure;
 import quarry.wire.Outcome;
 
 /** {@code quarry replay}. */
@@ -24,11 +30,18 @@ import quarry.wire.Outcome;
     })
 public final class ReplayCommand implements Callable<Integer> {
   @Mixin private JobReference job;
+
+  @Option(
+      names = "--with",
+      paramLabel = "JOB",
+      description = "Run the task with this mended code. It keeps the values that it was joining.")
+  private @Nullable Path mended;
+
   @Mixin private GridOptions grid;
   @Mixin private Output output;
 
   @Override
-  public Integer call() throws IOException, RefusedJob {
+  public Integer call() throws IOException, InterruptedException, RefusedJob {
     try (GridClient client = grid.connect(output)) {
       Chain chain = client.status(job.resolve(client)).chain();
       Outcome outcome = chain.outcome();
@@ -40,9 +53,26 @@ public final class ReplayCommand implements Callable<Integer> {
         throw Problem.usage("the failed task was too large to keep; `quarry run` finds it again");
       }
       Failures.Code code = Results.download(chain.job(), client);
+      if (mended != null) {
+        return runMended(outcome.getFailure(), code, mended);
+      }
       var replay =
           Replay.run(code.jar(), code.inputs(), outcome.getFailure().getTask(), System.err);
       return Results.show(replay.outcome(), replay.thrown(), output);
     }
+  }
+
+  private int runMended(Failure failure, Failures.Code code, Path source)
+      throws IOException, InterruptedException, RefusedJob {
+    byte[] jar = MendedRun.compile(source, UserFolders.cache());
+    Outcome outcome = MendedRun.run(code.jar(), jar, code.inputs(), failure.getTask(), System.err);
+    if (outcome.hasValue()) {
+      output.note(
+          "Computed here, and not certified: the value of the step that failed"
+              + (failure.getPathCount() == 0 ? "." : ", in " + failure.getPathList().getLast()));
+    }
+    Failures.Code mendedCode = new Failures.Code(jar, code.inputs());
+    return Results.show(
+        outcome, Failures.replayQuickly(outcome.getFailure(), () -> mendedCode), output);
   }
 }

@@ -95,6 +95,9 @@ public final class Results {
             ? Failures.replayQuickly(failure, () -> download(job, client))
             : List.of();
     return Failures.describe(failure, thrown)
-        + (failure.hasTask() ? "\nTo run just that task here: quarry replay " + job.id() : "");
+        + (failure.hasTask()
+            ? "\nTo run just that task here, as it is or with mended code: quarry replay %s [--with JOB]"
+                .formatted(job.id())
+            : "");
   }
 }

@@ -15,7 +15,7 @@ import quarry.api.Witnessed;
 import quarry.model.Malformed;
 
 /** Builds a job's own objects. The only job code that it runs is the hashing of keys. */
-final class Decoder extends Reader {
+class Decoder extends Reader {
   private static final String WRONG_TYPE = "a value does not fit the job's classes";
 
   private final Codec codec;
@@ -67,7 +67,7 @@ final class Decoder extends Reader {
 
   @Override
   Object array(String elementClass, List<@Nullable Object> elements) {
-    Class<?> type = codec.classNamed(elementClass);
+    Class<?> type = elementType(elementClass);
     Malformed.unless(!type.isPrimitive(), WRONG_TYPE);
     try {
       return elements.toArray((Object[]) Array.newInstance(type, elements.size()));
@@ -88,7 +88,7 @@ final class Decoder extends Reader {
     Enum<?> constant = codec.constant(type, ordinal);
     Malformed.unless(
         (style == Style.VALUE || !codec.owns(type)) && constant.name().equals(name), WRONG_TYPE);
-    return constant;
+    return constant(constant);
   }
 
   @Override
@@ -103,7 +103,7 @@ final class Decoder extends Reader {
   @Override
   Object compactEnum(int classIndex, int ordinal) {
     Malformed.unless(style == Style.TASK, WRONG_TYPE);
-    return codec.constant(codec.classAt(classIndex), ordinal);
+    return constant(codec.constant(codec.classAt(classIndex), ordinal));
   }
 
   @Override
@@ -117,6 +117,20 @@ final class Decoder extends Reader {
     for (int i = 0; i < fields.length; i++) {
       fields[i] = read();
     }
+    return construct(type, fields);
+  }
+
+  // Every use of the job's classes passes through these three, which a Translation overrides.
+
+  Class<?> elementType(String name) {
+    return codec.classNamed(name);
+  }
+
+  Object constant(Enum<?> constant) {
+    return constant;
+  }
+
+  Object construct(JobType type, @Nullable Object[] fields) {
     try {
       return type.shape.build(fields);
     } catch (IllegalArgumentException e) {

@@ -50,7 +50,7 @@ public record JobPackage(
   }
 
   /** A refusal is the same on every peer, so the lines at which it arose are added only here. */
-  private static Program load(byte[] jar, Map<String, byte[]> files) throws RefusedJob {
+  static Program load(byte[] jar, Map<String, byte[]> files) throws RefusedJob {
     try {
       return Program.load(jar, files);
     } catch (Refusal e) {

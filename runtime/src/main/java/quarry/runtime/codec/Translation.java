@@ -1,0 +1,116 @@
+package quarry.runtime.codec;
+
+import com.google.protobuf.ByteString;
+import java.lang.reflect.RecordComponent;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quarry.model.Malformed;
+import quarry.runtime.sandbox.LambdaSite;
+
+/**
+ * Carries a task or a value over to an edited version of its job. The bytes number classes, fields
+ * and constants, and an edit changes those numbers, so everything is matched by name.
+ */
+public record Translation(Version from, Version to) {
+  /** One version of the job. */
+  public record Version(Codec codec, List<LambdaSite> lambdas) {
+    private @Nullable LambdaSite site(Class<?> type) {
+      return lambdas.stream()
+          .filter(it -> it.className().equals(type.getName()))
+          .findAny()
+          .orElse(null);
+    }
+
+    private List<LambdaSite> beside(LambdaSite site) {
+      return lambdas.stream().filter(site::standsWith).toList();
+    }
+
+    private List<String> fieldNames(JobType type) {
+      LambdaSite site = site(type.type);
+      return site != null
+          ? site.captures()
+          : type.components.stream().map(RecordComponent::getName).toList();
+    }
+  }
+
+  /** Needs a meter. Throws {@link Malformed}, naming the edit that is in the way. */
+  public ByteString apply(ByteString bytes, Style style) {
+    return to.codec.encode(new Translator(bytes, style).readWhole(), style);
+  }
+
+  private Class<?> counterpart(Class<?> type) {
+    if (type.isArray()) {
+      return counterpart(type.getComponentType()).arrayType();
+    }
+    LambdaSite site = from.site(type);
+    String name = site == null ? type.getName() : counterpart(site).className();
+    try {
+      return to.codec.classNamed(name);
+    } catch (Malformed e) {
+      throw new Malformed("the task holds a " + name + ", which is gone");
+    }
+  }
+
+  /** Lambdas of one method pair off in order; if some came or went, those with like captures do. */
+  private LambdaSite counterpart(LambdaSite site) {
+    List<LambdaSite> before = from.beside(site);
+    List<LambdaSite> after = to.beside(site);
+    if (before.size() != after.size()) {
+      before = before.stream().filter(it -> it.captures().equals(site.captures())).toList();
+      after = after.stream().filter(it -> it.captures().equals(site.captures())).toList();
+    }
+    Malformed.unless(
+        before.size() == after.size(),
+        "the task holds " + describe(site) + ", where like ones were added or removed");
+    return after.get(before.indexOf(site));
+  }
+
+  private static String describe(LambdaSite site) {
+    return "a lambda of " + site.method().replace("lambda$", "");
+  }
+
+  private final class Translator extends Decoder {
+    Translator(ByteString bytes, Style style) {
+      super(from.codec, style, bytes, 0);
+    }
+
+    @Override
+    Class<?> elementType(String name) {
+      return counterpart(super.elementType(name));
+    }
+
+    @Override
+    Object constant(Enum<?> old) {
+      Class<?> type = counterpart(old.getDeclaringClass());
+      return Stream.ofNullable(type.getEnumConstants())
+          .flatMap(Stream::of)
+          .filter(it -> ((Enum<?>) it).name().equals(old.name()))
+          .findAny()
+          .orElseThrow(() -> new Malformed(type.getName() + " no longer has " + old.name()));
+    }
+
+    @Override
+    Object construct(JobType old, @Nullable Object[] oldFields) {
+      JobType type = to.codec.record(counterpart(old.type));
+      LambdaSite site = to.site(type.type);
+      String what = site == null ? type.type.getName() : describe(site);
+      List<String> oldNames = from.fieldNames(old);
+      List<String> names = to.fieldNames(type);
+      @Nullable Object[] fields = new Object[names.size()];
+      for (int i = 0; i < fields.length; i++) {
+        int index = oldNames.indexOf(names.get(i));
+        Malformed.unless(
+            index >= 0,
+            "%s now needs '%s', and the task holds only %s"
+                .formatted(what, names.get(i), oldNames));
+        fields[i] = oldFields[index];
+      }
+      try {
+        return super.construct(type, fields);
+      } catch (Malformed e) {
+        throw new Malformed("the type of one of " + names + " has changed in " + what);
+      }
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package quarry.runtime.job;
+
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.Map;
+import quarry.model.Malformed;
+import quarry.runtime.codec.TaskFailure;
+import quarry.runtime.codec.Translation;
+import quarry.runtime.engine.Limits;
+import quarry.runtime.engine.Mending;
+import quarry.runtime.engine.Program;
+import quarry.runtime.sandbox.LambdaSite;
+import quarry.wire.Outcome;
+import quarry.wire.Task;
+
+/** Runs a failure's task, and all that it spawns, in this process and with edited code. */
+public final class MendedRun {
+  private MendedRun() {}
+
+  /** The jar of a job that is named as for {@link JobPackage#prepare}. */
+  public static byte[] compile(Path job, Path cacheDir) throws RefusedJob, IOException {
+    return JobJar.build(job, new JarCache(cacheDir));
+  }
+
+  /** The task keeps what it held: its components, its captures and the values that it joined. */
+  public static Outcome run(
+      byte[] failedJar,
+      byte[] mendedJar,
+      Map<String, byte[]> inputs,
+      Task task,
+      PrintStream printed)
+      throws RefusedJob {
+    return OnStepThread.call(() -> {
+      Translation.Version from = version(JobPackage.load(failedJar, inputs), failedJar);
+      Program mended = JobPackage.load(mendedJar, inputs);
+      Translation translation = new Translation(from, version(mended, mendedJar));
+      Task translated;
+      try {
+        translated = mended.setUp(() -> Mending.translate(task, translation));
+      } catch (Malformed | TaskFailure e) {
+        throw new RefusedJob("the failed task does not fit the mended code: " + e.getMessage());
+      }
+      return SequentialRun.run(mended, translated, Limits.STANDARD, printed).outcome();
+    });
+  }
+
+  private static Translation.Version version(Program program, byte[] jar) {
+    return new Translation.Version(
+        program.codec(), LambdaSite.in(JobJar.read(jar).classes().values()));
+  }
+}

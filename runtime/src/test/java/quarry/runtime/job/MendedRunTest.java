@@ -1,0 +1,107 @@
+package quarry.runtime.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.runtime.codec.PlainValues;
+import quarry.wire.Outcome;
+
+/** A failed task runs with edited code, or is refused with the edit that is in the way. */
+class MendedRunTest {
+  private static final PrintStream SILENT = new PrintStream(OutputStream.nullOutputStream());
+  private static final String BUG = "(long) a - b + parts.get(9).sum()";
+  private static final String JOB =
+      """
+      import java.util.*;
+      import java.util.function.*;
+      import quarry.api.*;
+      public record Job(int n) implements Task<Long> {
+        enum Sign { PLUS, MINUS }
+        record Part(long sum, Sign[] signs) {}
+        record Leaf(int i) implements Task<Part> {
+          public Step<Part> run() { return Step.done(new Part(i, new Sign[] {Sign.MINUS})); }
+        }
+        public Step<Long> run() {
+          int a = 100 * n, b = n;
+          Sign sign = Sign.MINUS;
+          return Step.all(List.of(new Leaf(1), new Leaf(2)))
+              .then(parts -> Step.done((long) a - b + parts.get(9).sum() + sign.name().length()));
+        }
+      }
+      """;
+
+  @TempDir Path folder;
+
+  @Test
+  void theLastJoinKeepsItsValuesThoughEveryNumberInItsBytesHasChanged() throws Exception {
+    assertThat(
+            mend(
+                JOB,
+                BUG,
+                "-b + a + parts.stream().filter(p -> p.signs()[0] == Sign.MINUS)"
+                    + ".mapToLong(p -> p.sum() + new Added(1000).more()).sum()",
+                "enum Sign { PLUS, MINUS }",
+                "record Added(int more) {} enum Sign { MINUS, NONE, PLUS }",
+                "record Part(long sum, Sign[] signs)",
+                "record Part(Sign[] signs, long sum)",
+                "new Part(i, new Sign[] {Sign.MINUS})",
+                "null",
+                "int a = 100 * n, b = n;",
+                "IntSupplier early = () -> 0; int a = 0 * n, b = early.getAsInt();"))
+        .isEqualTo(700L - 7 + 2003 + "MINUS".length());
+  }
+
+  @Test
+  void theMendedJoinMayCaptureLessAndSpawnMore() throws Exception {
+    assertThat(
+            mend(
+                JOB,
+                "Step.done(" + BUG + " + sign.name().length())",
+                "Step.all(List.of(new Leaf(b))).then(more -> Step.done(more.get(0).sum() + 1))"))
+        .isEqualTo(8L);
+  }
+
+  @Test
+  void theFunctionThatMakesAWideJoinsTasksIsMended() throws Exception {
+    String wide = JOB.replace("List.of(new Leaf(1), new Leaf(2))", "3, i -> new Leaf(6 / (i - 1))");
+    assertThat(mend(wide, "(i - 1)", "(i + 1)").toString()).contains("sum=6", "sum=3", "sum=2");
+  }
+
+  @Test
+  void anEditThatTheTaskCannotFollowIsNamed() {
+    assertThatThrownBy(() -> mend(JOB, BUG, "(long) n"))
+        .isInstanceOf(RefusedJob.class)
+        .hasMessageContaining("a lambda of Job.run now needs 'this'", "[a, b, sign]");
+    assertThatThrownBy(() -> mend(JOB, "long sum,", "double sum,", "parts.get(9).sum()", "0"))
+        .hasMessageContaining("has changed in Job$Part");
+    assertThatThrownBy(() -> mend(JOB, "MINUS", "LESS"))
+        .hasMessageContaining("no longer has MINUS");
+    assertThatThrownBy(() -> mend(JOB, "Part", "Piece")).hasMessageContaining("Job$Part");
+    String twin = ".then(x -> Step.done(x + a + b + sign.ordinal()));";
+    assertThatThrownBy(() -> mend(JOB, "length()));", "length()))" + twin))
+        .hasMessageContaining("added or removed");
+  }
+
+  /** The edits are pairs of a text and its replacement. */
+  private Object mend(String source, String... edits) throws Exception {
+    Path file = Files.writeString(folder.resolve("Job.java"), source);
+    JobPackage job = JobPackage.prepare(file, List.of("7"), List.of(), folder.resolve("cache"));
+    Outcome failed = SequentialRun.run(job, SILENT).outcome();
+    for (int i = 0; i < edits.length; i += 2) {
+      assertThat(source).contains(edits[i]);
+      source = source.replace(edits[i], edits[i + 1]);
+    }
+    byte[] jar = MendedRun.compile(Files.writeString(file, source), folder.resolve("cache"));
+    Outcome mended =
+        MendedRun.run(job.jar(), jar, job.inputs(), failed.getFailure().getTask(), SILENT);
+    assertThat(mended.hasValue()).as(mended.toString()).isTrue();
+    return PlainValues.decode(mended.getValue());
+  }
+}
