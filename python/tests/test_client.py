@@ -1,5 +1,9 @@
 """The client against a grid of three peer processes. The tests that harm it sort last."""
 
+import array
+import asyncio
+import math
+import multiprocessing
 import os
 import re
 import signal
@@ -9,6 +13,7 @@ import tempfile
 import threading
 import unittest
 from concurrent import futures
+from decimal import Decimal
 from json import loads
 from pathlib import Path
 
@@ -24,6 +29,10 @@ PATIENCE_S = 120
 def command(*args):
     words = [ROOT / "quarry", *map(str, args), "--json"]
     return loads(subprocess.run(words, check=True, stdout=subprocess.PIPE).stdout)
+
+
+def value_of(job):
+    return job.result(PATIENCE_S)
 
 
 class ClientTest(unittest.TestCase):
@@ -86,6 +95,8 @@ class ClientTest(unittest.TestCase):
         source = (JOBS / "Echo.java").read_text().replace("\n", "\r\n")
         (folder / "Echo.java").write_bytes(source.encode("utf-16"))
         (folder / "._Echo.java").write_bytes(b"\xff")
+        (folder / ".ipynb_checkpoints").mkdir()
+        (folder / ".ipynb_checkpoints/Echo-checkpoint.java").write_text(source)
         data = self.scratch / "a b.txt"
         data.write_bytes("café".encode())
         for inputs in ([data], data, {"a b.txt": data.read_bytes()}):
@@ -105,6 +116,82 @@ class ClientTest(unittest.TestCase):
             }""")
         value = self.client.submit(source, [1, 5000], True, 1e-9).result(PATIENCE_S)
         self.assertTrue(value == [10**5000, True, 1e-9])
+
+    def test_every_number_keeps_its_digits_and_its_type(self):
+        source = self.scratch / "Numbers.java"
+        source.write_text("""
+            import java.math.*;
+            import java.util.*;
+            import quarry.api.*;
+            public record Numbers(long n, BigInteger big, BigDecimal[] exact, double[] reals)
+                implements Task<List<Object>> {
+              public Step<List<Object>> run() {
+                return Step.done(List.of(n, big, exact, reals, (float) n, 0.1f, "NaN"));
+              }
+            }""")
+        exact = [
+            Decimal(d) for d in ("3.14159265358979323846264338327950288", "1e400", "5", "2.50")
+        ]
+        reals = [2.0**60, 1e300, 5e-324, 0.1, 3.0, -0.0, math.nan, -math.inf]
+        for repeats in (1, 1000):  # A large value is sent in another way.
+            many = array.array("d", reals * repeats)
+            job = self.client.submit(source, 2.0**60, 7**6000, exact, many)
+            n, big, *rest = value_of(job)
+            self.assertTrue((n, big) == (2**60, 7**6000))
+            float_tenth = array.array("f", [0.1])[0]
+            self.assertEqual(
+                repr(rest), repr([exact, reals * repeats, 2.0**60, float_tenth, "NaN"])
+            )
+        words = [ROOT / "quarry", "result", job.id, "--profile", self.profile, "--json"]
+        printed = loads(subprocess.check_output(words), parse_int=Decimal, parse_float=Decimal)
+        self.assertTrue(printed["value"][:3] == [2**60, 7**6000, exact])
+        with self.assertRaisesRegex(quarry.Refused, "1152921504606847000 or 1152921504606846976"):
+            self.client.submit(source, str(2.0**60), 1, [], [])
+        with self.assertRaisesRegex(quarry.Refused, "fits a double"):
+            self.client.submit(source, 1, 1, [], [Decimal("1e-400")])
+
+    def test_asyncio_may_stop_waiting_and_the_job_goes_on(self):
+        job = self.client.submit(*ENDLESS)
+
+        async def wait_briefly():
+            await asyncio.wait_for(asyncio.wrap_future(job), 0.1)
+
+        async def be_interrupted():
+            asyncio.get_running_loop().call_later(0.1, signal.raise_signal, signal.SIGINT)
+            await asyncio.wrap_future(job)
+
+        async def cancel_it():
+            asyncio.get_running_loop().call_soon(job.cancel)
+            await asyncio.wrap_future(job)
+
+        self.addCleanup(job.cancel)
+        before = signal.signal(signal.SIGINT, signal.default_int_handler)
+        self.addCleanup(signal.signal, signal.SIGINT, before)
+        self.assertRaises(asyncio.TimeoutError, asyncio.run, wait_briefly())
+        self.assertRaises(KeyboardInterrupt, asyncio.run, be_interrupted())
+        self.assertEqual((job.status()["state"], job.done()), ("running", False))
+        self.assertRaises(asyncio.CancelledError, asyncio.run, cancel_it())
+        self.assertEqual(job.status()["state"], "cancelled")
+
+    def test_handles_work_after_a_fork_and_callbacks_stay_with_the_parent(self):
+        job = self.client.submit(*ENDLESS)
+        calls = []
+        job.add_done_callback(calls.append)
+        fork = multiprocessing.get_context("fork")
+
+        def child():
+            self.assertEqual(value_of(self.client.submit(FIB, 10)), 55)
+            self.client.job(job.id).cancel()
+            self.assertEqual(futures.wait([job], PATIENCE_S).done, {job})
+            self.assertEqual((job.cancelled(), calls), (True, []))
+
+        process = fork.Process(target=child)
+        process.start()
+        process.join()
+        self.assertEqual(process.exitcode, 0)
+        self.assertRaises(futures.CancelledError, value_of, job)
+        with fork.Pool(1) as pool:
+            self.assertEqual(pool.map(value_of, [self.client.submit(FIB, 11)]), [89])
 
     def test_refusals_name_their_cause(self):
         self.assertRaisesRegex(quarry.Refused, "parameter n", self.client.submit, FIB, "ten")

@@ -4,6 +4,7 @@ import http.client
 import json
 import os
 import time
+from dataclasses import dataclass
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
@@ -27,10 +28,15 @@ def _integer(digits: str) -> int:
     return int(digits) if len(digits) <= _MAX_PLAIN_DIGITS else int(Decimal(digits))
 
 
+def _real(text: str) -> float | Decimal:
+    # With numbers=typed, only a BigDecimal is written with a small "e".
+    return Decimal(text) if "e" in text else float(text)
+
+
+@dataclass(frozen=True)
 class Peer:
-    def __init__(self, profile: Path, patience_s: float) -> None:
-        self._profile = profile
-        self._patience_s = patience_s
+    _profile: Path
+    _patience_s: float
 
     def call(
         self, method: str, path: str, body: bytes | None = None, key: str | None = None
@@ -51,7 +57,7 @@ class Peer:
     ) -> dict[str, Any]:
         try:
             status, text = self._send(method, path, body, key)
-            reply: dict[str, Any] = json.loads(text, parse_int=_integer)
+            reply: dict[str, Any] = json.loads(text, parse_int=_integer, parse_float=_real)
         except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
             raise NoAnswer(
                 f"no peer answers for {self._profile}; `quarry peer` starts one ({error})"

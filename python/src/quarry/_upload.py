@@ -5,7 +5,8 @@ import codecs
 import json
 import os
 import zipfile
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from decimal import Decimal
 from pathlib import Path
 from urllib.parse import unquote
 
@@ -15,6 +16,7 @@ StrPath = str | os.PathLike[str]
 Inputs = Iterable[StrPath] | Mapping[str, bytes]
 
 _MAX_BYTES = 75 << 20
+_ROUNDED_IN_PRINT = 2**53
 
 
 def body(job: StrPath, args: Sequence[object], inputs: Inputs, name: str, collusion: int) -> bytes:
@@ -49,17 +51,20 @@ def _require_room(size: int) -> None:
 def _code(job: Path) -> dict[str, Path]:
     """The files to send, by their paths in the submission."""
     if job.is_dir():
-        files = {
-            path.relative_to(job).as_posix(): path
-            for path in sorted(job.rglob("*"))
-            if path.suffix in (".java", ".jar") and path.is_file()
-        }
-        return {key: path for key, path in files.items() if "/." not in f"/{key}"}
+        return {path.relative_to(job).as_posix(): path for path in sorted(_visible_code(job))}
     if job.suffix == ".java":
         return {job.name: job}
     if job.suffix == ".jar":
         return {name: job.parent / name for name in [job.name, *_libraries(job)]}
     raise Refused(f"{job} is not a job: give a .java file, a folder of them, or a .jar")
+
+
+def _visible_code(folder: Path) -> Iterator[Path]:
+    """Notebooks, editors and macOS keep hidden copies of sources."""
+    for parent, folders, names in os.walk(folder):
+        folders[:] = [name for name in folders if not name.startswith(".")]
+        paths = (Path(parent, name) for name in names if not name.startswith("."))
+        yield from (path for path in paths if path.suffix in (".java", ".jar") and path.is_file())
 
 
 def _libraries(jar: Path) -> list[str]:
@@ -91,8 +96,14 @@ def _base64(data: bytes) -> str:
 
 def _argument(value: object) -> str:
     """As it would be typed after `--` on the command line."""
+    value = _plain(value)
+    if isinstance(value, float) and value.is_integer() and abs(value) >= _ROUNDED_IN_PRINT:
+        value = int(value)
     if isinstance(value, bool | float):
         return json.dumps(value)
+    if type(value) is int:
+        # str() refuses an integer of more than 4,300 digits.
+        return str(Decimal(value))
     if isinstance(value, list | tuple):
         return ",".join(map(_item, value))
     if value is None:
@@ -100,10 +111,15 @@ def _argument(value: object) -> str:
     return str(value)
 
 
+def _plain(value: object) -> object:
+    """NumPy prints its numbers rounded, and its arrays without commas."""
+    return value.tolist() if hasattr(value, "tolist") else value
+
+
 def _item(value: object) -> str:
     """The peer splits a list at its commas and strips the items, which must not change them."""
     text = _argument(value)
-    if isinstance(value, list | tuple) or "," in text or text != text.strip():
+    if isinstance(_plain(value), list | tuple) or "," in text or text != text.strip():
         raise Refused(
             f"{value!r} cannot be an item of a list argument, which takes no lists, commas"
             " or outer spaces; pass such data in `inputs`"

@@ -24,13 +24,19 @@ public final class Json {
               StreamWriteConstraints.builder().maxNestingDepth(Integer.MAX_VALUE).build())
           .build();
 
+  /**
+   * Is written so that a number's spelling tells its type. Only a decimal has a small "e", a float
+   * is widened to a double, and NaN and the infinities are bare words, as Python writes them.
+   */
+  public record Typed(Object value) {}
+
   private Json() {}
 
   /** NaN and the infinities, which JSON lacks, become strings. */
   public static String write(@Nullable Object value) {
     StringWriter text = new StringWriter();
     try (JsonGenerator out = FACTORY.createGenerator(ObjectWriteContext.empty(), text)) {
-      write(value, out);
+      write(value, out, false);
     }
     return text.toString();
   }
@@ -38,16 +44,21 @@ public final class Json {
   /** Writes UTF-8, and leaves the stream open. */
   public static void write(@Nullable Object value, OutputStream stream) throws IOException {
     try (JsonGenerator out = FACTORY.createGenerator(ObjectWriteContext.empty(), stream)) {
-      write(value, out);
+      write(value, out, false);
     } catch (JacksonIOException e) {
       throw new IOException(e);
     }
   }
 
-  private static void write(@Nullable Object value, JsonGenerator out) {
+  private static void write(@Nullable Object value, JsonGenerator out, boolean typed) {
     switch (value) {
       case null -> out.writeNull();
+      case Typed inner -> write(inner.value(), out, true);
       case Boolean truth -> out.writeBoolean(truth);
+      case Double number when typed -> out.writeNumber(number.toString());
+      case Float number when typed -> out.writeNumber(Double.toString(number));
+      case BigDecimal number when typed ->
+          out.writeNumber(number.unscaledValue() + "e" + -(long) number.scale());
       case Double number -> out.writeNumber(number);
       case Float number -> out.writeNumber(number);
       case BigInteger number -> out.writeNumber(number);
@@ -55,12 +66,12 @@ public final class Json {
       case Number number -> out.writeNumber(number.longValue());
       case Map<?, ?> map -> {
         out.writeStartObject();
-        map.forEach((key, member) -> write(member, out.writeName(String.valueOf(key))));
+        map.forEach((key, member) -> write(member, out.writeName(String.valueOf(key)), typed));
         out.writeEndObject();
       }
       case Iterable<?> list -> {
         out.writeStartArray();
-        list.forEach(element -> write(element, out));
+        list.forEach(element -> write(element, out, typed));
         out.writeEndArray();
       }
       default -> out.writeString(value.toString());

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.core.client.JobStatus;
 import quarry.model.Hash;
@@ -56,8 +57,8 @@ final class JobRoutes implements AutoCloseable {
         Route.post("/v1/jobs", this::submit),
         Route.get("/v1/jobs", this::list, "offset", "limit"),
         Route.get("/v1/jobs/{job}", this::status),
-        Route.get("/v1/jobs/{job}/result", this::result, "wait"),
-        Route.post("/v1/jobs/{job}/cancel", this::cancel));
+        Route.get("/v1/jobs/{job}/result", this::result, "wait", "numbers"),
+        Route.post("/v1/jobs/{job}/cancel", this::cancel, "numbers"));
   }
 
   @Override
@@ -110,11 +111,12 @@ final class JobRoutes implements AutoCloseable {
   }
 
   private Reply result(Request request) throws IOException, InterruptedException {
-    return resultOf(find(request, request.seconds("wait", MAX_WAIT_S))).answer(request);
+    return resultOf(request.numbers(), find(request, request.seconds("wait", MAX_WAIT_S)))
+        .answer(request);
   }
 
   private Reply cancel(Request request) throws IOException, InterruptedException {
-    return resultOf(cancelled(find(request, Duration.ZERO))).answer(request);
+    return resultOf(request.numbers(), cancelled(find(request, Duration.ZERO))).answer(request);
   }
 
   private JobStatus cancelled(JobStatus status) throws IOException {
@@ -125,13 +127,17 @@ final class JobRoutes implements AutoCloseable {
   }
 
   /** In two steps, so that no frame holds a large value while it waits for its turn. */
-  private Route.Handler resultOf(JobStatus status) throws IOException, InterruptedException {
+  private Route.Handler resultOf(UnaryOperator<Object> numbers, JobStatus status)
+      throws IOException, InterruptedException {
     if (Values.isLarge(status.chain())) {
       Hash id = status.chain().id();
-      Reply atOnce = values.largeIfFree(status.chain());
-      return _ -> atOnce != null ? atOnce : values.large(() -> client().result(id, LAG).chain());
+      Reply atOnce = values.largeIfFree(status.chain(), numbers);
+      return _ ->
+          atOnce != null ? atOnce : values.large(() -> client().result(id, LAG).chain(), numbers);
     }
-    return _ -> Reply.json(status.chain().hasEnded() ? 200 : 202, JobJson.result(status.chain()));
+    return _ ->
+        Reply.json(
+            status.chain().hasEnded() ? 200 : 202, numbers.apply(JobJson.result(status.chain())));
   }
 
   private JobStatus find(Request request, Duration wait) throws IOException {

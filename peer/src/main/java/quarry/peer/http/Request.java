@@ -8,7 +8,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import quarry.peer.client.Json;
 
 /**
  * A request that has found its route.
@@ -43,6 +45,15 @@ record Request(HttpExchange exchange, String job, Map<String, String> query) {
 
   String text(String name) {
     return query.getOrDefault(name, "");
+  }
+
+  /** What to do to a job's result, so that its numbers are written as {@code numbers} asks. */
+  UnaryOperator<Object> numbers() {
+    return switch (query.getOrDefault("numbers", "plain")) {
+      case "plain" -> UnaryOperator.identity();
+      case "typed" -> Json.Typed::new;
+      default -> throw Problem.bad("numbers must be plain or typed");
+    };
   }
 
   private int whole(String name, int otherwise, int max) {

@@ -36,7 +36,10 @@ final class Upload {
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
           .streamReadConstraints(
-              StreamReadConstraints.builder().maxStringLength(MAX_TEXT_CHARS).build())
+              StreamReadConstraints.builder()
+                  .maxStringLength(MAX_TEXT_CHARS)
+                  .maxNumberLength(MAX_TEXT_CHARS)
+                  .build())
           .build();
 
   /** Sources and jars. */

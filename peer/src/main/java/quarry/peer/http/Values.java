@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.core.keepers.Chain;
 import quarry.model.Malformed;
@@ -44,25 +45,28 @@ final class Values {
   }
 
   /** Null unless it is this result's turn at once. */
-  @Nullable Reply largeIfFree(Chain chain) throws IOException, InterruptedException {
-    return turn.tryAcquire(0, TimeUnit.SECONDS) ? inTurn(() -> chain) : null;
+  @Nullable Reply largeIfFree(Chain chain, UnaryOperator<Object> numbers)
+      throws IOException, InterruptedException {
+    return turn.tryAcquire(0, TimeUnit.SECONDS) ? inTurn(() -> chain, numbers) : null;
   }
 
   /** The result is fetched when its turn comes, so that those who wait hold no copy. */
-  Reply large(Source source) throws IOException, InterruptedException {
+  Reply large(Source source, UnaryOperator<Object> numbers)
+      throws IOException, InterruptedException {
     if (!turn.tryAcquire(QUEUE_LIMIT_S, TimeUnit.SECONDS)) {
       throw Problem.busy("this peer is sending other large results", 1);
     }
-    return inTurn(source);
+    return inTurn(source, numbers);
   }
 
-  private Reply inTurn(Source source) throws IOException {
+  private Reply inTurn(Source source, UnaryOperator<Object> numbers) throws IOException {
     try {
       Chain chain = source.fetch();
       if (!chain.hasEnded()) {
         throw new Problem(Problem.Kind.NO_ANSWER, "the job has ended, but its result is late");
       }
-      return Reply.streamedJson(JobJson.result(chain, Values::decode), turn::release);
+      return Reply.streamedJson(
+          numbers.apply(JobJson.result(chain, Values::decode)), turn::release);
     } catch (IOException | RuntimeException | StackOverflowError e) {
       turn.release();
       throw e;

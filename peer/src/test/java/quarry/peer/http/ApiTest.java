@@ -125,8 +125,9 @@ class ApiTest {
       Chain running = client.status(id).chain();
       Chain ended = client.cancel(id).chain();
       Values values = new Values();
-      assertThatThrownBy(() -> values.large(() -> running)).hasMessageContaining("is late");
-      assertThat(values.largeIfFree(ended)).as("the next result's turn").isNotNull();
+      assertThatThrownBy(() -> values.large(() -> running, it -> it))
+          .hasMessageContaining("is late");
+      assertThat(values.largeIfFree(ended, it -> it)).as("the next result's turn").isNotNull();
     }
   }
 

@@ -28,6 +28,10 @@ import quarry.runtime.codec.Names;
 /** Makes a job's root task from the words on a command line. */
 final class Arguments {
   private static final int MAX_DIGITS = 100_000;
+
+  /** With this many digits, 1.152921504606847e18 is more likely a double that was cut in print. */
+  private static final int PRINTED_DOUBLE_DIGITS = 13;
+
   private static final int MAX_ECHOED_CHARS = 200;
 
   private record Named(String name, Type type) {}
@@ -206,7 +210,8 @@ final class Arguments {
         return new BigDecimal(digits);
       } else if (type == Double.class || type == Float.class) {
         Number real = type == Float.class ? (Number) Float.valueOf(digits) : Double.valueOf(digits);
-        if (Double.isInfinite(real.doubleValue()) && !digits.endsWith("Infinity")) {
+        boolean overflows = Double.isInfinite(real.doubleValue()) && !digits.endsWith("Infinity");
+        if (overflows || (real.doubleValue() == 0 && digits.matches("[-+0.]*+[1-9].*"))) {
           throw wrong("a number that fits a " + fold(type.getSimpleName()), word);
         }
         return real;
@@ -232,7 +237,7 @@ final class Arguments {
     throw unsupported(type);
   }
 
-  private static BigInteger whole(String digits) {
+  private static BigInteger whole(String digits) throws RefusedJob {
     if (digits.matches("[-+]?0[xX]\\p{XDigit}+")) {
       return new BigInteger(digits.replaceFirst("0[xX]", ""), 16);
     }
@@ -240,7 +245,14 @@ final class Arguments {
     if (Math.abs((long) number.scale()) > MAX_DIGITS) {
       throw new ArithmeticException("too many digits");
     }
-    return number.toBigIntegerExact();
+    BigInteger whole = number.toBigIntegerExact();
+    if (number.scale() < 0 && number.precision() >= PRINTED_DOUBLE_DIGITS) {
+      double real = number.doubleValue();
+      if (Double.isFinite(real) && new BigDecimal(real).compareTo(number) != 0) {
+        throw wrong("written in full, as %s or %s".formatted(whole, new BigDecimal(real)), digits);
+      }
+    }
+    return whole;
   }
 
   private static RefusedJob wrong(String expected, String word) {

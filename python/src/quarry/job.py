@@ -1,0 +1,96 @@
+"""The handle on a saved job."""
+
+import contextlib
+import sys
+import threading
+import time
+from concurrent.futures import Future, InvalidStateError
+from typing import Any
+
+from . import _watchers
+from ._peer import Peer
+from .errors import Busy, JobFailed, NoAnswer
+
+_WATCH_S = 2
+_PAUSE_AFTER_SILENCE_S = 1
+
+
+class Job(Future[Any]):
+    """A saved job. `concurrent.futures.wait` and `as_completed` take it like any future."""
+
+    def __init__(self, peer: Peer, job_id: str) -> None:
+        self.id = job_id
+        self._peer = peer
+        self._watchers = _watchers.of_this_process()
+        self._cancel_announced = False
+        super().__init__()
+        self._watchers.add(self._watch)
+
+    def __repr__(self) -> str:
+        return f"<Job {self.id[:12]} {'ended' if self.done() else 'running'}>"
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Job, (self._peer, self.id)
+
+    def cancel(self) -> bool:
+        """Cancels the job on the grid, even if it runs. False if it had already finished."""
+        # asyncio calls this whenever it stops waiting, at a timeout or on Ctrl-C. It offers no
+        # hook, so only the caller tells that from a user's wish to end the job.
+        if not self.done() and sys._getframe(1).f_globals.get("__name__") != "asyncio.futures":
+            reply = self._peer.call("POST", f"jobs/{self.id}/cancel?numbers=typed")
+            if reply["state"] == "running":
+                raise NoAnswer("the keepers have not yet decided on the cancellation")
+            self._settle(reply)
+        return self.cancelled()
+
+    def running(self) -> bool:
+        return not self.done()
+
+    def status(self) -> dict[str, Any]:
+        """The job's state and progress, as the HTTP API gives them."""
+        return self._peer.call("GET", f"jobs/{self.id}")
+
+    @property
+    def _condition(self) -> threading.Condition:
+        """Every use of a future takes this first, so here a forked child finds out what it is."""
+        watchers = _watchers.of_this_process()
+        with watchers.lock:
+            if watchers is not self._watchers:
+                self._watchers = watchers
+                self._own_condition = threading.Condition()
+                # These are the parent's, and it calls them.
+                self._waiters = []
+                self._done_callbacks: list[Any] = []
+                watchers.add(self._watch)
+        return self._own_condition
+
+    @_condition.setter
+    def _condition(self, condition: threading.Condition) -> None:
+        self._own_condition = condition
+
+    def _watch(self) -> bool:
+        """A saved job outlasts any silence, and so does this."""
+        try:
+            if not self.done():
+                path = f"jobs/{self.id}/result?wait={_WATCH_S}&numbers=typed"
+                self._settle(self._peer.call_once("GET", path))
+        except (Busy, NoAnswer):
+            time.sleep(_PAUSE_AFTER_SILENCE_S)
+        except Exception as error:
+            # Whatever it is, the caller must not be left waiting.
+            with contextlib.suppress(InvalidStateError):
+                self.set_exception(error)
+        return self.done()
+
+    def _settle(self, reply: dict[str, Any]) -> None:
+        # A watcher and cancel() may both bring the end.
+        with contextlib.suppress(InvalidStateError):
+            if reply["state"] == "done":
+                self.set_result(reply["value"])
+            elif reply["state"] == "failed":
+                self.set_exception(JobFailed(reply["error"], reply["path"]))
+            elif reply["state"] == "cancelled" and super().cancel():
+                with self._condition:
+                    if not self._cancel_announced:
+                        self._cancel_announced = True
+                        self.set_running_or_notify_cancel()
