@@ -86,7 +86,7 @@ final class AddedMembers {
     if (name.equals("toString")) {
       Support.call(code, Texts.class, "inheritedText");
     } else if (type.is(AccessFlag.INTERFACE) || type.isRecord() || classes.isEnum(type)) {
-      Support.call(code, Identity.class, "inheritedHash");
+      Support.call(code, Hashes.class, "inheritedHash");
     } else {
       code.invokevirtual(self, HASH_METHOD, TO_INT);
     }
@@ -110,14 +110,16 @@ final class AddedMembers {
         ACCESS,
         code -> {
           if (byContent) {
-            Support.call(code.aload(0), Identity.class, "inheritedHash").ireturn();
+            Support.call(code, Hashes.class, "collectionBegins");
+            Support.call(code.aload(0), Hashes.class, "inheritedHash").swap();
+            Support.call(code, Hashes.class, "collectionEnds").ireturn();
             return;
           }
           code.aload(0).getfield(self, HASH_FIELD, CD_int);
           code.ifThen(
               Opcode.IFEQ,
               first ->
-                  Support.call(first.aload(0), Identity.class, "nextHash")
+                  Support.call(first.aload(0), Hashes.class, "nextHash")
                       .putfield(self, HASH_FIELD, CD_int));
           code.aload(0).getfield(self, HASH_FIELD, CD_int).ireturn();
         });

@@ -1,5 +1,9 @@
 package quarry.runtime.sandbox;
 
+import static java.lang.StackWalker.Option.RETAIN_CLASS_REFERENCE;
+
+import java.lang.StackWalker.StackFrame;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.StepStopped.Reason;
 
@@ -12,6 +16,22 @@ public final class Guards {
   /** Stands in for an instruction that jobs may not use. */
   public static StepStopped forbidden(String why) {
     return Meter.current().stop(Reason.FORBIDDEN, why);
+  }
+
+  /** Like {@link #forbidden}, for a sentence that begins with the place that the job has got to. */
+  static StepStopped forbiddenHere(String what) {
+    return forbidden(
+        StackWalker.getInstance(RETAIN_CLASS_REFERENCE).walk(Guards::place) + " " + what);
+  }
+
+  /** The innermost of the job's frames that has a line. What the sandbox adds has none. */
+  private static String place(Stream<StackFrame> frames) {
+    return frames
+        .filter(f -> JobClassLoader.defined(f.getDeclaringClass()) && f.getLineNumber() > 0)
+        .findFirst()
+        .map(f ->
+            JobClass.place(f.getClassName(), f.getMethodName(), f.getFileName(), f.getLineNumber()))
+        .orElse("a task");
   }
 
   public static void onlyWhileInitialising(String why) {

@@ -84,6 +84,9 @@ final class InstructionRewriter {
     } else if (call.opcode() == Opcode.INVOKESPECIAL
         && Checker.isHashOrText(name, call.typeSymbol())) {
       new AddedMembers(method.owner, reach.classes).callInherited(code, name);
+    } else if (name.equals(INIT_NAME) && use.owner() == Enum.class) {
+      code.istore(firstFreeSlot).swap().dup_x1().swap().iload(firstFreeSlot).with(call);
+      Support.call(code, EnumHashes.class, "settle");
     } else {
       new PlatformCall(code, call, use, firstFreeSlot).write();
     }

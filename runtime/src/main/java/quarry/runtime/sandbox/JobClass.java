@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One class of a job, parsed, before it is rewritten. */
@@ -127,15 +128,16 @@ final class JobClass {
 
   /** Such as {@code Fib.run (Fib.java:12)}. */
   String place(Method method, int line) {
-    String file =
-        model
-            .findAttribute(Attributes.sourceFile())
-            .map(source -> source.sourceFile().stringValue() + ":")
-            .orElse("line ");
-    boolean generated = method.name.startsWith("lambda$") || method.name.startsWith(Desugar.HELPER);
-    return displayName()
-        + (generated ? "" : "." + method.name)
-        + (line > 0 ? " (" + file + line + ")" : "");
+    Optional<String> file =
+        model.findAttribute(Attributes.sourceFile()).map(name -> name.sourceFile().stringValue());
+    return place(displayName(), method.name, file.orElse(null), line);
+  }
+
+  static String place(String className, String method, @Nullable String file, int line) {
+    boolean generated = method.startsWith("lambda$") || method.startsWith(Desugar.HELPER);
+    return className
+        + (generated ? "" : "." + method)
+        + (line > 0 ? " (" + (file == null ? "line " : file + ":") + line + ")" : "");
   }
 
   private static <T> void add(Map<String, T> members, String name, String descriptor, T member) {

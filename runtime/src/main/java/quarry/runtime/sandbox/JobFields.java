@@ -45,7 +45,7 @@ final class JobFields {
     for (Field field : instanceFields(object)) {
       if (field.getName().equals(AddedMembers.HASH_FIELD)
           && Integer.valueOf(0).equals(read(field, object))) {
-        write(field, object, Identity.nextHash());
+        write(field, object, Hashes.nextHash());
       }
     }
   }

@@ -24,6 +24,7 @@ final class Loading {
 
   Loading(UnpackedJar jar) {
     classes = new JobClasses(jar);
+    EnumHashes.settleJdks();
   }
 
   JobCode load() throws Refusal {

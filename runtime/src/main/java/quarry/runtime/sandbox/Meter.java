@@ -55,6 +55,9 @@ public final class Meter {
   /** This step's own versions of what static fields hold, by the original. */
   @Nullable IdentityHashMap<Object, Object> copies;
 
+  /** How often a hash code has stood in for one that shows an address. */
+  int addressesHidden;
+
   private final Hook hook;
   private final Consumer<String> printed;
   private @Nullable PrintStream out;

@@ -12,12 +12,17 @@ import java.lang.classfile.instruction.LineNumber;
 import java.lang.classfile.instruction.LocalVariable;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Writes one method's code with its metering: fuel, call depth and uncatchable stops. */
 final class MethodRewriter {
   /** A frame this large counts as one more call, so that the depth limit bounds the real stack. */
   private static final int SLOTS_PER_FRAME = 128;
+
+  private static final List<Class<?>> HASHED_BY_CONTENT =
+      List.of(List.class, Set.class, Map.class, Map.Entry.class);
 
   private final JobClass.Method method;
   private final Reach reach;
@@ -27,6 +32,7 @@ final class MethodRewriter {
   private final Tab tab;
   private final boolean isInitialiser;
   private final boolean isEquals;
+  private final boolean hashesCollection;
   private final int depthSlot;
   private final int usedSlot;
   private final int frames;
@@ -45,6 +51,11 @@ final class MethodRewriter {
         method.signature().equals("equals(Ljava/lang/Object;)Z")
             && method.isVirtual()
             && plan.isMetered();
+    hashesCollection =
+        method.signature().equals("hashCode()I")
+            && reach.classes.ancestry(method.owner).platform().stream()
+                .anyMatch(
+                    type -> HASHED_BY_CONTENT.stream().anyMatch(c -> c.isAssignableFrom(type)));
     depthSlot = method.operands().firstFreeSlot();
     usedSlot = depthSlot + 1;
     tab = new Tab(method, reach.checker, plan, code, usedSlot + 2);
@@ -85,6 +96,9 @@ final class MethodRewriter {
     if (isInitialiser) {
       Support.call(code.ldc(method.owner.name), Statics.class, "initialiserBegins");
     }
+    if (hashesCollection) {
+      Support.call(code, Hashes.class, "collectionBegins").istore(usedSlot);
+    }
     if (!plan.isMetered()) {
       return;
     }
@@ -112,6 +126,9 @@ final class MethodRewriter {
     if (method.type.returnType().isArray() && reach.isCalledFromOutside(method)) {
       // The JDK sorts what toArray returns in place.
       Support.call(code.dup(), Guards.class, "writingArgument");
+    }
+    if (hashesCollection) {
+      Support.call(code.iload(usedSlot), Hashes.class, "collectionEnds");
     }
     tab.settle();
     if (isEquals) {

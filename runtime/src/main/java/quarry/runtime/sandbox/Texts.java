@@ -3,18 +3,25 @@ package quarry.runtime.sandbox;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.math.MathContext;
+import java.nio.Buffer;
+import java.nio.ByteOrder;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.DoubleSummaryStatistics;
+import java.util.HexFormat;
+import java.util.IntSummaryStatistics;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.StringJoiner;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
@@ -38,7 +45,7 @@ public final class Texts {
 
     @Override
     public int hashCode() {
-      return Identity.hashCode(value);
+      return Hashes.hashCode(value);
     }
   }
 
@@ -75,7 +82,14 @@ public final class Texts {
       case Map.Entry<?, ?> entry -> valueOf(entry.getKey()) + "=" + valueOf(entry.getValue());
       case Optional<?> o -> o.isEmpty() ? "Optional.empty" : "Optional[" + valueOf(o.get()) + "]";
       case Enum<?> constant -> constant.name();
-      case Class<?> type -> "class " + getName(type);
+      case Class<?> type -> getName(type).equals("Lambda") ? "class Lambda" : type.toString();
+      case AtomicReference<?> reference -> valueOf(reference.get());
+      case IntSummaryStatistics s ->
+          summary(s, "d", s.getCount(), s.getSum(), s.getMin(), s.getAverage(), s.getMax());
+      case LongSummaryStatistics s ->
+          summary(s, "d", s.getCount(), s.getSum(), s.getMin(), s.getAverage(), s.getMax());
+      case DoubleSummaryStatistics s ->
+          summary(s, "f", s.getCount(), s.getSum(), s.getMin(), s.getAverage(), s.getMax());
       case Throwable thrown -> {
         String message = Thrown.getLocalizedMessage(thrown);
         yield thrown.getClass().getName() + (message == null ? "" : ": " + message);
@@ -83,7 +97,7 @@ public final class Texts {
       default ->
           !JobClassLoader.defined(object.getClass()) && hasStableText(object)
               ? object.toString()
-              : getName(object.getClass()) + "@" + Integer.toHexString(Identity.hashCode(object));
+              : getName(object.getClass()) + "@" + Integer.toHexString(Hashes.hashCode(object));
     };
   }
 
@@ -91,8 +105,15 @@ public final class Texts {
     return switch (object) {
       case CharSequence _, Number _, StringJoiner _, BitSet _, MathContext _ -> true;
       case OptionalInt _, OptionalLong _, OptionalDouble _, Pattern _, Charset _ -> true;
+      case Locale _, ByteOrder _, Buffer _, HexFormat _, Matcher _ -> true;
       default -> false;
     };
+  }
+
+  /** The JDK's own text is in the host's locale. */
+  private static String summary(Object statistics, String conversion, Object... figures) {
+    String format = "{count=%d, sum=%?, min=%?, average=%f, max=%?}".replace("?", conversion);
+    return statistics.getClass().getSimpleName() + format(format, figures);
   }
 
   public static String ofArray(@Nullable Object @Nullable [] array) {
