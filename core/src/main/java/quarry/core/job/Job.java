@@ -19,6 +19,9 @@ public record Job(Hash id, OwnerId owner, Submission submission) {
   public static final int MAX_SUBMISSION_BYTES = 256 << 10;
 
   public static Submission sign(Submission.Body.Builder body, Signer signer) {
+    if (body.getLineage().isEmpty()) {
+      body.setLineage(body.getNonce());
+    }
     Submission.Body owned = body.setOwnerKey(signer.identity().owner().bytes()).build();
     return Submission.newBuilder().setBody(owned).setSignature(signer.sign(idOf(owned))).build();
   }
