@@ -11,6 +11,7 @@ import quarry.core.blobs.Chunks;
 import quarry.core.facts.Conviction;
 import quarry.core.identity.Signer;
 import quarry.core.identity.Trust;
+import quarry.core.job.Electorate;
 import quarry.core.job.Job;
 import quarry.core.keepers.Chain;
 import quarry.core.keepers.Committee;
@@ -63,7 +64,8 @@ public final class Client {
   /**
    * Saves a new job. The time to carry more than a megabyte of data comes on top of the limit.
    *
-   * @param draft all but the owner, the time, the nonce and the committee, which are filled in
+   * @param draft all but the owner, the time, the roll, the nonce and the committee, which are
+   *     filled in
    * @param chunks the bytes of each chunk that the draft's blobs name; see {@link Chunks#split}
    * @param signed gets what {@link #retry} needs, before any peer does. The job's ID is {@code
    *     Job.idOf(record.getSubmission().getBody())}
@@ -94,6 +96,7 @@ public final class Client {
         draft.toBuilder()
             .setOwnerKey(signer.identity().owner().bytes())
             .setCreatedMs(clock.wallMs())
+            .setRoll(Electorate.roll(trust.charter().getBody()))
             .setNonce(ByteString.copyFrom(nonce));
     try {
       Malformed.unless(
@@ -116,6 +119,8 @@ public final class Client {
         result -> {
           Committee committee = result.committee();
           if (committee != null) {
+            // The gateways may have brought a newer charter.
+            body.setRoll(Electorate.roll(trust.charter().getBody()));
             signed.accept(Chain.sign(body, committee.seating(), signer));
           } else if (result.failure() != null) {
             failed.accept(result.failure());

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Trust;
+import quarry.core.job.Electorate;
 import quarry.core.keepers.Committee;
 import quarry.core.keepers.Shape;
 import quarry.core.keepers.Statements;
@@ -96,7 +97,9 @@ final class Reservation extends Errand<Reservation.Result> {
 
   private Committee verify(ClientReply.Reserved reserved) {
     trust.update(reserved.getCharter());
-    Committee committee = new Committee(reserved.getSeating(), trust.signatures());
+    Committee committee =
+        new Committee(reserved.getSeating(), trust.signatures())
+            .drawnFrom(Electorate.asOf(clock.wallMs()));
     Malformed.unless(
         committee.shape().equals(shape()) && reserved.getSignaturesCount() == shape().size(),
         "a peer proposed a committee of the wrong size");
@@ -145,7 +148,7 @@ final class Reservation extends Errand<Reservation.Result> {
       }
       closed = true;
       // A liar cannot silence an honest witness, so silence is no objection.
-      if (enough || objected == 0) {
+      if ((enough || objected == 0) && committee.keepers().stream().allMatch(trust::admits)) {
         rotation.prefer(proposer);
         finish(new Result(committee, null));
       } else {
@@ -171,6 +174,7 @@ final class Reservation extends Errand<Reservation.Result> {
           reply -> {
             Malformed.unless(reply.hasNominees(), "a peer nominated nobody");
             List<ByteString> owners = reply.getNominees().getOwnerKeysList();
+            trust.update(reply.getNominees().getCharter());
             if (committee.keepers().stream().allMatch(k -> owners.contains(k.owner().bytes()))) {
               agreed++;
             } else {

@@ -6,7 +6,6 @@ import java.util.Map;
 import quarry.core.cores.Cores;
 import quarry.core.cores.Library;
 import quarry.core.identity.Identity;
-import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
@@ -66,8 +65,9 @@ public final class Certifier {
   }
 
   /** Calls a panel on a verified vote that differs from what this peer found. */
-  void dispute(Job job, CheckItem item, Fact found, OwnerId accused, Hash mask, Vote vote) {
-    if (disputes < MAX_DISPUTES && !env.trust().isShunned(accused)) {
+  void dispute(Job job, CheckItem item, Fact found, Hash mask, Vote vote) {
+    Identity accused = Facts.signerOf(vote);
+    if (disputes < MAX_DISPUTES && !env.trust().isShunned(accused.owner())) {
       disputes++;
       Question question = new Question(item, found, (_, _) -> {});
       question.record(accused, mask, vote);
@@ -84,7 +84,7 @@ public final class Certifier {
   /** Whether the grid seems to have no other owner, who could be a witness. */
   boolean isAlone() {
     return members.settled()
-        && members.sample(1, member -> !member.owner().equals(env.self().owner())).isEmpty();
+        && members.sample(1, member -> !member.person().equals(env.self().person())).isEmpty();
   }
 
   int gridSize() {

@@ -297,7 +297,7 @@ public final class Checker implements Cores.Source {
       batch.disputed = true;
       CheckMessage.Request.Entry entry = batch.request.getEntries(index);
       Hash mask = batch.claims.get(index).mask();
-      certifier.dispute(batch.job, entry.getItem(), found, batch.owner, mask, entry.getVote());
+      certifier.dispute(batch.job, entry.getItem(), found, mask, entry.getVote());
     }
   }
 

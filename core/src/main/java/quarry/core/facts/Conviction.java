@@ -44,7 +44,7 @@ public record Conviction(
             .filter(voter -> !trust.isRevoked(voter))
             .toList();
     Malformed.unless(
-        panel.stream().map(Identity::owner).distinct().count() >= charter.getPanel()
+        panel.stream().map(Identity::person).distinct().count() >= charter.getPanel()
             && proof.getPanelList().stream().allMatch(vote -> vote.getBasis().equals(basis))
             && !lie.mask().equals(Facts.mask(answer, liar.peer()))
             && proof.getFoundMs() >= 0,

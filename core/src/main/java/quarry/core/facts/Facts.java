@@ -2,14 +2,12 @@ package quarry.core.facts;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import quarry.core.identity.Identity;
-import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Signatures;
 import quarry.core.identity.Signer;
+import quarry.core.job.Electorate;
 import quarry.core.job.Job;
 import quarry.model.Hash;
 import quarry.model.Hasher;
@@ -20,7 +18,10 @@ import quarry.wire.Fact;
 import quarry.wire.Signature;
 import quarry.wire.Vote;
 
-/** Signs and verifies facts. A fact is certified when f + 1 different owners have voted for it. */
+/**
+ * Signs and verifies facts. A fact is certified when f + 1 people of its job's {@link Electorate}
+ * have voted for it.
+ */
 public final class Facts {
   static final int MAX_VOTES = 32;
 
@@ -91,19 +92,22 @@ public final class Facts {
     return vote.getBasis().equals(SEEN.bytes());
   }
 
-  static OwnerId ownerOf(Vote vote) {
-    return OwnerId.from(vote.getSignature().getSigner().getMember().getBody().getOwnerKey());
+  /** Checks nothing. */
+  static Identity signerOf(Vote vote) {
+    return Identity.of(vote.getSignature().getSigner());
   }
 
   /**
-   * Whether one owner answers for a verified fact, and another has checked or witnessed it. A
+   * Whether one person answers for a verified fact, and another has checked or witnessed it. A
    * failure must be checked: it may end its job long before an audit could find it false.
    */
-  static boolean isSeconded(Fact fact) {
-    List<Vote> votes = fact.getVotesList();
+  static boolean isSeconded(Job job, Fact fact) {
+    Electorate electorate = job.electorate();
+    List<Vote> votes =
+        fact.getVotesList().stream().filter(vote -> electorate.admits(signerOf(vote))).toList();
     long witnesses = votes.stream().filter(Facts::isWitness).count();
     return witnesses < (fact.getOutcome().hasFailure() ? 1 : votes.size())
-        && votes.stream().anyMatch(vote -> !ownerOf(vote).equals(ownerOf(votes.getFirst())));
+        && electorate.count(votes.stream().map(Facts::signerOf).toList()) > 1;
   }
 
   public static Hash mask(Hash answer, PeerId signer) {
@@ -152,30 +156,36 @@ public final class Facts {
     return voters;
   }
 
-  /** The different owners who voted for the fact. Throws {@link Malformed} on a forgery. */
-  public static Set<OwnerId> owners(Fact fact, Signatures signatures) {
-    Set<OwnerId> owners = new LinkedHashSet<>();
-    voters(fact, signatures).forEach(voter -> owners.add(voter.owner()));
-    return owners;
-  }
-
-  /** Throws {@link Malformed} unless the fact is a certified outcome of the job's root task. */
-  public static void requireRoot(Job job, Fact fact, Signatures signatures) {
-    requireOutcome(job, job.rootId(), fact, signatures);
+  /**
+   * Throws {@link Malformed} unless the fact is an outcome of the job's root, certified by them.
+   */
+  public static void requireRoot(Job job, Electorate electorate, Fact fact, Signatures signatures) {
+    requireAbout(job.rootId(), fact);
+    requireVotes(job, electorate, fact, signatures);
   }
 
   /** Throws {@link Malformed} unless the fact is a certified outcome of this task. */
   public static void requireOutcome(Job job, Hash taskId, Fact fact, Signatures signatures) {
-    Malformed.unless(
-        fact.hasOutcome() && fact.getTaskId().equals(taskId.bytes()),
-        "the fact is another task's outcome");
+    requireAbout(taskId, fact);
     requireCertified(job, fact, signatures);
   }
 
-  /** Throws {@link Malformed} unless enough owners for this job have voted for the fact. */
+  /** Throws {@link Malformed} unless f + 1 people who may vote in the job have signed the fact. */
   public static void requireCertified(Job job, Fact fact, Signatures signatures) {
+    requireVotes(job, job.electorate(), fact, signatures);
+  }
+
+  private static void requireAbout(Hash taskId, Fact fact) {
     Malformed.unless(
-        owners(fact, signatures).size() > job.collusion(), "too few owners signed a fact");
+        fact.hasOutcome() && fact.getTaskId().equals(taskId.bytes()),
+        "the fact is another task's outcome");
+  }
+
+  private static void requireVotes(
+      Job job, Electorate electorate, Fact fact, Signatures signatures) {
+    Malformed.unless(
+        electorate.count(voters(fact, signatures)) > job.collusion(),
+        "too few people who may vote in the job signed a fact");
   }
 
   private static Hash batchDigest(Hash root) {

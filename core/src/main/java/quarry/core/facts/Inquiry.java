@@ -76,7 +76,7 @@ final class Inquiry {
       Job job,
       long attainedMicros,
       List<Question> questions,
-      @Nullable OwnerId accused) {
+      @Nullable Identity accused) {
     this.attainedMicros = attainedMicros;
     this.certifier = certifier;
     this.job = job;
@@ -91,7 +91,7 @@ final class Inquiry {
             && certifier.scrutiny.settlesForWitness(job);
     heard.add(env.self().owner());
     if (accused != null) {
-      heard.add(accused);
+      heard.add(accused.owner());
     }
   }
 
@@ -104,7 +104,7 @@ final class Inquiry {
             .toList();
     List<Vote> votes = Facts.sign(claims, env.signer());
     for (int i = 0; i < claims.size(); i++) {
-      questions.get(i).record(env.self().owner(), claims.get(i).mask(), votes.get(i));
+      questions.get(i).record(env.self(), claims.get(i).mask(), votes.get(i));
       questions.get(i).whenWithdrawn(this::closeIfOver);
     }
     advance();
@@ -170,7 +170,7 @@ final class Inquiry {
               && !(witnessed && entry.hasDissent()),
           "a verdict is on something else");
       question.addAnswer(answer, fact);
-      question.record(from.owner(), mask, entry.getVote());
+      question.record(from, mask, entry.getVote());
     }
   }
 
@@ -208,12 +208,13 @@ final class Inquiry {
 
   /** Settles the question if its votes allow that; if not, says how many more it needs. */
   private int settleOrCountMissing(Question question, boolean nobodyLeft) {
-    Predicate<OwnerId> counts = owner -> !env.trust().isShunned(owner);
+    Predicate<Identity> counts =
+        voter -> job.electorate().admits(voter) && !env.trust().isShunned(voter.owner());
     Hash leader = question.leader(counts);
     List<Vote> votes = question.support(leader, counts);
     // Each further dissenter calls for one more vote, so that liars who agree seldom make a panel.
     int dissenters =
-        (int) question.against(leader).stream().filter(b -> counts.test(b.owner())).count();
+        (int) question.against(leader).stream().filter(b -> counts.test(b.voter())).count();
     int panel =
         Math.min(
             Facts.MAX_VOTES,
@@ -232,7 +233,7 @@ final class Inquiry {
         || (nobodyLeft && (dispute || question.unproven > 0))) {
       env.monitor().event("checks_unproven", "task " + question.taskId);
       question.giveUp();
-    } else if (dispute && !counts.test(env.self().owner())) {
+    } else if (dispute && !counts.test(env.self())) {
       // Nobody checks for a shunned peer, and after a lift its old answer would convict it again.
       question.giveUp();
     }
@@ -284,7 +285,7 @@ final class Inquiry {
       request.setMaxWaitMs(bid.waitMs() == 0 ? 0 : bid.waitMs() + RETRY_MS);
     }
     for (Question question : open) {
-      Question.Ballot own = question.ballotOf(env.self().owner());
+      Question.Ballot own = question.ballotOf(env.self());
       request.addEntries(
           CheckMessage.Request.Entry.newBuilder()
               .setItem(question.item)

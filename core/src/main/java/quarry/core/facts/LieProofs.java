@@ -65,7 +65,7 @@ public final class LieProofs {
   /** Publishes a proof against each voter whom these votes contradict, if they make a panel. */
   void expose(Question question, Hash answer, List<Vote> votes) {
     for (Question.Ballot lie : question.against(answer)) {
-      if (votes.size() >= panel() && !env.trust().isShunned(lie.owner())) {
+      if (votes.size() >= panel() && !env.trust().isShunned(lie.voter().owner())) {
         LieProof proof =
             LieProof.newBuilder()
                 .setTaskId(question.taskId.bytes())

@@ -45,10 +45,10 @@ public final class Provenance {
     long windowMs = job.collusion() == 0 ? AUDITED_WINDOW_MS : WINDOW_MS;
     long untilS = nowS + (windowMs + WINDOW_STEPS * longestStepMs) / 1000;
     Map<List<Long>, Long> sources = new LinkedHashMap<>();
-    sources.put(voters(fact), untilS);
+    sources.put(voters(job, fact), untilS);
     for (Fact below : builtOn) {
       // Sources are unsigned, so a liar can leave itself out of them, but not out of its votes.
-      sources.put(voters(below), untilS);
+      sources.put(voters(job, below), untilS);
       for (Fact.Source source : below.getSourcesList()) {
         if (source.getUntilS() >= nowS && source.getOwnersCount() <= Facts.MAX_VOTES) {
           sources.merge(source.getOwnersList(), Math.min(source.getUntilS(), untilS), Math::max);
@@ -84,15 +84,15 @@ public final class Provenance {
    * Whether a verified fact was kept from witnesses, or some part of it has no voter left who is
    * not shunned.
    */
-  public boolean isDiscredited(@Nullable Fact fact) {
-    if (fact != null && !Facts.isSeconded(fact) && !certifier.isAlone()) {
+  public boolean isDiscredited(Job job, @Nullable Fact fact) {
+    if (fact != null && !Facts.isSeconded(job, fact) && !certifier.isAlone()) {
       return true;
     }
     if (fact == null || !redo || !lies.shunsAnyone()) {
       return false;
     }
     long nowS = env.clock().wallMs() / 1000;
-    return allShunned(voters(fact))
+    return allShunned(voters(job, fact))
         || fact.getSourcesList().stream()
             .anyMatch(source -> source.getUntilS() >= nowS && allShunned(source.getOwnersList()));
   }
@@ -106,10 +106,12 @@ public final class Provenance {
     return !owners.isEmpty() && owners.stream().allMatch(lies::shuns);
   }
 
-  private static List<Long> voters(Fact fact) {
+  private static List<Long> voters(Job job, Fact fact) {
     return fact.getVotesList().stream()
         .filter(vote -> !Facts.isWitness(vote))
-        .map(vote -> shortName(Facts.ownerOf(vote)))
+        .map(Facts::signerOf)
+        .filter(job.electorate()::admits)
+        .map(voter -> shortName(voter.owner()))
         .sorted()
         .toList();
   }

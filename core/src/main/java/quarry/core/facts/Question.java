@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import quarry.core.identity.OwnerId;
-import quarry.core.identity.PeerId;
+import quarry.core.identity.Identity;
+import quarry.core.identity.Person;
 import quarry.model.Hash;
 import quarry.wire.CheckItem;
 import quarry.wire.Fact;
@@ -30,10 +30,9 @@ public final class Question {
   /**
    * A verified vote. Its answer is known only by the mask, which any answer can be tried against.
    */
-  record Ballot(OwnerId owner, Hash mask, Vote vote) {
+  record Ballot(Identity voter, Hash mask, Vote vote) {
     boolean isFor(Hash answer) {
-      PeerId voter = PeerId.from(vote.getSignature().getSigner().getMachineKey());
-      return mask.equals(Facts.mask(answer, voter));
+      return mask.equals(Facts.mask(answer, voter.peer()));
     }
   }
 
@@ -44,7 +43,7 @@ public final class Question {
   final Hash ownAnswer;
   private final Listener listener;
   private final Map<Hash, Fact> answers = new LinkedHashMap<>();
-  private final Map<OwnerId, Ballot> ballots = new LinkedHashMap<>();
+  private final Map<Person, Ballot> ballots = new LinkedHashMap<>();
   private Runnable withdrawn = () -> {};
   private boolean open = true;
   int unproven;
@@ -77,8 +76,8 @@ public final class Question {
     return open;
   }
 
-  void record(OwnerId owner, Hash mask, Vote vote) {
-    ballots.putIfAbsent(owner, new Ballot(owner, mask, vote));
+  void record(Identity voter, Hash mask, Vote vote) {
+    ballots.putIfAbsent(voter.person(), new Ballot(voter, mask, vote));
   }
 
   void addAnswer(Hash answer, Fact fact) {
@@ -89,8 +88,8 @@ public final class Question {
             .build());
   }
 
-  Ballot ballotOf(OwnerId owner) {
-    return Objects.requireNonNull(ballots.get(owner));
+  Ballot ballotOf(Identity voter) {
+    return Objects.requireNonNull(ballots.get(voter.person()));
   }
 
   boolean isContested() {
@@ -98,15 +97,15 @@ public final class Question {
   }
 
   /** The answer with the most support. */
-  Hash leader(Predicate<OwnerId> counts) {
+  Hash leader(Predicate<Identity> counts) {
     return answers.keySet().stream()
         .max(Comparator.comparingInt(answer -> support(answer, counts).size()))
         .orElseThrow();
   }
 
-  List<Vote> support(Hash answer, Predicate<OwnerId> counts) {
+  List<Vote> support(Hash answer, Predicate<Identity> counts) {
     return ballots.values().stream()
-        .filter(ballot -> counts.test(ballot.owner()) && ballot.isFor(answer))
+        .filter(ballot -> counts.test(ballot.voter()) && ballot.isFor(answer))
         .map(Ballot::vote)
         .limit(Facts.MAX_VOTES)
         .toList();

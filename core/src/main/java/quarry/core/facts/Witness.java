@@ -84,7 +84,7 @@ public final class Witness {
     List<Facts.Claim> claims = new ArrayList<>();
     for (CheckMessage.Request.Entry entry : request.getEntriesList()) {
       Hash mask = Facts.mask(Hash.from(entry.getAnswer()), env.self().peer());
-      if (restsOnWitnessed(entry.getItem())) {
+      if (restsOnWitnessed(job, entry.getItem())) {
         claims.add(new Facts.Claim(job.taskId(entry.getItem().getTask()), Facts.SEEN, mask));
       }
     }
@@ -98,7 +98,7 @@ public final class Witness {
     for (CheckMessage.Request.Entry entry : request.getEntriesList()) {
       var answer = verdict.addEntriesBuilder();
       CheckItem item = entry.getItem();
-      if (restsOnWitnessed(item)) {
+      if (restsOnWitnessed(job, item)) {
         answer.setVote(votes.removeFirst());
       }
       if (draws(host.owner())) {
@@ -127,9 +127,9 @@ public final class Witness {
     return drawn;
   }
 
-  private static boolean restsOnWitnessed(CheckItem item) {
+  private static boolean restsOnWitnessed(Job job, CheckItem item) {
     return item.getPlanList().stream()
-        .allMatch(line -> !line.hasFact() || Facts.isSeconded(line.getFact()));
+        .allMatch(line -> !line.hasFact() || Facts.isSeconded(job, line.getFact()));
   }
 
   private void reply(Identity to, CheckMessage asked, CheckMessage.Builder answer) {

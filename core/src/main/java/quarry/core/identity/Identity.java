@@ -16,6 +16,15 @@ public record Identity(PeerId peer, OwnerId owner, Credential credential) {
     return credential.getMember().getBody().getName();
   }
 
+  public Person person() {
+    return new Person(ownerName());
+  }
+
+  /** Unix milliseconds. */
+  public long expiresMs() {
+    return credential.getMember().getBody().getExpiresMs();
+  }
+
   public String campus() {
     return credential.getMember().getBody().getCampus();
   }

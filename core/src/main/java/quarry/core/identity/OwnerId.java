@@ -3,7 +3,7 @@ package quarry.core.identity;
 import com.google.protobuf.ByteString;
 import quarry.model.Hash;
 
-/** A member, named by their public key. All of one member's machines have one vote. */
+/** A member's key, which admits their machines. Votes count the {@link Person} who holds it. */
 public record OwnerId(Hash key) {
   public static OwnerId from(ByteString bytes) {
     return new OwnerId(Hash.from(bytes));

@@ -52,7 +52,7 @@ public final class Trust {
   }
 
   public boolean isExpired(Identity who) {
-    return who.credential().getMember().getBody().getExpiresMs() < wallMs.getAsLong();
+    return who.expiresMs() < wallMs.getAsLong();
   }
 
   /** Whether the machine may talk to this peer at all. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
+import quarry.core.identity.Person;
 import quarry.core.identity.Signatures;
 import quarry.core.identity.Signer;
 import quarry.model.Hash;
@@ -75,7 +76,21 @@ public record Job(Hash id, OwnerId owner, Submission submission) {
     return submission.getBody();
   }
 
-  /** How many owners may agree on a lie without changing the result. */
+  /** The owner, whichever of their keys signed. */
+  public Person researcher() {
+    return Identity.of(submission.getSignature().getSigner()).person();
+  }
+
+  public Electorate electorate() {
+    return Electorate.of(body());
+  }
+
+  /** For what keepers have decided, which stays valid under the rule that it was decided by. */
+  public Electorate electorateOfRecord() {
+    return body().hasRoll() ? electorate() : Electorate.BY_KEY;
+  }
+
+  /** How many people may agree on a lie without changing the result. */
   public int collusion() {
     return body().getCollusion();
   }

@@ -5,6 +5,7 @@ import quarry.core.blobs.Chunks;
 import quarry.core.facts.Facts;
 import quarry.core.identity.Signatures;
 import quarry.core.identity.Signer;
+import quarry.core.job.Electorate;
 import quarry.core.job.Job;
 import quarry.model.Hash;
 import quarry.model.Malformed;
@@ -72,7 +73,8 @@ public final class Chain {
     Malformed.unless(
         Statements.seating(record.getFirst()).bytes().equals(job.body().getCommittee()),
         "the first committee is not this job's");
-    Committee first = new Committee(record.getFirst(), signatures);
+    Committee first =
+        new Committee(record.getFirst(), signatures).drawnFrom(job.electorateOfRecord());
     JobRecord signed = record.toBuilder().clearHandovers().clearEnd().build();
     return new Chain(signed, job, first, first, signatures).extend(record);
   }
@@ -88,12 +90,12 @@ public final class Chain {
       Decision handover = longer.getHandovers(epoch);
       Malformed.unless(handover.getMotion().hasSuccessor(), "a hand-over names no successor");
       requireVotes(current, epoch, handover);
-      current = new Committee(handover.getMotion().getSuccessor(), signatures);
+      current = successor(handover.getMotion());
       extended.addHandovers(handover);
     }
     if (longer.hasEnd()) {
       requireVotes(current, longer.getHandoversCount(), longer.getEnd());
-      requireEnding(longer.getEnd().getMotion());
+      requireEnding(longer.getEnd().getMotion(), job.electorateOfRecord());
       extended.setEnd(longer.getEnd());
     }
     return new Chain(extended.build(), job, first, current, signatures);
@@ -111,10 +113,19 @@ public final class Chain {
 
   /** Throws {@link Malformed} unless it is a certified outcome or the owner's cancellation. */
   void requireEnding(Motion motion) {
+    requireEnding(motion, job.electorate());
+  }
+
+  /** Throws {@link Malformed} unless the motion names a committee that this job may have. */
+  Committee successor(Motion motion) {
+    return new Committee(motion.getSuccessor(), signatures).drawnFrom(job.electorateOfRecord());
+  }
+
+  private void requireEnding(Motion motion, Electorate electorate) {
     Malformed.unless(
         motion.getAccount().getSerializedSize() <= MAX_ACCOUNT_BYTES, "an account is too large");
     if (motion.hasOutcome()) {
-      Facts.requireRoot(job, motion.getOutcome(), signatures);
+      Facts.requireRoot(job, electorate, motion.getOutcome(), signatures);
       return;
     }
     Malformed.unless(

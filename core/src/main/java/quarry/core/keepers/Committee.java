@@ -7,6 +7,7 @@ import java.util.function.IntFunction;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Signatures;
+import quarry.core.job.Electorate;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Malformed;
@@ -42,6 +43,14 @@ public final class Committee {
         keepers.stream().map(Identity::owner).distinct().count() == keepers.size()
             && keepers.stream().map(Identity::peer).distinct().count() == keepers.size(),
         "two keepers have one owner");
+  }
+
+  /** Throws {@link Malformed} unless each keeper is a different person who has a vote. */
+  public Committee drawnFrom(Electorate electorate) {
+    Malformed.unless(
+        electorate.count(keepers) == keepers.size(),
+        "two keepers are one person, or one may not vote in the job");
+    return this;
   }
 
   /** The key by which the keepers of a job at this place are picked, and found again. */

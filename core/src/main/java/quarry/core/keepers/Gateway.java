@@ -146,7 +146,8 @@ final class Gateway {
       call.busy(Busy.Cause.TOO_FEW_PEERS, "this peer knows too few others");
       return;
     }
-    ClientReply.Nominees.Builder nominees = ClientReply.Nominees.newBuilder();
+    ClientReply.Nominees.Builder nominees =
+        ClientReply.Nominees.newBuilder().setCharter(context.env().trust().charter());
     closest.forEach(member -> nominees.addOwnerKeys(member.owner().bytes()));
     call.answer(ClientReply.newBuilder().setNominees(nominees));
   }

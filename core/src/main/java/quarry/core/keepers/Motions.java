@@ -23,15 +23,13 @@ final class Motions implements Agreement.Agenda {
   private record Tabled(
       Proposal proposal, @Nullable Committee successor, boolean saved, int sender, long order) {}
 
-  private final Context context;
   private final Chain chain;
   private final Succession succession;
   private final Attendance attendance;
   private final Map<Hash, Tabled> entries = new TreeMap<>();
   private long added;
 
-  Motions(Context context, Chain chain, Succession succession, Attendance attendance) {
-    this.context = context;
+  Motions(Chain chain, Succession succession, Attendance attendance) {
     this.chain = chain;
     this.succession = succession;
     this.attendance = attendance;
@@ -52,7 +50,7 @@ final class Motions implements Agreement.Agenda {
     Committee successor = null;
     boolean saved = true;
     if (motion.hasSuccessor()) {
-      successor = new Committee(motion.getSuccessor(), context.signatures());
+      successor = chain.successor(motion);
       Malformed.unless(
           successor.shape().equals(chain.committee().shape()), "a successor has another shape");
       saved = successor.hasSaved(chain.id(), chain.epoch() + 1, proposal.getReceiptsList());

@@ -149,12 +149,12 @@ final class Succession {
     List<Ballot> receipts = new ArrayList<>();
     List<Identity> keepers = new ArrayList<>(committee.keepers());
     for (int seat : lost.stream().toArray()) {
-      // The same owner may come back with another machine, but only into their own seat.
+      // The same person may come back with another machine, but only into their own seat.
       Identity old = keepers.get(seat);
       heirs.stream()
           .map(Member::identity)
           .filter(heir ->
-              keepers.stream().noneMatch(k -> !k.equals(old) && k.owner().equals(heir.owner())))
+              keepers.stream().noneMatch(k -> !k.equals(old) && k.person().equals(heir.person())))
           .findFirst()
           .ifPresent(heir -> keepers.set(seat, heir));
     }
@@ -186,7 +186,8 @@ final class Succession {
 
   private List<Member> candidates(BitSet lost, int count) {
     return context.closest(chain.id().a(), committee.shape().size() + count).stream()
-        .filter(member -> isOutsider(member, lost))
+        .filter(member ->
+            isOutsider(member, lost) && chain.job().electorate().admits(member.identity()))
         .limit(count)
         .toList();
   }
@@ -195,7 +196,7 @@ final class Succession {
     for (int seat = 0; seat < committee.shape().size(); seat++) {
       Identity keeper = committee.keepers().get(seat);
       if (keeper.peer().equals(member.peer())
-          || (!lost.get(seat) && keeper.owner().equals(member.owner()))) {
+          || (!lost.get(seat) && keeper.person().equals(member.person()))) {
         return false;
       }
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
+import quarry.core.identity.Person;
 
 /** A peer as it last announced itself. */
 public record Member(Identity identity, Presence presence) {
@@ -19,6 +20,10 @@ public record Member(Identity identity, Presence presence) {
 
   public PeerId peer() {
     return identity.peer();
+  }
+
+  public Person person() {
+    return identity.person();
   }
 
   public OwnerId owner() {

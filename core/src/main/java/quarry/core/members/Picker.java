@@ -6,10 +6,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import quarry.core.identity.OwnerId;
+import quarry.core.identity.Person;
 import quarry.model.Hash;
 
-/** Picks the peers closest to a key, one for each owner, the steady ones first. */
+/** Picks the peers closest to a key, one for each person, the steady ones first. */
 final class Picker implements Roster.Search {
   private static final long EVERY_CAMPUS = -1;
 
@@ -18,7 +18,7 @@ final class Picker implements Roster.Search {
   private final int count;
   private final Predicate<Member> wanted;
   private final List<Member> picked = new ArrayList<>();
-  private final Set<OwnerId> owners = new HashSet<>();
+  private final Set<Person> people = new HashSet<>();
 
   /** The campuses that may give a peer in this round; none if campuses take no turns. */
   private final Set<String> due = new HashSet<>();
@@ -91,9 +91,9 @@ final class Picker implements Roster.Search {
     Member member = listing.member();
     String campus = member.identity().campus();
     if ((due.isEmpty() || due.contains(campus))
-        && !owners.contains(member.owner())
+        && !people.contains(member.person())
         && wanted.test(member)) {
-      owners.add(member.owner());
+      people.add(member.person());
       picked.add(member);
       if (due.remove(campus)) {
         campuses = dueBits();

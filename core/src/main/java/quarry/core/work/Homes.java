@@ -114,7 +114,7 @@ final class Homes {
     Snapshot outcome = Snapshot.newBuilder().addEntries(Knowledge.entry(taskId, fact)).build();
     var kept = deposit.toBuilder().setJobId(job.id().bytes()).setSnapshot(outcome.toByteString());
     Stored entry = new Stored(from.owner(), kept.clearSuccessors().build(), host.nowMs());
-    if (hasRoom(entry) && !host.provenance.isDiscredited(fact)) {
+    if (hasRoom(entry) && !host.provenance.isDiscredited(job, fact)) {
       // Anyone can sign a job that asks for fewer votes, so it speaks only for its own snapshots.
       keysOf(taskId).stream()
           .filter(key -> Objects.requireNonNull(stored.get(key)).jobId.equals(entry.jobId))

@@ -53,7 +53,8 @@ final class Proofs {
 
   /** Does again whatever under this node rests on the word of proven liars alone. */
   void doubt(Node top) {
-    Predicate<@Nullable Fact> discredited = host.provenance::isDiscredited;
+    Predicate<@Nullable Fact> discredited =
+        fact -> host.provenance.isDiscredited(top.holding.job(), fact);
     Predicate<Node> tainted =
         node ->
             discredited.test(node.certificate)

@@ -195,7 +195,9 @@ final class Recovery {
             || (credit == reading.credit && snapshot.getAgeMs() > reading.newest.getAgeMs());
     for (Snapshot.Entry entry : snapshot.getEntriesList()) {
       Hash id = Hash.from(entry.getTaskId());
-      boolean credible = !(entry.hasFact() && host.provenance.isDiscredited(entry.getFact()));
+      boolean credible =
+          !(entry.hasFact()
+              && host.provenance.isDiscredited(reading.node.holding.job(), entry.getFact()));
       if (newest || entry.getFact().hasOutcome() || !knowledge.mentions(id)) {
         Snapshot.Entry.Builder usable =
             credible ? entry.toBuilder() : entry.toBuilder().clearFact();

@@ -19,7 +19,7 @@ final class Results {
       host.lender.lose(loan);
       throw e;
     }
-    if (host.provenance.isDiscredited(fact)) {
+    if (host.provenance.isDiscredited(job, fact)) {
       host.lender.lose(loan);
     } else {
       distrustFalseHinters(host, loan, fact);

@@ -161,7 +161,8 @@ final class Tree {
   }
 
   private boolean use(Node node, Snapshot.Entry entry) {
-    boolean discredited = entry.hasFact() && host.provenance.isDiscredited(entry.getFact());
+    boolean discredited =
+        entry.hasFact() && host.provenance.isDiscredited(node.holding.job(), entry.getFact());
     Snapshot.Entry known = discredited ? entry.toBuilder().clearFact().build() : entry;
     if (known.getFact().hasOutcome()) {
       certified(node, known.getFact());

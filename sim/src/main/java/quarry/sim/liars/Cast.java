@@ -1,7 +1,9 @@
 package quarry.sim.liars;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import quarry.core.identity.Signer;
 import quarry.sim.grid.Host;
 import quarry.sim.world.Machine;
 
@@ -11,10 +13,14 @@ public final class Cast {
 
   /** The hosts plot together, and tell these lies from that time of the world on. */
   public static void bloc(List<Host> hosts, Set<Lie> lies, long fromMs) {
-    Plot plot =
-        new Plot(
-            hosts.getFirst().machine().world().newRandom().nextLong(),
-            hosts.stream().map(host -> host.machine().env().signer()).toList());
+    bloc(hosts, List.of(), lies, fromMs);
+  }
+
+  /** As the other, but the plot also holds keys that no running machine has. */
+  public static void bloc(List<Host> hosts, List<Signer> spareKeys, Set<Lie> lies, long fromMs) {
+    List<Signer> keys = new ArrayList<>(spareKeys);
+    keys.addAll(0, hosts.stream().map(host -> host.machine().env().signer()).toList());
+    Plot plot = new Plot(hosts.getFirst().machine().world().newRandom().nextLong(), keys);
     for (Host host : hosts) {
       Machine machine = host.machine();
       host.markDishonest();

@@ -63,16 +63,19 @@ public final class Cooperative {
 
   /** A member who may submit jobs. */
   public Owner newOwner(int campus) {
-    SigningKey key = newKey();
-    MemberCertificate.Body body =
+    return invite(
         MemberCertificate.Body.newBuilder()
-            .setOwnerKey(key.publicKey().bytes())
             .setName("owner" + owners++)
             .setCampus(campusName(campus))
             .setMaySubmit(true)
-            .setExpiresMs(World.START_WALL_MS + MEMBERSHIP_MS)
-            .build();
-    return new Owner(key, Certificates.member(root, body));
+            .setExpiresMs(World.START_WALL_MS + MEMBERSHIP_MS));
+  }
+
+  /** Gives the member that this describes a new key. */
+  public Owner invite(MemberCertificate.Body.Builder member) {
+    SigningKey key = newKey();
+    member.setOwnerKey(key.publicKey().bytes());
+    return new Owner(key, Certificates.member(root, member.build()));
   }
 
   public static String campusName(int campus) {

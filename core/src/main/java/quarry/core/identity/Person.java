@@ -1,0 +1,12 @@
+package quarry.core.identity;
+
+/**
+ * A member, by the name under which the operator invited them. Unlike an {@link OwnerId}, it stays
+ * the same when they are revoked and invited again.
+ */
+public record Person(String name) {
+  @Override
+  public String toString() {
+    return name;
+  }
+}
