@@ -86,8 +86,9 @@ def _text(source: Path) -> str:
     is_wide = data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
     try:
         return data.decode("utf-16" if is_wide else "utf-8-sig")
-    except UnicodeDecodeError:
-        raise Refused(f"{source} is not UTF-8 text: save it as UTF-8") from None
+    except UnicodeDecodeError as error:
+        line = data.count(b"\n", 0, error.start) + 1
+        raise Refused(f"{source} is not UTF-8 text at line {line}: save it as UTF-8") from None
 
 
 def _base64(data: bytes) -> str:

@@ -9,11 +9,11 @@ public record Address(String host, int port) {
   public static final int DEFAULT_PORT = 7411;
 
   private static final Pattern FORM =
-      Pattern.compile("(?:\\[([\\w:.%]{2,64})]|([\\w.-]{1,253}))(?::(\\d{1,5}))?");
+      Pattern.compile("(?:\\[([\\w:.%]{2,64})]|([\\w.-]{1,253}))(?: *: *(\\d{1,5}))?");
 
   /** Reads {@code host:port}, {@code [ipv6]:port} or a bare host. */
   public static Address parse(String text) {
-    Matcher form = FORM.matcher(text.strip());
+    Matcher form = FORM.matcher(SettingLines.tidy(text));
     if (form.matches()) {
       int port = form.group(3) == null ? DEFAULT_PORT : Integer.parseInt(form.group(3));
       if (port <= 0xffff) {

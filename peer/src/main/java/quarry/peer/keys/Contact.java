@@ -1,5 +1,6 @@
 package quarry.peer.keys;
 
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.model.Hash;
@@ -13,7 +14,7 @@ public record Contact(Address address, @Nullable PeerId key) {
     if (at < 0) {
       return new Contact(address, null);
     }
-    String key = text.substring(0, at).strip();
+    String key = SettingLines.tidy(text.substring(0, at)).toLowerCase(Locale.ROOT);
     if (!Hash.isHex(key)) {
       throw new IllegalArgumentException("the key in \"" + text + "\" is not 64 hex digits");
     }

@@ -1,13 +1,18 @@
 package quarry.peer.keys;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32;
 
 /**
@@ -15,6 +20,8 @@ import java.util.zip.CRC32;
  */
 public record MessageFile<T extends MessageLite>(String kind, Parser<T> parser) {
   private static final String VERSION = "1";
+  private static final String DAMAGED = "is damaged or cut short; get a fresh copy, as plain text";
+  private static final Pattern NOT_BASE_64 = Pattern.compile("[^A-Za-z0-9+/]+");
 
   public void write(Path file, T message) throws IOException {
     byte[] body = message.toByteArray();
@@ -23,26 +30,54 @@ public record MessageFile<T extends MessageLite>(String kind, Parser<T> parser) 
     PrivateFiles.write(file, "quarry " + kind + " " + VERSION + "\n" + text + "\n");
   }
 
+  /** Finds the message among greetings, quotation marks and whatever else a mail program adds. */
   public T read(Path file) throws IOException {
-    String[] words = PrivateFiles.read(file).strip().split("\\s+", 4);
-    if (words.length < 4 || !words[0].equals("quarry") || !words[1].equals(kind)) {
-      throw new IOException(file + " does not begin with \"quarry " + kind + "\"");
+    String text = PrivateFiles.read(file);
+    Matcher header =
+        Pattern.compile("(?i)quarry\\W{1,20}" + kind + "\\W{1,20}(\\d{1,3})(?!\\w)").matcher(text);
+    Set<ByteString> bodies = new HashSet<>();
+    String problem = "has no line \"quarry " + kind + " " + VERSION + "\"; copy that line too";
+    for (boolean found = header.find(); found; ) {
+      boolean known = header.group(1).equals(VERSION);
+      int start = header.end();
+      found = header.find();
+      if (known) {
+        checkedBody(text.substring(start, found ? header.start() : text.length()))
+            .ifPresent(bodies::add);
+        problem = DAMAGED;
+      } else if (!problem.equals(DAMAGED)) {
+        problem = "was written by a newer Quarry; install the latest release";
+      }
     }
-    if (!words[2].equals(VERSION)) {
-      throw new IOException(file + " was written by a newer Quarry; install the latest release");
+    if (bodies.size() != 1) {
+      String several = "holds more than one " + kind + "; keep only the latest";
+      throw new IOException(file + " " + (bodies.isEmpty() ? problem : several));
     }
     try {
-      byte[] bytes = Base64.getMimeDecoder().decode(words[3]);
-      byte[] body = Arrays.copyOf(bytes, bytes.length - Integer.BYTES);
-      if (ByteBuffer.wrap(bytes).getInt(body.length) != crc(body)) {
-        throw new InvalidProtocolBufferException("wrong checksum");
-      }
-      return parser.parseFrom(body);
-    } catch (IllegalArgumentException
-        | NegativeArraySizeException
-        | InvalidProtocolBufferException e) {
-      throw new IOException(file + " is damaged or cut short; get a fresh copy", e);
+      return parser.parseFrom(bodies.iterator().next());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IOException(file + " " + DAMAGED, e);
     }
+  }
+
+  /** Nothing marks the message's end but its checksum, and a signature may follow that. */
+  private static Optional<ByteString> checkedBody(String text) {
+    String digits = NOT_BASE_64.matcher(text).replaceAll("");
+    // One digit over makes no byte, and the decoder would refuse it.
+    int over = digits.length() % 4 == 1 ? 1 : 0;
+    byte[] bytes = Base64.getDecoder().decode(digits.substring(0, digits.length() - over));
+    ByteBuffer words = ByteBuffer.wrap(bytes);
+    CRC32 crc = new CRC32();
+    int length = -1;
+    for (int at = 0; at + Integer.BYTES <= bytes.length; at++) {
+      // Any four zeros are the checksum of nothing.
+      boolean endsHere = at > 0 || bytes.length == Integer.BYTES;
+      if (endsHere && words.getInt(at) == (int) crc.getValue()) {
+        length = at;
+      }
+      crc.update(bytes[at]);
+    }
+    return length < 0 ? Optional.empty() : Optional.of(ByteString.copyFrom(bytes, 0, length));
   }
 
   private static int crc(byte[] body) {

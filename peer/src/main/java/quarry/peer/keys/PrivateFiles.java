@@ -1,19 +1,22 @@
 package quarry.peer.keys;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import quarry.runtime.codec.ByteOrderMark;
 
 /** Files that only their user may read. On Windows they inherit the user folder's access list. */
 public final class PrivateFiles {
-  private static final long MAX_BYTES = 64 << 20;
+  private static final int MAX_BYTES = 64 << 20;
+  private static final long LONGEST_PAUSE_MS = 512;
 
   private PrivateFiles() {}
 
@@ -36,9 +39,33 @@ public final class PrivateFiles {
     Path draft = Files.createTempFile(folder, ".draft", "");
     try {
       Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      retryWhileDenied(() -> Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE));
+    } catch (FileSystemException namesTheFile) {
+      throw namesTheFile;
+    } catch (IOException e) {
+      throw new IOException("cannot write " + file + ": " + e.getMessage(), e);
     } finally {
       Files.deleteIfExists(draft);
+    }
+  }
+
+  interface Change {
+    void make() throws IOException;
+  }
+
+  /** Windows denies a rename while a reader or a virus scanner has either file open. */
+  static void retryWhileDenied(Change change) throws IOException {
+    for (long pauseMs = 1; ; pauseMs *= 2) {
+      try {
+        change.make();
+        return;
+      } catch (FileSystemException e) {
+        // A sharing violation has no class of its own.
+        if (pauseMs > LONGEST_PAUSE_MS) {
+          throw e;
+        }
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(pauseMs));
+      }
     }
   }
 
@@ -55,14 +82,25 @@ public final class PrivateFiles {
     return path.getFileSystem().supportedFileAttributeViews().contains("posix");
   }
 
-  /** The file's text, without the byte order mark that some editors add. */
+  /**
+   * The text of a file or a pipe, without a byte order mark. What cannot be decoded becomes U+FFFD,
+   * which does no harm in a comment or a greeting.
+   */
   public static String read(Path file) throws IOException {
-    if (!Files.isRegularFile(file)) {
+    if (!Files.exists(file) || Files.isDirectory(file)) {
       throw new IOException("there is no file " + file);
     }
-    if (Files.size(file) > MAX_BYTES) {
+    byte[] bytes;
+    try (InputStream in = Files.newInputStream(file)) {
+      bytes = in.readNBytes(MAX_BYTES + 1);
+    }
+    if (bytes.length > MAX_BYTES) {
       throw new IOException(file + " is larger than 64 MB, so Quarry did not write it");
     }
-    return ByteOrderMark.strip(new String(Files.readAllBytes(file), UTF_8));
+    String text = new String(bytes, ByteOrderMark.charsetOf(bytes));
+    if (ByteOrderMark.isMisread(text)) {
+      throw new IOException(file + " is damaged or is not UTF-8 text: save it as UTF-8");
+    }
+    return ByteOrderMark.strip(text);
   }
 }

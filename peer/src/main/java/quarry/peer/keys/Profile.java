@@ -116,17 +116,7 @@ public final class Profile {
 
   /** Read afresh each time, since the user may edit the file. */
   public List<Contact> contacts() throws IOException {
-    Path file = folder.resolve(CONTACTS_NAME);
-    try {
-      return PrivateFiles.read(file)
-          .lines()
-          .map(String::strip)
-          .filter(line -> !line.isEmpty() && !line.startsWith("#"))
-          .map(Contact::parse)
-          .toList();
-    } catch (IllegalArgumentException e) {
-      throw new IOException(file + ": " + e.getMessage(), e);
-    }
+    return SettingLines.read(folder.resolve(CONTACTS_NAME), Contact::parse);
   }
 
   public void setContacts(List<Contact> contacts) throws IOException {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quarry.peer.keys.PrivateFiles;
+import quarry.peer.keys.SettingLines;
 
 /** What a volunteer lets the grid use: the defaults, changed by lines in the data folder's file. */
 public record Preferences(
@@ -35,7 +36,7 @@ public record Preferences(
   /** These, as changed by the folder's file if it has one. */
   public Preferences in(Path folder) throws IOException {
     try {
-      return with(settings(lines(folder)));
+      return with(saved(folder));
     } catch (IllegalArgumentException e) {
       throw new IOException(folder.resolve(FILE_NAME) + ": " + e.getMessage(), e);
     }
@@ -43,8 +44,8 @@ public record Preferences(
 
   /** Saves settings such as {@code cores=2}, or throws IllegalArgumentException and saves none. */
   public static void change(Path folder, List<String> changes) throws IOException {
-    Map<String, String> settings = settings(lines(folder));
-    settings.putAll(settings(changes));
+    Map<String, String> settings = saved(folder);
+    changes.forEach(change -> settings.putAll(setting(change)));
     Preferences _ = volunteer(1).with(settings);
     PrivateFiles.write(
         folder.resolve(FILE_NAME),
@@ -90,27 +91,21 @@ public record Preferences(
         flag(values, "when_busy"));
   }
 
-  private static List<String> lines(Path folder) throws IOException {
+  private static Map<String, String> saved(Path folder) throws IOException {
     Path file = folder.resolve(FILE_NAME);
-    return Files.exists(file) ? PrivateFiles.read(file).lines().toList() : List.of();
-  }
-
-  private static Map<String, String> settings(List<String> lines) {
     Map<String, String> settings = new LinkedHashMap<>();
-    for (String line : lines) {
-      // Text copied from a web page has no-break spaces.
-      String[] parts =
-          line.replaceFirst("#.*", "")
-              .replace('\u00a0', ' ')
-              .toLowerCase(Locale.ROOT)
-              .split("=", 2);
-      if (parts.length == 2) {
-        settings.put(parts[0].strip(), parts[1].strip());
-      } else if (!parts[0].isBlank()) {
-        throw new IllegalArgumentException("\"" + line + "\" is not a setting such as cores=2");
-      }
+    if (Files.exists(file)) {
+      SettingLines.read(file, Preferences::setting).forEach(settings::putAll);
     }
     return settings;
+  }
+
+  private static Map<String, String> setting(String line) {
+    String[] parts = SettingLines.tidy(line).toLowerCase(Locale.ROOT).split("=", 2);
+    if (parts.length < 2) {
+      throw new IllegalArgumentException("\"" + line + "\" is not a setting such as cores=2");
+    }
+    return Map.of(parts[0].strip(), parts[1].strip());
   }
 
   private static int number(Map<String, Object> values, String name, int least, int most) {

@@ -1,10 +1,16 @@
 package quarry.peer.keys;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -56,7 +62,63 @@ class KeysTest {
     Files.writeString(file, text.replace("invitation 1", "invitation 2"));
     assertThatThrownBy(() -> Invitation.read(file)).hasMessageContaining("newer Quarry");
     Files.writeString(file, "Dear member,");
-    assertThatThrownBy(() -> Invitation.read(file)).hasMessageContaining("does not begin with");
+    assertThatThrownBy(() -> Invitation.read(file)).hasMessageContaining("has no line");
+  }
+
+  @Test
+  void anInvitationPastedFromAnEmailJoins() throws IOException {
+    Path file = folder.resolve("pasted.txt");
+    String earlier = "";
+    // Names of three lengths give the three ways in which base 64 ends.
+    for (String name : List.of("a", "ab", "abc")) {
+      invite(name, 365).write(file);
+      String text = Files.readString(file);
+      String mail =
+          "Grüße,\nyour Quarry invitation 1 of 1:\n\n" + text + "Bye\n-- \nTel. +1 555/0100";
+      for (String pasted :
+          List.of(
+              mail,
+              mail.replaceAll("(?m)^", "> > ").replace(' ', '\u00a0'),
+              mail.replace('\n', ' '),
+              mail.replace("quarry invitation", "Quarry\n> invitation"),
+              mail + "\n" + text.replaceAll("(?m)^", "| "))) {
+        for (Charset charset : List.of(UTF_8, UTF_16, ISO_8859_1)) {
+          Files.writeString(file, pasted, charset);
+          assertThat(Invitation.read(file).member().getName()).isEqualTo(name);
+        }
+      }
+      earlier += mail + "\n";
+    }
+    Files.writeString(file, earlier);
+    assertThatThrownBy(() -> Invitation.read(file)).hasMessageContaining("more than one");
+    Files.writeString(file, earlier, UTF_16LE);
+    assertThatThrownBy(() -> Invitation.read(file)).hasMessageContaining("not UTF-8");
+  }
+
+  @Test
+  void contactsTakeCommentsAndPastedTextAndAMistakeIsNamedByItsLine() throws IOException {
+    Profile profile = cooperative.join("member");
+    Path file = profile.folder().resolve("contacts.txt");
+    String text = "# café\r\n\u00a0lab.example.edu:7000\u00a0# upstairs\r\n\t\r\n[::1] : 80#here";
+    for (Charset charset : List.of(UTF_8, UTF_16)) {
+      Files.writeString(file, "\u200e" + text, charset);
+      assertThat(profile.contacts()).hasToString("[lab.example.edu:7000, [::1]:80]");
+    }
+    Files.writeString(file, text, ISO_8859_1);
+    assertThatThrownBy(profile::contacts).hasMessageContaining("not UTF-8 text at line 2");
+    Files.writeString(file, "a:1\n\nhttp://b\n");
+    assertThatThrownBy(profile::contacts).hasMessageContaining("line 3: \"http://b\" is not");
+  }
+
+  @Test
+  void aRenameThatIsDeniedForAMomentIsTriedAgain() throws IOException {
+    int[] tries = {0};
+    PrivateFiles.retryWhileDenied(() -> {
+      if (++tries[0] < 4) {
+        throw new AccessDeniedException("status");
+      }
+    });
+    assertThat(tries[0]).isEqualTo(4);
   }
 
   @Test

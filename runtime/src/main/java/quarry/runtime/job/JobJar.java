@@ -8,11 +8,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URLDecoder;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -77,21 +81,29 @@ final class JobJar {
     throw new RefusedJob(job + " is not a job: give a .java file, a folder of them, or a .jar");
   }
 
-  private static List<Path> filesIn(Path folder) throws RefusedJob, IOException {
-    try (Stream<Path> walk = Files.walk(folder.resolve(""))) {
-      List<Path> files = walk.limit(MAX_FILES_IN_FOLDER + 1).sorted().toList();
-      if (files.size() > MAX_FILES_IN_FOLDER) {
-        throw new RefusedJob(folder + " holds more than 20,000 files; is it the job's folder?");
+  /** Notebooks, editors and macOS keep hidden copies of sources, so nothing hidden is entered. */
+  private static List<Path> filesIn(Path job) throws RefusedJob, IOException {
+    List<Path> files = new ArrayList<>();
+    Deque<Path> folders = new ArrayDeque<>(List.of(job));
+    while (!folders.isEmpty()) {
+      try (DirectoryStream<Path> visible = Files.newDirectoryStream(folders.pop(), "[!.]*")) {
+        for (Path file : visible) {
+          files.add(file);
+          if (files.size() > MAX_FILES_IN_FOLDER) {
+            throw new RefusedJob(job + " holds more than 20,000 files; is it the job's folder?");
+          }
+          if (Files.isDirectory(file, LinkOption.NOFOLLOW_LINKS)) {
+            folders.push(file);
+          }
+        }
       }
-      return files;
     }
+    return files.stream().sorted().toList();
   }
 
-  /** Editors and macOS leave hidden files whose names end like the real ones. */
   private static List<Path> endingIn(String suffix, List<Path> files) {
     return files.stream()
         .filter(file -> file.toString().endsWith(suffix) && Files.isRegularFile(file))
-        .filter(file -> !file.getFileName().toString().startsWith("."))
         .toList();
   }
 

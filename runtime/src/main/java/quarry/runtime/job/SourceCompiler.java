@@ -1,6 +1,5 @@
 package quarry.runtime.job;
 
-import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.source.util.JavacTask;
@@ -11,6 +10,7 @@ import java.io.StringWriter;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,15 +75,20 @@ final class SourceCompiler {
     }
   }
 
-  /** Windows editors write a byte order mark, and some of them UTF-16. */
   private static String text(Path file, byte[] bytes) throws RefusedJob {
-    boolean wide = bytes.length >= 2 && (bytes[0] & bytes[1] & 0xFE) == 0xFE;
+    Charset charset = ByteOrderMark.charsetOf(bytes);
+    ByteBuffer in = ByteBuffer.wrap(bytes);
+    String text;
     try {
-      String text = (wide ? UTF_16 : UTF_8).newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-      return ByteOrderMark.strip(text);
+      text = charset.newDecoder().decode(in).toString();
     } catch (CharacterCodingException e) {
+      long line = (new String(bytes, 0, in.position(), charset) + ".").lines().count();
+      throw new RefusedJob(file + " is not UTF-8 text at line " + line + ": save it as UTF-8");
+    }
+    if (ByteOrderMark.isMisread(text)) {
       throw new RefusedJob(file + " is not UTF-8 text: save it as UTF-8");
     }
+    return ByteOrderMark.strip(text);
   }
 
   private static void refuseIfErrors(DiagnosticCollector<JavaFileObject> diagnostics)

@@ -8,6 +8,7 @@ import static quarry.runtime.job.TestJobs.answerOf;
 
 import java.io.ByteArrayInputStream;
 import java.math.BigInteger;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -112,6 +113,27 @@ class JobPackageTest {
     assertThat(job.jar()).isEqualTo(TestJobs.prepare(plain, "7").jar());
     Files.writeString(windows.resolve("Helper.java"), HELPER.replace("n * n", "n + n"));
     assertThat(answerOf(TestJobs.prepare(windows, "7"))).as("after an edit").isEqualTo(14);
+  }
+
+  @Test
+  void hiddenFoldersAreSkippedThoughTheJobMayBeInOneOrBehindALink() throws Exception {
+    Path job = Files.createDirectories(folder.resolve(".work/.job"));
+    for (Path place : List.of(job, Files.createDirectory(job.resolve(".ipynb_checkpoints")))) {
+      Files.writeString(place.resolve("Square.java"), SQUARE);
+      Files.writeString(place.resolve("Helper.java"), HELPER);
+    }
+    Files.writeString(job.resolve("._Helper.java"), "\0");
+    assertThat(answerOf(TestJobs.prepare(job, "7"))).isEqualTo(49);
+    Path link = Files.createSymbolicLink(folder.resolve("link"), job);
+    assertThat(answerOf(TestJobs.prepare(link, "7"))).isEqualTo(49);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"windows-1252, not UTF-8 text at line 2", "UTF-16LE, not UTF-8", "UTF-32, not UTF-8"})
+  void aSourceInAnotherEncodingIsRefusedForThat(Charset charset, String message) throws Exception {
+    String text = (charset.name().startsWith("UTF") ? "\n" : "\n// café\n") + SQUARE;
+    Path job = Files.write(folder.resolve("Square.java"), text.getBytes(charset));
+    assertThatThrownBy(() -> TestJobs.prepare(job, "7")).hasMessageContaining(message);
   }
 
   @Test
