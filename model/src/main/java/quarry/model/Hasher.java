@@ -2,6 +2,7 @@ package quarry.model;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -58,6 +59,15 @@ public final class Hasher {
   public Hash hash() {
     MessageDigest digest = DIGEST.get();
     digest.update(fields, 0, size);
+    return Hash.from(digest.digest());
+  }
+
+  /** The same as adding the bytes and then hashing, without a copy of them. */
+  public Hash hashWith(ByteBuffer last) {
+    add(last.remaining());
+    MessageDigest digest = DIGEST.get();
+    digest.update(fields, 0, size);
+    digest.update(last.duplicate());
     return Hash.from(digest.digest());
   }
 

@@ -15,6 +15,7 @@ import quarry.core.blobs.Chunks;
 import quarry.core.kernel.Workers;
 import quarry.model.Hash;
 import quarry.peer.disk.FolderLock;
+import quarry.peer.disk.PayloadFiles;
 import quarry.peer.disk.SqliteDisk;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Profile;
@@ -38,6 +39,7 @@ public final class Daemon implements AutoCloseable {
   private final Loop loop;
   private final Volunteer volunteer;
   private final SqliteDisk disk;
+  private final PayloadFiles payloadFiles;
   private final ProcessWorkers workers;
   private final Hosted hosted;
   private final Peer peer;
@@ -68,6 +70,7 @@ public final class Daemon implements AutoCloseable {
     SqliteDisk disk = new SqliteDisk(profile.folder(), offer.diskBytes(), loop, metrics);
     this.disk = disk;
     parts.push(disk);
+    payloadFiles = new PayloadFiles(profile.folder());
     workers =
         new ProcessWorkers(
             loop,
@@ -116,6 +119,10 @@ public final class Daemon implements AutoCloseable {
   /** Listens somewhere else from now on, and makes its links anew, as after a change of network. */
   public void moveTo(Address listen) throws IOException {
     hosted.moveTo(listen);
+  }
+
+  public PayloadFiles payloadFiles() {
+    return payloadFiles;
   }
 
   public Metrics metrics() {

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import quarry.peer.client.KnownPeers;
 import quarry.peer.client.Ticket;
 import quarry.peer.disk.FolderLock;
+import quarry.peer.disk.PayloadFiles;
 import quarry.peer.disk.SqliteDisk;
 import quarry.peer.http.Access;
 import quarry.peer.http.Retries;
@@ -83,12 +84,12 @@ public final class DataFolder {
   public static List<String> erase(Path folder) throws IOException {
     List<String> names = new ArrayList<>(PEER_FILE_NAMES);
     names.addAll(Profile.FILE_NAMES);
-    for (String name : List.of(Ticket.FOLDER_NAME, Retries.FOLDER_NAME)) {
-      Path tickets = folder.resolve(name);
-      if (Files.isDirectory(tickets)) {
-        try (Stream<Path> files = Files.list(tickets)) {
-          for (Path ticket : files.toList()) {
-            Files.delete(ticket);
+    for (String name : List.of(Ticket.FOLDER_NAME, Retries.FOLDER_NAME, PayloadFiles.FOLDER_NAME)) {
+      Path inner = folder.resolve(name);
+      if (Files.isDirectory(inner)) {
+        try (Stream<Path> files = Files.list(inner)) {
+          for (Path file : files.toList()) {
+            Files.delete(file);
           }
         }
       }

@@ -1,0 +1,65 @@
+package quarry.model;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import quarry.wire.Payload;
+
+/**
+ * Names a payload, in one pass over its bytes. They are cut into chunks, so that each can be
+ * checked as it comes. A payload of one chunk has that chunk's hash. A longer one has the hash of
+ * its index, which is its chunks' hashes in a row.
+ */
+public final class PayloadHash {
+  public static final int CHUNK_BYTES = 256 << 10;
+  public static final long MAX_BYTES = 256L << 20;
+
+  private ByteString index = ByteString.EMPTY;
+  private long size;
+
+  /** Leaves the buffer's position as it was. */
+  public static Payload of(ByteBuffer bytes) {
+    return new PayloadHash().add(bytes).payload();
+  }
+
+  /** Adds whole chunks: only the last call may bring a part of one. */
+  public PayloadHash add(ByteBuffer bytes) {
+    if (size % CHUNK_BYTES != 0) {
+      throw new IllegalStateException("bytes follow a payload's last chunk");
+    }
+    for (int at = bytes.position(); at < bytes.limit(); at += CHUNK_BYTES) {
+      ByteBuffer chunk = bytes.slice(at, Math.min(CHUNK_BYTES, bytes.limit() - at));
+      index = index.concat(ofChunk(chunk).bytes());
+    }
+    size += bytes.remaining();
+    return this;
+  }
+
+  public Payload payload() {
+    ByteString hash = index.size() == Hash.BYTES ? index : ofIndex(index).bytes();
+    return Payload.newBuilder().setHash(hash).setSize(size).build();
+  }
+
+  public ByteString index() {
+    return index;
+  }
+
+  /** Also names the chunks of a job's code and inputs. */
+  public static Hash ofChunk(ByteBuffer chunk) {
+    return Hasher.of("chunk 1").hashWith(chunk);
+  }
+
+  public static Hash ofIndex(ByteString index) {
+    return Hasher.of("payload 1").add(index).hash();
+  }
+
+  public static int chunks(long sizeBytes) {
+    return (int) Math.ceilDiv(sizeBytes, CHUNK_BYTES);
+  }
+
+  /** Whether any bytes could have this name. */
+  public static boolean isSound(Payload payload) {
+    return payload.getHash().size() == Hash.BYTES
+        && payload.getSize() > 0
+        && payload.getSize() <= MAX_BYTES;
+  }
+}

@@ -1,0 +1,195 @@
+package quarry.peer.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.protobuf.ByteString;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import quarry.model.Hash;
+import quarry.model.PayloadHash;
+import quarry.wire.Payload;
+
+/**
+ * Payloads on the disk, for any thread. A file holds a payload's bytes and then its index. It gets
+ * its lasting name only once it is synced, so a start can delete all that may be torn.
+ */
+public final class PayloadFiles {
+  public static final String FOLDER_NAME = "payloads";
+
+  private static final Pattern LASTING_NAME = Pattern.compile("([0-9a-f]{64})-([0-9]{1,9})\\.1");
+
+  /** A whole payload. {@code checked} says that this process has seen its bytes match its name. */
+  private record Stored(Path file, boolean checked) {}
+
+  private final Path folder;
+  private final Map<Payload, Stored> stored = new ConcurrentHashMap<>();
+  private final AtomicLong drafts = new AtomicLong();
+
+  public PayloadFiles(Path dataFolder) throws IOException {
+    folder = Files.createDirectories(dataFolder.resolve(FOLDER_NAME));
+    try (Stream<Path> files = Files.list(folder)) {
+      for (Path file : files.toList()) {
+        Matcher name = LASTING_NAME.matcher(String.valueOf(file.getFileName()));
+        if (name.matches()) {
+          Payload payload =
+              Payload.newBuilder()
+                  .setHash(Hash.fromHex(name.group(1)).bytes())
+                  .setSize(Long.parseLong(name.group(2)))
+                  .build();
+          stored.put(payload, new Stored(file, false));
+        } else {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+
+  public boolean has(Payload payload) {
+    return stored.containsKey(payload);
+  }
+
+  public List<Payload> list() {
+    return List.copyOf(stored.keySet());
+  }
+
+  /**
+   * Stores the next {@code sizeBytes} of the channel, and gives their name. If the disk fails, part
+   * of them is left unread.
+   */
+  public Payload write(ReadableByteChannel in, long sizeBytes) throws IOException {
+    Path draft = folder.resolve(drafts.incrementAndGet() + ".draft");
+    try {
+      PayloadHash hash;
+      try (FileChannel out = FileChannel.open(draft, CREATE_NEW, WRITE)) {
+        hash = pass(in, sizeBytes, chunk -> writeAll(out, chunk));
+        writeAll(out, hash.index().asReadOnlyByteBuffer());
+      }
+      Payload payload = hash.payload();
+      if (stored.putIfAbsent(payload, new Stored(draft, true)) != null) {
+        Files.delete(draft);
+      }
+      return payload;
+    } catch (IOException e) {
+      Files.deleteIfExists(draft);
+      throw e;
+    }
+  }
+
+  /** Fills the buffer with the payload's bytes from the offset on. */
+  public void read(Payload payload, long offset, ByteBuffer into) throws IOException {
+    try (FileChannel file = open(payload)) {
+      fill(file.position(offset), into);
+    }
+  }
+
+  /**
+   * A channel that begins with the payload's bytes, and stays good if the payload is evicted. The
+   * caller closes it. Throws {@link NoSuchFileException} if the payload is not here or is damaged.
+   */
+  public FileChannel open(Payload payload) throws IOException {
+    Stored found;
+    FileChannel file;
+    synchronized (this) {
+      found = stored.get(payload);
+      if (found == null) {
+        throw new NoSuchFileException(lastingName(payload));
+      }
+      file = FileChannel.open(found.file());
+    }
+    if (!found.checked()) {
+      if (!isWhole(file, payload)) {
+        file.close();
+        delete(payload);
+        throw new NoSuchFileException(lastingName(payload), null, "it was damaged");
+      }
+      stored.replace(payload, found, new Stored(found.file(), true));
+    }
+    return file.position(0);
+  }
+
+  /** Makes the payload outlive a power cut, if it is here. */
+  public void sync(Payload payload) throws IOException {
+    Stored found = stored.get(payload);
+    Path lasting = folder.resolve(lastingName(payload));
+    if (found == null || found.file().equals(lasting)) {
+      return;
+    }
+    try (FileChannel file = FileChannel.open(found.file(), WRITE)) {
+      file.force(false);
+    }
+    synchronized (this) {
+      if (found.equals(stored.get(payload))) {
+        Files.move(found.file(), lasting, StandardCopyOption.ATOMIC_MOVE);
+        stored.put(payload, new Stored(lasting, true));
+      }
+    }
+  }
+
+  public synchronized void delete(Payload payload) throws IOException {
+    Stored found = stored.remove(payload);
+    if (found != null) {
+      Files.deleteIfExists(found.file());
+    }
+  }
+
+  private static boolean isWhole(FileChannel file, Payload payload) {
+    try {
+      PayloadHash hash = pass(file, payload.getSize(), _ -> {});
+      ByteBuffer index = ByteBuffer.allocate(hash.index().size());
+      fill(file, index);
+      return hash.payload().equals(payload)
+          && hash.index().equals(ByteString.copyFrom(index.flip()));
+    } catch (IOException unreadable) {
+      return false;
+    }
+  }
+
+  private interface Sink {
+    void take(ByteBuffer chunk) throws IOException;
+  }
+
+  private static PayloadHash pass(ReadableByteChannel in, long sizeBytes, Sink sink)
+      throws IOException {
+    PayloadHash hash = new PayloadHash();
+    ByteBuffer chunk = ByteBuffer.allocate((int) Math.min(sizeBytes, PayloadHash.CHUNK_BYTES));
+    for (long left = sizeBytes; left > 0; left -= chunk.limit()) {
+      fill(in, chunk.clear().limit((int) Math.min(left, chunk.capacity())));
+      hash.add(chunk.flip());
+      sink.take(chunk);
+    }
+    return hash;
+  }
+
+  private static void fill(ReadableByteChannel in, ByteBuffer into) throws IOException {
+    while (into.hasRemaining()) {
+      if (in.read(into) < 0) {
+        throw new EOFException("a payload ends early");
+      }
+    }
+  }
+
+  private static void writeAll(FileChannel out, ByteBuffer bytes) throws IOException {
+    while (bytes.hasRemaining()) {
+      out.write(bytes);
+    }
+  }
+
+  private static String lastingName(Payload payload) {
+    return Hash.from(payload.getHash()).hex() + "-" + payload.getSize() + ".1";
+  }
+}

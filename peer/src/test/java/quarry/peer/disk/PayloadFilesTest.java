@@ -1,0 +1,94 @@
+package quarry.peer.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.model.PayloadHash;
+import quarry.wire.Payload;
+
+class PayloadFilesTest {
+  @TempDir Path folder;
+
+  private static byte[] bytes(int size) {
+    byte[] bytes = new byte[size];
+    new Random(size).nextBytes(bytes);
+    return bytes;
+  }
+
+  private static Payload write(PayloadFiles files, byte[] bytes) throws IOException {
+    return files.write(Channels.newChannel(new ByteArrayInputStream(bytes)), bytes.length);
+  }
+
+  private List<Path> onDisk() throws IOException {
+    try (Stream<Path> files = Files.list(folder.resolve(PayloadFiles.FOLDER_NAME))) {
+      return files.toList();
+    }
+  }
+
+  @Test
+  void aPayloadIsStoredOnceUnderTheNameThatAWorkerGivesIt() throws IOException {
+    PayloadFiles files = new PayloadFiles(folder);
+    int chunk = PayloadHash.CHUNK_BYTES;
+    for (int size : new int[] {5000, chunk, chunk + 1, 3 * chunk}) {
+      byte[] bytes = bytes(size);
+      Payload payload = write(files, bytes);
+      assertThat(payload).isEqualTo(PayloadHash.of(ByteBuffer.wrap(bytes)));
+      assertThat(write(files, bytes)).isEqualTo(payload);
+      ByteBuffer tail = ByteBuffer.allocate(100);
+      files.read(payload, size - 100, tail);
+      assertThat(tail.array()).isEqualTo(Arrays.copyOfRange(bytes, size - 100, size));
+    }
+    assertThat(onDisk()).hasSize(4);
+  }
+
+  @Test
+  void aStreamThatEndsEarlyLeavesNothing() throws IOException {
+    PayloadFiles files = new PayloadFiles(folder);
+    var in = Channels.newChannel(new ByteArrayInputStream(bytes(5000)));
+    assertThatThrownBy(() -> files.write(in, 5001)).isInstanceOf(EOFException.class);
+    assertThat(onDisk()).isEmpty();
+  }
+
+  @Test
+  void onlyWhatWasSyncedIsTrustedAfterARestart() throws IOException {
+    PayloadFiles files = new PayloadFiles(folder);
+    Payload synced = write(files, bytes(300_000));
+    write(files, bytes(6000));
+    files.sync(synced);
+    PayloadFiles again = new PayloadFiles(folder);
+    assertThat(again.list()).containsExactly(synced);
+    assertThat(onDisk()).hasSize(1);
+    ByteBuffer all = ByteBuffer.allocate(300_000);
+    again.read(synced, 0, all);
+    assertThat(all.array()).isEqualTo(bytes(300_000));
+  }
+
+  @Test
+  void aDamagedFileIsDroppedAndNeverRead() throws IOException {
+    PayloadFiles files = new PayloadFiles(folder);
+    Payload payload = write(files, bytes(300_000));
+    files.sync(payload);
+    byte[] content = Files.readAllBytes(onDisk().getFirst());
+    content[290_000] ^= 1;
+    Files.write(onDisk().getFirst(), content);
+    PayloadFiles again = new PayloadFiles(folder);
+    assertThatThrownBy(() -> again.read(payload, 0, ByteBuffer.allocate(10)))
+        .isInstanceOf(NoSuchFileException.class);
+    assertThat(again.has(payload)).isFalse();
+    assertThat(onDisk()).isEmpty();
+  }
+}
