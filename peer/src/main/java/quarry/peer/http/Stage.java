@@ -91,7 +91,7 @@ final class Stage implements AutoCloseable {
   private synchronized Process arm(Duration limit) throws IOException {
     alarm.complete(false);
     if (process == null || !process.isAlive()) {
-      process = builder.start();
+      process = ChildJvm.start(builder);
     }
     long number = ++alarms;
     alarm = new CompletableFuture<>();

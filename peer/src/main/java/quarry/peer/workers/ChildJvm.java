@@ -1,5 +1,7 @@
 package quarry.peer.workers;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -54,6 +56,23 @@ public final class ChildJvm {
     ProcessBuilder builder = new ProcessBuilder(command);
     // The peer's environment may hold secrets. The JVM needs the locale to find non-ASCII paths.
     builder.environment().keySet().retainAll(Set.of("SystemRoot", "LANG", "LC_ALL", "LC_CTYPE"));
-    return builder.redirectError(ProcessBuilder.Redirect.INHERIT);
+    return builder;
+  }
+
+  /**
+   * Copies the child's errors to this process's, so that job code never holds the user's terminal.
+   */
+  public static Process start(ProcessBuilder builder) throws IOException {
+    Process child = builder.start();
+    Thread.ofPlatform().daemon().name("quarry-child-errors").start(() -> copyErrors(child));
+    return child;
+  }
+
+  private static void copyErrors(Process child) {
+    try (InputStream errors = child.getErrorStream()) {
+      errors.transferTo(System.err);
+    } catch (IOException killed) {
+      // Killing a process closes its streams.
+    }
   }
 }

@@ -81,7 +81,7 @@ final class WorkerPipe {
     ProcessBuilder builder = ChildJvm.builder(Worker.class, options);
     builder.command().add(1, TieBreaks.agentFlag());
     command.addAll(builder.command());
-    Process started = builder.command(command).start();
+    Process started = ChildJvm.start(builder.command(command));
     if (Windows.isThisSystem()) {
       Windows.lowerPriority(started);
     }

@@ -42,6 +42,7 @@ public final class Confinement {
       return "none on " + System.getProperty("os.name") + " " + System.getProperty("os.arch");
     }
     var kernel = new Kernel(architecture.get());
+    Terminal.leave(kernel);
     String landlock;
     try {
       landlock = Landlock.restrictReadsTo(kernel, readablePaths());

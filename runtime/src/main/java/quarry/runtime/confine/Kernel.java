@@ -15,6 +15,7 @@ import java.util.Locale;
 /** Makes raw Linux system calls. */
 final class Kernel {
   private static final int PR_SET_NO_NEW_PRIVS = 38;
+  private static final long AT_FDCWD = -100;
 
   final Architecture architecture;
   private final MethodHandle syscall;
@@ -34,6 +35,13 @@ final class Kernel {
   /** A process without privileges must promise this before it may confine itself. */
   void renounceNewPrivileges() throws IOException {
     call(SystemCall.PRCTL, PR_SET_NO_NEW_PRIVS, 1);
+  }
+
+  /** Returns the file descriptor. */
+  long open(String path, long flags) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      return call(SystemCall.OPENAT, AT_FDCWD, arena.allocateFrom(path).address(), flags);
+    }
   }
 
   /** Takes up to five arguments; the missing ones are zero. */

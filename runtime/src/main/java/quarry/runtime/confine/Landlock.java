@@ -21,7 +21,6 @@ final class Landlock {
 
   private static final long FIRST_VERSION_WITH_TSYNC = 8;
   private static final long TSYNC = 1 << 3;
-  private static final long AT_FDCWD = -100;
   private static final long O_PATH = 0x200000;
 
   private Landlock() {}
@@ -35,8 +34,7 @@ final class Landlock {
       long ruleset =
           kernel.call(SystemCall.LANDLOCK_CREATE_RULESET, handled.address(), handled.byteSize());
       for (Path path : readable) {
-        long name = arena.allocateFrom(path.toString()).address();
-        long file = kernel.call(SystemCall.OPENAT, AT_FDCWD, name, O_PATH);
+        long file = kernel.open(path.toString(), O_PATH);
         long rights = Files.isDirectory(path) ? READ_FILE | READ_DIR : READ_FILE;
         // The kernel reads a long and then an int, which on these processors is a long's low half.
         long rule = arena.allocateFrom(JAVA_LONG, rights, file).address();

@@ -28,6 +28,13 @@ final class Seccomp {
   /** O_WRONLY, O_RDWR, O_CREAT and O_TRUNC. */
   private static final int WRITING_FLAGS = 0x1 | 0x2 | 0x40 | 0x200;
 
+  /**
+   * F_GETFD, F_SETFD and F_GETFL. Others lock files, or aim SIGIO at any of the user's processes.
+   */
+  private static final int[] HARMLESS_FCNTLS = {1, 2, 3};
+
+  private static final int PR_SET_NAME = 15;
+
   private final Architecture architecture;
   private final LongStream.Builder program = LongStream.builder();
 
@@ -64,6 +71,8 @@ final class Seccomp {
     allowIf(SystemCall.OPENAT, 2, WRITING_FLAGS, 0);
     allowIf(SystemCall.TGKILL, 0, -1, (int) ProcessHandle.current().pid());
     allowIf(SystemCall.PRLIMIT64, 0, -1, 0);
+    allowIf(SystemCall.FCNTL, 1, -1, HARMLESS_FCNTLS);
+    allowIf(SystemCall.PRCTL, 0, -1, PR_SET_NAME);
     add(RETURN, NOT_PERMITTED);
     return program.build().toArray();
   }
@@ -73,12 +82,14 @@ final class Seccomp {
     add(RETURN, verdict);
   }
 
-  private void allowIf(SystemCall call, int argument, int mask, int expected) {
-    addJumpIfEqual(call.number(architecture), 0, 5);
+  private void allowIf(SystemCall call, int argument, int mask, int... allowed) {
+    addJumpIfEqual(call.number(architecture), 0, 3 + 2 * allowed.length);
     add(LOAD, ARGUMENTS_OFFSET + Long.BYTES * argument);
     add(AND, mask);
-    addJumpIfEqual(expected, 0, 1);
-    add(RETURN, ALLOW);
+    for (int value : allowed) {
+      addJumpIfEqual(value, 0, 1);
+      add(RETURN, ALLOW);
+    }
     add(RETURN, NOT_PERMITTED);
   }
 

@@ -23,7 +23,6 @@ enum SystemCall {
   GETDENTS64(217, 61, true),
   GETCWD(79, 17, true),
   DUP(32, 23, true),
-  FCNTL(72, 25, true),
   MMAP(9, 222, true),
   MUNMAP(11, 215, true),
   MPROTECT(10, 226, true),
@@ -43,7 +42,6 @@ enum SystemCall {
   SCHED_YIELD(24, 124, true),
   SCHED_GETAFFINITY(204, 123, true),
   GETCPU(309, 168, true),
-  PRCTL(157, 167, true),
   EXIT(60, 93, true),
   EXIT_GROUP(231, 94, true),
   RT_SIGACTION(13, 134, true),
@@ -64,6 +62,9 @@ enum SystemCall {
 
   // Allowed only with some arguments, or used only to set up the confinement.
   OPENAT(257, 56, false),
+  FCNTL(72, 25, false),
+  PRCTL(157, 167, false),
+  IOCTL(16, 29, false),
   CLONE(56, 220, false),
   CLONE3(435, 435, false),
   TGKILL(234, 131, false),

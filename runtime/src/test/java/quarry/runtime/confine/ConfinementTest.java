@@ -3,6 +3,7 @@ package quarry.runtime.confine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.FileOutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -42,6 +43,50 @@ class ConfinementTest {
     assertThat(lines).contains("read: denied");
     assumeTrue(lines.getFirst().endsWith("all threads"), "this kernel's Landlock has no TSYNC");
     assertThat(lines).contains("read from an older thread: denied");
+  }
+
+  @Test
+  void aConfinedProcessCannotHaveAPipeSignalAnother() throws Exception {
+    Process bystander = new ProcessBuilder("sleep", "600").start();
+    try {
+      String pid = "" + bystander.pid();
+      assertThat(ChildJvm.run(List.of(), Signaller.class, "confined", pid))
+          .containsExactly("owner: denied", "signal: denied", "async: denied", "tgkill: denied");
+      assertThat(bystander.isAlive()).isTrue();
+      ChildJvm.run(List.of(), Signaller.class, "free", pid);
+      assertThat(bystander.waitFor()).isEqualTo(128 + Signaller.SIGKILL);
+    } finally {
+      bystander.destroyForcibly();
+    }
+  }
+
+  /** Asks for a signal to the test's own sleeping process when a pipe has data. */
+  static final class Signaller {
+    static final int SIGKILL = 9;
+
+    private static final int F_SETFL = 4;
+    private static final int F_SETOWN = 8;
+    private static final int F_SETSIG = 10;
+    private static final int O_ASYNC = 0x2000;
+
+    private Signaller() {}
+
+    static void main(String[] arguments) throws Exception {
+      Kernel kernel = new Kernel(Architecture.ofThisLinux().orElseThrow());
+      long pid = Long.parseLong(arguments[1]);
+      // Standard input is a pipe from the test. Opened anew, it has both ends.
+      long pipe = kernel.open("/proc/self/fd/0", 0);
+      try (var writer = new FileOutputStream("/proc/self/fd/0")) {
+        if (arguments[0].equals("confined")) {
+          Confinement.apply();
+        }
+        Probe.attempt("owner", () -> kernel.call(SystemCall.FCNTL, pipe, F_SETOWN, pid));
+        Probe.attempt("signal", () -> kernel.call(SystemCall.FCNTL, pipe, F_SETSIG, SIGKILL));
+        Probe.attempt("async", () -> kernel.call(SystemCall.FCNTL, pipe, F_SETFL, O_ASYNC));
+        Probe.attempt("tgkill", () -> kernel.call(SystemCall.TGKILL, pid, pid, 0));
+        writer.write(1);
+      }
+    }
   }
 
   private List<String> probe(String mode) throws Exception {
