@@ -57,6 +57,17 @@ class PurityTest {
   }
 
   @Test
+  void parsesNothingByItself() {
+    noClasses()
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.<JavaAccess<?>>describe(
+                "it keeps unknown fields, which quarry.model.Incoming.parse drops",
+                access -> access.getTarget().getName().matches("parse\\w*From")))
+        .check(CORE);
+  }
+
+  @Test
   void hasNoStaticVariables() {
     fields().that().areStatic().should().beFinal().check(CORE);
   }

@@ -24,12 +24,14 @@ import quarry.peer.client.GridClient;
 import quarry.peer.disk.FolderLock;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
+import quarry.peer.keys.MessageFile;
 import quarry.peer.keys.Profile;
 import quarry.peer.net.ClientConnection;
 import quarry.peer.volunteer.Preferences;
 import quarry.runtime.job.JobPackage;
 import quarry.wire.Charter;
 import quarry.wire.ClientRequest;
+import quarry.wire.MachineFile;
 
 class DaemonTest {
   private static final Address ANY_PORT = new Address("127.0.0.1", 0);
@@ -186,6 +188,30 @@ class DaemonTest {
     try (GridClient client = new GridClient(researcher, researcher.contacts())) {
       assertThatThrownBy(() -> client.submit(job, _ -> {})).hasMessageContaining("3 ");
     }
+  }
+
+  @Test
+  void aMemberWhoseCredentialNestsUnknownGroupsBreaksNoLink() throws Exception {
+    startGrid(3);
+    for (int depth : new int[] {10, 20, 94}) {
+      Profile member = cooperative.join("member" + depth);
+      Path file = member.folder().resolve("machine.key");
+      MessageFile<MachineFile> kind = new MessageFile<>("machine", MachineFile.parser());
+      MachineFile.Builder machine = kind.read(file).toBuilder();
+      // The tags that open and close a group numbered 15.
+      String groups = "{".repeat(depth) + "|".repeat(depth);
+      machine.getCredentialBuilder().mergeFrom(ByteString.copyFromUtf8(groups));
+      kind.write(file, machine.build());
+      start(Profile.open(member.folder()));
+    }
+    List<Daemon> honest = daemons.subList(0, 3);
+    eventually("those that can be read join", () -> honest.stream().allMatch(d -> alive(d) == 5));
+    for (Daemon daemon : honest) {
+      List<Member> listed = daemon.call(peer -> peer.membership().members().all());
+      assertThat(listed)
+          .allMatch(member -> member.identity().credential().getUnknownFields().isEmpty());
+    }
+    assertThat(honest.subList(1, 3)).allMatch(d -> d.metrics().counter("net_bad_bytes") == 0);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package quarry.core.blobs;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.LinkedHashMap;
@@ -14,6 +16,7 @@ import quarry.core.job.Job;
 import quarry.core.kernel.Disk;
 import quarry.core.kernel.Env;
 import quarry.model.Hash;
+import quarry.model.Incoming;
 import quarry.model.Malformed;
 import quarry.wire.BlobsMessage;
 import quarry.wire.KeptBlobs;
@@ -47,7 +50,8 @@ public final class BlobStore implements Blobs {
   public void start() {
     for (ByteString key : env.disk().keys(KEPT_TABLE)) {
       try {
-        KeptBlobs kept = KeptBlobs.parseFrom(env.disk().get(KEPT_TABLE, key));
+        KeptBlobs kept =
+            Incoming.parse(KeptBlobs.parser(), requireNonNull(env.disk().get(KEPT_TABLE, key)));
         Holding holding = add(new Holding(Hash.from(key), kept.getBlobsList()));
         holding.uses.add(Use.KEEPING);
         holding.kept = true;

@@ -7,6 +7,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.Trust;
 import quarry.model.Hash;
 import quarry.model.Hasher;
+import quarry.model.Incoming;
 import quarry.model.Malformed;
 import quarry.wire.Charter;
 import quarry.wire.LieProof;
@@ -59,7 +60,7 @@ public record Conviction(
   private static LieProof parse(ByteString encoded) {
     Malformed.unless(encoded.size() <= MAX_BYTES, "a lie proof is padded");
     try {
-      return LieProof.parseFrom(encoded);
+      return Incoming.parse(LieProof.parser(), encoded);
     } catch (InvalidProtocolBufferException e) {
       throw new Malformed("a lie proof cannot be read");
     }

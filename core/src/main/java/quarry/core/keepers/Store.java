@@ -2,6 +2,7 @@ package quarry.core.keepers;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import quarry.core.keepers.Limits.Load;
 import quarry.core.kernel.Disk;
 import quarry.core.kernel.Env;
 import quarry.model.Hash;
+import quarry.model.Incoming;
 import quarry.model.Malformed;
 import quarry.wire.JobListing;
 import quarry.wire.JobRecord;
@@ -49,10 +51,11 @@ final class Store {
   }
 
   /** A damaged row counts as missing: other keepers have it. */
-  static <T> @Nullable T read(Env env, String table, ByteString key, Parser<T> parser) {
+  static <T extends Message> @Nullable T read(
+      Env env, String table, ByteString key, Parser<T> parser) {
     ByteString bytes = env.disk().get(table, key);
     try {
-      return bytes == null ? null : parser.parseFrom(bytes);
+      return bytes == null ? null : Incoming.parse(parser, bytes);
     } catch (InvalidProtocolBufferException e) {
       env.monitor().event("keepers_damaged_rows", table + ": " + e.getMessage());
       return null;

@@ -1,5 +1,7 @@
 package quarry.core.members;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.charset.StandardCharsets;
@@ -18,6 +20,7 @@ import quarry.core.kernel.Env;
 import quarry.core.kernel.Lru;
 import quarry.model.Hash;
 import quarry.model.Hasher;
+import quarry.model.Incoming;
 import quarry.model.Malformed;
 import quarry.wire.MembersMessage;
 import quarry.wire.MembersMessage.Bulletin;
@@ -77,7 +80,8 @@ final class BulletinBoard implements Bulletins {
   void load() {
     for (ByteString key : env.disk().keys(TABLE)) {
       try {
-        Hash subject = hold(Bulletin.parseFrom(env.disk().get(TABLE, key)));
+        Hash subject =
+            hold(Incoming.parse(Bulletin.parser(), requireNonNull(env.disk().get(TABLE, key))));
         if (subject == null && !held.containsKey(Hash.from(key))) {
           save(key, null);
         }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Disk;
 import quarry.core.kernel.Env;
+import quarry.model.Incoming;
 import quarry.model.Malformed;
 import quarry.wire.MembersMessage;
 
@@ -38,7 +39,7 @@ final class Contacts {
     ByteString saved = env.disk().get(TABLE, ByteString.EMPTY);
     try {
       if (saved != null) {
-        for (var entry : MembersMessage.Entries.parseFrom(saved).getEntriesList()) {
+        for (var entry : Incoming.parse(MembersMessage.Entries.parser(), saved).getEntriesList()) {
           Listing listing = list.verify(entry);
           remembered.add(listing);
           if (find(listing.peer()) == null) {

@@ -2,6 +2,7 @@ package quarry.core.members;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -15,6 +16,7 @@ import quarry.core.identity.Signatures;
 import quarry.core.identity.Signer;
 import quarry.model.Hash;
 import quarry.model.Hasher;
+import quarry.model.Incoming;
 import quarry.model.Malformed;
 import quarry.wire.MembersMessage.Announcement;
 import quarry.wire.MembersMessage.Entry;
@@ -87,7 +89,9 @@ final class Listing {
 
   Entry entry() {
     try {
-      return entry != null ? entry : Entry.parseFrom(encoded);
+      return entry != null
+          ? entry
+          : Incoming.parse(Entry.parser(), UnsafeByteOperations.unsafeWrap(encoded));
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("an entry that this peer encoded cannot be read", e);
     }
@@ -147,7 +151,8 @@ final class Listing {
 
   static List<Signature> witnessesOf(Entry entry) {
     try {
-      List<Signature> witnesses = Verdict.parseFrom(entry.getVerdict()).getWitnessesList();
+      List<Signature> witnesses =
+          Incoming.parse(Verdict.parser(), entry.getVerdict()).getWitnessesList();
       Malformed.unless(witnesses.size() <= MAX_WITNESSES, "a verdict has too many witnesses");
       return witnesses;
     } catch (InvalidProtocolBufferException e) {

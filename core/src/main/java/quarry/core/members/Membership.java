@@ -8,6 +8,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Network;
 import quarry.model.Hash;
+import quarry.model.Incoming;
 import quarry.model.Malformed;
 import quarry.wire.Charter;
 import quarry.wire.MembersMessage;
@@ -305,7 +306,7 @@ public final class Membership {
   private Bulletins.Verdict readCharter(ByteString news) {
     Charter charter;
     try {
-      charter = Charter.parseFrom(news);
+      charter = Incoming.parse(Charter.parser(), news);
     } catch (InvalidProtocolBufferException e) {
       throw new Malformed("a charter cannot be read");
     }

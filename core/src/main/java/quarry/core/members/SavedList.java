@@ -9,6 +9,7 @@ import quarry.core.kernel.Disk;
 import quarry.core.kernel.Env;
 import quarry.model.Hash;
 import quarry.model.Hasher;
+import quarry.model.Incoming;
 import quarry.model.Malformed;
 import quarry.wire.MembersMessage.Entries;
 import quarry.wire.MembersMessage.Entry;
@@ -69,7 +70,7 @@ final class SavedList {
     Malformed.unless(
         record.size() >= Hash.BYTES && record.startsWith(checksum(record.substring(Hash.BYTES))),
         "a checksum is wrong");
-    return Entries.parseFrom(record.substring(Hash.BYTES)).getEntriesList();
+    return Incoming.parse(Entries.parser(), record.substring(Hash.BYTES)).getEntriesList();
   }
 
   /** What the list has already has come from a neighbour just now. */

@@ -17,6 +17,7 @@ import quarry.core.members.Member;
 import quarry.core.work.Node.State;
 import quarry.model.Hash;
 import quarry.model.Hasher;
+import quarry.model.Incoming;
 import quarry.model.Malformed;
 import quarry.wire.Fact;
 import quarry.wire.HomeMessage;
@@ -299,7 +300,7 @@ final class Recovery {
   private Snapshot verified(Job job, ByteString bytes) {
     Snapshot snapshot;
     try {
-      snapshot = Snapshot.parseFrom(bytes);
+      snapshot = Incoming.parse(Snapshot.parser(), bytes);
     } catch (InvalidProtocolBufferException e) {
       throw new Malformed("a snapshot cannot be read");
     }

@@ -43,7 +43,7 @@ public final class ClientConnection implements AutoCloseable {
   private final DataInputStream in;
   private final OutputStream out;
   private final Identity server;
-  private final FrameDecoder decoder = new FrameDecoder();
+  private final FrameDecoder decoder = FrameDecoder.forClient();
   private final AtomicLong lastId = new AtomicLong();
   private final Map<Long, CompletableFuture<ClientReply>> calls = new ConcurrentHashMap<>();
 

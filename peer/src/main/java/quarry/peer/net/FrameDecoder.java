@@ -2,8 +2,10 @@ package quarry.peer.net;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+import quarry.model.Incoming;
 import quarry.model.Malformed;
 import quarry.wire.Frame;
 
@@ -13,6 +15,13 @@ final class FrameDecoder {
   private ByteString parts = ByteString.EMPTY;
   private int missingBytes;
   private boolean skipping;
+  private boolean forClient;
+
+  static FrameDecoder forClient() {
+    FrameDecoder decoder = new FrameDecoder();
+    decoder.forClient = true;
+    return decoder;
+  }
 
   /** Until this call only small frames pass, so a stranger can hold no memory. */
   void allowLargeFrames(Budget budget) {
@@ -31,7 +40,7 @@ final class FrameDecoder {
   @Nullable Frame accept(int header, ByteBuffer body) {
     try {
       return switch (header >>> 24) {
-        case Packets.WHOLE -> Frame.parseFrom(body);
+        case Packets.WHOLE -> parse(UnsafeByteOperations.unsafeWrap(body));
         case Packets.START -> {
           start(body);
           yield null;
@@ -89,6 +98,12 @@ final class FrameDecoder {
     }
     ByteString whole = parts;
     release();
-    return Frame.parseFrom(whole);
+    return parse(whole);
+  }
+
+  private Frame parse(ByteString bytes) throws InvalidProtocolBufferException {
+    return forClient
+        ? Incoming.parseAsClient(Frame.parser(), bytes)
+        : Incoming.parse(Frame.parser(), bytes);
   }
 }

@@ -11,6 +11,7 @@ import quarry.core.kernel.Lru;
 import quarry.core.members.Member;
 import quarry.model.Hash;
 import quarry.model.Hasher;
+import quarry.model.Incoming;
 import quarry.model.Malformed;
 import quarry.wire.Frame;
 import quarry.wire.Frame.Relayed;
@@ -111,7 +112,7 @@ final class Relaying {
             .signatures()
             .signer(digest(host.self(), envelope.getMessage()), envelope.getSignature());
     try {
-      Message message = Message.parseFrom(envelope.getMessage());
+      Message message = Incoming.parse(Message.parser(), envelope.getMessage());
       heardThrough.put(sender.peer(), relay);
       host.monitor().count("net_messages_relayed_here", 1);
       receiver.receive(sender, message);

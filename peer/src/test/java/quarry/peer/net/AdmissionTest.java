@@ -158,9 +158,9 @@ class AdmissionTest extends NodeFixture {
       Node.Asked first = peer.asked.take();
       Node.Asked second = peer.asked.take();
       peer.run(() -> echo(second));
-      assertThat(Node.payload(small.join().getUnknownFields()).size()).isEqualTo(5);
+      assertThat(small.join().getChunk().size()).isEqualTo(5);
       peer.run(() -> echo(first));
-      assertThat(Node.payload(large.join().getUnknownFields()).size()).isEqualTo(3 << 20);
+      assertThat(large.join().getChunk().size()).isEqualTo(3 << 20);
       peer.close();
       assertThatThrownBy(unanswered::join).hasCauseInstanceOf(IOException.class);
       assertThatThrownBy(() -> client.call(request(1), PATIENCE)).isInstanceOf(IOException.class);
@@ -169,14 +169,13 @@ class AdmissionTest extends NodeFixture {
 
   private static ClientRequest request(int bytes) {
     return ClientRequest.newBuilder()
-        .setUnknownFields(Node.carrying(ByteString.copyFrom(new byte[bytes])))
+        .setSave(ClientRequest.Save.newBuilder().addChunks(ByteString.copyFrom(new byte[bytes])))
         .build();
   }
 
   private static void echo(Node.Asked asked) {
     asked
         .reply()
-        .accept(
-            ClientReply.newBuilder().setUnknownFields(asked.request().getUnknownFields()).build());
+        .accept(ClientReply.newBuilder().setChunk(asked.request().getSave().getChunks(0)).build());
   }
 }

@@ -1,7 +1,6 @@
 package quarry.peer.net;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnknownFieldSet;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +31,6 @@ final class Node implements Receiver, AutoCloseable {
 
   record Asked(ClientRequest request, Consumer<ClientReply> reply) {}
 
-  private static final int PAYLOAD_FIELD = 1000;
-
   final Profile profile;
   final Metrics metrics = new Metrics(_ -> {});
   final Loop loop = new Loop(metrics);
@@ -45,7 +42,7 @@ final class Node implements Receiver, AutoCloseable {
   final BlockingQueue<Asked> asked = new LinkedBlockingQueue<>();
   final List<PeerId> unreachable = new CopyOnWriteArrayList<>();
   volatile BiConsumer<Identity, Message> handler =
-      (from, message) -> inbox.add(new Received(from.peer(), payload(message.getUnknownFields())));
+      (from, message) -> inbox.add(new Received(from.peer(), payload(message)));
   private final Map<PeerId, Member> directory;
 
   Node(
@@ -68,20 +65,14 @@ final class Node implements Receiver, AutoCloseable {
     run(network::start);
   }
 
-  /** A field that no release knows carries the test's bytes in any message. */
-  static UnknownFieldSet carrying(ByteString payload) {
-    return UnknownFieldSet.newBuilder()
-        .addField(
-            PAYLOAD_FIELD, UnknownFieldSet.Field.newBuilder().addLengthDelimited(payload).build())
-        .build();
-  }
-
-  static ByteString payload(UnknownFieldSet fields) {
-    return fields.getField(PAYLOAD_FIELD).getLengthDelimitedList().getFirst();
+  static ByteString payload(Message message) {
+    return message.getBlobs().getAnswer().getData();
   }
 
   static Message message(ByteString payload) {
-    return Message.newBuilder().setUnknownFields(carrying(payload)).build();
+    Message.Builder message = Message.newBuilder();
+    message.getBlobsBuilder().getAnswerBuilder().setData(payload);
+    return message.build();
   }
 
   static Received text(Node from, String text) {

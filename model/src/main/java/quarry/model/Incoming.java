@@ -1,0 +1,40 @@
+package quarry.model;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+
+/**
+ * The one way in which bytes from another machine become a message. It keeps only the fields that
+ * this release knows. No signature or check covers the others, so they could nest, swell or mean
+ * something to a later release, and then break each link over which an honest peer passed them on.
+ */
+public final class Incoming {
+  /** Above what honest peers send. Only a job's progress can nest without end. */
+  private static final int MAX_DEPTH = 32;
+
+  private Incoming() {}
+
+  public static <T extends Message> T parse(Parser<T> parser, ByteString bytes)
+      throws InvalidProtocolBufferException {
+    return parse(parser, bytes, MAX_DEPTH);
+  }
+
+  /** For a client, which passes nothing on: it leaves room for a gateway's wrapping. */
+  public static <T extends Message> T parseAsClient(Parser<T> parser, ByteString bytes)
+      throws InvalidProtocolBufferException {
+    return parse(parser, bytes, 2 * MAX_DEPTH);
+  }
+
+  private static <T extends Message> T parse(Parser<T> parser, ByteString bytes, int maxDepth)
+      throws InvalidProtocolBufferException {
+    CodedInputStream in = bytes.newCodedInput();
+    in.setRecursionLimit(maxDepth);
+    T message = DiscardUnknownFieldsParser.wrap(parser).parseFrom(in);
+    in.checkLastTagWas(0);
+    return message;
+  }
+}
