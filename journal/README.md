@@ -10,11 +10,11 @@ To see why the design is as it is, begin with [prior art](prior-art.md), [checki
 | Jobs and steps | [The job API](job-api.md), [inline steps](inline-steps.md), [the encoding](encoding.md), [the worker process](worker-process.md) |
 | The sandbox | [The bytecode check](bytecode-check.md), [metering](metering.md), [static fields](static-state.md), [repeatable collections](repeatable-collections.md) |
 | Right answers | [Checking](checking.md), [what one liar could do](liars.md), [liars who agree](agreeing-liars.md), [audits at f = 0](audits.md), [a long critical path](critical-path.md) |
-| Keeping jobs | [Saving a job](saving-a-job.md), [half-saved jobs](half-saved-jobs.md), [finding a job](finding-a-job.md), [denied jobs](denied-jobs.md), [a restarted keeper](keeper-catch-up.md), [tombstones](tombstones.md) |
+| Keeping jobs | [Saving a job](saving-a-job.md), [half-saved jobs](half-saved-jobs.md), [finding a job](finding-a-job.md), [denied jobs](denied-jobs.md), [a restarted keeper](keeper-catch-up.md), [tombstones](tombstones.md), [a damaged database](damaged-disks.md) |
 | Losing little | [Prior art](prior-art.md), [recovery](recovery.md), [backups](backups.md), [two holders of one task](rivals.md) |
 | Scheduling | [Finding work](finding-work.md), [fair shares](fair-shares.md), [small jobs](small-jobs.md), [speculation](speculation.md) |
 | Members | [The cost of gossip](gossip-cost.md), [false deaths](false-deaths.md), [the order of owners](member-order.md), [working without the list](working-without-the-list.md) |
-| The network | [Transport](transport.md), [relays](relays.md), [serving a blob to a crowd](blob-crowds.md) |
+| The network | [Transport](transport.md), [relays](relays.md), [what a peer may pass on](passing-on.md), [serving a blob to a crowd](blob-crowds.md) |
 | Researchers | [First use](first-use.md), [the launcher](launcher.md), [HTTP](http-submission.md), [the page and the demo](page.md) |
 | Volunteers and operators | [Idle capacity](volunteer.md), [the service](service.md), [rotating the root key](root-rotation.md) |
 | Speed and scale | [The baseline](baseline.md), [goodput](goodput.md), [waking the peer](waking-the-peer.md), [memory](memory.md), [what broke at 1,000 processes](what-broke-at-scale.md) |

@@ -19,8 +19,13 @@ import quarry.peer.client.Json;
 import quarry.runtime.job.RefusedJob;
 
 /** Turns whatever ends a command into a message and an exit status. */
-final class Errors {
+public final class Errors {
   private Errors() {}
+
+  /** What the user would be told. */
+  public static String reason(Throwable cause) {
+    return messageOf(explain(cause));
+  }
 
   static int badUsage(ParameterException mistake, String[] args) {
     CommandLine command = mistake.getCommandLine();

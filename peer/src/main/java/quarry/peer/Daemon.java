@@ -98,7 +98,7 @@ public final class Daemon implements AutoCloseable {
     Daemon daemon;
     try {
       daemon = new Daemon(profile, options, metrics, parts);
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       closeAll(parts, metrics);
       throw e;
     }
@@ -143,10 +143,14 @@ public final class Daemon implements AutoCloseable {
     loop.execute(() -> action.accept(peer));
   }
 
-  /** Blocks until the peer has stopped, and makes SIGTERM and Ctrl-C stop it gracefully. */
-  public void runUntilStopped() {
+  /**
+   * Blocks until the peer has stopped, and makes SIGTERM and Ctrl-C stop it gracefully. Returns
+   * whether it stopped only because its database is damaged, and should be started again.
+   */
+  public boolean runUntilStopped() {
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     stopped.join();
+    return stopWanted.getCount() > 0 && disk.isDamaged();
   }
 
   /** Hands over loans and jobs, and stops. */
@@ -160,14 +164,19 @@ public final class Daemon implements AutoCloseable {
     try {
       do {
         loop.guard(this::tick);
+        if (disk.isDamaged()) {
+          // It can hand nothing over, and to the others this is a crash.
+          metrics.event("peer_stopped", "its database is damaged");
+          return;
+        }
       } while (!awaits(stopWanted, 1));
       CountDownLatch left = new CountDownLatch(1);
       loop.execute(() -> hosted.leave(() -> loop.after(LINGER_MS, left::countDown)));
       boolean handedOver = awaits(left, HAND_OVER_SECONDS);
       metrics.event("peer_stopped", handedOver ? "it handed over" : "handing over took too long");
       tick();
-      parts.push(volunteer::save);
     } finally {
+      parts.push(volunteer::save);
       closeAll(parts, metrics);
       stopped.complete(true);
     }

@@ -1,6 +1,7 @@
 package quarry.peer;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,6 +32,8 @@ public final class DataFolder {
           SqliteDisk.FILE_NAME,
           SqliteDisk.FILE_NAME + "-wal",
           SqliteDisk.FILE_NAME + "-shm",
+          SqliteDisk.DAMAGED_FILE_NAME,
+          SqliteDisk.DAMAGED_FILE_NAME + "-wal",
           EventLog.FILE_NAME,
           EventLog.OLDER_FILE_NAME,
           Volunteer.STATUS_FILE_NAME,
@@ -48,10 +51,10 @@ public final class DataFolder {
   /** Keeps the reason for `quarry volunteer`, since nobody sees what a service prints. */
   public static void recordStartFailure(Path folder, String reason) {
     try {
-      if (!FolderLock.isHeld(folder)) {
+      if (Profile.exists(folder) && !FolderLock.isHeld(folder)) {
         PrivateFiles.write(folder.resolve(START_FAILURE_NAME), reason);
       }
-    } catch (IOException diskFull) {
+    } catch (IOException | UncheckedIOException fullOrForbidden) {
       // The caller reports the first failure.
     }
   }

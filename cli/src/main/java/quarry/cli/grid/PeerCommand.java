@@ -10,6 +10,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import quarry.cli.Errors;
 import quarry.cli.Exit;
 import quarry.cli.Output;
 import quarry.cli.Problem;
@@ -92,12 +93,15 @@ public final class PeerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    DaemonOptions options = options();
-    Path folder = profile.open(output).folder();
     try {
-      run(folder, options);
-    } catch (IOException e) {
-      DataFolder.recordStartFailure(folder, String.valueOf(e.getMessage()));
+      DaemonOptions options = options();
+      Path folder = profile.open(output).folder();
+      HeapTrimmer.start();
+      for (boolean first = true; run(folder, options, first); first = false) {
+        output.note("Its database is damaged, so it starts again and catches up from the others.");
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      DataFolder.recordStartFailure(profile.folder(), Errors.reason(e));
       throw e;
     }
     return Exit.OK;
@@ -110,19 +114,21 @@ public final class PeerCommand implements Callable<Integer> {
     return new DaemonOptions(listen, advertise, slots, dedicated, Hooks.NONE);
   }
 
-  private void run(Path folder, DaemonOptions options) throws IOException {
-    HeapTrimmer.start();
+  /** Returns whether to run again. */
+  private boolean run(Path folder, DaemonOptions options, boolean first) throws IOException {
     try (Daemon daemon = Daemon.start(folder, options);
         WebServer web = noHttp ? null : serve(daemon)) {
       DataFolder.clearStartFailure(folder);
-      output.answer(
-          Map.of("address", daemon.address().toString()),
-          "Peer " + daemon.profile().identity() + " listens on " + daemon.address() + ".");
+      if (first) {
+        output.answer(
+            Map.of("address", daemon.address().toString()),
+            "Peer " + daemon.profile().identity() + " listens on " + daemon.address() + ".");
+      }
       if (web != null) {
         Runtime.getRuntime().addShutdownHook(new Thread(web::close));
         output.note("It serves HTTP on " + web.access().url() + "; `quarry page` gives the link.");
       }
-      daemon.runUntilStopped();
+      return daemon.runUntilStopped();
     }
   }
 

@@ -1,6 +1,7 @@
 package quarry.cli.volunteer;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
@@ -15,12 +16,14 @@ import java.util.stream.Gatherers;
 import javax.net.ssl.SSLException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import quarry.cli.Errors;
 import quarry.cli.Exit;
 import quarry.cli.Output;
 import quarry.cli.ProfileOption;
 import quarry.cli.Table;
 import quarry.peer.DataFolder;
 import quarry.peer.disk.FolderLock;
+import quarry.peer.disk.SqliteDisk;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Profile;
 import quarry.peer.net.ClientConnection;
@@ -52,14 +55,11 @@ public final class DoctorCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Profile profile = option.open(output);
-    add(
-        Level.OK,
-        "This is " + profile.identity() + " of " + profile.charter().getBody().getName() + ".");
-    checkFolder(profile.folder());
-    checkConfinement(Volunteer.lastStatus(profile.folder()).getConfinement());
-    boolean inGrid = checkPeer(profile.folder());
-    checkContacts(profile, inGrid);
+    try {
+      examine(option.open(output));
+    } catch (IOException | UncheckedIOException e) {
+      add(Level.PROBLEM, Errors.reason(e));
+    }
     Table table = new Table();
     findings.forEach(finding -> table.row(finding.level(), finding.text()));
     boolean healthy = findings.stream().noneMatch(finding -> finding.level() == Level.PROBLEM);
@@ -69,7 +69,23 @@ public final class DoctorCommand implements Callable<Integer> {
     return healthy ? Exit.OK : Exit.FAILED;
   }
 
+  private void examine(Profile profile) throws IOException {
+    add(
+        Level.OK,
+        "This is " + profile.identity() + " of " + profile.charter().getBody().getName() + ".");
+    checkFolder(profile.folder());
+    checkConfinement(Volunteer.lastStatus(profile.folder()).getConfinement());
+    checkContacts(profile, checkPeer(profile.folder()));
+  }
+
   private void checkFolder(Path folder) throws IOException {
+    Path damaged = folder.resolve(SqliteDisk.DAMAGED_FILE_NAME);
+    if (Files.exists(damaged)) {
+      add(
+          Level.NOTE,
+          "The peer once found its database damaged, and began a new one. You may delete the old one: "
+              + damaged);
+    }
     long freeMb = Files.getFileStore(folder).getUsableSpace() >> 20;
     if (freeMb < LOW_DISK_MB) {
       add(

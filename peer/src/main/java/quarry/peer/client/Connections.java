@@ -56,7 +56,7 @@ final class Connections implements Transport {
       return Optional.empty();
     }
     return links.stream()
-        .filter(link -> link.trouble instanceof Refused)
+        .filter(link -> link.trouble instanceof Refused refused && refused.isAboutThisSide())
         .map(Link::toString)
         .findFirst();
   }

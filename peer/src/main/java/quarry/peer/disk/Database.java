@@ -1,5 +1,7 @@
 package quarry.peer.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.file.Path;
@@ -13,15 +15,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.JDBC;
 import quarry.core.kernel.Disk;
 
 /** One connection to a peer's SQLite file, for one thread. All the SQL is here. */
 final class Database implements AutoCloseable {
-  private static final int SCHEMA_VERSION = 1;
+  private static final int SCHEMA_VERSION = 2;
+  private static final int LAST_LIKELY_VERSION = 31;
   private static final int PAGE_BYTES = 4096;
   private static final int SPARE_PAGES = 1024;
+  private static final String SELECT_ROWS = "SELECT name, key, value, checksum FROM entries";
 
   private final Connection connection;
   private final Map<String, PreparedStatement> statements = new HashMap<>();
@@ -29,12 +34,20 @@ final class Database implements AutoCloseable {
   Database(Path file) throws SQLException {
     // As a URI, so that a "?" in a folder's name is not read as an option.
     connection = JDBC.createConnection(JDBC.PREFIX + file.toUri(), new Properties());
-    execute("PRAGMA cache_size = -512");
+    try {
+      execute("PRAGMA cache_size = -512");
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
   }
 
-  /** Makes the schema if the file is new, and sets this connection up to write. */
+  /** Makes the schema or brings it up to date, and sets this connection up to write. */
   void prepareToWrite() throws SQLException {
     long version = number("PRAGMA user_version");
+    if (version < 0 || version > LAST_LIKELY_VERSION) {
+      throw Damage.found("its version is " + version);
+    }
     if (version > SCHEMA_VERSION) {
       throw new SQLException("it was written by a newer Quarry; install the latest release");
     }
@@ -45,7 +58,13 @@ final class Database implements AutoCloseable {
       execute(
           "CREATE TABLE IF NOT EXISTS entries"
               + " (name TEXT NOT NULL, key BLOB NOT NULL, value BLOB NOT NULL, UNIQUE (name, key))");
+    }
+    if (version < SCHEMA_VERSION) {
+      execute("BEGIN IMMEDIATE");
+      // Null in the rows of version 1.
+      execute("ALTER TABLE entries ADD COLUMN checksum INTEGER");
       execute("PRAGMA user_version = " + SCHEMA_VERSION);
+      execute("COMMIT");
     }
     execute("PRAGMA synchronous = FULL");
     // On macOS a plain fsync stops at the drive's cache.
@@ -53,11 +72,50 @@ final class Database implements AutoCloseable {
     execute("PRAGMA journal_size_limit = " + SPARE_PAGES * PAGE_BYTES);
   }
 
+  /** Reads the whole file, and throws if any of it is damaged. */
+  void check() throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      try (ResultSet verdict = statement.executeQuery("PRAGMA integrity_check(1)")) {
+        if (verdict.next() && !verdict.getString(1).equals("ok")) {
+          throw Damage.found(verdict.getString(1));
+        }
+      }
+      try (ResultSet rows = statement.executeQuery(SELECT_ROWS)) {
+        while (rows.next()) {
+          ByteString _ = valueOf(rows);
+        }
+      }
+    }
+  }
+
   @Nullable ByteString get(String table, ByteString key) throws SQLException {
     try (ResultSet row =
-        bind("SELECT value FROM entries WHERE name = ? AND key = ?", table, key).executeQuery()) {
-      return row.next() ? UnsafeByteOperations.unsafeWrap(row.getBytes(1)) : null;
+        bind(SELECT_ROWS + " WHERE name = ? AND key = ?", table, key).executeQuery()) {
+      return row.next() ? valueOf(row) : null;
     }
+  }
+
+  private static ByteString valueOf(ResultSet row) throws SQLException {
+    String table = row.getString(1);
+    byte[] key = row.getBytes(2);
+    byte[] bytes = row.getBytes(3);
+    if (table == null || key == null || bytes == null) {
+      throw Damage.found("a row is cut short");
+    }
+    ByteString value = UnsafeByteOperations.unsafeWrap(bytes);
+    if (row.getObject(4) != null
+        && row.getLong(4) != checksum(table, ByteString.copyFrom(key), value)) {
+      throw Damage.found("a row's checksum is wrong");
+    }
+    return value;
+  }
+
+  /** SQLite notices only damage to its own structure. */
+  private static long checksum(String table, ByteString key, ByteString value) {
+    CRC32C crc = new CRC32C();
+    crc.update(table.getBytes(UTF_8));
+    key.concat(value).asReadOnlyByteBufferList().forEach(crc::update);
+    return crc.getValue();
   }
 
   List<ByteString> keys(String table) throws SQLException {
@@ -129,10 +187,11 @@ final class Database implements AutoCloseable {
     } else {
       PreparedStatement put =
           bind(
-              "INSERT OR REPLACE INTO entries VALUES (?, ?, ?)",
+              "INSERT OR REPLACE INTO entries VALUES (?, ?, ?, ?)",
               change.table(),
               change.key(),
               value);
+      put.setLong(4, checksum(change.table(), change.key(), value));
       put.executeUpdate();
       put.clearParameters();
     }

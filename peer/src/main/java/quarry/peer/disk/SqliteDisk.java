@@ -19,9 +19,13 @@ import quarry.core.kernel.Monitor;
 /**
  * A peer's tables in one SQLite file. Reads run on the peer's thread. Writes run on a thread of
  * their own, where all that queued up during one fsync share the next.
+ *
+ * <p>A file that is found damaged, on opening or later, is set aside whole. The protocols recover
+ * from an empty disk, but not from one that has lost some rows and kept others.
  */
 public final class SqliteDisk implements Disk, AutoCloseable {
   public static final String FILE_NAME = "peer.db";
+  public static final String DAMAGED_FILE_NAME = "damaged.db";
 
   private static final long MAX_QUEUED_BYTES = 128 << 20;
   private static final long MAX_GROUP_BYTES = 4 << 20;
@@ -44,6 +48,7 @@ public final class SqliteDisk implements Disk, AutoCloseable {
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("quarry-disk").factory());
   private volatile long quotaBytes;
   private volatile boolean hasRoom = true;
+  private volatile boolean damaged;
   private long queuedBytes;
 
   public SqliteDisk(Path folder, long quotaBytes, Executor loop, Monitor monitor)
@@ -55,6 +60,7 @@ public final class SqliteDisk implements Disk, AutoCloseable {
     SqliteLibrary.load();
     Path file = folder.resolve(FILE_NAME);
     try {
+      checkOrSetAside(file);
       writer = new Database(file);
       writer.prepareToWrite();
       reader = new Database(file);
@@ -62,6 +68,39 @@ public final class SqliteDisk implements Disk, AutoCloseable {
     } catch (SQLException e) {
       throw new IOException("cannot open " + file + ": " + e.getMessage(), e);
     }
+  }
+
+  private void checkOrSetAside(Path file) throws SQLException, IOException {
+    try {
+      Damage.checkHeader(file);
+      try (Database database = new Database(file)) {
+        database.prepareToWrite();
+        database.check();
+      }
+    } catch (SQLException e) {
+      if (!Damage.preventsOpening(e)) {
+        throw e;
+      }
+      report(e);
+      Damage.setAside(folder);
+    }
+  }
+
+  private void report(SQLException damage) {
+    monitor.event(
+        "disk_damaged", FILE_NAME + " becomes " + DAMAGED_FILE_NAME + ": " + damage.getMessage());
+  }
+
+  private void note(SQLException failure) {
+    if (Damage.caused(failure) && !damaged) {
+      damaged = true;
+      report(failure);
+    }
+  }
+
+  /** Once it is, no write succeeds, and the peer must start again. Closing sets the file aside. */
+  public boolean isDamaged() {
+    return damaged;
   }
 
   /** Writes that would take the data beyond this fail. Deleting always works. */
@@ -74,6 +113,7 @@ public final class SqliteDisk implements Disk, AutoCloseable {
     try {
       return reader.get(table, key);
     } catch (SQLException e) {
+      note(e);
       // Null would say "never written", and a keeper might then vote twice.
       throw new IllegalStateException("the disk cannot be read", e);
     }
@@ -84,6 +124,7 @@ public final class SqliteDisk implements Disk, AutoCloseable {
     try {
       return reader.keys(table);
     } catch (SQLException e) {
+      note(e);
       throw new IllegalStateException("the disk cannot be read", e);
     }
   }
@@ -120,6 +161,9 @@ public final class SqliteDisk implements Disk, AutoCloseable {
     } catch (SQLException e) {
       throw new IOException(e);
     }
+    if (damaged) {
+      Damage.setAside(folder);
+    }
   }
 
   private void commitGroup() {
@@ -152,6 +196,9 @@ public final class SqliteDisk implements Disk, AutoCloseable {
 
   /** Commits the changes, or says why it could not. */
   private @Nullable String problemWith(List<Change> changes) {
+    if (damaged) {
+      return "the database is damaged";
+    }
     try {
       monitor.count("disk_commits", 1);
       boolean fits = writer.commit(changes, quotaBytes);
@@ -160,6 +207,7 @@ public final class SqliteDisk implements Disk, AutoCloseable {
               && folder.toFile().getUsableSpace() >= RESERVED_DRIVE_BYTES;
       return fits ? null : "the data folder has reached its limit of " + (quotaBytes >> 20) + " MB";
     } catch (SQLException e) {
+      note(e);
       return String.valueOf(e.getMessage());
     }
   }
@@ -172,6 +220,7 @@ public final class SqliteDisk implements Disk, AutoCloseable {
       writer.giveSpaceBack();
       monitor.gauge("disk_bytes", writer.usedBytes());
     } catch (SQLException e) {
+      note(e);
       monitor.count("disk_tidying_failed", 1);
     }
   }

@@ -8,17 +8,29 @@ public final class Refused extends IOException {
   private static final int MAX_REASON_LENGTH = 300;
 
   private final Refusal.Code code;
+  private final boolean aboutThisSide;
 
   Refused(Refusal.Code code, String reason) {
+    this(code, reason, false);
+  }
+
+  private Refused(Refusal.Code code, String reason, boolean aboutThisSide) {
     super(reason);
     this.code = code;
+    this.aboutThisSide = aboutThisSide;
   }
 
   /** The text is a stranger's, and is bound for a terminal or a log. */
   static Refused from(Refusal refusal) {
     String reason = refusal.getReason();
     reason = reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH));
-    return new Refused(refusal.getCode(), reason.replaceAll("\\p{C}", " "));
+    boolean aboutThisSide =
+        switch (refusal.getCode()) {
+          case REVOKED, EXPIRED -> true;
+          case VERSION -> refusal.getOldestVersion() > Greeter.Versions.CURRENT.newest();
+          default -> false;
+        };
+    return new Refused(refusal.getCode(), reason.replaceAll("\\p{C}", " "), aboutThisSide);
   }
 
   public Refusal.Code code() {
@@ -30,7 +42,19 @@ public final class Refused extends IOException {
     return code != Refusal.Code.BUSY && code != Refusal.Code.WRONG_PEER;
   }
 
+  /**
+   * Whether any peer would say the same of this machine. Other refusals are about whoever has the
+   * address now, such as a peer of another cooperative or of an old release.
+   */
+  public boolean isAboutThisSide() {
+    return aboutThisSide;
+  }
+
   Refusal refusal() {
-    return Refusal.newBuilder().setCode(code).setReason(getMessage()).build();
+    return Refusal.newBuilder()
+        .setCode(code)
+        .setReason(getMessage())
+        .setOldestVersion(Greeter.Versions.CURRENT.oldest())
+        .build();
   }
 }

@@ -1,7 +1,6 @@
 package quarry.peer.volunteer;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -73,10 +72,14 @@ public final class Volunteer {
     ledger = new Ledger(status, sensors.clock().instant());
   }
 
-  /** What the peer of that folder last saved; empty if it never ran. */
-  public static VolunteerStatus lastStatus(Path folder) throws IOException {
-    Path file = folder.resolve(STATUS_FILE_NAME);
-    return Files.exists(file) ? STATUS_FILE.read(file) : VolunteerStatus.getDefaultInstance();
+  /** What the peer of that folder last saved; empty if it never ran, or the file is damaged. */
+  public static VolunteerStatus lastStatus(Path folder) {
+    try {
+      return STATUS_FILE.read(folder.resolve(STATUS_FILE_NAME));
+    } catch (IOException missingOrDamaged) {
+      // It holds only totals, and the peer's next save replaces it.
+      return VolunteerStatus.getDefaultInstance();
+    }
   }
 
   /** At most a second old. */

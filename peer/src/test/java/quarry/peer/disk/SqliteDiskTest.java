@@ -12,7 +12,11 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -114,9 +118,58 @@ class SqliteDiskTest {
 
   @Test
   void aFileFromANewerReleaseIsLeftAlone() throws Exception {
-    sql("PRAGMA user_version = 2");
+    sql("PRAGMA user_version = 3");
     assertThatThrownBy(() -> new SqliteDisk(folder, 1, loop, metrics))
         .hasMessageContaining("newer Quarry");
+  }
+
+  @Test
+  void damageAnywhereLeavesEveryRowOrNone() throws IOException {
+    Random random = new Random(1);
+    Map<ByteString, ByteString> rows = new HashMap<>();
+    for (int i = 0; i < 40; i++) {
+      byte[] value = new byte[i * 150];
+      random.nextBytes(value);
+      rows.put(key(i), ByteString.copyFrom(value));
+      assertThat(write(new Change("t", key(i), rows.get(key(i)))).join()).isTrue();
+    }
+    disk.close();
+    Path file = folder.resolve(SqliteDisk.FILE_NAME);
+    byte[] sound = Files.readAllBytes(file);
+    int trials = Integer.getInteger("damage.trials", 200);
+    for (int trial = 0; trial < trials; trial++) {
+      byte[] bytes = sound.clone();
+      int at = random.nextInt(bytes.length);
+      switch (trial % 4) {
+        case 0 -> bytes = Arrays.copyOf(bytes, at);
+        case 1 -> Arrays.fill(bytes, at & -512, (at & -512) + 512, (byte) 0);
+        case 2 -> bytes[at] ^= (byte) (1 << random.nextInt(8));
+        // Each byte of the header in turn, which holds the versions.
+        default -> bytes[trial / 4 % 100] ^= 0x55;
+      }
+      Files.write(file, bytes);
+      try (SqliteDisk opened = new SqliteDisk(folder, 20 << 20, Runnable::run, metrics)) {
+        Map<ByteString, ByteString> found = new HashMap<>();
+        opened.keys("t").forEach(key -> found.put(key, opened.get("t", key)));
+        assertThat(found.isEmpty() || found.equals(rows)).as("trial %d", trial).isTrue();
+        CompletableFuture<Boolean> written = new CompletableFuture<>();
+        opened.write(List.of(new Change("u", key(1), key(1))), written::complete);
+        assertThat(written.join()).as("trial %d", trial).isTrue();
+      }
+    }
+    assertThat(metrics.counter("disk_damaged")).isGreaterThan(trials / 2);
+  }
+
+  @Test
+  void damageThatComesLaterStopsAllWritesAndTheNextStartIsEmpty() throws Exception {
+    assertThat(write(new Change("t", key(1), key(1))).join()).isTrue();
+    sql("UPDATE entries SET value = x'02'");
+    assertThatThrownBy(() -> disk.get("t", key(1))).hasMessageContaining("cannot be read");
+    assertThat(write(new Change("t", key(2), key(2))).join()).isFalse();
+    disk.close();
+    disk = new SqliteDisk(folder, 20 << 20, loop, metrics);
+    assertThat(disk.keys("t")).isEmpty();
+    assertThat(folder.resolve(SqliteDisk.DAMAGED_FILE_NAME)).exists();
   }
 
   @Test

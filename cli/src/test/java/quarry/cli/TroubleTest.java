@@ -1,0 +1,140 @@
+package quarry.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.cli.Shell.example;
+import static quarry.cli.Shell.quarry;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.cli.grid.LocalGrid;
+import quarry.peer.Daemon;
+import quarry.peer.DaemonOptions;
+import quarry.peer.DataFolder;
+import quarry.peer.keys.Address;
+import quarry.peer.keys.Contact;
+import quarry.peer.keys.Cooperative;
+import quarry.peer.keys.Profile;
+
+/** Damaged files, failed starts, and addresses that have changed hands. */
+@Timeout(120)
+class TroubleTest {
+  private static final DaemonOptions OPTIONS =
+      DaemonOptions.dedicated(new Address("127.0.0.1", 0), 0);
+
+  @TempDir Path dir;
+
+  @Test
+  void aPeerWhoseFilesAreDamagedCatchesUpAndServesTheResult() throws Exception {
+    quarry("grid", "up", "--peers", 3, "--dir", dir).expect(Exit.OK);
+    try {
+      Path researcher = dir.resolve("researcher");
+      String id =
+          quarry("submit", example("Fib"), "--profile", researcher, "--json", "--", 10)
+              .expect(Exit.OK)
+              .text("id");
+      Path data = dir.resolve("peer-1");
+      DataFolder.stopPeer(data);
+      Files.writeString(data.resolve("peer.db"), "not a database".repeat(1000));
+      Files.writeString(data.resolve("status"), "");
+      quarry("volunteer", "--profile", data).expect(Exit.OK);
+      quarry("grid", "start", "--dir", dir, "--peer", 1).expect(Exit.OK);
+      assertThat(quarry("doctor", "--profile", data).out()).contains("damaged.db");
+
+      // Now while it runs, once it has the result again.
+      Files.delete(data.resolve("damaged.db"));
+      while (!spoilRecords(data)) {
+        Thread.sleep(100);
+      }
+      String address = LocalGrid.open(dir).peers().get(1).address();
+      while (!Files.exists(data.resolve("damaged.db"))) {
+        assertThat(quarry("result", id, "--profile", researcher, "--via", address).out())
+            .isEqualTo("55\n");
+      }
+      while (!spoilRecords(data)) {
+        Thread.sleep(100);
+      }
+    } finally {
+      quarry("grid", "down", "--dir", dir).expect(Exit.OK);
+    }
+  }
+
+  /** Whether it had any. */
+  private static boolean spoilRecords(Path data) throws Exception {
+    if (!Files.exists(data.resolve("peer.db-wal"))) {
+      return false;
+    }
+    try (Connection db = DriverManager.getConnection("jdbc:sqlite:" + data.resolve("peer.db"));
+        Statement sql = db.createStatement()) {
+      return sql.executeUpdate("UPDATE entries SET value = x'00' WHERE name = 'keeper_records_1'")
+          > 0;
+    } catch (SQLException stillMakingItsTable) {
+      return false;
+    }
+  }
+
+  @Test
+  void everyFailedStartLeavesItsReasonForDoctor() throws IOException {
+    Cooperative cooperative = Cooperative.create(dir, "Test", _ -> {});
+    for (String file : List.of("machine.key", "charter", "limits.txt", "peer.db", "--slots")) {
+      Path data = join(cooperative, "member " + file.length() + file.charAt(1)).folder();
+      if (file.equals("peer.db")) {
+        Files.createDirectory(data.resolve(file));
+      } else {
+        Files.writeString(data.resolve(file), "nonsense");
+      }
+      int slots = file.equals("--slots") ? -1 : 0;
+      Shell start =
+          quarry(
+              "peer", "--profile", data, "--listen", OPTIONS.listen(), "--slots", slots, "--json");
+      assertThat(start.expect(Exit.USAGE).text("error")).contains(file);
+      assertThat(DataFolder.startFailure(data)).contains(start.text("error"));
+      assertThat(quarry("doctor", "--profile", data).expect(Exit.FAILED).out())
+          .contains(start.text("error"));
+    }
+  }
+
+  @Test
+  void anAddressThatHasChangedHandsIsPassingTroubleButARevocationIsNot() throws Exception {
+    Cooperative own = Cooperative.create(dir.resolve("own"), "Own", _ -> {});
+    Cooperative other = Cooperative.create(dir.resolve("other"), "Other", _ -> {});
+    Profile revoked = join(own, "revoked");
+    own.revoke("revoked");
+    try (Daemon member = Daemon.start(join(own, "member").folder(), OPTIONS);
+        Daemon outsider = Daemon.start(join(other, "outsider").folder(), OPTIONS)) {
+      var formerHolder = revoked.identity().peer();
+      List<CompletableFuture<Shell>> runs =
+          List.of(
+              submit(join(own, "first"), new Contact(member.address(), formerHolder)),
+              submit(join(own, "second"), new Contact(outsider.address(), null)),
+              submit(revoked, new Contact(member.address(), null)));
+      assertThat(runs.stream().map(run -> run.join().status()))
+          .containsExactly(Exit.NO_ANSWER, Exit.NO_ANSWER, Exit.USAGE);
+    }
+  }
+
+  private static CompletableFuture<Shell> submit(Profile profile, Contact contact)
+      throws IOException {
+    profile.setContacts(List.of(contact));
+    return CompletableFuture.supplyAsync(
+        () -> quarry("submit", example("Fib"), "--profile", profile.folder(), "--", 10),
+        Thread::startVirtualThread);
+  }
+
+  private Profile join(Cooperative cooperative, String name) throws IOException {
+    return cooperative
+        .invite(name, "north", true, Instant.now().plus(Duration.ofDays(365)))
+        .join(dir.resolve(name + " folder"));
+  }
+}
