@@ -64,6 +64,17 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(set(futures.as_completed(jobs, PATIENCE_S)), set(jobs))
         self.assertEqual([job.result() for job in jobs], [min(1, n % 3) for n in range(40)])
 
+    def test_a_cancelled_job_keeps_its_profile_and_resumes(self):
+        first = self.client.submit(*ENDLESS, priority=2, memory="256m")
+        while first.profile()["work_s"] < 1:
+            self.assertFalse(first.done())
+        first.cancel()
+        self.assertGreater(first.profile()["work_s"], 0)
+        second = self.client.submit(resume=first, priority=-1)
+        self.addCleanup(second.cancel)
+        settings = [second.status()[key] for key in ("resumes", "priority", "memory_mib")]
+        self.assertEqual(settings, [first.id, -1, 256])
+
     def test_a_failure_is_raised_with_its_path(self):
         with self.assertRaisesRegex(quarry.JobFailed, "ArrayIndexOutOfBounds") as raised:
             self.client.submit(JOBS / "Descent.java", 3).result(PATIENCE_S)

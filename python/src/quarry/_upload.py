@@ -19,8 +19,10 @@ _MAX_BYTES = 75 << 20
 _ROUNDED_IN_PRINT = 2**53
 
 
-def body(job: StrPath, args: Sequence[object], inputs: Inputs, name: str, collusion: int) -> bytes:
-    code = _code(Path(job))
+def body(
+    job: StrPath | None, args: Sequence[object], inputs: Inputs, settings: Mapping[str, object]
+) -> bytes:
+    code = {} if job is None else _code(Path(job))
     if isinstance(inputs, str | os.PathLike):
         inputs = [inputs]
     if isinstance(inputs, Mapping):
@@ -37,8 +39,7 @@ def body(job: StrPath, args: Sequence[object], inputs: Inputs, name: str, collus
         "jars": {key: _base64(p.read_bytes()) for key, p in code.items() if p.suffix == ".jar"},
         "inputs": {key: _base64(content) for key, content in data.items()},
         "args": [_argument(arg) for arg in args],
-        "name": name,
-        "collusion": collusion,
+        **{key: value for key, value in settings.items() if value is not None},
     }
     return json.dumps(submission).encode()
 

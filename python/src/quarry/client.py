@@ -27,19 +27,30 @@ class Client:
 
     def submit(
         self,
-        job: _upload.StrPath,
+        job: _upload.StrPath | None = None,
         *args: object,
         inputs: _upload.Inputs = (),
-        name: str = "",
-        collusion: int = 1,
+        name: str | None = None,
+        collusion: int | None = None,
+        priority: int | None = None,
+        memory: str | None = None,
+        resume: Job | str | None = None,
         key: str | None = None,
     ) -> Job:
         """Returns once the job is saved.
 
         `job` is a .java file, a folder or a jar. `inputs` are paths, or contents by file name.
-        Submissions with the same `key` are one job.
+        Submissions with the same `key` are one job. The other settings are those of
+        `quarry submit`: `collusion` is 1 unless given, and `memory` is a size such as "2g".
         """
-        body = _upload.body(job, args, inputs, name, collusion)
+        settings = {
+            "name": name,
+            "collusion": collusion,
+            "priority": priority,
+            "memory": memory,
+            "resume": resume.id if isinstance(resume, Job) else resume,
+        }
+        body = _upload.body(job, args, inputs, settings)
         key = uuid.uuid4().hex if key is None else key
         return Job(self._peer, self._peer.call("POST", "jobs", body, key)["id"])
 

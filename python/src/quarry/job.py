@@ -50,6 +50,10 @@ class Job(Future[Any]):
         """The job's state and progress, as the HTTP API gives them."""
         return self._peer.call("GET", f"jobs/{self.id}")
 
+    def profile(self) -> dict[str, Any]:
+        """What the job has cost so far, as `quarry profile --json` prints it."""
+        return self._peer.call("GET", f"jobs/{self.id}/profile")
+
     @property
     def _condition(self) -> threading.Condition:
         """Every use of a future takes this first, so here a forked child finds out what it is."""

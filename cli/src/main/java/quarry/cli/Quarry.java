@@ -32,6 +32,7 @@ import quarry.cli.grid.PageCommand;
 import quarry.cli.grid.PeerCommand;
 import quarry.cli.job.CancelCommand;
 import quarry.cli.job.ListCommand;
+import quarry.cli.job.ProfileCommand;
 import quarry.cli.job.ReplayCommand;
 import quarry.cli.job.ResultCommand;
 import quarry.cli.job.RunCommand;
@@ -126,6 +127,7 @@ public final class Quarry {
     commands.put("submit", SubmitCommand::new);
     commands.put("status", StatusCommand::new);
     commands.put("result", ResultCommand::new);
+    commands.put("profile", ProfileCommand::new);
     commands.put("cancel", CancelCommand::new);
     commands.put("list", ListCommand::new);
     commands.put("replay", ReplayCommand::new);

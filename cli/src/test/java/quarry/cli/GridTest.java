@@ -110,6 +110,27 @@ class GridTest {
   }
 
   @Test
+  void aCancelledJobKeepsItsProfileAndResumesWithItsSettings() {
+    String id =
+        detach(example("Tree"), "--priority", -2, "--memory", "300M", "--", "binary", 1_000_000, 9);
+    while (asResearcher("profile", id, "--json").expect(3).json().get("work_s").asDouble() < 1) {
+      assertThat(asResearcher("status", id).out()).contains("Elapsed");
+    }
+    asResearcher("cancel", id).expect(Exit.OK);
+    assertThat(asResearcher("profile", id).expect(Exit.FAILED).out())
+        .contains("cancelled", "Span", "for a core")
+        .doesNotContain("in 0 tasks");
+    String resumed = detach("--resume", id.substring(0, 8), "--memory", "0.25g");
+    assertThat(asResearcher("status", resumed).out())
+        .containsPattern("Resumes +" + id + "\\nPriority +-2\\nMemory +256 MiB");
+    asResearcher("cancel", resumed).expect(Exit.OK);
+    assertThat(asResearcher("submit", example("Fib"), "--resume", id, "--", 3).expect(2).err())
+        .contains("the same code");
+    assertThat(asResearcher("submit", "--resume", id, "--memory", 512).expect(2).err())
+        .contains("such as 512m");
+  }
+
+  @Test
   void aFailureIsExplainedAndReplays() {
     Shell failed = asResearcher("submit", testJob("Descent"), "--json", "--", 37);
     assertThat(failed.expect(Exit.FAILED).text("error")).contains("ArrayIndexOutOfBounds");

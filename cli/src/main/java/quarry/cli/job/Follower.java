@@ -11,6 +11,7 @@ import quarry.core.client.JobStatus;
 import quarry.model.Hash;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.GridException;
+import quarry.peer.client.JobTimes;
 
 /** Follows a job to its end: one live line on a terminal, and plain lines in a pipe or a log. */
 public final class Follower {
@@ -34,6 +35,10 @@ public final class Follower {
   private final boolean live = Boolean.getBoolean("quarry.terminal");
 
   private final long startNanos = System.nanoTime();
+
+  /** How old the job was when this began to follow it. */
+  private long jobAgeMs;
+
   private long nextLineMs = SHORTEST_GAP_MS;
 
   public Follower(GridClient client, Output output) {
@@ -52,6 +57,7 @@ public final class Follower {
             return status;
           }
           silences = 0;
+          jobAgeMs = JobTimes.of(status).elapsedMs() - elapsedMs();
           watcher.accept(status);
           show(ProgressText.line(status));
         } catch (GridException.NoAnswer e) {
@@ -77,7 +83,7 @@ public final class Follower {
 
   private void show(String text) {
     long elapsedMs = elapsedMs();
-    String line = Output.harmless("[" + Units.time(elapsedMs) + "] " + text);
+    String line = Output.harmless("[" + Units.time(jobAgeMs + elapsedMs) + "] " + text);
     if (live) {
       output.err().print(ERASE_LINE + CLIP + line + WRAP);
       output.err().flush();

@@ -6,12 +6,11 @@ import quarry.cli.Table;
 import quarry.cli.Units;
 import quarry.core.client.JobStatus;
 import quarry.core.keepers.Shape;
+import quarry.peer.client.JobTimes;
 import quarry.wire.Progress;
 
 /** A running job's progress in words. */
 final class ProgressText {
-  private static final long STALLED_MS = 30_000;
-
   private ProgressText() {}
 
   /** The most telling parts come first, as a narrow terminal cuts the line. */
@@ -21,10 +20,10 @@ final class ProgressText {
     if (!progress.getWaitReason().isEmpty()) {
       parts.add("waiting: " + progress.getWaitReason());
     }
-    if (progress.getMsSinceProgress() >= STALLED_MS) {
+    if (progress.getMsSinceProgress() >= JobTimes.STALLED_MS) {
       parts.add("no progress for " + Units.time(progress.getMsSinceProgress()));
     }
-    if (workTotal(status) > 0) {
+    if (!share(status).isEmpty()) {
       parts.add(share(status));
     }
     parts.add(Units.count(progress.getTasksDone(), "task") + " done");
@@ -42,7 +41,7 @@ final class ProgressText {
     if (!progress.getWaitReason().isEmpty()) {
       table.row("Waiting", progress.getWaitReason());
     }
-    if (workTotal(status) > 0) {
+    if (!share(status).isEmpty()) {
       table.row("Work done", share(status));
     }
     table
@@ -87,12 +86,13 @@ final class ProgressText {
     return Units.count(progress.getPeersAtWork(), "peer");
   }
 
+  /** Empty unless the job measures its work. */
   private static String share(JobStatus status) {
-    double total = workTotal(status);
-    return Units.percent(Math.min(total, status.progress().getWorkDone()), total);
-  }
-
-  private static double workTotal(JobStatus status) {
-    return status.chain().job().body().getWorkTotal();
+    JobTimes times = JobTimes.of(status);
+    if (times.fractionDone() == null) {
+      return "";
+    }
+    return Units.percent(times.fractionDone(), 1)
+        + (times.left() == null ? "" : ", about " + Units.time(times.left().toMillis()) + " left");
   }
 }

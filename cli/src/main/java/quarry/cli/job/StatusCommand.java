@@ -1,6 +1,8 @@
 package quarry.cli.job;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.util.HexFormat;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -12,8 +14,10 @@ import quarry.core.client.JobStatus;
 import quarry.core.keepers.Chain;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
+import quarry.peer.client.JobTimes;
 import quarry.wire.JobCard;
 import quarry.wire.Outcome;
+import quarry.wire.Submission;
 
 /** {@code quarry status}. */
 @Command(description = "Show how a job is going, what it costs, and why it waits.")
@@ -36,6 +40,10 @@ public final class StatusCommand implements Callable<Integer> {
   static Table describe(JobStatus status) {
     Chain chain = status.chain();
     Table table = describe(chain);
+    Duration elapsed = JobTimes.of(status).elapsed();
+    if (elapsed != null) {
+      table.row(chain.hasEnded() ? "Took" : "Elapsed", Units.time(elapsed.toMillis()));
+    }
     if (!chain.hasEnded()) {
       ProgressText.addRows(status, table);
     }
@@ -49,6 +57,16 @@ public final class StatusCommand implements Callable<Integer> {
       table.row("Name", card.getName());
     }
     table.row("Submitted", Units.date(card.getCreatedMs()));
+    Submission.Body job = chain.job().body();
+    if (!job.getResumes().isEmpty()) {
+      table.row("Resumes", HexFormat.of().formatHex(job.getResumes().toByteArray()));
+    }
+    if (job.getPriority() != 0) {
+      table.row("Priority", job.getPriority());
+    }
+    if (job.getMemoryMib() != 0) {
+      table.row("Memory", Integer.toUnsignedString(job.getMemoryMib()) + " MiB for a task");
+    }
     table.row("State", JobJson.state(chain.state()));
     Outcome outcome = chain.outcome();
     if (outcome == null) {

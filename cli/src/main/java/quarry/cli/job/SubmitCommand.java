@@ -1,5 +1,6 @@
 package quarry.cli.job;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,9 +22,9 @@ import quarry.model.Hash;
 import quarry.peer.client.Draft;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.GridException;
+import quarry.peer.client.JobOptions;
 import quarry.peer.client.Ticket;
 import quarry.peer.keys.PrivateFiles;
-import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.RefusedJob;
 
 /** {@code quarry submit}. */
@@ -42,10 +43,28 @@ public final class SubmitCommand implements Callable<Integer> {
       description =
           "How many owners may agree on a lie without changing the result (default: 1)."
               + " At 0 the result is audited, not certified.")
-  private int collusion = Draft.DEFAULT_COLLUSION;
+  private @Nullable Integer collusion;
 
   @Option(names = "--name", paramLabel = "NAME", description = "A name to use in place of the ID.")
-  private String name = "";
+  private @Nullable String name;
+
+  @Option(
+      names = "--priority",
+      paramLabel = "N",
+      description = "Among your own jobs, the higher goes first (default: 0). It may be negative.")
+  private @Nullable Integer priority;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      description = "The heap that one task needs, such as 2g. The job goes only where that fits.")
+  private @Nullable String memory;
+
+  @Option(
+      names = "--resume",
+      paramLabel = "ID",
+      description = "Start from the certified work of a cancelled, failed or stranded job.")
+  private @Nullable String resume;
 
   @Option(names = "--detach", description = "Print the ID once the job is saved, and stop.")
   private boolean detach;
@@ -64,13 +83,14 @@ public final class SubmitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, RefusedJob {
-    Problem.requireRange("--collusion", collusion, 0, Job.MAX_COLLUSION);
-    if (retry != null && source.isGiven()) {
-      throw Problem.usage("--retry sends the job as it was signed, so it takes no job or inputs");
+    JobOptions options = options();
+    if (retry != null && (source.isGiven() || resume != null)) {
+      throw Problem.usage(
+          "--retry sends the job as it was signed, so it takes no job, inputs or --resume");
     }
     try (GridClient client = grid.connect(output)) {
       client.warm();
-      Hash id = save(client);
+      Hash id = save(client, options);
       if (detach) {
         output.answer(Map.of("id", id.hex()), id.hex());
         return Exit.OK;
@@ -86,13 +106,26 @@ public final class SubmitCommand implements Callable<Integer> {
     }
   }
 
-  private Hash save(GridClient client) throws IOException, InterruptedException, RefusedJob {
+  private JobOptions options() {
+    if (collusion != null) {
+      Problem.requireRange("--collusion", collusion, 0, Job.MAX_COLLUSION);
+    }
+    try {
+      Integer memoryMib = memory == null ? null : JobOptions.parseMemoryMib(memory);
+      return new JobOptions(name, collusion, priority, memoryMib, resume);
+    } catch (IllegalArgumentException e) {
+      throw Problem.usage("--memory: " + e.getMessage());
+    }
+  }
+
+  private Hash save(GridClient client, JobOptions options)
+      throws IOException, InterruptedException, RefusedJob {
     try (var _ = new OnInterrupt(this::interrupted)) {
       if (retry != null) {
         client.deduct(Startup.elapsed());
         return settle(client, retry.strip());
       }
-      Draft draft = draft();
+      Draft draft = draft(client, options);
       client.deduct(Startup.elapsed());
       return client.submit(draft, signed -> unsettled = signed);
     } catch (GridException.NoAnswer e) {
@@ -107,13 +140,14 @@ public final class SubmitCommand implements Callable<Integer> {
     }
   }
 
-  private Draft draft() throws IOException, RefusedJob {
-    JobPackage job = source.prepare();
-    long bytes = job.jar().length + job.inputs().values().stream().mapToLong(it -> it.length).sum();
+  private Draft draft(GridClient client, JobOptions options) throws IOException, RefusedJob {
+    Draft draft =
+        options.draft(resume == null || source.isGiven() ? source.prepare() : null, client);
+    long bytes = draft.chunks().values().stream().mapToLong(ByteString::size).sum();
     if (bytes >= NOTICEABLE_BYTES) {
       output.note("Sending " + bytes / 1_000_000 + " MB to the job's keepers.");
     }
-    return Draft.of(job, name.strip(), collusion);
+    return draft;
   }
 
   private Hash settle(GridClient client, String text) throws IOException {

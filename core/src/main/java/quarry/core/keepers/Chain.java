@@ -27,6 +27,7 @@ public final class Chain {
 
   static final int MAX_ACCOUNT_BYTES = 4 << 10;
 
+  private static final long MAX_CANCELLED_BLOB_BYTES = 16 << 20;
   private static final int VERSION = 1;
 
   private final JobRecord record;
@@ -207,6 +208,16 @@ public final class Chain {
       return hasEnded() ? JobListing.State.CANCELLED : JobListing.State.RUNNING;
     }
     return outcome.hasFailure() ? JobListing.State.FAILED : JobListing.State.DONE;
+  }
+
+  /** Whether its keepers hold its code and inputs: to run it, to replay it or to resume it. */
+  public boolean keepsBlobs() {
+    return switch (state()) {
+      case RUNNING, FAILED -> true;
+      // Cancelling a large job must give its room back.
+      case CANCELLED -> job.blobBytes() <= MAX_CANCELLED_BLOB_BYTES;
+      default -> false;
+    };
   }
 
   JobListing listing() {

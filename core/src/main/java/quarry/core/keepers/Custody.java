@@ -21,7 +21,6 @@ import quarry.wire.Busy;
 import quarry.wire.Credential;
 import quarry.wire.Decision;
 import quarry.wire.Fact;
-import quarry.wire.JobListing;
 import quarry.wire.JobRecord;
 import quarry.wire.Motion;
 import quarry.wire.Votes;
@@ -145,7 +144,7 @@ final class Custody implements Tenure.Holder {
     if (past == null) {
       store.write(entry, null, written -> saved(entry, chain, written));
       if (entry.keepsBlobs) {
-        // A failed job's blobs serve only for a replay, so nothing waits for them.
+        // An ended job's blobs serve only to replay or resume it, so nothing waits for them.
         fetch(chain, source, _ -> {});
       }
       return;
@@ -252,7 +251,7 @@ final class Custody implements Tenure.Holder {
       stopRoot(chain.id());
     }
     boolean onTrial = seated && chain.rank() == 1 && door.overload(chain.job().owner(), 1) != null;
-    Entry entry = store.put(chain, sinceMs, seated || chain.state() == JobListing.State.FAILED);
+    Entry entry = store.put(chain, sinceMs, seated || (chain.hasEnded() && chain.keepsBlobs()));
     entry.onTrial = onTrial;
     if (!seated) {
       changed.accept(entry.id);

@@ -31,6 +31,30 @@ public record Draft(Submission.Body body, Map<Hash, ByteString> chunks) {
     return new Draft(body.build(), chunks);
   }
 
+  /** The body of the draft from which this one was signed, but for its lineage. */
+  public static Submission.Body.Builder unsigned(Submission.Body signed) {
+    return signed.toBuilder()
+        .clearOwnerKey()
+        .clearCreatedMs()
+        .clearRoll()
+        .clearNonce()
+        .clearCommittee();
+  }
+
+  /** Among one researcher's jobs, the higher goes first. The default is 0. */
+  public Draft withPriority(int priority) {
+    return new Draft(body.toBuilder().setPriority(priority).build(), chunks);
+  }
+
+  /** Has the job go only to peers that can give one task this much heap. */
+  public Draft withMemoryMib(int mebibytes) {
+    return new Draft(body.toBuilder().setMemoryMib(mebibytes).build(), chunks);
+  }
+
+  public Draft withName(String name) {
+    return new Draft(body.toBuilder().setName(name).build(), chunks);
+  }
+
   private static Blob split(String name, byte[] bytes, Map<Hash, ByteString> chunks) {
     Chunks.Split split =
         Chunks.split(name, UnsafeByteOperations.unsafeWrap(bytes), List::parallelStream);

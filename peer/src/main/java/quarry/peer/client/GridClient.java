@@ -13,11 +13,14 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import quarry.core.client.Answer;
 import quarry.core.client.Client;
 import quarry.core.client.JobStatus;
 import quarry.core.client.Submitted;
 import quarry.core.facts.Conviction;
+import quarry.core.identity.OwnerId;
 import quarry.core.job.Job;
 import quarry.core.keepers.Chain;
 import quarry.model.Hash;
@@ -28,6 +31,7 @@ import quarry.wire.Blob;
 import quarry.wire.JobListing;
 import quarry.wire.JobRecord;
 import quarry.wire.PeerListing;
+import quarry.wire.Submission;
 
 /**
  * The Java client library: blocking calls, for any number of threads. Receipts and results are
@@ -38,6 +42,7 @@ public final class GridClient implements AutoCloseable {
   private final ClientLoop loop = new ClientLoop();
   private final Transport connections;
   private final Client client;
+  private final OwnerId self;
 
   /** Uses the gateways in order, moving on from any that fail. */
   public GridClient(Profile profile, List<Contact> gateways) {
@@ -50,6 +55,7 @@ public final class GridClient implements AutoCloseable {
   }
 
   private GridClient(Profile profile, Function<Executor, Transport> transport) {
+    self = profile.identity().owner();
     connections = transport.apply(loop);
     client = new Client(profile.signer(), profile.trust(), connections, loop, new SecureRandom());
   }
@@ -106,15 +112,33 @@ public final class GridClient implements AutoCloseable {
     }
     Job job = chain.job();
     long deadlineMs = foundByMs + Client.roundTripMs(job);
-    Map<Hash, ByteString> chunks = new LinkedHashMap<>();
-    for (Blob blob : job.blobs()) {
-      for (Hash hash : blob.getChunkHashesList().stream().map(Hash::from).toList()) {
-        Consumer<Consumer<Answer<ByteString>>> fetch = done -> client.chunk(job, hash, done);
-        chunks.put(hash, answer(until(deadlineMs, new Answer.Unknown<>(late), fetch)));
-      }
-    }
+    Map<Hash, ByteString> chunks =
+        chunks(job, fetch -> until(deadlineMs, new Answer.Unknown<>(late), fetch));
     Consumer<Consumer<Submitted>> send = done -> client.retry(chain.record(), source(chunks), done);
     return saved(until(deadlineMs, new Submitted.Unknown(id, late), send));
+  }
+
+  /**
+   * A new job that starts from the certified work of a cancelled, failed or stranded one.
+   *
+   * @param same the same code, inputs and arguments; if null, they are fetched from its keepers
+   */
+  public Draft resumption(Hash ancestor, @Nullable Draft same) throws IOException {
+    JobStatus status = status(ancestor);
+    Submission.Body body = Resumption.of(status, self);
+    if (same != null) {
+      Resumption.requireSame(body, same.body());
+      return new Draft(body, same.chunks());
+    }
+    Resumption.require(
+        status.chain().keepsBlobs(),
+        "the keepers no longer have that job's files; give its code, inputs and arguments again");
+    return new Draft(body, chunks(status.chain().job(), fetch -> fetch));
+  }
+
+  /** What a running or ended job has cost. */
+  public JobProfile profile(Hash id) throws IOException {
+    return JobProfile.of(status(id));
   }
 
   /** Returns when the job ends, or after the wait with where it stands. */
@@ -162,6 +186,17 @@ public final class GridClient implements AutoCloseable {
   public void close() {
     loop.close();
     connections.close();
+  }
+
+  private Map<Hash, ByteString> chunks(
+      Job job, UnaryOperator<Consumer<Consumer<Answer<ByteString>>>> limited) throws IOException {
+    Map<Hash, ByteString> chunks = new LinkedHashMap<>();
+    for (Blob blob : job.blobs()) {
+      for (Hash hash : blob.getChunkHashesList().stream().map(Hash::from).toList()) {
+        chunks.put(hash, answer(limited.apply(done -> client.chunk(job, hash, done))));
+      }
+    }
+    return chunks;
   }
 
   private <T> Consumer<Consumer<T>> until(long deadlineMs, T late, Consumer<Consumer<T>> call) {

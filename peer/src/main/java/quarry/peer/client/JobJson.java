@@ -1,7 +1,9 @@
 package quarry.peer.client;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -66,13 +68,48 @@ public final class JobJson {
 
   public static Map<String, @Nullable Object> status(JobStatus status, Decoder decoder) {
     Map<String, @Nullable Object> object = result(status.chain(), decoder);
-    Submission.Body job = status.chain().job().body();
+    JobTimes times = JobTimes.of(status);
     object.putAll(card(status.chain().record().getCard().getBody()));
+    Submission.Body job = status.chain().job().body();
+    object.put("priority", job.getPriority());
+    if (job.getMemoryMib() != 0) {
+      object.put("memory_mib", Integer.toUnsignedLong(job.getMemoryMib()));
+    }
+    if (!job.getResumes().isEmpty()) {
+      object.put("resumes", HexFormat.of().formatHex(job.getResumes().toByteArray()));
+    }
+    putSeconds(object, "elapsed_s", times.elapsed());
     if (!status.chain().hasEnded()) {
       object.put("keepers", status.chain().committee().shape().size());
       object.put("keepers_answering", status.keepersAnswering());
-      object.put("progress", progress(status.progress(), job.getWorkTotal()));
+      object.put("progress", progress(status.progress(), times));
     }
+    return object;
+  }
+
+  public static Map<String, Object> profile(JobStatus status) {
+    JobProfile profile = JobProfile.of(status);
+    Map<String, Object> waits = new LinkedHashMap<>();
+    waits.put("core", profile.waits().coreS());
+    waits.put("travel", profile.waits().travelS());
+    waits.put("data", profile.waits().dataS());
+    waits.put("check", profile.waits().checkS());
+    waits.put("recovery", profile.waits().recoveryS());
+    Map<String, Object> object = new LinkedHashMap<>();
+    object.put("id", status.chain().id().hex());
+    object.put("state", state(status.chain().state()));
+    object.put("elapsed_s", profile.elapsedS());
+    object.put("tasks", profile.tasks());
+    object.put("work_s", profile.workS());
+    object.put("span_s", profile.spanS());
+    object.put("parallelism", profile.parallelism());
+    object.put("speedup", profile.speedup());
+    object.put("waits_s", waits);
+    object.put("checks_s", profile.checksS());
+    object.put("cancelled_s", profile.cancelledS());
+    object.put("rework_s", profile.reworkS());
+    object.put("bytes_moved", profile.bytesMoved());
+    object.put("longest_step_s", profile.longestStepS());
     return object;
   }
 
@@ -110,8 +147,8 @@ public final class JobJson {
     return object;
   }
 
-  private static Map<String, Object> progress(Progress progress, double workTotal) {
-    Map<String, Object> object = new LinkedHashMap<>();
+  private static Map<String, @Nullable Object> progress(Progress progress, JobTimes times) {
+    Map<String, @Nullable Object> object = new LinkedHashMap<>();
     object.put("tasks_done", progress.getTasksDone());
     object.put("running", progress.getRunning());
     object.put("ready", progress.getReady());
@@ -124,9 +161,17 @@ public final class JobJson {
     object.put("recoveries", progress.getRecoveries());
     object.put("since_progress_s", progress.getMsSinceProgress() / 1e3);
     object.put("wait_reason", progress.getWaitReason());
-    if (workTotal > 0) {
-      object.put("fraction_done", Math.min(1, progress.getWorkDone() / workTotal));
+    if (times.fractionDone() != null) {
+      object.put("fraction_done", times.fractionDone());
     }
+    putSeconds(object, "left_s", times.left());
     return object;
+  }
+
+  private static void putSeconds(
+      Map<String, @Nullable Object> object, String key, @Nullable Duration time) {
+    if (time != null) {
+      object.put(key, time.toMillis() / 1e3);
+    }
   }
 }

@@ -1,6 +1,7 @@
 package quarry.peer.http;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,13 +24,26 @@ import quarry.model.Hash;
 import quarry.peer.Daemon;
 
 /** The grid as this peer sees it. The peer's thread only copies; all else happens off it. */
-record GridRoutes(Daemon daemon, Function<Peer, Members> members) {
+record GridRoutes(Daemon daemon, Function<Peer, Members> members, Campuses campuses) {
   private static final int MAX_LIARS_LISTED = 50;
+  private static final Duration LOOK_EVERY = Duration.ofSeconds(15);
 
   List<Route> routes() {
     return List.of(
         Route.get("/v1/grid", _ -> grid()),
         Route.get("/v1/peers", this::peers, "campus", "search", "offset", "limit"));
+  }
+
+  /** Looks now and then, until interrupted, so that a page opened after a loss still shows it. */
+  void watchCampuses() {
+    try {
+      while (true) {
+        Thread.sleep(LOOK_EVERY);
+        daemon.execute(peer -> campuses.look(members.apply(peer)));
+      }
+    } catch (InterruptedException closed) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** Null if this peer has never heard of that one. */
@@ -42,25 +56,20 @@ record GridRoutes(Daemon daemon, Function<Peer, Members> members) {
   }
 
   private Reply grid() {
-    Map<String, Integer> sizes =
-        daemon.call(peer -> {
-          Members list = members.apply(peer);
-          Map<String, Integer> byName = new LinkedHashMap<>();
-          list.campuses().forEach(campus -> byName.put(campus, list.sizeOf(campus)));
-          return byName;
-        });
+    Map<String, Integer> sizes = daemon.call(peer -> campuses.look(members.apply(peer)));
     List<Conviction> liars = convictions();
     Map<String, Long> liarsByCampus =
         liars.stream()
             .collect(Collectors.groupingBy(it -> it.liar().campus(), Collectors.counting()));
-    List<Map<String, Object>> campuses = new ArrayList<>();
+    List<Map<String, Object>> live = new ArrayList<>();
     sizes.forEach((name, size) ->
-        campuses.add(
+        live.add(
             Map.of("name", name, "peers", size, "liars", liarsByCampus.getOrDefault(name, 0L))));
     Map<String, Object> object = new LinkedHashMap<>();
     object.put("name", daemon.profile().charter().getBody().getName());
     object.put("peers", sizes.values().stream().mapToInt(Integer::intValue).sum());
-    object.put("campuses", campuses);
+    object.put("campuses", live);
+    object.put("lost_campuses", campuses.lost());
     object.put("liars_caught", liars.size());
     object.put(
         "liars",

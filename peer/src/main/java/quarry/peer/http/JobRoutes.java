@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.core.client.JobStatus;
 import quarry.model.Hash;
@@ -15,8 +14,10 @@ import quarry.peer.Daemon;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.GridException;
 import quarry.peer.client.JobJson;
+import quarry.peer.client.JobProfile;
 import quarry.peer.client.Ticket;
 import quarry.peer.http.Problem.Kind;
+import quarry.peer.http.Values.Form;
 import quarry.peer.keys.Profile;
 import quarry.wire.JobListing;
 import quarry.wire.Progress;
@@ -58,6 +59,8 @@ final class JobRoutes implements AutoCloseable {
         Route.get("/v1/jobs", this::list, "offset", "limit"),
         Route.get("/v1/jobs/{job}", this::status),
         Route.get("/v1/jobs/{job}/result", this::result, "wait", "numbers"),
+        Route.get("/v1/jobs/{job}/value", this::value),
+        Route.get("/v1/jobs/{job}/profile", this::profile),
         Route.post("/v1/jobs/{job}/cancel", this::cancel, "numbers"));
   }
 
@@ -102,7 +105,12 @@ final class JobRoutes implements AutoCloseable {
     JobStatus status = find(request, Duration.ZERO);
     Map<String, @Nullable Object> object = JobJson.status(status, Values::preview);
     if (object.containsKey("value")) {
-      object.put("preview", object.remove("value"));
+      String preview = String.valueOf(object.remove("value"));
+      object.put("preview", preview);
+      object.put("preview_is_whole", !Values.isLarge(status.chain()) && !preview.endsWith("…"));
+    }
+    if (JobProfile.isKept(status)) {
+      object.put("profile", JobJson.profile(status));
     }
     if (!status.chain().hasEnded()) {
       object.put("parts", parts(status.progress(), MAX_PART_LEVELS));
@@ -111,12 +119,33 @@ final class JobRoutes implements AutoCloseable {
   }
 
   private Reply result(Request request) throws IOException, InterruptedException {
-    return resultOf(request.numbers(), find(request, request.seconds("wait", MAX_WAIT_S)))
+    return resultOf(request.numbers()::apply, find(request, request.seconds("wait", MAX_WAIT_S)))
         .answer(request);
   }
 
+  private Reply value(Request request) throws IOException, InterruptedException {
+    return resultOf(it -> it.get("value"), done(find(request, Duration.ZERO))).answer(request);
+  }
+
+  private static JobStatus done(JobStatus status) {
+    JobListing.State state = status.chain().state();
+    if (state != JobListing.State.DONE) {
+      throw new Problem(Kind.NOT_FOUND, "it has no value: its state is " + JobJson.state(state));
+    }
+    return status;
+  }
+
+  private Reply profile(Request request) throws IOException {
+    JobStatus status = find(request, Duration.ZERO);
+    if (!JobProfile.isKept(status)) {
+      throw new Problem(Kind.NOT_FOUND, JobProfile.NOT_KEPT);
+    }
+    return Reply.json(JobJson.profile(status));
+  }
+
   private Reply cancel(Request request) throws IOException, InterruptedException {
-    return resultOf(request.numbers(), cancelled(find(request, Duration.ZERO))).answer(request);
+    return resultOf(request.numbers()::apply, cancelled(find(request, Duration.ZERO)))
+        .answer(request);
   }
 
   private JobStatus cancelled(JobStatus status) throws IOException {
@@ -127,17 +156,16 @@ final class JobRoutes implements AutoCloseable {
   }
 
   /** In two steps, so that no frame holds a large value while it waits for its turn. */
-  private Route.Handler resultOf(UnaryOperator<Object> numbers, JobStatus status)
+  private Route.Handler resultOf(Form form, JobStatus status)
       throws IOException, InterruptedException {
     if (Values.isLarge(status.chain())) {
       Hash id = status.chain().id();
-      Reply atOnce = values.largeIfFree(status.chain(), numbers);
+      Reply atOnce = values.largeIfFree(status.chain(), form);
       return _ ->
-          atOnce != null ? atOnce : values.large(() -> client().result(id, LAG).chain(), numbers);
+          atOnce != null ? atOnce : values.large(() -> client().result(id, LAG).chain(), form);
     }
     return _ ->
-        Reply.json(
-            status.chain().hasEnded() ? 200 : 202, numbers.apply(JobJson.result(status.chain())));
+        Reply.json(status.chain().hasEnded() ? 200 : 202, form.of(JobJson.result(status.chain())));
   }
 
   private JobStatus find(Request request, Duration wait) throws IOException {

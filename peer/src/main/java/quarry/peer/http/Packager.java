@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import quarry.peer.client.Draft;
 import quarry.peer.workers.ChildJvm;
 import quarry.peer.workers.ProcessWorkers;
 import quarry.runtime.job.JobPackage;
@@ -29,7 +28,7 @@ final class Packager implements AutoCloseable {
     starter = new Stage("starting", ChildJvm.builder(Packaging.Starter.class, JVM));
   }
 
-  Draft prepare(Upload upload) throws IOException, InterruptedException {
+  JobPackage prepare(Upload upload) throws IOException, InterruptedException {
     starter.warm();
     ByteString jar =
         compiler
@@ -46,10 +45,8 @@ final class Packager implements AutoCloseable {
           Problem.Kind.TOO_LARGE, "unpacked, the job takes more than 128 MiB; use `quarry submit`");
     }
     PackagingReply.Root root = starter.call(start).getRoot();
-    JobPackage job =
-        new JobPackage(
-            jar.toByteArray(), upload.inputs, root.getTask(), root.getTitle(), root.getWorkTotal());
-    return Draft.of(job, upload.name, upload.collusion);
+    return new JobPackage(
+        jar.toByteArray(), upload.inputs, root.getTask(), root.getTitle(), root.getWorkTotal());
   }
 
   private static List<PackagingRequest.File> files(Map<String, byte[]> files) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import quarry.peer.client.Json;
 
 /**
@@ -34,7 +35,7 @@ record Reply(
     return new Reply(status, type, Map.of(), bytes.length, body, () -> {});
   }
 
-  static Reply json(int status, Object value) {
+  static Reply json(int status, @Nullable Object value) {
     return of(status, JSON, (Json.write(value) + "\n").getBytes(UTF_8));
   }
 
@@ -42,7 +43,7 @@ record Reply(
     return json(200, value);
   }
 
-  static Reply streamedJson(Object value, Runnable sent) {
+  static Reply streamedJson(@Nullable Object value, Runnable sent) {
     return new Reply(200, JSON, Map.of(), 0, out -> Json.write(value, out), sent);
   }
 

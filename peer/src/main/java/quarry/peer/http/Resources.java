@@ -30,8 +30,13 @@ final class Resources {
             "page.js",
             "api.js",
             "dom.js",
+            "screen.js",
             "campuses.js",
             "jobs.js",
+            "list.js",
+            "job.js",
+            "profile.js",
+            "value.js",
             "tree.js",
             "throughput.js",
             "machine.js")

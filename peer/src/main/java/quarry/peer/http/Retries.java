@@ -2,6 +2,7 @@ package quarry.peer.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.peer.client.Draft;
 import quarry.peer.client.GridClient;
@@ -79,14 +81,25 @@ public final class Retries {
       this.file = file;
     }
 
+    /** The job that was resumed under this key before, if one was. */
+    @Nullable Hash resumed() throws IOException {
+      ByteString id =
+          Files.exists(file)
+              ? FILE.read(file).getSubmission().getBody().getResumes()
+              : ByteString.EMPTY;
+      return id.isEmpty() ? null : Hash.from(id);
+    }
+
     /** What was signed under this key before, if anything was. */
     @Nullable Ticket earlier(Draft draft) throws IOException {
       if (!Files.exists(file)) {
         return null;
       }
       JobRecord record = FILE.read(file);
-      Submission.Body.Builder body = record.getSubmission().getBody().toBuilder();
-      body.clearOwnerKey().clearCreatedMs().clearNonce().clearCommittee();
+      Submission.Body.Builder body = Draft.unsigned(record.getSubmission().getBody());
+      if (draft.body().getLineage().isEmpty()) {
+        body.clearLineage();
+      }
       Ticket ticket = new Ticket(record, draft.chunks());
       if (!body.build().equals(draft.body())) {
         throw new Problem(Problem.Kind.KEY_REUSED, "this Idempotency-Key belongs to another job")

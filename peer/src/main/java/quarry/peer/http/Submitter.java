@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import quarry.model.Hash;
 import quarry.peer.client.Draft;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.GridException;
@@ -39,8 +40,8 @@ final class Submitter implements AutoCloseable {
       throw Problem.busy("this peer is taking other large jobs", QUEUE_LIMIT_S);
     }
     try {
-      Draft draft = packager.prepare(Upload.read(request.exchange().getRequestBody()));
-      return key == null ? send(client.sign(draft)) : sendOnce(draft, key);
+      Upload upload = Upload.read(request.exchange().getRequestBody());
+      return key == null ? send(client.sign(draft(upload))) : sendOnce(upload, key);
     } finally {
       roomBytes.release(bytes);
     }
@@ -51,8 +52,18 @@ final class Submitter implements AutoCloseable {
     packager.close();
   }
 
-  private Ticket sendOnce(Draft draft, String key) throws IOException, InterruptedException {
+  private Draft draft(Upload upload) throws IOException, InterruptedException {
+    return upload.options().draft(upload.code.isEmpty() ? null : packager.prepare(upload), client);
+  }
+
+  private Ticket sendOnce(Upload upload, String key) throws IOException, InterruptedException {
     try (Retries.Claim claim = retries.claim(key)) {
+      Hash resumed = claim.resumed();
+      if (resumed != null && upload.resume != null && !Hash.isHex(upload.resume)) {
+        // The first try's job took over its ancestor's name.
+        upload.resume = resumed.hex();
+      }
+      Draft draft = draft(upload);
       Ticket ticket = claim.earlier(draft);
       if (ticket == null) {
         ticket = client.sign(draft);

@@ -12,8 +12,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
-import quarry.peer.client.Draft;
+import quarry.peer.client.JobOptions;
 import tools.jackson.core.Base64Variants;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -47,8 +48,11 @@ final class Upload {
 
   final SortedMap<String, byte[]> inputs = new TreeMap<>();
   final List<String> args = new ArrayList<>();
-  String name = "";
-  int collusion = Draft.DEFAULT_COLLUSION;
+  @Nullable String resume;
+  private @Nullable String name;
+  private @Nullable Integer collusion;
+  private @Nullable Integer priority;
+  private @Nullable Integer memoryMib;
 
   private Upload() {}
 
@@ -64,9 +68,15 @@ final class Upload {
     } catch (JacksonException e) {
       throw Problem.bad("the body is not the JSON of a job: " + e.getOriginalMessage());
     }
-    require(!upload.code.isEmpty(), "a job needs a file in \"sources\" or in \"jars\"");
+    boolean onlyResumes = upload.resume != null && upload.inputs.isEmpty() && upload.args.isEmpty();
+    require(
+        onlyResumes || !upload.code.isEmpty(), "a job needs a file in \"sources\" or in \"jars\"");
     upload.requireDistinctPaths();
     return upload;
+  }
+
+  JobOptions options() {
+    return new JobOptions(name, collusion, priority, memoryMib, resume);
   }
 
   private void readMember(String key, JsonParser in) {
@@ -75,9 +85,18 @@ final class Upload {
       case "jars" -> readFiles(key, ".jar", code, in);
       case "inputs" -> readFiles(key, "", inputs, in);
       case "args" -> readArgs(in);
-      case "name" -> {
-        require(in.hasToken(JsonToken.VALUE_STRING), "name must be a string");
-        name = in.getString().strip();
+      case "name" -> name = text(key, in);
+      case "resume" -> resume = text(key, in);
+      case "priority" -> {
+        require(in.hasToken(JsonToken.VALUE_NUMBER_INT), "priority must be a whole number");
+        priority = in.getIntValue();
+      }
+      case "memory" -> {
+        try {
+          memoryMib = JobOptions.parseMemoryMib(in.getValueAsString(""));
+        } catch (IllegalArgumentException e) {
+          throw Problem.bad("memory: " + e.getMessage());
+        }
       }
       case "collusion" -> {
         collusion = in.hasToken(JsonToken.VALUE_NUMBER_INT) ? in.getIntValue() : -1;
@@ -87,8 +106,15 @@ final class Upload {
       }
       default ->
           throw Problem.bad(
-              "\"" + key + "\" is none of sources, jars, inputs, args, name and collusion");
+              "\""
+                  + key
+                  + "\" is none of sources, jars, inputs, args, name, collusion, priority, memory and resume");
     }
+  }
+
+  private static String text(String key, JsonParser in) {
+    require(in.hasToken(JsonToken.VALUE_STRING), key + " must be a string");
+    return in.getString();
   }
 
   /** A number keeps its own digits, which the root task's parameter then parses. */

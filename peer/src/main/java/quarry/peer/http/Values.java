@@ -2,9 +2,9 @@ package quarry.peer.http;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.core.keepers.Chain;
 import quarry.model.Malformed;
@@ -29,6 +29,11 @@ final class Values {
     Chain fetch() throws IOException;
   }
 
+  /** Makes a reply's body from a result. */
+  interface Form {
+    @Nullable Object of(Map<String, @Nullable Object> result);
+  }
+
   static boolean isLarge(Chain chain) {
     Outcome outcome = chain.outcome();
     return outcome != null && outcome.getValue().size() > SMALL_BYTES;
@@ -45,28 +50,25 @@ final class Values {
   }
 
   /** Null unless it is this result's turn at once. */
-  @Nullable Reply largeIfFree(Chain chain, UnaryOperator<Object> numbers)
-      throws IOException, InterruptedException {
-    return turn.tryAcquire(0, TimeUnit.SECONDS) ? inTurn(() -> chain, numbers) : null;
+  @Nullable Reply largeIfFree(Chain chain, Form form) throws IOException, InterruptedException {
+    return turn.tryAcquire(0, TimeUnit.SECONDS) ? inTurn(() -> chain, form) : null;
   }
 
   /** The result is fetched when its turn comes, so that those who wait hold no copy. */
-  Reply large(Source source, UnaryOperator<Object> numbers)
-      throws IOException, InterruptedException {
+  Reply large(Source source, Form form) throws IOException, InterruptedException {
     if (!turn.tryAcquire(QUEUE_LIMIT_S, TimeUnit.SECONDS)) {
       throw Problem.busy("this peer is sending other large results", 1);
     }
-    return inTurn(source, numbers);
+    return inTurn(source, form);
   }
 
-  private Reply inTurn(Source source, UnaryOperator<Object> numbers) throws IOException {
+  private Reply inTurn(Source source, Form form) throws IOException {
     try {
       Chain chain = source.fetch();
       if (!chain.hasEnded()) {
         throw new Problem(Problem.Kind.NO_ANSWER, "the job has ended, but its result is late");
       }
-      return Reply.streamedJson(
-          numbers.apply(JobJson.result(chain, Values::decode)), turn::release);
+      return Reply.streamedJson(form.of(JobJson.result(chain, Values::decode)), turn::release);
     } catch (IOException | RuntimeException | StackOverflowError e) {
       turn.release();
       throw e;

@@ -13,7 +13,7 @@ import quarry.peer.Daemon;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Profile;
 
-/** A peer's HTTP API and page. Until the first request it costs a socket and two idle threads. */
+/** A peer's HTTP API and page. Until the first request it costs a socket and a few idle threads. */
 public final class WebServer implements AutoCloseable {
   /** A free port, so that any number of peers can share a machine. */
   public static final Address LOOPBACK = new Address("127.0.0.1", 0);
@@ -36,6 +36,7 @@ public final class WebServer implements AutoCloseable {
   private final Path folder;
   private final Access access;
   private final JobRoutes jobs;
+  private final Thread watcher;
   private final List<Route> routes = new ArrayList<>();
 
   /**
@@ -60,7 +61,7 @@ public final class WebServer implements AutoCloseable {
     InetSocketAddress bound = server.getAddress();
     String host = bound.getAddress().isAnyLocalAddress() ? LOOPBACK.host() : listen.host();
     access = Access.create(new Address(host, bound.getPort()));
-    GridRoutes grid = new GridRoutes(daemon, members);
+    GridRoutes grid = new GridRoutes(daemon, members, new Campuses());
     jobs = new JobRoutes(daemon, member, cache, grid);
     routes.addAll(jobs.routes());
     routes.addAll(grid.routes());
@@ -76,6 +77,7 @@ public final class WebServer implements AutoCloseable {
       server.stop(0);
       throw e;
     }
+    watcher = Thread.startVirtualThread(grid::watchCampuses);
   }
 
   public Access access() {
@@ -89,6 +91,7 @@ public final class WebServer implements AutoCloseable {
   @Override
   public void close() {
     server.stop(0);
+    watcher.interrupt();
     jobs.close();
     // If these stay, as after a crash, they name a token that opens nothing.
     folder.resolve(Access.URL_FILE_NAME).toFile().delete();

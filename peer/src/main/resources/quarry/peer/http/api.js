@@ -14,20 +14,18 @@ function takeToken() {
 takeToken();
 addEventListener("hashchange", takeToken);
 
-export async function call(path, method = "GET") {
+/** A successful reply, with its body still to be read. */
+export async function request(path, method = "GET", signal = AbortSignal.timeout(PATIENCE_MS)) {
   const token = sessionStorage.getItem("token");
   if (!/^\w+$/.test(token ?? "")) throw new Error(NO_TOKEN);
   let response;
   try {
-    response = await fetch(`v1/${path}`, {
-      method,
-      headers: { Authorization: `Bearer ${token}` },
-      signal: AbortSignal.timeout(PATIENCE_MS),
-    });
+    response = await fetch(`v1/${path}`, { method, headers: { Authorization: `Bearer ${token}` }, signal });
   } catch {
-    throw new Error("The peer does not answer, so this is what it last said. “quarry page” gives its link.");
+    throw new Error("The peer does not answer. If it has restarted, “quarry page” gives its new link.");
   }
-  const body = await response.json();
-  if (!response.ok) throw new Error(response.status === 401 ? NO_TOKEN : body.message);
-  return body;
+  if (!response.ok) throw new Error(response.status === 401 ? NO_TOKEN : (await response.json()).message);
+  return response;
 }
+
+export const call = async (path, method) => (await request(path, method)).json();

@@ -1,7 +1,8 @@
 // The grid by campus, the liars, and the search for a peer. Their size does not grow with the grid's.
 
 import { call } from "./api.js";
-import { byId, clip, count, html, moment, note, show, whole } from "./dom.js";
+import { byId, clip, count, html, moment, note, whole } from "./dom.js";
+import { show } from "./screen.js";
 
 const MAX_DOTS = 50;
 const MAX_CAMPUSES = 60;
@@ -41,6 +42,15 @@ function drawCampus(campus, scale, isSmall) {
   );
 }
 
+function drawLost(campus) {
+  return html(
+    "div",
+    { class: "campus lost" },
+    html("p", {}, clip(campus.name), html("b", {}, "lost")),
+    note(`Last seen ${moment(campus.last_seen)}; it had up to ${count(campus.most_peers, "peer")}`),
+  );
+}
+
 function drawLiar(liar) {
   const owner = html("b", { class: "clip", title: `Proof ${liar.proof}` }, liar.owner);
   return html("div", { class: "row" }, owner, clip(liar.campus, "note"), note(moment(liar.caught)));
@@ -52,10 +62,12 @@ export function showGrid(grid) {
   const left = grid.campuses.length - MAX_CAMPUSES;
   show("grid-name", grid.name);
   show("peer-count", whole(grid.peers));
-  show("campus-count", `on ${count(grid.campuses.length, "campus", "campuses")}`);
+  const lost = grid.lost_campuses.length ? `; ${whole(grid.lost_campuses.length)} lost` : "";
+  show("campus-count", `on ${count(grid.campuses.length, "campus", "campuses")}${lost}`);
   show("liar-count", whole(grid.liars_caught));
   show("dot-scale", `a dot is ${count(scale, "peer")}; red lied`);
-  show("campuses", grid.campuses, (campuses) => [
+  show("campuses", [grid.campuses, grid.lost_campuses], ([campuses, lostOnes]) => [
+    ...lostOnes.slice(0, MAX_CAMPUSES).map(drawLost),
     ...campuses.slice(0, MAX_CAMPUSES).map((campus) => drawCampus(campus, scale, largest <= 12)),
     left > 0 && note(`and ${whole(left)} more`),
   ]);

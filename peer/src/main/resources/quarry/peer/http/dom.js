@@ -3,7 +3,6 @@
 const SVG = "http://www.w3.org/2000/svg";
 const WHOLE = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
 const SHORT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
-const shown = new Map();
 
 function fill(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
@@ -11,7 +10,7 @@ function fill(element, attributes, children) {
       // The content security policy refuses style attributes, but not the object model.
       Object.entries(value).forEach(([property, it]) => element.style.setProperty(property, it));
     } else if (name === "onclick") {
-      element.addEventListener("click", value);
+      element.onclick = value;
     } else {
       element.setAttribute(name, value);
     }
@@ -28,16 +27,12 @@ export const svg = (tag, attributes, ...children) =>
 
 export const byId = (id) => document.getElementById(id);
 
-/** Redraws only when the data has changed, which keeps focus and selected text. */
-export function show(id, data, draw = (text) => text) {
-  const signature = JSON.stringify(data);
-  if (shown.get(id) !== signature) {
-    shown.set(id, signature);
-    byId(id).replaceChildren(...[draw(data)].flat().filter(Boolean));
-  }
-}
+export const button = (id, text, onclick, kind = "") =>
+  html("button", { id, type: "button", class: `action ${kind}`, onclick }, text);
 
 export const note = (text) => html("p", { class: "note" }, text);
+export const warning = (text) => html("p", { class: "warning" }, text);
+export const failure = (text) => html("p", { class: "failure", role: "alert" }, text);
 export const clip = (text, kind = "") => html("span", { class: `clip ${kind}`, title: text }, text);
 export const bar = (share) =>
   html("div", { class: "bar" }, html("i", { style: { width: `${100 * share}%` } }));
@@ -46,7 +41,7 @@ export const facts = (pairs) =>
   html(
     "dl",
     { class: "facts" },
-    pairs.map(([name, value]) => html("div", {}, html("dt", {}, name), html("dd", {}, value))),
+    pairs.filter(Boolean).map(([name, value]) => html("div", {}, html("dt", {}, name), html("dd", {}, value))),
   );
 
 export const whole = (number) => WHOLE.format(number);
@@ -56,8 +51,9 @@ export const count = (number, noun, plural = `${noun}s`) =>
   `${whole(number)} ${number === 1 ? noun : plural}`;
 
 export function duration(seconds) {
+  if (seconds < 0.9995) return seconds > 0 ? `${SHORT.format(1000 * seconds)} ms` : "0 s";
   if (seconds < 120) return `${seconds < 10 ? seconds.toFixed(1) : whole(seconds)} s`;
-  return seconds < 7200 ? `${whole(seconds / 60)} min` : `${whole(seconds / 3600)} h`;
+  return seconds < 7200 ? `${whole(seconds / 60)} min` : `${SHORT.format(seconds / 3600)} h`;
 }
 
 export const moment = (iso) =>

@@ -1,126 +1,100 @@
-// The member's jobs: the list, the chosen one in detail, and the totals over those that run.
+// What the page knows of the member's jobs, which one is chosen, and the totals over those that run.
 
 import { call } from "./api.js";
-import { bar, byId, clip, count, duration, facts, html, moment, note, percent, show, whole } from "./dom.js";
+import { byId, count, whole } from "./dom.js";
+import { showJob } from "./job.js";
+import { showList, startList } from "./list.js";
+import { show } from "./screen.js";
 import { recordJobs } from "./throughput.js";
-import { drawTree } from "./tree.js";
 
-const MAX_LISTED = 200;
+const PAGE_SIZE = 10000;
 
-/** Each status costs the grid a question to the job's keepers. */
-const MAX_FOLLOWED = 8;
+/** Each status costs the grid a question to the job's keepers, so many jobs take turns. */
+const ASKED_AT_ONCE = 8;
 
-const statuses = new Map();
-const recoveries = new Map();
-let listing = null;
-let chosenId = null;
-let isUsersChoice = false;
+/** By ID: the latest status, why the latest question failed, and the most recoveries reported. */
+const known = new Map();
+let jobs = null;
+let chosenId = sessionStorage.getItem("job");
 let recovered = 0;
 
-const stateOf = (job) => (job.state === "running" ? (statuses.get(job.id)?.state ?? job.state) : job.state);
-const running = () => listing.jobs.filter((job) => stateOf(job) === "running");
+const stateOf = (job) => (job.state === "running" ? (known.get(job.id)?.status?.state ?? job.state) : job.state);
+const running = () => jobs.filter((job) => stateOf(job) === "running");
+const progressOf = (job) => known.get(job.id)?.status?.progress;
 
 /** Other people's machines read the whole list for each request, so a long one is asked for seldom. */
-export const listPeriodMs = () => 2000 + 10 * (listing?.total ?? 0);
+export const listPeriodMs = () => 2000 + 10 * (jobs?.length ?? 0);
 
 export async function refreshList() {
-  const isFirst = listing === null;
-  listing = await call(`jobs?limit=${MAX_LISTED}`);
-  const listed = new Set(listing.jobs.map((job) => job.id));
-  for (const known of [statuses, recoveries]) {
-    [...known.keys()].filter((id) => !listed.has(id)).forEach((id) => known.delete(id));
+  const listed = new Map();
+  for (let offset = 0, total = 1; offset < total; offset += PAGE_SIZE) {
+    const page = await call(`jobs?offset=${offset}&limit=${PAGE_SIZE}`);
+    page.jobs.forEach((job) => listed.set(job.id, job));
+    total = page.total;
   }
-  const isStale = !isUsersChoice && !running().some((job) => job.id === chosenId);
-  if (isStale || !listed.has(chosenId)) chosenId = (running()[0] ?? listing.jobs[0])?.id ?? null;
+  const isFirst = jobs === null;
+  jobs = [...listed.values()];
+  [...known.keys()].filter((id) => !listed.has(id) && id !== chosenId).forEach((id) => known.delete(id));
+  // From then on only the user changes the choice, whatever becomes of the job.
+  if (!listed.has(chosenId) && !known.has(chosenId)) remember((running()[0] ?? jobs[0])?.id ?? "");
   draw();
   if (isFirst) await refreshStatuses();
 }
 
 export async function refreshStatuses() {
-  if (listing === null) return;
-  const ids = new Set(running().slice(0, MAX_FOLLOWED).map((job) => job.id));
-  if (chosenId && (statuses.get(chosenId)?.state ?? "running") === "running") ids.add(chosenId);
-  const answers = await Promise.allSettled([...ids].map(refreshStatus));
-  recordJobs(answers.map((answer) => answer.value).filter((status) => status?.progress));
-  draw();
-  const failed = answers.find((answer) => answer.status === "rejected");
-  if (failed) throw failed.reason;
+  if (jobs === null) return;
+  const askedMs = (job) => known.get(job.id)?.askedMs ?? 0;
+  const longestUnasked = running().sort((a, b) => askedMs(a) - askedMs(b));
+  const ids = new Set(longestUnasked.slice(0, ASKED_AT_ONCE).map((job) => job.id));
+  if (chosenId) ids.add(chosenId);
+  await Promise.all([...ids].map(refreshStatus));
+  recordJobs(running().filter(progressOf).map((job) => known.get(job.id).status));
 }
 
 async function refreshStatus(id) {
-  const status = await call(`jobs/${id}`);
-  statuses.set(id, status);
-  // A count can fall when the part that reported it is lost, and goes when the job ends.
-  const before = recoveries.get(id) ?? 0;
-  recoveries.set(id, Math.max(before, status.progress?.recoveries ?? 0));
-  recovered += recoveries.get(id) - before;
-  return status;
+  if (!known.has(id)) known.set(id, { status: null, trouble: "", recoveries: 0 });
+  const entry = known.get(id);
+  const hasEnded = () => entry.status && entry.status.state !== "running";
+  if (hasEnded()) return;
+  entry.askedMs = Date.now();
+  try {
+    const status = await call(`jobs/${id}`);
+    // Answers can overtake each other.
+    if (!hasEnded()) entry.status = status;
+    entry.trouble = "";
+    // A count can fall when the part that reported it is lost, and goes when the job ends.
+    const more = Math.max(0, (status.progress?.recoveries ?? 0) - entry.recoveries);
+    entry.recoveries += more;
+    recovered += more;
+  } catch (error) {
+    entry.trouble = error.message;
+  }
+  draw();
 }
 
-async function choose(id) {
+function remember(id) {
   chosenId = id;
-  isUsersChoice = true;
+  sessionStorage.setItem("job", id);
+}
+
+function choose(id) {
+  remember(id);
   draw();
-  byId(`job-${id}`).focus();
-  await refreshStatus(id).catch((error) => show("job", error.message, note));
-  draw();
+  byId("job-heading").scrollIntoView({ block: "nearest" });
+  refreshStatus(id);
 }
 
 function draw() {
-  const followed = running().slice(0, MAX_FOLLOWED);
-  const tasks = followed.reduce((sum, job) => sum + (statuses.get(job.id)?.progress?.running ?? 0), 0);
-  const all = count(running().length, "running job");
-  show("running-count", whole(tasks));
-  show("job-count", followed.length < running().length ? `in ${followed.length} of ${all}` : `in ${all}`);
+  if (jobs === null) return;
+  const all = running();
+  const heard = all.filter(progressOf);
+  const text = count(all.length, "running job");
+  show("running-count", whole(heard.reduce((sum, job) => sum + progressOf(job).running, 0)));
+  show("job-count", heard.length < all.length ? `in ${whole(heard.length)} of ${text}` : `in ${text}`);
   show("recovery-count", whole(recovered));
-  show("jobs-note", listing.total > MAX_LISTED ? `the latest ${MAX_LISTED} of ${whole(listing.total)}` : "");
-  show("jobs", [listing.jobs.map((job) => ({ ...job, state: stateOf(job) })), chosenId], ([jobs]) =>
-    jobs.length ? jobs.map(drawRow) : note("No jobs yet. Try: quarry submit examples/Queens.java -- 15"),
-  );
-  show("job", statuses.get(chosenId) ?? null, (status) => status && drawJob(status));
+  showList(jobs.map((job) => ({ ...job, state: stateOf(job) })), chosenId);
+  const { status, trouble } = known.get(chosenId) ?? {};
+  showJob(status ?? jobs.find((job) => job.id === chosenId), trouble, () => refreshStatus(chosenId));
 }
 
-function drawRow(job) {
-  return html(
-    "button",
-    { id: `job-${job.id}`, class: "job-row", "aria-pressed": job.id === chosenId, onclick: () => choose(job.id) },
-    html("span", { class: `badge ${job.state}` }, job.state),
-    html("b", { class: "clip" }, job.name || "unnamed"),
-    clip(job.title, "note"),
-    html("code", { class: "note" }, job.id.slice(0, 8)),
-    html("span", { class: "note" }, moment(job.submitted)),
-  );
-}
-
-function drawJob(status) {
-  const heading = html("h3", { class: "clip", title: status.title }, status.title);
-  if (status.state === "cancelled") return [heading, note("Its owner cancelled it.")];
-  if (status.state === "running") return [heading, ...drawProgress(status)];
-  const assurance =
-    status.assurance === "certified"
-      ? `Certified: right unless ${status.collusion + 1} owners agreed on a lie.`
-      : "Audited, not certified.";
-  const outcome = status.preview ?? [status.error, ...status.path].join("\n  in ");
-  return [heading, html("pre", { class: status.state }, outcome), note(assurance)];
-}
-
-function drawProgress(status) {
-  const progress = status.progress;
-  const isMeasured = "fraction_done" in progress;
-  return [
-    facts([
-      ...(isMeasured ? [["Work done", percent(progress.fraction_done)]] : []),
-      ["Tasks done", whole(progress.tasks_done)],
-      ["Running", whole(progress.running)],
-      ["Ready", whole(progress.ready)],
-      ["Waiting", whole(progress.waiting)],
-      ["CPU time", duration(progress.cpu_s)],
-      ["Checking", percent(progress.check_cost)],
-      ["Rework", percent(progress.rework)],
-      ["Last progress", `${duration(progress.since_progress_s)} ago`],
-    ]),
-    isMeasured && bar(progress.fraction_done),
-    progress.wait_reason && html("p", { class: "warning" }, progress.wait_reason),
-    ...drawTree(status),
-  ];
-}
+startList(choose, draw);

@@ -2,9 +2,10 @@
 
 import { call } from "./api.js";
 import { findPeers, showGrid } from "./campuses.js";
-import { byId, show } from "./dom.js";
+import { byId } from "./dom.js";
 import { listPeriodMs, refreshList, refreshStatuses } from "./jobs.js";
 import { showMachine, togglePause } from "./machine.js";
+import { field, show } from "./screen.js";
 
 const troubles = new Map();
 
@@ -16,7 +17,7 @@ async function attempt(action) {
     troubles.set(action, error.message);
   }
   const [trouble] = troubles.values();
-  show("trouble", trouble ?? "");
+  show("trouble", trouble ? `This page is not up to date. ${trouble}` : "");
   byId("trouble").hidden = !trouble;
   show("link", trouble ? "not live" : "live");
   byId("link").classList.toggle("failed", Boolean(trouble));
@@ -27,16 +28,9 @@ async function every(periodMs, action) {
   setTimeout(every, periodMs(), periodMs, action);
 }
 
-function on(id, event, action) {
-  byId(id).addEventListener(event, async () => {
-    await attempt(action);
-    // Nothing tries this again, so the next poll may clear its message.
-    troubles.delete(action);
-  });
-}
-
-on("pause", "click", togglePause);
-on("search", "input", findPeers);
+byId("pause").addEventListener("click", togglePause);
+field("search", () => attempt(findPeers));
+every(() => 2000, findPeers);
 every(() => 2000, async () => showGrid(await call("grid")));
 every(() => 1000, async () => showMachine(await call("machine")));
 every(listPeriodMs, refreshList);

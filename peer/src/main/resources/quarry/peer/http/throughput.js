@@ -1,6 +1,7 @@
 // Throughput over time. No peer collects this, so the page works it out from the counts it polls.
 
-import { byId, duration, short, show, svg } from "./dom.js";
+import { byId, duration, short, svg } from "./dom.js";
+import { show } from "./screen.js";
 
 const SHORTEST_SPAN_MS = 30000;
 const LONGEST_SPAN_MS = 600000;

@@ -88,7 +88,7 @@ export function drawTree(status) {
   place(root, (height - rows * ROW) / 2);
   const keepers = drawBox(root, width, {
     name: "keepers",
-    detail: `${status.keepers_answering} of ${status.keepers} answer`,
+    detail: `${status.keepers_answering === status.keepers ? "all" : `${status.keepers_answering} of`} ${status.keepers} answer`,
     title: "The peers that hold the job and decide its result",
     isBusy: true,
     style: {},

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.jar.Attributes;
@@ -113,6 +114,7 @@ class ApiTest {
     api.get(413, "/v1/jobs/" + tooMany + "/result?wait=120");
     String id = api.save(Map.of("sources", sources, "args", List.of(100_000)));
     assertThat(api.await(id).get("value")).hasSize(100_000);
+    assertThat(api.get(200, "/v1/jobs/" + id + "/value")).hasSize(100_000);
     assertThat(api.await(id).get("value")).hasSize(100_000);
     assertThat(api.get(200, "/v1/jobs/" + id).get("preview").asString()).endsWith(" KiB");
   }
@@ -137,10 +139,45 @@ class ApiTest {
     String path = "/v1/jobs/" + id;
     eventually("a part is lent", () -> api.get(200, path).at("/parts/0/holder").has("owner"));
     api.get(202, path + "/result?wait=0.1");
+    api.get(404, path + "/value");
     try (WebServer other = grid.serve(1)) {
       new Caller(other).post(403, path + "/cancel");
     }
     assertThat(api.post(200, path + "/cancel").get("state").asString()).isEqualTo("cancelled");
+  }
+
+  @Test
+  void aCancelledJobResumesWithOrWithoutItsFiles() throws IOException {
+    Map<String, Object> job = new HashMap<>(job("Tree", "long", "binary", 100_000, 20));
+    job.putAll(Map.of("priority", -3, "memory", "0.25 GB"));
+    String first = api.save(job);
+    assertThat(api.submit(422, Map.of("resume", first)).toString()).contains("still running");
+    api.post(200, "/v1/jobs/" + first + "/cancel");
+    String second = api.save(Map.of("resume", "long", "priority", 0), KEY, "resumed");
+    for (String same : List.of("long", first)) {
+      assertThat(api.save(Map.of("resume", same, "priority", 0), KEY, "resumed")).isEqualTo(second);
+    }
+    JsonNode status = api.get(200, "/v1/jobs/" + second);
+    assertThat(List.of("resumes", "name", "priority", "memory_mib"))
+        .map(key -> status.get(key).asString())
+        .containsExactly(first, "long", "0", "256");
+    api.post(200, "/v1/jobs/" + second + "/cancel");
+    job.put("resume", second);
+    api.post(200, "/v1/jobs/" + api.save(job) + "/cancel");
+    job.put("args", List.of("binary", 5, 20));
+    assertThat(api.submit(422, job).toString()).contains("arguments");
+    assertThat(api.submit(400, Map.of("resume", first, "memory", 512)).toString()).contains("512m");
+  }
+
+  @Test
+  void aJobsProfileIsReadWhileItRunsAndAfterItsEnd() throws IOException {
+    String path = "/v1/jobs/" + api.save(job("Tree", "", "binary", 100_000, 20));
+    eventually("work is done", () -> api.get(200, path + "/profile").get("work_s").asDouble() > 1);
+    api.post(200, path + "/cancel");
+    JsonNode ended = api.get(200, path + "/profile");
+    assertThat(ended.get("state").asString()).isEqualTo("cancelled");
+    assertThat(ended.get("work_s").asDouble()).isPositive();
+    assertThat(api.get(200, path + "/profile")).isEqualTo(ended);
   }
 
   @Test

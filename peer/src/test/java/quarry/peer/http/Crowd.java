@@ -23,7 +23,10 @@ final class Crowd {
 
   /** It answers only the questions that the API asks. */
   static Members of(int size) {
-    List<Member> all = IntStream.range(0, size).mapToObj(Crowd::member).toList();
+    return of(IntStream.range(0, size).mapToObj(Crowd::member).toList());
+  }
+
+  static Members of(List<Member> all) {
     Map<String, Integer> sizes =
         all.stream()
             .collect(
@@ -37,7 +40,7 @@ final class Crowd {
                   case "all" -> all;
                   case "campuses" -> List.copyOf(sizes.keySet());
                   case "sizeOf" -> sizes.get((String) args[0]);
-                  case "find" -> all.get(Math.floorMod(args[0].hashCode(), size));
+                  case "find" -> all.get(Math.floorMod(args[0].hashCode(), all.size()));
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
   }

@@ -25,6 +25,7 @@ final class Description {
                 .getValue()
                 .path("parameters")
                 .valueStream()
+                .map(Description::follow)
                 .filter(parameter -> parameter.get("in").asString().equals("query"))
                 .map(parameter -> parameter.get("name").asString())
                 .toList();

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -20,11 +22,13 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
-import org.openqa.selenium.Dimension;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
+import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogType;
 import quarry.core.members.Members;
 import quarry.peer.Daemon;
@@ -39,7 +43,10 @@ class PageTest {
   @TempDir static Path folder;
   private static SmallGrid grid;
   private static WebServer server;
+  private static Caller api;
   private static ChromeDriver browser;
+  private static Members everyone;
+  private static volatile Members crowd;
 
   static boolean hasBrowser() {
     return DRIVER.canExecute();
@@ -49,8 +56,10 @@ class PageTest {
   static void start() throws IOException {
     grid = new SmallGrid(folder);
     Daemon daemon = grid.daemons.getFirst();
-    Members crowd = Crowd.of(30_000);
+    everyone = Crowd.of(30_000);
+    crowd = everyone;
     server = new WebServer(daemon, daemon.profile(), WebServer.LOOPBACK, grid.cache, _ -> crowd);
+    api = new Caller(server);
     ChromeOptions options =
         new ChromeOptions()
             .setBinary("/usr/bin/chromium")
@@ -63,6 +72,7 @@ class PageTest {
                 "--disable-component-update",
                 "--no-proxy-server",
                 "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+    options.setExperimentalOption("prefs", Map.of("download.default_directory", folder.toString()));
     ChromeDriverService.Builder driver =
         new ChromeDriverService.Builder().usingDriverExecutable(DRIVER);
     browser = new ChromeDriver(driver.build(), options);
@@ -77,8 +87,13 @@ class PageTest {
 
   @BeforeEach
   void open() {
-    browser.manage().window().setSize(new Dimension(1400, 1250));
-    browser.get("about:blank");
+    crowd = everyone;
+    // The page remembers its choices for as long as its tab lasts.
+    String last = browser.getWindowHandle();
+    String fresh = browser.switchTo().newWindow(WindowType.TAB).getWindowHandle();
+    browser.switchTo().window(last).close();
+    browser.switchTo().window(fresh);
+    resize(1400, 1250);
     browser.get(server.access().page());
     await("#peer-count", "30,000");
   }
@@ -92,10 +107,10 @@ class PageTest {
 
   @Test
   void jobsAreLiveAndNamesStayText() throws IOException {
-    Caller api = new Caller(server);
     String small = api.save(job("Fib", "small", 20));
     String large = api.save(job("Tree", MARKUP, "binary", 100_000, 20));
-    await("#jobs", MARKUP);
+    choose(large);
+    await("#job-heading", MARKUP);
     await("#job .tree", "depth 0");
     eventually("a rate", () -> text("#rate").matches("[1-9].*"));
     browser.findElement(By.id("search")).sendKeys("<img");
@@ -103,12 +118,128 @@ class PageTest {
     assertThat(text("#campuses")).contains(MARKUP);
     assertThat(browser.findElements(By.cssSelector("main img"))).isEmpty();
     assertThat(browser.findElements(By.cssSelector("*"))).hasSizeLessThan(MAX_ELEMENTS);
+    await("#job .tree", "all 3 answer");
+    await("#profile", "Computed (span)");
     api.post(200, "/v1/jobs/" + large + "/cancel");
-    await("#jobs", "cancelled");
+    await("#job-" + large, "cancelled");
     api.await(small);
     await("#job-" + small, "done");
-    browser.findElement(By.id("job-" + small)).click();
+    choose(small);
     await("#job pre", "6765");
+  }
+
+  @Test
+  void aJobIsCancelledByKeyboardAndStaysOnShow() throws IOException {
+    String id = api.save(job("Tree", "watched", "binary", 100_000, 20));
+    String newer = api.save(job("Tree", "newer", "binary", 100_000, 20));
+    await("#job-" + id, "watched");
+    choose(newer);
+    press(Keys.ARROW_DOWN, Keys.ENTER);
+    await("#job-heading", "watched");
+    await("#job", "Tasks done");
+    assertThat(text("#job-id")).isEqualTo(id);
+    press(Keys.TAB);
+    browser.executeScript("getSelection().selectAllChildren(document.getElementById('job-id'))");
+    String before = text("#job .facts");
+    eventually("an update", () -> !text("#job .facts").equals(before));
+    assertThat(browser.executeScript("return String(getSelection())")).isEqualTo(id);
+    assertThat(focused()).isEqualTo("cancel");
+
+    browser.navigate().refresh();
+    eventually("the focus is back", () -> focused().equals("cancel"));
+    press(Keys.ENTER, Keys.ENTER);
+    assertThat(focused()).as("a second Enter keeps the job").isEqualTo("cancel");
+    api.get(202, "/v1/jobs/" + id + "/result");
+    press(Keys.ENTER);
+    click("cancel-yes");
+    await("#job-" + id, "cancelled");
+    assertThat(api.await(id).get("state").asString()).isEqualTo("cancelled");
+    api.post(200, "/v1/jobs/" + newer + "/cancel");
+    await("#job-" + newer, "cancelled");
+    assertThat(text("#job")).contains("watched", "--resume");
+    assertThat(focused()).isEqualTo("job-heading");
+  }
+
+  @Test
+  void aLongValueIsReadAndDownloadedWithAllItsDigits() throws IOException {
+    String source =
+        """
+        import quarry.api.*;
+        public record Longs(int n) implements Task<long[]> {
+          public Step<long[]> run() {
+            return Step.done(java.util.stream.LongStream.range(0, n).map(i -> Long.MAX_VALUE - i).toArray());
+          }
+        }
+        """;
+    for (int n : List.of(100, 50_000)) {
+      String id = api.save(Map.of("sources", Map.of("Longs.java", source), "args", List.of(n)));
+      String value = api.await(id).get("value").toString();
+      choose(id);
+      await("#detail-" + id, "Read it");
+      click("read");
+      await("#value", value.substring(0, Math.min(value.length(), 200_000)).replace(",", ", "));
+      assertThat(text("#job").contains("its first 200,000 characters")).isEqualTo(n > 100);
+      click("download");
+      Path file = folder.resolve("quarry-" + id.substring(0, 10) + ".json");
+      eventually("the download", () -> file.toFile().length() >= value.length());
+      assertThat(Files.readString(file).strip()).isEqualTo(value);
+    }
+  }
+
+  @Test
+  void anOldRunningJobLeadsALongListWhoseNamesCanBeToldApartOnAPhone() throws IOException {
+    String old = api.save(job("Tree", "the old one", "binary", 100_000, 20));
+    // Only the list is padded: to run so many jobs would take minutes.
+    intercept(
+        "v1/jobs?",
+        """
+        const list = await (await reply()).json();
+        list.jobs.unshift(...Array.from({ length: 300 }, (_, i) => ({
+          id: `${i}`.padStart(64, "f"), state: "done", submitted: new Date().toISOString(), title: "Fib[n=3]",
+          name: `sweep_over_the_damping_constant_with_the_second_mesh_and_seed_${i}` })));
+        return Response.json(list);
+        """);
+    resize(360, 1700);
+    await("#jobs", "seed_7");
+    assertThat(text("#jobs > :first-child")).contains("the old one");
+    await("#job-count", "in 1 running job");
+    choose(old);
+    await("#job .tree", "depth 0");
+    browser.findElement(By.id("job-search")).sendKeys("MESH seed_29");
+    await("#jobs-note", "11 of");
+    assertThat(text("#jobs")).contains("seed_299");
+    assertThat(overflowing()).isEmpty();
+    api.post(200, "/v1/jobs/" + old + "/cancel");
+  }
+
+  @Test
+  void aLostCampusLeavesATraceAndItsPeersLeaveTheSearch() {
+    browser.findElement(By.id("search")).sendKeys("member");
+    await("#found", "29,999 peers found");
+    crowd =
+        Crowd.of(
+            everyone.all().stream()
+                .filter(it -> !it.identity().campus().equals("campus 3"))
+                .toList());
+    await("#found", "%,d peers found".formatted(crowd.all().size() - 1));
+    browser.navigate().refresh();
+    await("#campus-count", "on 11 campuses; 1 lost");
+    assertThat(text(".lost"))
+        .contains("campus 3", "%,d peers".formatted(everyone.sizeOf("campus 3")));
+    await("#found", "peers found");
+  }
+
+  @Test
+  void aFailedPauseStaysOnShow() {
+    intercept(
+        "v1/machine/pause", "return Response.json({ message: 'disk full' }, { status: 500 });");
+    await("#machine", "owner0");
+    click("pause");
+    await("#pause-trouble", "Could not pause. disk full");
+    browser.executeScript("window.polls = 0");
+    intercept("v1/grid", "polls++; return reply();");
+    eventually("two more polls", () -> (Long) browser.executeScript("return polls") >= 2);
+    assertThat(text("#pause-trouble")).contains("disk full");
   }
 
   @Test
@@ -122,7 +253,7 @@ class PageTest {
               cpu_s: 1e6 / (level ? 3 ** level * i : 1), parts: parts(level + 1) }));
             import("./tree.js").then(({ drawTree }) => {
               const status = { keepers: 8, keepers_answering: 8, progress: { cpu_s: 1e6 }, parts: parts(0) };
-              document.getElementById("job").after(...drawTree(status));
+              document.getElementById("jobs").after(...drawTree(status));
               const boxes = [...document.querySelectorAll(".tree g")].map((it) => it.getBoundingClientRect());
               const meet = (a, b) => a !== b && a.left < b.right && b.left < a.right && a.top < b.bottom && b.top < a.bottom;
               arguments[0](boxes.filter((a) => boxes.some((b) => meet(a, b))).length);
@@ -134,17 +265,16 @@ class PageTest {
 
   @Test
   void thePauseButtonWorksOnAPhonesScreen() {
-    browser.manage().window().setSize(new Dimension(420, 2000));
+    resize(360, 1700);
     await("#machine", "owner0");
-    browser.findElement(By.id("pause")).click();
+    click("pause");
     await("#machine", "Taking no work");
     assertThat(grid.daemons.getFirst().volunteer().controls().pausedUntil(Instant.now()))
         .isPresent();
     await("#pause", "Resume");
-    browser.findElement(By.id("pause")).click();
+    click("pause");
     await("#machine", "of 1");
-    assertThat(browser.executeScript("return document.documentElement.scrollWidth <= innerWidth"))
-        .isEqualTo(true);
+    assertThat(overflowing()).isEmpty();
   }
 
   @Test
@@ -156,6 +286,52 @@ class PageTest {
     await("#trouble", "quarry page");
   }
 
+  /** A window cannot be as narrow as a phone. */
+  private static void resize(int width, int height) {
+    browser.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
+  }
+
+  /** Answers the page's requests for this path with a script, in which reply() asks the peer. */
+  private static void intercept(String path, String script) {
+    browser.executeScript(
+        """
+        const [real, path] = [fetch, arguments[0]];
+        const answer = async (reply) => { %s };
+        window.fetch = (url, init) => url.startsWith(path) ? answer(() => real(url, init)) : real(url, init);
+        """
+            .formatted(script),
+        path);
+  }
+
+  /** Those of the page, the list and the jobs' names that are wider than their room. */
+  private static List<?> overflowing() {
+    return (List<?>)
+        browser.executeScript(
+            """
+            return [...document.querySelectorAll("html, section, #jobs, .job-name, .job-name b")]
+              .filter((it) => it.scrollWidth > it.clientWidth).map((it) => it.outerHTML.slice(0, 80));
+            """);
+  }
+
+  private static void choose(String job) {
+    await("#job-" + job, job.substring(0, 8));
+    click("job-" + job);
+  }
+
+  private static void click(String id) {
+    browser.findElement(By.id(id)).click();
+  }
+
+  private static void press(Keys... keys) {
+    new Actions(browser).sendKeys(keys).perform();
+  }
+
+  private static String focused() {
+    return (String) browser.executeScript("return document.activeElement.id");
+  }
+
   private static String text(String selector) {
     return (String)
         browser.executeScript(
@@ -163,6 +339,6 @@ class PageTest {
   }
 
   private static void await(String selector, String text) {
-    eventually(selector + " says " + text, () -> text(selector).contains(text));
+    eventually(selector + " says %.80s".formatted(text), () -> text(selector).contains(text));
   }
 }

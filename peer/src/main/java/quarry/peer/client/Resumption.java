@@ -1,0 +1,48 @@
+package quarry.peer.client;
+
+import quarry.core.client.JobStatus;
+import quarry.core.identity.OwnerId;
+import quarry.core.keepers.Chain;
+import quarry.runtime.job.JobPackage;
+import quarry.wire.JobListing;
+import quarry.wire.Submission;
+
+/** Which jobs can be resumed, and what the new job keeps of its ancestor. */
+final class Resumption {
+  private Resumption() {}
+
+  /** The new job's description: all of the ancestor's but what signing fills in. */
+  static Submission.Body of(JobStatus ancestor, OwnerId self) throws GridException.Refused {
+    Chain chain = ancestor.chain();
+    Submission.Body body = chain.job().body();
+    require(chain.job().owner().equals(self), "only its owner can resume a job");
+    require(chain.state() != JobListing.State.DONE, "that job is done: it has its result");
+    require(
+        chain.hasEnded() || ancestor.keepersAnswering() < chain.committee().shape().quorum(),
+        "that job is still running, and its keepers answer; cancel it first to resume it");
+    require(
+        body.getRuntimeVersion() == JobPackage.RUNTIME_VERSION,
+        "that job ran under another release or JDK, whose work this one cannot use; submit it anew");
+    return Draft.unsigned(body).setResumes(chain.id().bytes()).build();
+  }
+
+  /** Task IDs come from these, so with any others no finished work would be found. */
+  static void requireSame(Submission.Body resumed, Submission.Body given)
+      throws GridException.Refused {
+    require(
+        given.getCode().equals(resumed.getCode()),
+        "a resumed job needs the same code; `quarry replay --with` runs a failed task with new code");
+    require(
+        given.getInputsList().equals(resumed.getInputsList()),
+        "a resumed job needs the same inputs, with the same names");
+    require(
+        given.getRoot().equals(resumed.getRoot()),
+        "a resumed job needs the same arguments: " + resumed.getTitle());
+  }
+
+  static void require(boolean holds, String why) throws GridException.Refused {
+    if (!holds) {
+      throw new GridException.Refused(why);
+    }
+  }
+}

@@ -1,0 +1,122 @@
+// The chosen job in detail, and its cancellation.
+
+import { call } from "./api.js";
+import { bar, button, byId, duration, facts, failure, html, moment, note, percent, warning, whole } from "./dom.js";
+import { drawProfile } from "./profile.js";
+import { show } from "./screen.js";
+import { drawTree } from "./tree.js";
+import { drawValue, valueState } from "./value.js";
+
+/** Its step is "", "asked" or "sent". */
+let cancellation = { id: null, step: "", trouble: "" };
+let latest = {};
+
+/** Takes a status, or the job's line in the list until there is one. */
+export function showJob(job, trouble, refresh) {
+  if (job?.id !== cancellation.id) cancellation = { id: job?.id, step: "", trouble: "" };
+  latest = { job, trouble, refresh };
+  redraw();
+}
+
+function redraw() {
+  const { job, trouble } = latest;
+  const hadFocus = byId("job").contains(document.activeElement);
+  byId("job").hidden = !job;
+  show("job", [job, trouble, cancellation, job && valueState(job)], () => job && drawJob(job, trouble));
+  // The button that had it has gone.
+  if (hadFocus && document.activeElement === document.body) byId("job-heading")?.focus({ preventScroll: true });
+}
+
+function drawJob(job, trouble) {
+  const isRunning = job.state === "running";
+  const hasStatus = "collusion" in job;
+  return [
+    html(
+      "div",
+      { id: "job-head" },
+      html("span", { class: `badge ${job.state}` }, job.state),
+      html("h2", { id: "job-heading", tabindex: -1 }, job.name || job.title),
+      isRunning && drawCancel(),
+    ),
+    html(
+      "div",
+      { id: "job-about" },
+      job.name && html("p", {}, job.title),
+      html("p", { class: "note" }, html("code", { id: "job-id" }, job.id), ` · ${settings(job).join(" · ")}`),
+      isRunning && cancellation.trouble && failure(cancellation.trouble),
+      trouble && warning(hasStatus ? `This may be out of date: ${trouble}` : trouble),
+    ),
+    hasStatus && html("div", { id: `detail-${job.id}` }, isRunning ? drawProgress(job) : drawEnd(job)),
+    job.profile && html("div", { id: "profile" }, drawProfile(job.profile)),
+  ];
+}
+
+const settings = (job) =>
+  [
+    `submitted ${moment(job.submitted)}`,
+    job.priority && `priority ${job.priority}`,
+    job.memory_mib && `${whole(job.memory_mib)} MiB for a task`,
+    job.resumes && `resumes ${job.resumes.slice(0, 10)}`,
+  ].filter(Boolean);
+
+function drawCancel() {
+  const go = (step, focus) => () => {
+    Object.assign(cancellation, { step, trouble: "" });
+    redraw();
+    byId(focus).focus();
+  };
+  const controls = {
+    "": [button("cancel", "Cancel job", go("asked", "cancel-no"), "failed")],
+    asked: [button("cancel-yes", "Yes, cancel it", cancel, "failed"), button("cancel-no", "Keep it running", go("", "cancel"))],
+    sent: [note("Cancelling…")],
+  };
+  return html("div", { id: "job-actions", class: "actions" }, controls[cancellation.step]);
+}
+
+async function cancel() {
+  const own = Object.assign(cancellation, { step: "sent" });
+  redraw();
+  try {
+    const { state } = await call(`jobs/${own.id}/cancel`, "POST");
+    if (state === "running") own.trouble = "The keepers have not decided on the cancellation yet.";
+    await latest.refresh();
+  } catch (error) {
+    own.trouble = `The job may not be cancelled. ${error.message}`;
+  }
+  own.step = "";
+  redraw();
+}
+
+function drawEnd(status) {
+  if (status.state === "cancelled") return [html("p", { class: "outcome" }, `It was cancelled. To go on from its finished work: quarry submit --resume ${status.id.slice(0, 10)}`)];
+  const assurance =
+    status.assurance === "certified"
+      ? `Certified: right unless ${status.collusion + 1} owners agreed on a lie.`
+      : "Audited, not certified.";
+  if (status.state === "done") return [...drawValue(status, redraw), note(assurance)];
+  return [
+    html("pre", { class: "failed", tabindex: 0 }, [status.error, ...status.path].join("\n  in ")),
+    note(`${assurance} To run the failed task on this machine: quarry replay ${status.id.slice(0, 10)}`),
+  ];
+}
+
+function drawProgress(status) {
+  const progress = status.progress;
+  const isMeasured = "fraction_done" in progress;
+  return [
+    facts([
+      ["Elapsed", duration(status.elapsed_s)],
+      isMeasured && ["Work done", percent(progress.fraction_done)],
+      "left_s" in progress && ["Time left", `about ${duration(progress.left_s)}`],
+      ["Tasks done", whole(progress.tasks_done)],
+      ["Running", whole(progress.running)],
+      ["Ready", whole(progress.ready)],
+      ["Waiting", whole(progress.waiting)],
+      ["Peers at work", whole(progress.peers_at_work)],
+      ["Last progress", progress.since_progress_s < 1 ? "just now" : `${duration(progress.since_progress_s)} ago`],
+    ]),
+    isMeasured && bar(progress.fraction_done),
+    progress.wait_reason && warning(`Waiting: ${progress.wait_reason}`),
+    html("div", { id: "job-tree" }, drawTree(status)),
+  ];
+}
