@@ -7,9 +7,11 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quarry.cli.Exit;
 import quarry.cli.Output;
+import quarry.cli.Problem;
 import quarry.core.client.JobStatus;
 import quarry.core.job.Job;
 import quarry.core.keepers.Chain;
+import quarry.core.keepers.Retirement;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
 import quarry.peer.client.Json;
@@ -80,6 +82,9 @@ public final class Results {
   }
 
   static Failures.Code download(Job job, GridClient client) throws IOException {
+    if (Retirement.appliesTo(job)) {
+      throw Problem.usage("an older release ran this job; `quarry run` finds its failure again");
+    }
     Map<String, byte[]> inputs = new TreeMap<>();
     for (Blob input : job.body().getInputsList()) {
       inputs.put(input.getName(), client.download(job, input));

@@ -112,7 +112,10 @@ public final class Chain {
             .build());
   }
 
-  /** Throws {@link Malformed} unless it is a certified outcome or the owner's cancellation. */
+  /**
+   * Throws {@link Malformed} unless it is a certified outcome, the owner's cancellation or a due
+   * retirement.
+   */
   void requireEnding(Motion motion) {
     requireEnding(motion, job.electorate());
   }
@@ -127,6 +130,10 @@ public final class Chain {
         motion.getAccount().getSerializedSize() <= MAX_ACCOUNT_BYTES, "an account is too large");
     if (motion.hasOutcome()) {
       Facts.requireRoot(job, electorate, motion.getOutcome(), signatures);
+      return;
+    }
+    if (motion.hasRetirement()) {
+      Malformed.unless(Retirement.appliesTo(job), "the job's runtime is still in use");
       return;
     }
     Malformed.unless(
@@ -194,6 +201,9 @@ public final class Chain {
   /** The value or failure; null while the job runs, and if it was cancelled. */
   public @Nullable Outcome outcome() {
     Motion end = record.getEnd().getMotion();
+    if (end.hasRetirement()) {
+      return Retirement.outcome(job);
+    }
     return end.hasOutcome() ? end.getOutcome().getOutcome() : null;
   }
 

@@ -188,6 +188,10 @@ final class Custody implements Tenure.Holder {
   @Override
   public void started(Chain chain, boolean resumed) {
     Hash id = chain.id();
+    if (Retirement.appliesTo(chain.job())) {
+      context.env().clock().after(0, () -> move(id, Retirement.MOTION));
+      return;
+    }
     running.add(id);
     context
         .roots()
@@ -209,10 +213,14 @@ final class Custody implements Tenure.Holder {
   }
 
   private void certified(Hash id, Fact outcome) {
+    move(id, Motion.newBuilder().setOutcome(outcome).build());
+  }
+
+  private void move(Hash id, Motion motion) {
     Tenure tenure = tenures.get(id);
     try {
       if (tenure != null) {
-        tenure.move(Motion.newBuilder().setOutcome(outcome).build());
+        tenure.move(motion);
       }
     } catch (Malformed e) {
       context.env().monitor().event("keepers_unfit_outcomes", id + ": " + e.getMessage());

@@ -90,7 +90,7 @@ final class Motions implements Agreement.Agenda {
         && (entry.successor() == null || succession.isFair(entry.successor()));
   }
 
-  /** The outcome, else the cancellation, else a successor. */
+  /** The outcome, else the cancellation, else a successor, else the retirement. */
   @Override
   public @Nullable Hash favourite() {
     Hash best = null;

@@ -40,6 +40,7 @@ public final class Statements {
     return switch (motion.getKindCase()) {
       case OUTCOME -> Facts.answer(motion.getOutcome());
       case CANCELLATION -> Hasher.of("cancelled 1").hash();
+      case RETIREMENT -> Hasher.of("retired 1").hash();
       case SUCCESSOR -> seating(motion.getSuccessor());
       case KIND_NOT_SET -> throw new Malformed("a motion is empty");
     };

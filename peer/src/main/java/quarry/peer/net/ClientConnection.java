@@ -54,8 +54,7 @@ public final class ClientConnection implements AutoCloseable {
     SSLSocket tls = secure(tcp, contact.address(), key);
     in = new DataInputStream(new BufferedInputStream(tls.getInputStream()));
     out = tls.getOutputStream();
-    Greeter greeter =
-        new Greeter(profile.identity(), key, profile.trust(), Greeter.Versions.CURRENT);
+    Greeter greeter = new Greeter(profile.identity(), key, profile.trust(), Greeter.VERSION);
     write(greeter.hello(Frame.Hello.Purpose.CLIENT, contact.key()));
     Frame first = read();
     server = greeter.admit(first, tls.getSession(), contact.key());

@@ -19,22 +19,20 @@ import quarry.wire.Signature;
 
 /** Writes this machine's hello, and decides from the other side's who it is and whether to talk. */
 final class Greeter {
-  /** The protocol versions that a release speaks. Two sides use the newest that they share. */
-  record Versions(int oldest, int newest) {
-    static final Versions CURRENT = new Versions(1, 1);
-  }
+  /** The protocol that this release speaks. */
+  static final int VERSION = 2;
 
   private final Identity self;
   private final ByteString binding;
   private final Trust trust;
-  private final Versions versions;
+  private final int version;
   private final long instance = new SecureRandom().nextLong();
 
-  Greeter(Identity self, TlsKey tlsKey, Trust trust, Versions versions) {
+  Greeter(Identity self, TlsKey tlsKey, Trust trust, int version) {
     this.self = self;
     this.binding = tlsKey.binding();
     this.trust = trust;
-    this.versions = versions;
+    this.version = version;
   }
 
   long instance() {
@@ -45,8 +43,8 @@ final class Greeter {
     return Frame.newBuilder()
         .setHello(
             Hello.newBuilder()
-                .setOldestVersion(versions.oldest())
-                .setNewestVersion(versions.newest())
+                .setOldestVersion(version)
+                .setNewestVersion(version)
                 .setCredential(self.credential())
                 .setTlsBinding(binding)
                 .setPurpose(purpose)
@@ -92,17 +90,17 @@ final class Greeter {
   }
 
   private void requireSharedVersion(Hello hello) throws Refused {
-    if (hello.getNewestVersion() < versions.oldest()) {
+    if (hello.getNewestVersion() < version) {
       throw new Refused(
           Code.VERSION,
           "This Quarry speaks protocol %d, and the peer needs %d or newer. Install the latest release; your profile stays valid."
-              .formatted(hello.getNewestVersion(), versions.oldest()));
+              .formatted(hello.getNewestVersion(), version));
     }
-    if (hello.getOldestVersion() > versions.newest()) {
+    if (hello.getOldestVersion() > version) {
       throw new Refused(
           Code.VERSION,
           "The peer speaks only protocol %d, and this Quarry needs %d or newer. Its owner should install the latest release."
-              .formatted(versions.newest(), hello.getOldestVersion()));
+              .formatted(version, hello.getOldestVersion()));
     }
   }
 

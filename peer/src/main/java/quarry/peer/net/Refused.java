@@ -27,7 +27,7 @@ public final class Refused extends IOException {
     boolean aboutThisSide =
         switch (refusal.getCode()) {
           case REVOKED, EXPIRED -> true;
-          case VERSION -> refusal.getOldestVersion() > Greeter.Versions.CURRENT.newest();
+          case VERSION -> refusal.getOldestVersion() > Greeter.VERSION;
           default -> false;
         };
     return new Refused(refusal.getCode(), reason.replaceAll("\\p{C}", " "), aboutThisSide);
@@ -54,7 +54,7 @@ public final class Refused extends IOException {
     return Refusal.newBuilder()
         .setCode(code)
         .setReason(getMessage())
-        .setOldestVersion(Greeter.Versions.CURRENT.oldest())
+        .setOldestVersion(Greeter.VERSION)
         .build();
   }
 }

@@ -34,15 +34,14 @@ public final class TlsNetwork implements Network {
   private final DialBack dialBack;
 
   public TlsNetwork(Host host, TlsKey key, Receiver receiver) throws IOException {
-    this(host, key, receiver, Greeter.Versions.CURRENT);
+    this(host, key, receiver, Greeter.VERSION);
   }
 
-  TlsNetwork(Host host, TlsKey key, Receiver receiver, Greeter.Versions versions)
-      throws IOException {
+  TlsNetwork(Host host, TlsKey key, Receiver receiver, int version) throws IOException {
     this.host = host;
     this.receiver = receiver;
     Outbox.Room room = new Outbox.Room(host.limits().queuedBytes());
-    Greeter greeter = new Greeter(host.signer().identity(), key, host.trust(), versions);
+    Greeter greeter = new Greeter(host.signer().identity(), key, host.trust(), version);
     sockets = new Sockets(key, host.loop(), host.monitor(), room);
     links = new Links(host, sockets, greeter, new Dispatch());
     routes = new Routes(host, links, room, this::addressOf, this::undeliverable);

@@ -3,7 +3,6 @@ package quarry.peer.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static quarry.peer.Eventually.eventually;
-import static quarry.peer.net.Node.text;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -84,19 +83,13 @@ class AdmissionTest extends NodeFixture {
   }
 
   @Test
-  void neighbouringReleasesTalkAndOneTooOldIsToldWhatToDo() throws Exception {
-    versions = new Greeter.Versions(1, 1);
-    Node first = listed("first");
-    versions = new Greeter.Versions(1, 2);
-    Node second = listed("second");
-    versions = new Greeter.Versions(2, 3);
-    Node third = listed("third");
-    first.send(second, "up");
-    assertThat(second.next()).isEqualTo(text(first, "up"));
-    third.send(second, "down");
-    assertThat(second.next()).isEqualTo(text(third, "down"));
-    assertRefused(first.meet(third), Code.VERSION, "Install the latest release");
-    assertRefused(third.meet(first), Code.VERSION, "Its owner should install");
+  void aReleaseThatIsTooOldIsToldWhatToDo() throws Exception {
+    version = 1;
+    Node old = listed("old");
+    version = Greeter.VERSION;
+    Node current = listed("current");
+    assertRefused(old.meet(current), Code.VERSION, "Install the latest release");
+    assertRefused(current.meet(old), Code.VERSION, "Its owner should install");
   }
 
   @Test

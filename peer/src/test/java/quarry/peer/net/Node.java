@@ -45,12 +45,7 @@ final class Node implements Receiver, AutoCloseable {
       (from, message) -> inbox.add(new Received(from.peer(), payload(message)));
   private final Map<PeerId, Member> directory;
 
-  Node(
-      Profile profile,
-      Map<PeerId, Member> directory,
-      Limits limits,
-      Greeter.Versions versions,
-      int port)
+  Node(Profile profile, Map<PeerId, Member> directory, Limits limits, int version, int port)
       throws IOException {
     this.profile = profile;
     this.directory = directory;
@@ -60,7 +55,7 @@ final class Node implements Receiver, AutoCloseable {
             profile.charter(),
             () -> System.currentTimeMillis() + wallShiftMs.get());
     Host host = new Host(profile.signer(), trust, loop, metrics, limits);
-    network = new TlsNetwork(host, profile.tlsKey(), this, versions);
+    network = new TlsNetwork(host, profile.tlsKey(), this, version);
     address = network.bind(new Address("127.0.0.1", port));
     run(network::start);
   }

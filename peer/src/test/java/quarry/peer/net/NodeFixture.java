@@ -24,7 +24,7 @@ abstract class NodeFixture {
   final Map<PeerId, Member> directory = new ConcurrentHashMap<>();
   TestCooperative cooperative;
   Limits limits = new Limits(64, 1024, 256, 1000, 1_000_000, 192 << 20, NEVER_MS);
-  Greeter.Versions versions = Greeter.Versions.CURRENT;
+  int version = Greeter.VERSION;
   private final List<Node> nodes = new ArrayList<>();
 
   @BeforeEach
@@ -52,7 +52,7 @@ abstract class NodeFixture {
   }
 
   Node start(Profile profile, int port) throws IOException {
-    nodes.add(new Node(profile, directory, limits, versions, port));
+    nodes.add(new Node(profile, directory, limits, version, port));
     return nodes.getLast();
   }
 }
