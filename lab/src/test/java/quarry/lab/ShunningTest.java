@@ -41,6 +41,7 @@ class ShunningTest {
       // It would be convicted again at its next lie.
       JavaProcess.kill(liars.getFirst().toHandle());
       String proof = quarry(grid, Exit.OK, "lies").lines().toList().get(1).split(" ", -1)[0];
+      assertThat(quarry(grid, Exit.OK, "lies")).contains("that researcher's jobs");
       String cooperative = dir.resolve("cooperative").toString();
       assertThat(quarry(grid, Exit.USAGE, "lift", "nobody", "--dir", cooperative))
           .contains("no proof");

@@ -13,6 +13,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import quarry.core.identity.Identity;
+import quarry.core.job.Electorate;
 import quarry.core.keepers.Chain;
 import quarry.peer.client.ExportedResult;
 import quarry.peer.client.GridClient;
@@ -26,6 +28,7 @@ import quarry.peer.keys.Profile;
 import quarry.peer.volunteer.Controls;
 import quarry.peer.volunteer.Preferences;
 import quarry.peer.volunteer.Volunteer;
+import quarry.wire.Submission;
 
 /**
  * Opens the files that release 0.1.0 wrote for a cooperative of one, after it ran Fib 10. Never
@@ -54,6 +57,25 @@ class StoredFormatsTest {
         .isEqualTo(joined.identity().owner());
     Invitation renewal = Cooperative.open(folder).invite("member", "north", true, Instant.now());
     assertThat(renewal.member().getOwnerKey()).isEqualTo(old.identity().owner().bytes());
+  }
+
+  @Test
+  void aMemberWhoWasInvitedAgainKeepsTheNewKeyAndHasOneVote() throws IOException {
+    Path stored = FIXTURES.resolveSibling("0.1.0-invited-again");
+    Identity lost = Invitation.read(stored.resolve("lost")).join(folder.resolve("a")).identity();
+    Identity now =
+        Invitation.read(stored.resolve("replacement")).join(folder.resolve("b")).identity();
+    Files.copy(stored.resolve("cooperative.key"), folder.resolve("b/cooperative.key"));
+    Cooperative cooperative = Cooperative.open(folder.resolve("b"));
+    assertThat(cooperative.invite("member", "main", false, Instant.now()).member().getOwnerKey())
+        .isEqualTo(now.owner().bytes());
+
+    Submission.Body.Builder job = Submission.Body.newBuilder();
+    assertThat(Electorate.of(job.build()).count(List.of(lost, now))).isOne();
+    job.setRoll(Electorate.roll(cooperative.charter().getBody()));
+    assertThat(List.of(lost, now))
+        .filteredOn(Electorate.of(job.build())::admits)
+        .containsExactly(now);
   }
 
   @Test

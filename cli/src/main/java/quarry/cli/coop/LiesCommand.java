@@ -16,6 +16,7 @@ import quarry.cli.Table;
 import quarry.cli.Units;
 import quarry.core.facts.Conviction;
 import quarry.core.identity.Identity;
+import quarry.core.identity.Trust;
 import quarry.peer.client.GridClient;
 
 /** {@code quarry lies}. */
@@ -28,19 +29,34 @@ public final class LiesCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (GridClient client = grid.connect(output)) {
       List<Conviction> lies = client.lies();
+      Trust trust = grid.profile(output).trust();
+      lies.forEach(lie -> trust.setCaught(lie.liar().owner(), lie.researcher(), true));
       Table table =
-          new Table().row("PROOF", "MEMBER", "MACHINE", "FOUND", "UNTIL", "CONTRADICTED BY");
+          new Table()
+              .row(
+                  "PROOF",
+                  "MEMBER",
+                  "MACHINE",
+                  "CAUGHT BY",
+                  "SHUNNED IN",
+                  "FOUND",
+                  "UNTIL",
+                  "CONTRADICTED BY");
       for (Conviction lie : lies) {
         table.row(
             lie.id(),
             lie.liar().ownerName(),
             lie.liar().peer(),
+            lie.researcher(),
+            trust.isShunned(lie.liar().owner()) ? "all jobs" : "that researcher's jobs",
             Units.date(lie.foundMs()),
             Units.date(lie.untilMs()),
             String.join(", ", panel(lie)));
       }
       output.answer(
-          Map.of("lies", lies.stream().map(LiesCommand::json).toList()),
+          Map.of(
+              "lies",
+              lies.stream().map(lie -> json(lie, trust.isShunned(lie.liar().owner()))).toList()),
           lies.isEmpty() ? "Nobody is shunned." : table);
       return Exit.OK;
     }
@@ -50,11 +66,13 @@ public final class LiesCommand implements Callable<Integer> {
     return lie.panel().stream().map(Identity::ownerName).toList();
   }
 
-  private static Map<String, Object> json(Conviction lie) {
+  private static Map<String, Object> json(Conviction lie, boolean confirmed) {
     Map<String, Object> json = new LinkedHashMap<>();
     json.put("id", lie.id().hex());
     json.put("owner", lie.liar().ownerName());
     json.put("peer", lie.liar().peer().key().hex());
+    json.put("researcher", lie.researcher().name());
+    json.put("everywhere", confirmed);
     json.put("task", lie.taskId().hex());
     json.put("panel", panel(lie));
     json.put("found", Instant.ofEpochMilli(lie.foundMs()).toString());

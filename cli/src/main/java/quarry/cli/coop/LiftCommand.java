@@ -12,6 +12,7 @@ import quarry.cli.Exit;
 import quarry.cli.GridOptions;
 import quarry.cli.Output;
 import quarry.cli.Problem;
+import quarry.cli.Units;
 import quarry.core.facts.Conviction;
 import quarry.peer.client.GridClient;
 import quarry.peer.keys.Cooperative;
@@ -22,7 +23,9 @@ import quarry.wire.Charter;
 public final class LiftCommand implements Callable<Integer> {
   private static final int MIN_PREFIX = 6;
 
-  @Parameters(paramLabel = "WHO", description = "A member's name, or a proof from `quarry lies`.")
+  @Parameters(
+      paramLabel = "WHO",
+      description = "A member, for all proofs against them, or one proof from `quarry lies`.")
   private String who;
 
   @Mixin private CooperativeOption folder;
@@ -32,34 +35,43 @@ public final class LiftCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Cooperative cooperative = Cooperative.open(folder.dir);
-    Conviction lie = find();
+    List<Conviction> lies = find();
     Amendments.requireNewestKey(cooperative, grid.profile(output));
-    Charter charter = cooperative.lift(lie.id());
+    Charter charter = cooperative.lift(lies.stream().map(Conviction::id).toList());
     String told =
         Amendments.publish(charter, grid, output, "the lift is signed, but run this again");
-    String name = lie.liar().ownerName();
+    String name = lies.getFirst().liar().ownerName();
     output.answer(
-        Map.of("lifted", lie.id().hex(), "owner", name, "charter", charter.getBody().getSerial()),
-        "Lifted the proof against " + name + ". " + told);
+        Map.of(
+            "lifted", lies.getFirst().id().hex(),
+            "proofs", lies.stream().map(lie -> lie.id().hex()).toList(),
+            "owner", name,
+            "charter", charter.getBody().getSerial()),
+        "Lifted %s against %s. %s".formatted(Units.count(lies.size(), "proof"), name, told));
     return Exit.OK;
   }
 
-  private Conviction find() throws IOException {
+  /** All the proofs against the member who is named, or the one proof that is. */
+  private List<Conviction> find() throws IOException {
     String name = who.strip();
     try (GridClient client = grid.connect(output)) {
+      List<Conviction> lies = client.lies();
+      List<Conviction> against =
+          lies.stream().filter(lie -> lie.liar().ownerName().equals(name)).toList();
+      if (!against.isEmpty()) {
+        return against;
+      }
+      String prefix = name.toLowerCase(Locale.ROOT);
       List<Conviction> named =
-          client.lies().stream()
-              .filter(lie ->
-                  lie.liar().ownerName().equals(name)
-                      || (name.length() >= MIN_PREFIX
-                          && lie.id().hex().startsWith(name.toLowerCase(Locale.ROOT))))
+          lies.stream()
+              .filter(lie -> prefix.length() >= MIN_PREFIX && lie.id().hex().startsWith(prefix))
               .toList();
       if (named.size() != 1) {
         throw Problem.usage(
             "'%s' names %s in force; see `quarry lies`"
                 .formatted(name, named.isEmpty() ? "no proof" : "several proofs"));
       }
-      return named.getFirst();
+      return named;
     }
   }
 }

@@ -14,6 +14,7 @@ import quarry.cli.Exit;
 import quarry.cli.Output;
 import quarry.cli.Problem;
 import quarry.cli.ProfileOption;
+import quarry.core.keepers.Chain;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.peer.client.ExportedResult;
@@ -51,6 +52,7 @@ public final class VerifyCommand implements Callable<Integer> {
       throw invalid(
           "it is from another cooperative; to trust that, pass --root-key " + signedUnder);
     }
+    noteIfCertifiedByKeys(result.chain());
     Map<String, @Nullable Object> object = JobJson.result(result.chain());
     object.put("valid", true);
     object.put("root_key", signedUnder);
@@ -61,6 +63,14 @@ public final class VerifyCommand implements Callable<Integer> {
             .row("Root key", signedUnder)
             .row("Signatures", "valid"));
     return Exit.OK;
+  }
+
+  private void noteIfCertifiedByKeys(Chain chain) {
+    if (!chain.isCertifiedByPeople()) {
+      output.note(
+          "Release 0.1.0 decided this result by counting keys. Too few different members in good"
+              + " standing signed it, so run the job again if you depend on it.");
+    }
   }
 
   private @Nullable String expectedKey() throws IOException {

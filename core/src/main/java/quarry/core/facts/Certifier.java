@@ -67,9 +67,9 @@ public final class Certifier {
   /** Calls a panel on a verified vote that differs from what this peer found. */
   void dispute(Job job, CheckItem item, Fact found, Hash mask, Vote vote) {
     Identity accused = Facts.signerOf(vote);
-    if (disputes < MAX_DISPUTES && !env.trust().isShunned(accused.owner())) {
+    if (disputes < MAX_DISPUTES && !env.trust().shuns(accused.owner(), job.researcher())) {
       disputes++;
-      Question question = new Question(item, found, (_, _) -> {});
+      Question question = new Question(job, item, found, (_, _) -> {});
       question.record(accused, mask, vote);
       start(new Inquiry(this, job, 0, List.of(question), accused));
     }

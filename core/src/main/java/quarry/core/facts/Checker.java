@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import quarry.core.cores.Library;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
+import quarry.core.identity.Person;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Lru;
@@ -86,10 +88,10 @@ public final class Checker implements Cores.Source {
     return waiting;
   }
 
-  /** Gives up the checks of these requesters. */
-  public void abandon(Predicate<OwnerId> requesters) {
+  /** Gives up the checks of these requesters in jobs of these researchers. */
+  public void abandon(BiPredicate<OwnerId, Person> requesters) {
     for (Batch batch : List.copyOf(batches.values())) {
-      if (requesters.test(batch.owner)) {
+      if (requesters.test(batch.owner, batch.job.researcher())) {
         refuse(batch);
       }
     }
@@ -196,7 +198,10 @@ public final class Checker implements Cores.Source {
     int count = request.getEntriesCount();
     Malformed.unless(count > 0 && count <= MAX_ITEMS, "a check has no items, or too many");
     Job job = library.admit(request.getSubmission());
-    if (job == null || bidIsStale(job, request) || !hasRoomFor(from, request.getSerializedSize())) {
+    if (job == null
+        || !job.reliesOn(from, env.trust())
+        || bidIsStale(job, request)
+        || !hasRoomFor(from, request.getSerializedSize())) {
       reply(key, CheckMessage.newBuilder().setRefuse(true));
       return;
     }

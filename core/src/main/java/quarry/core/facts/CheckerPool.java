@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
@@ -29,11 +31,13 @@ final class CheckerPool {
   }
 
   /** Up to {@code count} peers of different owners, none of them excluded. */
-  List<Member> draw(int count, Set<OwnerId> excluded) {
+  List<Member> draw(Job job, int count, Set<OwnerId> excluded) {
     refresh();
     Set<OwnerId> taken = new HashSet<>(excluded);
     List<Member> drawn = new ArrayList<>();
     List<Member> left = new ArrayList<>(pool);
+    Predicate<Member> fit = member -> job.reliesOn(member.identity(), env.trust());
+    left.removeIf(fit.negate());
     while (drawn.size() < count && !left.isEmpty()) {
       Member member = left.remove(env.random().nextInt(left.size()));
       if (taken.add(member.owner())) {
@@ -41,7 +45,8 @@ final class CheckerPool {
       }
     }
     if (drawn.size() < count) {
-      for (Member member : members.sample(count - drawn.size(), m -> !taken.contains(m.owner()))) {
+      for (Member member :
+          members.sample(count - drawn.size(), fit.and(m -> !taken.contains(m.owner())))) {
         if (taken.add(member.owner())) {
           drawn.add(member);
         }

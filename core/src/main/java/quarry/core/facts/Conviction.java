@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import quarry.core.identity.Identity;
+import quarry.core.identity.Person;
 import quarry.core.identity.Trust;
+import quarry.core.job.Electorate;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Incoming;
@@ -16,6 +18,7 @@ import quarry.wire.LieProof;
  * A verified proof of a lie.
  *
  * @param id what the operator names to lift it
+ * @param researcher in whose job it was told
  * @param panel who found another answer on the same basis
  * @param toldMs when the lie was told, which is when its shunning counts from
  * @param proof an encoded {@link LieProof}, in the bytes that the bulletin holds anyway
@@ -23,6 +26,7 @@ import quarry.wire.LieProof;
 public record Conviction(
     Hash id,
     Identity liar,
+    Person researcher,
     Hash taskId,
     List<Identity> panel,
     long toldMs,
@@ -37,24 +41,42 @@ public record Conviction(
     Charter.Body charter = trust.charter().getBody();
     Hash taskId = Hash.from(proof.getTaskId());
     Hash answer = Hash.from(proof.getAnswer());
-    ByteString basis = Facts.basis(proof.getDatedMs(), Hash.from(proof.getItemHash())).bytes();
+    ByteString basis = Facts.hash(proof.getBasis()).bytes();
     Facts.Claim lie = new Facts.Claim(taskId, Hash.from(basis), Hash.from(proof.getLieMask()));
     Identity liar = Facts.voter(lie, proof.getLie(), trust.signatures());
+    Electorate electorate = Electorate.asOf(proof.getBasis().getCreatedMs());
     List<Identity> panel =
         Facts.voters(taskId, answer, proof.getPanelList(), trust.signatures()).stream()
-            .filter(voter -> !trust.isRevoked(voter))
+            .filter(electorate::admits)
             .toList();
     Malformed.unless(
-        panel.stream().map(Identity::person).distinct().count() >= charter.getPanel()
+        isPanel(panel, trust)
             && proof.getPanelList().stream().allMatch(vote -> vote.getBasis().equals(basis))
             && !lie.mask().equals(Facts.mask(answer, liar.peer()))
             && proof.getFoundMs() >= 0,
         "a lie proof proves nothing");
     Hash id = Hasher.of("lie 1").add(taskId).add(lie.mask()).hash();
     // Anyone can change the day of the finding, but the votes cover the date of the question.
-    long toldMs = Math.clamp(proof.getDatedMs(), 0, proof.getFoundMs());
+    long toldMs = Math.clamp(proof.getBasis().getDatedMs(), 0, proof.getFoundMs());
     long untilMs = toldMs + charter.getShunMs();
-    return new Conviction(id, liar, taskId, panel, toldMs, proof.getFoundMs(), untilMs, encoded);
+    Person researcher = new Person(proof.getBasis().getResearcher());
+    return new Conviction(
+        id, liar, researcher, taskId, panel, toldMs, proof.getFoundMs(), untilMs, encoded);
+  }
+
+  /** Whether enough of the panel are left under a later charter. */
+  boolean hasPanel(Trust trust) {
+    return isPanel(panel, trust);
+  }
+
+  /** Today's revocations hold the job's, and let the operator undo what a plot has proven. */
+  private static boolean isPanel(List<Identity> voters, Trust trust) {
+    return voters.stream()
+            .filter(voter -> !trust.isRevoked(voter))
+            .map(Identity::person)
+            .distinct()
+            .count()
+        >= trust.charter().getBody().getPanel();
   }
 
   private static LieProof parse(ByteString encoded) {

@@ -12,6 +12,7 @@ import quarry.core.job.Job;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Malformed;
+import quarry.wire.Basis;
 import quarry.wire.CheckItem;
 import quarry.wire.CheckMessage;
 import quarry.wire.Fact;
@@ -57,18 +58,21 @@ public final class Facts {
         : Hasher.of("outcome 1").add(fact.getOutcome()).hash();
   }
 
-  /** The hash of all that an answer depends on. Bounds only decide whether there is an answer. */
-  public static Hash basis(CheckItem item) {
-    return basis(item.getDatedMs(), itemHash(item));
+  /** All that an answer depends on. Bounds only decide whether there is an answer. */
+  public static Basis basis(Job job, CheckItem item) {
+    Hash itemHash =
+        Hasher.of("item 1").add(item.toBuilder().clearFuel().clearCpuMicros().build()).hash();
+    return Basis.newBuilder()
+        .setResearcher(job.researcher().name())
+        .setCreatedMs(job.body().getCreatedMs())
+        .setDatedMs(item.getDatedMs())
+        .setItemHash(itemHash.bytes())
+        .build();
   }
 
-  /** In two parts, so that a proof of a lie can show the date without the item. */
-  static Hash basis(long datedMs, Hash itemHash) {
-    return Hasher.of("basis 2").add(datedMs).add(itemHash).hash();
-  }
-
-  public static Hash itemHash(CheckItem item) {
-    return Hasher.of("item 1").add(item.toBuilder().clearFuel().clearCpuMicros().build()).hash();
+  /** How a vote names its basis. */
+  public static Hash hash(Basis basis) {
+    return Hasher.of("basis 3").add(basis).hash();
   }
 
   /** The item as a host asks about it now. */
@@ -80,7 +84,8 @@ public final class Facts {
   static Claim claimOf(
       Identity sender, Job job, CheckMessage.Request.Entry entry, Signatures signatures) {
     CheckItem item = entry.getItem();
-    Claim claim = new Claim(job.taskId(item.getTask()), basis(item), Hash.from(entry.getMask()));
+    Claim claim =
+        new Claim(job.taskId(item.getTask()), hash(basis(job, item)), Hash.from(entry.getMask()));
     Malformed.unless(
         voter(claim, entry.getVote(), signatures).peer().equals(sender.peer())
             && entry.getVote().getBasis().equals(claim.basis().bytes()),

@@ -208,8 +208,7 @@ final class Inquiry {
 
   /** Settles the question if its votes allow that; if not, says how many more it needs. */
   private int settleOrCountMissing(Question question, boolean nobodyLeft) {
-    Predicate<Identity> counts =
-        voter -> job.electorate().admits(voter) && !env.trust().isShunned(voter.owner());
+    Predicate<Identity> counts = voter -> job.reliesOn(voter, env.trust());
     Hash leader = question.leader(counts);
     List<Vote> votes = question.support(leader, counts);
     // Each further dissenter calls for one more vote, so that liars who agree seldom make a panel.
@@ -227,7 +226,15 @@ final class Inquiry {
             && (votes.size() > 1 || certifier.isAlone())
             && votes.size() > question.against(leader).size();
     if (votes.size() >= needed || bestPossible) {
-      certifier.lies.expose(question, leader, votes);
+      for (Question.Ballot lie : question.against(leader)) {
+        certifier.lies.expose(
+            Facts.basis(job, question.item),
+            question.taskId,
+            leader,
+            votes,
+            lie.mask(),
+            lie.vote());
+      }
       question.settle(leader, votes);
     } else if (question.unproven >= MAX_UNPROVEN
         || (nobodyLeft && (dispute || question.unproven > 0))) {
@@ -244,7 +251,7 @@ final class Inquiry {
     Set<OwnerId> excluded = new HashSet<>(heard);
     excluded.addAll(tried);
     // A witness signs at once, however busy it is, so it needs no bid.
-    List<Member> witnesses = witnessed ? certifier.pool.draw(1, excluded) : List.of();
+    List<Member> witnesses = witnessed ? certifier.pool.draw(job, 1, excluded) : List.of();
     if (!witnesses.isEmpty()) {
       engage(new Bid(witnesses.getFirst().identity(), 0), nowMs);
       return;
@@ -255,7 +262,7 @@ final class Inquiry {
             .setMicros(micros(open()))
             .setResearcher(job.owner().bytes())
             .setAttainedMicros(attainedMicros);
-    for (Member member : certifier.pool.draw(missing + spare, excluded)) {
+    for (Member member : certifier.pool.draw(job, missing + spare, excluded)) {
       if (!engaged.containsKey(member.peer())) {
         asked.put(member.peer(), member.owner());
         send(member.peer(), CheckMessage.newBuilder().setAsk(ask));

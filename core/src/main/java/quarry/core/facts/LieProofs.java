@@ -2,21 +2,26 @@ package quarry.core.facts;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
+import quarry.core.identity.Person;
 import quarry.core.kernel.Env;
 import quarry.core.members.Bulletins;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Malformed;
+import quarry.wire.Basis;
 import quarry.wire.LieProof;
 import quarry.wire.Vote;
 
-/** Spreads proofs of lies, and shuns their owners until the time is up or the operator lifts it. */
+/**
+ * Spreads proofs of lies, one for each liar and researcher, and tells {@link
+ * quarry.core.identity.Trust} of them until their time is up or the operator lifts them.
+ */
 public final class LieProofs {
   private static final String TOPIC = "lies";
   private static final long REVIEW_EVERY_MS = 5_000;
@@ -26,10 +31,22 @@ public final class LieProofs {
   /** A proof dated further ahead than this would shun for longer than the charter says. */
   private static final long MAX_CLOCK_ERROR_MS = Duration.ofDays(60).toMillis();
 
+  /**
+   * A job that does not repeat yields proofs against anyone, which must not crowd out true ones.
+   */
+  private static final int MAX_PER_RESEARCHER = 1024;
+
+  private record Charge(OwnerId liar, Person researcher) {
+    static Charge of(Conviction conviction) {
+      return new Charge(conviction.liar().owner(), conviction.researcher());
+    }
+  }
+
   private final Env env;
   private final Bulletins bulletins;
-  private final Map<OwnerId, Conviction> convictions = new LinkedHashMap<>();
-  private final Set<Long> shortNames = new HashSet<>();
+  private final Map<Charge, Conviction> convictions = new LinkedHashMap<>();
+  private final Map<Person, Integer> countByResearcher = new HashMap<>();
+  private final Map<Long, OwnerId> byShortName = new HashMap<>();
   private Runnable onShun = () -> {};
   private long latestMs;
   private boolean reviewing;
@@ -40,12 +57,13 @@ public final class LieProofs {
     bulletins.subscribe(TOPIC, this::read);
   }
 
+  /** The listener runs whenever someone is shunned in more jobs than before. */
   public void onShun(Runnable listener) {
     onShun = listener;
   }
 
   boolean shunsAnyone() {
-    return !shortNames.isEmpty();
+    return !convictions.isEmpty();
   }
 
   /** Whether anyone has been newly shunned for a lie that was found in the last so many ms. */
@@ -53,8 +71,12 @@ public final class LieProofs {
     return Math.abs(env.clock().wallMs() - latestMs) < ms;
   }
 
-  boolean shuns(long shortName) {
-    return shortNames.contains(shortName);
+  /**
+   * Whether the owner whose key starts with these eight bytes is shunned in the researcher's jobs.
+   */
+  boolean shuns(long shortName, Person researcher) {
+    OwnerId owner = byShortName.get(shortName);
+    return owner != null && env.trust().shuns(owner, researcher);
   }
 
   /** Those in force. */
@@ -62,23 +84,26 @@ public final class LieProofs {
     return List.copyOf(convictions.values());
   }
 
-  /** Publishes a proof against each voter whom these votes contradict, if they make a panel. */
-  void expose(Question question, Hash answer, List<Vote> votes) {
-    for (Question.Ballot lie : question.against(answer)) {
-      if (votes.size() >= panel() && !env.trust().isShunned(lie.voter().owner())) {
-        LieProof proof =
-            LieProof.newBuilder()
-                .setTaskId(question.taskId.bytes())
-                .setAnswer(answer.bytes())
-                .addAllPanel(votes)
-                .setLieMask(lie.mask().bytes())
-                .setLie(lie.vote())
-                .setFoundMs(env.clock().wallMs())
-                .setDatedMs(question.item.getDatedMs())
-                .setItemHash(Facts.itemHash(question.item).bytes())
-                .build();
-        bulletins.publish(TOPIC, proof.toByteString());
-      }
+  /**
+   * Publishes a proof against a verified vote, if it would be news and the votes for the answer
+   * make a panel. All of them are on this basis, and are of people who may vote in the job.
+   */
+  public void expose(
+      Basis basis, Hash taskId, Hash answer, List<Vote> panel, Hash lieMask, Vote lie) {
+    Identity liar = Facts.signerOf(lie);
+    if (panel.size() >= env.trust().charter().getBody().getPanel()
+        && !env.trust().shuns(liar.owner(), new Person(basis.getResearcher()))) {
+      LieProof proof =
+          LieProof.newBuilder()
+              .setBasis(basis)
+              .setTaskId(taskId.bytes())
+              .setAnswer(answer.bytes())
+              .addAllPanel(panel)
+              .setLieMask(lieMask.bytes())
+              .setLie(lie)
+              .setFoundMs(env.clock().wallMs())
+              .build();
+      bulletins.publish(TOPIC, proof.toByteString());
     }
   }
 
@@ -87,27 +112,43 @@ public final class LieProofs {
     Malformed.unless(
         conviction.foundMs() <= env.clock().wallMs() + MAX_CLOCK_ERROR_MS,
         "a lie proof is dated in the future");
-    OwnerId owner = conviction.liar().owner();
-    Conviction known = convictions.get(owner);
-    Hash subject = Hasher.of("liar 1").add(owner.key()).hash();
+    Charge charge = Charge.of(conviction);
+    Hash subject =
+        Hasher.of("liar 2").add(charge.liar().key()).add(charge.researcher().bytes()).hash();
     if (!isInForce(conviction)) {
       // A lifted proof must leave the board, or it would keep the next one from spreading.
       dropLapsed();
       return new Bulletins.Verdict(subject, rank(conviction), 0);
     }
-    // The same proof as the board keeps, so that one lift is enough for every peer.
-    if (known == null || rank(known) < rank(conviction)) {
-      convictions.put(owner, conviction);
-      if (known == null) {
-        env.trust().setShunned(owner, true);
-        shortNames.add(Provenance.shortName(owner));
-        env.monitor().event("lies_proven", conviction.liar() + ", proof " + conviction.id().hex());
-        latestMs = Math.max(latestMs, Math.min(conviction.foundMs(), env.clock().wallMs()));
-        reviewLater();
-        onShun.run();
+    Conviction known = convictions.get(charge);
+    if (known == null) {
+      if (countByResearcher.getOrDefault(charge.researcher(), 0) >= MAX_PER_RESEARCHER) {
+        return new Bulletins.Verdict(subject, rank(conviction), 0);
       }
+      convict(charge, conviction);
+    } else if (rank(known) < rank(conviction)) {
+      // The same proof as the board keeps, so that one lift is enough for every peer.
+      convictions.put(charge, conviction);
     }
     return new Bulletins.Verdict(subject, rank(conviction), conviction.untilMs());
+  }
+
+  private void convict(Charge charge, Conviction conviction) {
+    boolean news = !env.trust().isShunned(charge.liar());
+    convictions.put(charge, conviction);
+    countByResearcher.merge(charge.researcher(), 1, Integer::sum);
+    byShortName.put(Provenance.shortName(charge.liar()), charge.liar());
+    env.trust().setCaught(charge.liar(), charge.researcher(), true);
+    reviewLater();
+    if (news) {
+      env.monitor()
+          .event(
+              "lies_proven",
+              "%s, in a job of %s, proof %s"
+                  .formatted(conviction.liar(), charge.researcher(), conviction.id().hex()));
+      latestMs = Math.max(latestMs, Math.min(conviction.foundMs(), env.clock().wallMs()));
+      onShun.run();
+    }
   }
 
   /**
@@ -119,12 +160,9 @@ public final class LieProofs {
     return (toldMs - 2 * (toldMs % HOUR_MS)) << 16 | (conviction.id().a() & 0xffff);
   }
 
-  private int panel() {
-    return env.trust().charter().getBody().getPanel();
-  }
-
   private boolean isInForce(Conviction conviction) {
     return conviction.untilMs() > env.clock().wallMs()
+        && conviction.hasPanel(env.trust())
         && !env.trust().charter().getBody().getLiftedList().contains(conviction.id().bytes());
   }
 
@@ -144,9 +182,14 @@ public final class LieProofs {
   private void dropLapsed() {
     for (Conviction conviction : convictions()) {
       if (!isInForce(conviction)) {
-        convictions.remove(conviction.liar().owner());
-        shortNames.remove(Provenance.shortName(conviction.liar().owner()));
-        env.trust().setShunned(conviction.liar().owner(), false);
+        Charge charge = Charge.of(conviction);
+        convictions.remove(charge);
+        countByResearcher.computeIfPresent(
+            charge.researcher(), (_, count) -> count == 1 ? null : count - 1);
+        env.trust().setCaught(charge.liar(), charge.researcher(), false);
+        if (!env.trust().isCaught(charge.liar())) {
+          byShortName.remove(Provenance.shortName(charge.liar()));
+        }
       }
     }
   }

@@ -92,9 +92,10 @@ public final class Provenance {
       return false;
     }
     long nowS = env.clock().wallMs() / 1000;
-    return allShunned(voters(job, fact))
+    return allShunned(job, voters(job, fact))
         || fact.getSourcesList().stream()
-            .anyMatch(source -> source.getUntilS() >= nowS && allShunned(source.getOwnersList()));
+            .anyMatch(
+                source -> source.getUntilS() >= nowS && allShunned(job, source.getOwnersList()));
   }
 
   /** Eight bytes of a key tell the members of one cooperative apart. */
@@ -102,8 +103,9 @@ public final class Provenance {
     return owner.key().a();
   }
 
-  private boolean allShunned(List<Long> owners) {
-    return !owners.isEmpty() && owners.stream().allMatch(lies::shuns);
+  private boolean allShunned(Job job, List<Long> owners) {
+    return !owners.isEmpty()
+        && owners.stream().allMatch(owner -> lies.shuns(owner, job.researcher()));
   }
 
   private static List<Long> voters(Job job, Fact fact) {

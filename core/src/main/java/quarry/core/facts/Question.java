@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.Person;
+import quarry.core.job.Job;
 import quarry.model.Hash;
 import quarry.wire.CheckItem;
 import quarry.wire.Fact;
@@ -50,12 +51,12 @@ public final class Question {
   long checkMicros;
 
   /** {@code own} is this peer's answer, with no votes. */
-  public Question(CheckItem item, Fact own, Listener listener) {
+  public Question(Job job, CheckItem item, Fact own, Listener listener) {
     this.item = item;
     this.own = own;
     this.listener = listener;
     taskId = Hash.from(own.getTaskId());
-    basis = Facts.basis(item);
+    basis = Facts.hash(Facts.basis(job, item));
     ownAnswer = Facts.answer(own);
     answers.put(ownAnswer, own);
   }

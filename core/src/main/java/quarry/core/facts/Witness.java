@@ -51,7 +51,10 @@ public final class Witness {
     Malformed.unless(count > 0 && count <= MAX_ITEMS, "a batch has no items, or too many");
     Job job = library.admit(request.getSubmission());
     int bytes = request.getSerializedSize();
-    if (job == null || waitingBytes + bytes > MAX_WAITING_BYTES || !checker.hasRoomFor(from, 0)) {
+    if (job == null
+        || !job.reliesOn(from, env.trust())
+        || waitingBytes + bytes > MAX_WAITING_BYTES
+        || !checker.hasRoomFor(from, 0)) {
       reply(from, message, CheckMessage.newBuilder().setRefuse(true));
       return;
     }

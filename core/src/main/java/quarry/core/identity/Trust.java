@@ -1,6 +1,8 @@
 package quarry.core.identity;
 
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import quarry.model.Hash;
@@ -12,7 +14,10 @@ public final class Trust {
   private final Signatures signatures;
   private final LongSupplier wallMs;
   private final Set<Hash> revoked = new HashSet<>();
-  private final Set<OwnerId> shunned = new HashSet<>();
+
+  /** For each proven liar, the researchers in whose jobs it was caught. */
+  private final Map<OwnerId, Set<Person>> caught = new HashMap<>();
+
   private Charter charter = Charter.getDefaultInstance();
 
   public Trust(Signatures signatures, Charter charter, LongSupplier wallMs) {
@@ -60,20 +65,41 @@ public final class Trust {
     return !isRevoked(who) && !isExpired(who);
   }
 
-  /** Whether the machine may be given work or a role. */
+  /** Whether the machine may be given a role. For work on a job, ask {@code Job.reliesOn}. */
   public boolean reliesOn(Identity who) {
     return admits(who) && !isShunned(who.owner());
   }
 
-  public boolean isShunned(OwnerId owner) {
-    return shunned.contains(owner);
+  /** Whether the owner is shunned in this researcher's jobs. */
+  public boolean shuns(OwnerId owner, Person researcher) {
+    return isShunned(owner) || caughtBy(owner).contains(researcher);
   }
 
-  public void setShunned(OwnerId owner, boolean shun) {
-    if (shun) {
-      shunned.add(owner);
+  /**
+   * Whether the owner is shunned in all jobs and roles. That takes the jobs of two researchers,
+   * since one author may have found a way to make honest peers disagree.
+   */
+  public boolean isShunned(OwnerId owner) {
+    return caughtBy(owner).size() > 1;
+  }
+
+  /** Whether the owner is shunned in anyone's jobs. */
+  public boolean isCaught(OwnerId owner) {
+    return caught.containsKey(owner);
+  }
+
+  /** Notes that a proof from a job of this researcher has come into force, or has lapsed. */
+  public void setCaught(OwnerId owner, Person researcher, boolean inForce) {
+    Set<Person> researchers = caught.computeIfAbsent(owner, _ -> new HashSet<>(2));
+    if (inForce) {
+      researchers.add(researcher);
     } else {
-      shunned.remove(owner);
+      researchers.remove(researcher);
+      caught.remove(owner, Set.of());
     }
+  }
+
+  private Set<Person> caughtBy(OwnerId owner) {
+    return caught.getOrDefault(owner, Set.of());
   }
 }

@@ -7,6 +7,7 @@ import quarry.core.identity.OwnerId;
 import quarry.core.identity.Person;
 import quarry.core.identity.Signatures;
 import quarry.core.identity.Signer;
+import quarry.core.identity.Trust;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Malformed;
@@ -78,7 +79,7 @@ public record Job(Hash id, OwnerId owner, Submission submission) {
 
   /** The owner, whichever of their keys signed. */
   public Person researcher() {
-    return Identity.of(submission.getSignature().getSigner()).person();
+    return new Person(submission.getSignature().getSigner().getMember().getBody().getName());
   }
 
   public Electorate electorate() {
@@ -88,6 +89,11 @@ public record Job(Hash id, OwnerId owner, Submission submission) {
   /** For what keepers have decided, which stays valid under the rule that it was decided by. */
   public Electorate electorateOfRecord() {
     return body().hasRoll() ? electorate() : Electorate.BY_KEY;
+  }
+
+  /** Whether to give the machine work or checks of this job today, and to take them from it. */
+  public boolean reliesOn(Identity who, Trust trust) {
+    return trust.admits(who) && !trust.shuns(who.owner(), researcher()) && electorate().admits(who);
   }
 
   /** How many people may agree on a lie without changing the result. */

@@ -212,6 +212,13 @@ public final class Chain {
     return record.getEnd().getMotion().getAccount();
   }
 
+  /** False only for an outcome that release 0.1.0 decided, and that would not be decided today. */
+  public boolean isCertifiedByPeople() {
+    Motion end = record.getEnd().getMotion();
+    return !end.hasOutcome()
+        || job.electorate().count(Facts.voters(end.getOutcome(), signatures)) > job.collusion();
+  }
+
   public JobListing.State state() {
     Outcome outcome = outcome();
     if (outcome == null) {

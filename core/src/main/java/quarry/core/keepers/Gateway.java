@@ -74,7 +74,7 @@ final class Gateway {
         case SAVE -> save(client, request.getSave(), call);
         case FIND -> find(request.getFind(), call);
         case LIST_JOBS -> listJobs(owner, call);
-        case LIST_PEERS -> listPeers(call);
+        case LIST_PEERS -> listPeers(client, call);
         case GET_CHUNK -> getChunk(request.getGetChunk(), call);
         case LIST_LIES, KIND_NOT_SET ->
             throw new Malformed("this peer does not know that kind of request");
@@ -230,7 +230,7 @@ final class Gateway {
     list.begin();
   }
 
-  private void listPeers(Call call) {
+  private void listPeers(Identity client, Call call) {
     ClientReply.Peers.Builder peers = ClientReply.Peers.newBuilder();
     for (Member member : context.members().all()) {
       peers.addListings(
@@ -240,7 +240,7 @@ final class Gateway {
               .setCampus(member.identity().campus())
               .setAddress(member.presence().address())
               .setSteady(member.presence().steady())
-              .setShunned(context.env().trust().isShunned(member.owner())));
+              .setShunned(context.env().trust().shuns(member.owner(), client.person())));
     }
     call.answer(ClientReply.newBuilder().setPeers(peers));
   }

@@ -30,7 +30,7 @@ import quarry.wire.MembersMessage.BulletinsHeld;
 /** Keeps bulletins, on disk too. Neighbours are offered new ones, and pull missed ones. */
 final class BulletinBoard implements Bulletins {
   private static final String TABLE = "bulletins_1";
-  private static final int MAX_HELD = 4096;
+  private static final int MAX_HELD = 8192;
   private static final long MAX_HELD_BYTES = 32 << 20;
   private static final int MAX_BATCH = 32;
   private static final long MIN_PULL_GAP_MS = 250;

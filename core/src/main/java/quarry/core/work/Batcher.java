@@ -194,7 +194,8 @@ final class Batcher {
       own.setOutcome(Objects.requireNonNull(node.outcome));
     }
     Question question =
-        new Question(item, own.build(), (fact, micros) -> settled(node, fact, micros));
+        new Question(
+            node.holding.job(), item, own.build(), (fact, micros) -> settled(node, fact, micros));
     node.question = question;
     return question;
   }

@@ -90,7 +90,7 @@ final class Host {
   boolean wouldTake(Share share) {
     return env.workers().supports(share.job.body().getRuntimeVersion())
         && thief.isAccepting()
-        && env.trust().reliesOn(env.self());
+        && share.job.reliesOn(env.self(), env.trust());
   }
 
   boolean jumpsQueue(Share share) {
@@ -110,6 +110,12 @@ final class Host {
     return member != null
         && !peer.equals(self())
         && !(members.isAlive(peer) && reliesOn(member.identity()));
+  }
+
+  /** As the other, or shunned in this job. */
+  boolean isGone(PeerId peer, Job job) {
+    Member member = members.find(peer);
+    return isGone(peer) || (member != null && !job.reliesOn(member.identity(), env.trust()));
   }
 
   boolean reliesOn(Identity who) {

@@ -70,7 +70,7 @@ final class Lender {
 
   /** Keeps a second holder of a lent task under a lease too, until the two can be made one. */
   void addRival(Node node, PeerId holder) {
-    if (lendingOf(node).isHeldBy(holder) || host.isGone(holder)) {
+    if (lendingOf(node).isHeldBy(holder) || host.isGone(holder, node.holding.job())) {
       return;
     }
     Loan rival = open(node, holder);
@@ -194,7 +194,7 @@ final class Lender {
     List<Loan> toRenew = new ArrayList<>();
     for (Loan loan : List.copyOf(loans.values())) {
       if (loan.isParked()) {
-        if (renewParked && !host.isGone(loan.thief)) {
+        if (renewParked && !host.isGone(loan.thief, loan.node.holding.job())) {
           toRenew.add(loan);
         }
       } else if (loan.unanswered++ >= MAX_UNANSWERED || isHopeless(loan)) {
@@ -250,7 +250,7 @@ final class Lender {
   /** Asks at once, or gives up at once on a thief that is known to be gone. */
   private void press(Loan loan) {
     loan.unanswered = 0;
-    if (host.isGone(loan.thief)) {
+    if (host.isGone(loan.thief, loan.node.holding.job())) {
       lose(loan);
     } else {
       renew(List.of(loan));
@@ -259,7 +259,7 @@ final class Lender {
 
   /** A task that a suspect only claims to hold is not left to it. */
   private boolean isHopeless(Loan loan) {
-    return host.isGone(loan.thief)
+    return host.isGone(loan.thief, loan.node.holding.job())
         || (loan.adopted && loan.node.holding.share.suspects.include(loan.thief));
   }
 

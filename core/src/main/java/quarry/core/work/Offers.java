@@ -69,6 +69,7 @@ final class Offers implements Workload {
     List<Share> shares =
         host.shares().stream()
             .filter(share -> researcher == null || share.job.owner().equals(researcher))
+            .filter(share -> share.job.reliesOn(thief, host.env.trust()))
             .sorted(Comparator.comparingLong(share -> share.attainedMicros))
             .toList();
     for (Share share : shares) {

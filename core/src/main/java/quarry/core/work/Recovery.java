@@ -287,7 +287,7 @@ final class Recovery {
     PeerId holder = node.holding.knowledge.holderOf(node.id);
     return holder != null
         && !node.is(State.DONE)
-        && !host.isGone(holder)
+        && !host.isGone(holder, node.holding.job())
         && node.loans().stream().noneMatch(loan -> loan.adopted);
   }
 

@@ -193,7 +193,7 @@ final class RootLoans implements Roots, Holding.Destination {
           .ifPresent(loan -> tell(from.peer(), root, loan.thief.bytes()));
     } else if ((node.is(State.NEW) || node.is(State.READY)) && takesLeads(root)) {
       PeerId holder = PeerId.from(message.getHolder());
-      if (host.isGone(holder)) {
+      if (host.isGone(holder, node.holding.job())) {
         // Honest keepers name a dead holder for a while. That must not use up the false leads.
         return;
       }

@@ -79,7 +79,7 @@ final class Upkeep {
     // Nobody checks for a shunned peer, so its work is never nearly done.
     boolean nearlyDone =
         (root.is(State.RUNNING) || root.question != null)
-            && host.env.trust().reliesOn(host.env.self());
+            && borrowing.holding.job().reliesOn(host.env.self(), host.env.trust());
     return nearlyDone ? LAST_STEP_TICKS : ORPHAN_TICKS;
   }
 

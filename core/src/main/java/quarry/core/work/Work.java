@@ -97,7 +97,7 @@ public final class Work {
   public void setSlots(int slots) {
     cores.setSlots(slots);
     if (slots == 0) {
-      checker.abandon(_ -> true);
+      checker.abandon((_, _) -> true);
       host.tree.together(host.handover::giveAllBack);
     }
     cores.fill();
@@ -169,7 +169,7 @@ public final class Work {
     cores.after(
         0,
         () -> {
-          checker.abandon(env.trust()::isShunned);
+          checker.abandon(env.trust()::shuns);
           host.tree.together(() -> host.thief.roots().forEach(host.proofs::doubt));
         });
   }

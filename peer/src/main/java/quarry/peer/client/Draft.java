@@ -38,6 +38,7 @@ public record Draft(Submission.Body body, Map<Hash, ByteString> chunks) {
         .clearCreatedMs()
         .clearRoll()
         .clearNonce()
+        .clearRoll()
         .clearCommittee();
   }
 

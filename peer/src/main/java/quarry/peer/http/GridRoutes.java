@@ -103,8 +103,13 @@ record GridRoutes(Daemon daemon, Function<Peer, Members> members, Campuses campu
     return Reply.json(Map.of("total", found.size(), "peers", page));
   }
 
+  /** One for each liar, however many researchers' jobs have caught it. */
   private List<Conviction> convictions() {
-    return daemon.call(peer -> peer.work().lies().convictions());
+    Map<OwnerId, Conviction> byLiar = new LinkedHashMap<>();
+    daemon
+        .call(peer -> peer.work().lies().convictions())
+        .forEach(proof -> byLiar.put(proof.liar().owner(), proof));
+    return List.copyOf(byLiar.values());
   }
 
   private static boolean matches(Member member, String search) {
@@ -115,6 +120,7 @@ record GridRoutes(Daemon daemon, Function<Peer, Members> members, Campuses campu
   private static Map<String, Object> describe(Conviction conviction) {
     Map<String, Object> object = describe(conviction.liar());
     object.put("proof", conviction.id().hex());
+    object.put("researcher", conviction.researcher().name());
     object.put("caught", Instant.ofEpochMilli(conviction.foundMs()).toString());
     object.put("shunned_until", Instant.ofEpochMilli(conviction.untilMs()).toString());
     return object;

@@ -6,9 +6,11 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 import quarry.core.identity.Certificates;
 import quarry.core.identity.Successions;
@@ -86,12 +88,13 @@ public final class Cooperative {
   }
 
   /**
-   * Invites a member. The same name gets the same key, and so one vote, until that key is revoked.
-   * Inviting again therefore renews a membership.
+   * Invites a member. One name has one vote. It gets the same key until that key is revoked, so
+   * inviting again renews a membership.
    */
   public Invitation invite(String name, String campus, boolean maySubmit, Instant expires)
       throws IOException {
     String member = plain(name, "name");
+    requireUnmistakable(member);
     Ed25519Key owner = currentKeyOf(member);
     MemberCertificate certificate =
         Certificates.member(
@@ -132,9 +135,9 @@ public final class Cooperative {
     return isRevoked(key.bytes()) ? charter() : amend(body -> body.addRevoked(key.bytes()));
   }
 
-  /** Ends the shunning that a lie proof caused. */
-  public Charter lift(Hash proofId) throws IOException {
-    return amend(body -> body.addLifted(proofId.bytes()));
+  /** Ends the shunning that these lie proofs caused. */
+  public Charter lift(List<Hash> proofIds) throws IOException {
+    return amend(body -> proofIds.forEach(id -> body.addLifted(id.bytes())));
   }
 
   /** Signs a changed charter with the next serial. */
@@ -165,6 +168,27 @@ public final class Cooperative {
     // Once a peer has this charter, only the new key can amend it.
     PrivateFiles.syncName(file);
     return charter();
+  }
+
+  /** A second spelling of a member's name would give them a second vote. */
+  private void requireUnmistakable(String name) throws IOException {
+    String folded = folded(name);
+    List<String> alike =
+        members().stream()
+            .map(MemberCertificate.Body::getName)
+            .filter(other -> folded(other).equals(folded))
+            .toList();
+    if (!alike.isEmpty() && !alike.contains(name)) {
+      throw new IOException(
+          "\"%s\" was invited before. For the same person use exactly that name, as one name has one vote; for another, add something that tells them apart"
+              .formatted(alike.getFirst()));
+    }
+  }
+
+  private static String folded(String name) {
+    return Normalizer.normalize(name, Normalizer.Form.NFKC)
+        .toLowerCase(Locale.ROOT)
+        .replace(" ", "");
   }
 
   private Ed25519Key currentKeyOf(String name) {

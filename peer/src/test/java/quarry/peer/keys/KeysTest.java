@@ -38,6 +38,15 @@ class KeysTest {
   }
 
   @Test
+  void anotherSpellingOfAMembersNameGetsNoSecondVote() throws IOException {
+    invite("Ren\u00e9e Li", 1);
+    for (String spelling : List.of("ren\u00e9e li", "Rene\u0301e Li", "Ren\u00e9e \u00a0Li")) {
+      assertThatThrownBy(() -> invite(spelling, 1)).hasMessageContaining("was invited before");
+    }
+    assertThat(invite("Ren\u00e9e Li 2", 1).member().getName()).endsWith("2");
+  }
+
+  @Test
   void thePublicKeyIsThatOfRfc8032() {
     String seed = "9d61b19deffd5a60ba844af492ec2cc44449c5697b326919703bac031cae7f60";
     assertThat(new Ed25519Key(ByteString.fromHex(seed)).publicKey().hex())

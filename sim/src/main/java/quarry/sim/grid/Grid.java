@@ -249,7 +249,7 @@ public final class Grid {
     return hosts.stream()
         .filter(Host::isHonest)
         .map(host -> host.machine().identity().owner())
-        .filter(owner -> judges.stream().anyMatch(j -> j.machine().env().trust().isShunned(owner)))
+        .filter(owner -> judges.stream().anyMatch(j -> j.machine().env().trust().isCaught(owner)))
         .count();
   }
 }

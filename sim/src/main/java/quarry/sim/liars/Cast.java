@@ -3,6 +3,8 @@ package quarry.sim.liars;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import quarry.core.identity.OwnerId;
+import quarry.core.identity.Person;
 import quarry.core.identity.Signer;
 import quarry.sim.grid.Host;
 import quarry.sim.world.Machine;
@@ -29,6 +31,13 @@ public final class Cast {
       if (lies.contains(Lie.FALSE_GATEWAY)) {
         host.serveThrough(new FalseGateway(machine.env(), plot));
       }
+    }
+  }
+
+  /** Has one machine shun the owner in all jobs, as two researchers' proofs would. */
+  public static void shun(Machine judge, OwnerId owner) {
+    for (String researcher : List.of("one", "another")) {
+      judge.env().trust().setCaught(owner, new Person(researcher), true);
     }
   }
 

@@ -10,6 +10,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Lru;
 import quarry.model.Hash;
+import quarry.wire.Basis;
 import quarry.wire.CheckItem;
 import quarry.wire.CheckMessage;
 import quarry.wire.Fact;
@@ -29,7 +30,7 @@ final class FalseFacts {
   private final List<Fact> earlier = new ArrayList<>();
 
   /** What it has asked about, by basis. */
-  private final Lru<Hash, CheckItem> asked = new Lru<>(256);
+  private final Lru<Hash, Basis> asked = new Lru<>(256);
 
   private long floodedMs = Long.MIN_VALUE;
 
@@ -90,7 +91,8 @@ final class FalseFacts {
           .forEach(entry -> entry.getVoteBuilder().setUnknownFields(padding()));
     }
     if (truth.hasRequest() && liar.tells(Lie.FALSE_ACCUSATIONS)) {
-      truth.getRequest().getEntriesList().forEach(entry -> accuse(to, entry.getItem()));
+      Job job = jobOf(truth.getRequest());
+      truth.getRequest().getEntriesList().forEach(entry -> accuse(to, job, entry.getItem()));
     }
     return told.build();
   }
@@ -106,12 +108,13 @@ final class FalseFacts {
   }
 
   /** Each honest vote in the item's certificates is set against a panel of the accomplices. */
-  private void accuse(PeerId to, CheckItem item) {
-    asked.put(Facts.basis(item), item);
+  private void accuse(PeerId to, Job job, CheckItem item) {
+    Basis own = Facts.basis(job, item);
+    asked.put(Facts.hash(own), own);
     for (CheckItem.Line line : item.getPlanList()) {
       Fact truth = line.getFact();
       Vote honest = truth.hasOutcome() ? truth.getVotesList().getLast() : null;
-      CheckItem basis = honest == null ? null : asked.get(Hash.from(honest.getBasis()));
+      Basis basis = honest == null ? null : asked.get(Hash.from(honest.getBasis()));
       if (honest != null && basis != null) {
         PeerId accused = PeerId.from(honest.getSignature().getSigner().getMachineKey());
         Fact lie = liar.plot.invent(truth);
@@ -122,8 +125,7 @@ final class FalseFacts {
                 .setAnswer(Facts.answer(lie).bytes())
                 .setLieMask(Facts.mask(Facts.answer(truth), accused).bytes())
                 .setLie(honest)
-                .setDatedMs(basis.getDatedMs())
-                .setItemHash(Facts.itemHash(basis).bytes())
+                .setBasis(basis)
                 .setFoundMs(liar.env.clock().wallMs());
         Collections.nCopies(4, panel).forEach(proof::addAllPanel);
         Message.Builder message = Message.newBuilder();
@@ -166,7 +168,10 @@ final class FalseFacts {
   private void sign(Job job, CheckMessage.Request.Entry.Builder entry) {
     CheckItem item = entry.getItem();
     var claim =
-        new Facts.Claim(job.taskId(item.getTask()), Facts.basis(item), Hash.from(entry.getMask()));
+        new Facts.Claim(
+            job.taskId(item.getTask()),
+            Facts.hash(Facts.basis(job, item)),
+            Hash.from(entry.getMask()));
     entry.setVote(Facts.sign(List.of(claim), liar.env.signer()).getFirst());
   }
 

@@ -14,6 +14,7 @@ import quarry.core.client.JobStatus;
 import quarry.core.client.Submitted;
 import quarry.core.keepers.Chain;
 import quarry.model.Hash;
+import quarry.sim.liars.Cast;
 import quarry.sim.world.Machine;
 import quarry.sim.world.SimDisk;
 import quarry.sim.world.SimNetwork;
@@ -146,7 +147,7 @@ class SurvivalTest {
     Station full = bench.keepersOf(job).get(1);
     full.machine.disk().setFull(true);
     for (Station station : bench.stations) {
-      station.machine.env().trust().setShunned(shunned.machine.identity().owner(), true);
+      Cast.shun(station.machine, shunned.machine.identity().owner());
     }
     bench.world.runFor(20_000);
     assertThat(bench.keepersOf(bench.seated(job.id()))).doesNotContain(shunned, full);

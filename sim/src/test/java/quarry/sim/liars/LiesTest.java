@@ -96,7 +96,11 @@ class LiesTest {
     ByteString foundLater = proof.toBuilder().setFoundMs(laterMs).build().toByteString();
     assertThat(Conviction.verify(foundLater, trust).untilMs()).isEqualTo(first.untilMs());
     ByteString toldLater =
-        proof.toBuilder().setFoundMs(laterMs).setDatedMs(laterMs).build().toByteString();
+        proof.toBuilder()
+            .setFoundMs(laterMs)
+            .setBasis(proof.getBasis().toBuilder().setDatedMs(laterMs))
+            .build()
+            .toByteString();
     assertThatThrownBy(() -> Conviction.verify(toldLater, trust)).isInstanceOf(Malformed.class);
   }
 
@@ -118,7 +122,7 @@ class LiesTest {
     for (int round = 0; round < 2; round++) {
       grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 2000, 50), 1);
       assertThat(grid.finish(600_000)).isTrue();
-      assertThat(grid.hosts()).allMatch(host -> host.machine().env().trust().isShunned(owner));
+      assertThat(grid.hosts()).allMatch(host -> host.machine().env().trust().isCaught(owner));
 
       // Until it has dropped its orphaned loans, the liar still offers false answers for checking.
       grid.world().runFor(60_000);
@@ -132,7 +136,7 @@ class LiesTest {
           .bulletins()
           .publish(Membership.CHARTER_TOPIC, lifted.toByteString());
       grid.world().runFor(10_000);
-      assertThat(grid.hosts()).noneMatch(host -> host.machine().env().trust().isShunned(owner));
+      assertThat(grid.hosts()).noneMatch(host -> host.machine().env().trust().isCaught(owner));
     }
   }
 

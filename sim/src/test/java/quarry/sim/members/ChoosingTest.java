@@ -18,6 +18,7 @@ import quarry.core.members.Member;
 import quarry.core.members.Members;
 import quarry.model.Hash;
 import quarry.model.Hasher;
+import quarry.sim.liars.Cast;
 import quarry.sim.world.Cooperative;
 import quarry.sim.world.Machine;
 
@@ -122,7 +123,7 @@ class ChoosingTest {
 
   @Test
   void aShunnedOwnerIsListedButNeverPicked() {
-    grid.machine(0).env().trust().setShunned(rich, true);
+    Cast.shun(grid.machine(0), rich);
     Set<Member> picked = new HashSet<>(view.sample(1000, _ -> true));
     picked.addAll(view.closest(Hasher.of("key").hash(), 1000, _ -> true));
     assertThat(picked).hasSize(199).noneMatch(member -> member.owner().equals(rich));

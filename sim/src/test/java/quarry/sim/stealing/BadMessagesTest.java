@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quarry.core.identity.Identity;
+import quarry.core.identity.Person;
 import quarry.core.stealing.Post;
 import quarry.model.Hash;
 import quarry.model.Malformed;
+import quarry.sim.liars.Cast;
 import quarry.sim.search.Batch;
 import quarry.sim.search.Field;
 import quarry.sim.search.Pool;
@@ -157,11 +159,11 @@ class BadMessagesTest {
   @Test
   void aShunnedOwnerIsLentNothing() {
     field.pools().forEach(pool -> pool.hold(pool.equals(other) ? 0 : 1));
-    rootMachine.env().trust().setShunned(sender.owner(), true);
+    Cast.shun(rootMachine, sender.owner());
     Batch task = new Batch(field.newResearcher(), 1, 1, _ -> 1);
     root.submit(task);
     assertThat(field.world().runUntil(task::isDone, 3_000)).isFalse();
-    rootMachine.env().trust().setShunned(sender.owner(), false);
+    rootMachine.env().trust().setCaught(sender.owner(), new Person("another"), false);
     assertThat(field.world().runUntil(task::isDone, 2_000)).isTrue();
   }
 }
