@@ -1,8 +1,8 @@
-import java.util.ArrayDeque;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Random;
 import java.util.stream.IntStream;
 import quarry.api.Inputs;
 import quarry.api.Slot;
@@ -31,12 +31,12 @@ public record Cases(String name, int n) implements Task<Object> {
         next.to(slot);
         return next;
       case "capture":
-        ArrayDeque<Integer> queue = new ArrayDeque<>();
-        return Step.forward(new Leaf(1)).then(value -> Step.done(queue.size()));
+        Random random = new Random(1);
+        return Step.forward(new Leaf(1)).then(value -> Step.done(random.nextInt()));
       case "captureSlot":
         return Step.forward(new Leaf(1)).then(value -> slot);
-      case "treeMap":
-        return Step.done(new Sorted(new TreeMap<>()));
+      case "ownList":
+        return Step.done(new Numeral(new Digits()));
       case "null":
         return null;
       case "selfHolding":
@@ -91,7 +91,12 @@ public record Cases(String name, int n) implements Task<Object> {
     return Step.done(IntStream.range(0, values.size()).allMatch(i -> values.get(i) == i) && !values.isEmpty());
   }
 
-  record Sorted(TreeMap<String, Long> counts) {}
+  record Numeral(Digits digits) {}
+
+  static final class Digits extends AbstractList<Integer> {
+    public Integer get(int index) { return index; }
+    public int size() { return 10; }
+  }
 
   record Leaf(int n) implements Task<Integer> {
     @Override

@@ -1,10 +1,13 @@
 package quarry.runtime.codec;
 
 import com.google.protobuf.ByteString;
+import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -13,7 +16,9 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.Set;
+import java.util.Queue;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Task;
 import quarry.api.Witnessed;
@@ -22,23 +27,23 @@ import quarry.runtime.sandbox.JobCode;
 import quarry.runtime.sandbox.JobRecord;
 
 /**
- * The canonical encoding of one job's tasks and values: equal values have equal bytes, and no other
- * bytes decode to them. Any number of threads may share it. Collections may run the job's code
- * (iterators, {@code hashCode}), so those need a meter.
+ * The encoding of one job's tasks and values. It keeps all that the job's code can see of a graph
+ * of objects: their classes, their order, and which of them are one object. The same graph always
+ * has the same bytes. Any number of threads may share it. Collections may run the job's code
+ * (iterators, {@code hashCode}, comparators), so those need a meter.
  */
 public final class Codec {
   static final int MAX_DEPTH = 400;
   static final String TOO_DEEP = "a task or a value is nested more than 400 deep, or holds itself";
   static final int COMPACT_ENUM_BYTES = 5;
 
-  /** Shared objects are measured at each spawn, so these keep that cheap. */
-  private static final int MAX_SHARED_BYTES = 1 << 16;
+  /** A tag and the number of a constant or an earlier object. */
+  static final int NUMBER_BYTES = 5;
 
-  private static final int MAX_SHARED_DEPTH = 100;
   private static final int MAX_ARRAY_DIMENSIONS = 32;
   private static final int MAX_CLASSES = 1 << 16;
 
-  /** Library classes that may be the element type of an array. */
+  /** Library classes that may be the element type of an array, beside those of the kinds. */
   private static final List<Class<?>> LIBRARY =
       List.of(
           Object.class,
@@ -61,18 +66,23 @@ public final class Codec {
           OptionalInt.class,
           OptionalLong.class,
           OptionalDouble.class,
-          List.class,
-          ArrayList.class,
-          Set.class,
-          Map.class,
+          Collection.class,
+          Queue.class,
+          Deque.class,
+          SortedSet.class,
+          SortedMap.class,
+          Map.Entry.class,
           Task.class,
           Witnessed.class);
+
+  final Constants constants;
+  final SmallTrees small = new SmallTrees(this);
 
   private final List<Class<?>> classes;
   private final Map<String, Class<?>> byName = new HashMap<>();
   private final IdentityHashMap<Class<?>, Integer> indexes = new IdentityHashMap<>();
   private final IdentityHashMap<Class<?>, JobType> records = new IdentityHashMap<>();
-  private final IdentityHashMap<Class<?>, Object[]> constants = new IdentityHashMap<>();
+  private final IdentityHashMap<Class<?>, Object[]> enums = new IdentityHashMap<>();
 
   /** Reading an enum's constants runs the job's code, so this needs a meter. */
   public Codec(JobCode code) {
@@ -80,73 +90,47 @@ public final class Codec {
     if (classes.size() > MAX_CLASSES) {
       throw TaskFailure.limit("a job has more than 65,536 classes and lambdas");
     }
-    for (List<Class<?>> group : List.of(classes, LIBRARY, Tag.PRIMITIVES)) {
+    List<Class<?>> kinds = Kind.ALL.stream().<Class<?>>map(kind -> kind.arrivesAs).toList();
+    for (List<Class<?>> group : List.of(classes, LIBRARY, kinds, Tag.PRIMITIVES)) {
       for (Class<?> type : group) {
         byName.put(type.getName(), type);
         Object[] all = type.getEnumConstants();
         if (all != null) {
-          constants.put(type, all);
+          enums.put(type, all);
         }
       }
     }
+    constants = new Constants(code);
     for (Class<?> type : classes) {
       if (type.isRecord()) {
-        records.put(type, new JobType(type, indexes.size()));
+        records.put(
+            type,
+            new JobType(
+                type,
+                indexes.size(),
+                constants.hasAny(type),
+                code.handover().arraysWrittenBy(type)));
       }
       indexes.put(type, indexes.size());
     }
   }
 
   /** Throws {@link TaskFailure} if the value cannot travel or is too large. */
-  public ByteString encode(@Nullable Object value, Style style, byte... prefix) {
-    return new Encoder(this, style).encode(prefix, value);
+  public ByteString encode(@Nullable Object value, Style style) {
+    return new Baggage(this).pack(value, style).bytes();
   }
 
   /** Throws {@link Malformed}. */
   public @Nullable Object decode(ByteString bytes, Style style) {
-    return new Decoder(this, style, bytes, 0).readWhole();
-  }
-
-  /** Decodes a value as it would be decoded inside a list. */
-  public @Nullable Object decodeElement(ByteString bytes) {
-    return new Decoder(this, Style.VALUE, bytes, 1).readWhole();
+    return new Decoder(this, style, Parcel.of(bytes), 0, new Baggage(this)).readWhole();
   }
 
   /**
-   * The encoded size of a small, deeply immutable value, or -1 for any other. A job cannot tell
-   * such a value from a decoded copy, so tasks may share it. The size is exact in the style {@link
-   * Style#VALUE}, and otherwise an upper bound.
+   * The encoded size of a {@linkplain SmallTrees small tree} that cannot change, or -1 for any
+   * other value. It is exact in the style {@link Style#VALUE}, and otherwise an upper bound.
    */
-  public int sharedBytes(@Nullable Object value, Style style) {
-    return sharedBytes(value, style, MAX_SHARED_BYTES, 0);
-  }
-
-  private int sharedBytes(@Nullable Object value, Style style, int room, int depth) {
-    if (value == null) {
-      return 1;
-    }
-    if (!(value instanceof Record)) {
-      int bytes = boxBytes(value);
-      return bytes > 0 ? bytes : otherBytes(value, style, room, depth);
-    }
-    JobType type = records.get(value.getClass());
-    if (type == null || depth > MAX_SHARED_DEPTH) {
-      return -1;
-    }
-    int bytes = type.fixedBytes(style);
-    int[] varying = type.varying(style);
-    if (varying.length == 0) {
-      return bytes;
-    }
-    @Nullable Object[] fields = type.shape.read(value);
-    for (int component : varying) {
-      int more = sharedBytes(fields[component], style, room - bytes, depth + 1);
-      bytes += more;
-      if (more < 0 || bytes > room) {
-        return -1;
-      }
-    }
-    return bytes;
+  public int smallBytes(@Nullable Object value, Style style) {
+    return small.bytes(value, style, null);
   }
 
   /** The encoded size of a boxed primitive, or else 0. */
@@ -164,30 +148,17 @@ public final class Codec {
     return value instanceof Byte ? 2 : 0;
   }
 
-  private int otherBytes(Object value, Style style, int room, int depth) {
-    int bytes = -1;
-    if (value instanceof String text && text.length() <= room) {
-      bytes = 1 + (style == Style.TASK ? 3 * text.length() + 1 : Output.textBytes(text));
-    } else if (value instanceof Enum<?> constant && owns(constant.getDeclaringClass())) {
-      bytes =
-          style == Style.TASK
-              ? COMPACT_ENUM_BYTES
-              : 3
-                  + Output.textBytes(constant.getDeclaringClass().getName())
-                  + Output.textBytes(constant.name());
-    } else if (value instanceof Optional<?> optional && depth <= MAX_SHARED_DEPTH) {
-      int inner = optional.isEmpty() ? 0 : sharedBytes(optional.get(), style, room, depth + 1);
-      bytes = inner < 0 ? -1 : 1 + inner;
-    } else if (value.getClass() == BigInteger.class) {
-      bytes = 6 + ((BigInteger) value).bitLength() / 8;
-    } else if (value.getClass() == BigDecimal.class) {
-      bytes = 10 + ((BigDecimal) value).unscaledValue().bitLength() / 8;
-    }
-    return bytes > room ? -1 : bytes;
-  }
-
   boolean owns(Class<?> type) {
     return indexes.containsKey(type);
+  }
+
+  /** Such as a map that evicts its eldest entry, which its copy would no longer do. */
+  boolean changesWhatItExtends(Class<?> type) {
+    boolean hasMethods = false;
+    for (; owns(type); type = type.getSuperclass()) {
+      hasMethods |= Arrays.stream(type.getDeclaredMethods()).anyMatch(m -> !m.isSynthetic());
+    }
+    return hasMethods && type != Object.class && !Modifier.isAbstract(type.getModifiers());
   }
 
   /** Whether {@link #classNamed} finds the class by its type name. */
@@ -236,7 +207,7 @@ public final class Codec {
   }
 
   Enum<?> constant(Class<?> type, int ordinal) {
-    Object[] all = constants.get(type);
+    Object[] all = enums.get(type);
     if (all == null || ordinal >= all.length) {
       throw new Malformed("a value names an enum constant that the job does not have");
     }

@@ -1,11 +1,12 @@
 package quarry.runtime.codec;
 
-import com.google.protobuf.ByteString;
 import java.lang.reflect.Array;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
@@ -14,17 +15,74 @@ import org.jspecify.annotations.Nullable;
 import quarry.api.Witnessed;
 import quarry.model.Malformed;
 
-/** Builds a job's own objects. The only job code that it runs is the hashing of keys. */
+/** Builds a job's own objects. The only job code that it runs hashes and compares keys. */
 class Decoder extends Reader {
   private static final String WRONG_TYPE = "a value does not fit the job's classes";
 
   private final Codec codec;
   private final Style style;
+  private final Baggage baggage;
+  private final List<Object> built = new ArrayList<>();
 
-  Decoder(Codec codec, Style style, ByteString bytes, int depth) {
-    super(bytes, depth);
+  Decoder(Codec codec, Style style, Parcel parcel, int depth, Baggage baggage) {
+    super(parcel, depth);
     this.codec = codec;
-    this.style = style;
+    this.style = style == Style.CONTENTS ? Style.VALUE : style;
+    this.baggage = baggage;
+  }
+
+  @Override
+  @Nullable Object read(byte tag) {
+    Object value = super.read(tag);
+    if (value != null && Tag.startsObject(tag)) {
+      built.add(value);
+      // A join's list is new, also when it did not travel.
+      if (tag != Tag.LIST) {
+        baggage.arrived(value);
+      }
+    }
+    return value;
+  }
+
+  @Override
+  void nextInJoin() {
+    baggage.nextSender();
+  }
+
+  @Override
+  Object earlier(int distance) {
+    Malformed.unless(distance >= 0 && distance < built.size(), NO_SUCH_OBJECT);
+    return built.get(built.size() - 1 - distance);
+  }
+
+  @Override
+  @Nullable Object compactConstant(int number) {
+    Malformed.unless(style == Style.TASK, WRONG_TYPE);
+    return codec.constants.at(number);
+  }
+
+  @Override
+  @Nullable Object namedConstant(int number, @Nullable Object contents) {
+    Malformed.unless(style == Style.VALUE, WRONG_TYPE);
+    return codec.constants.at(number);
+  }
+
+  @Override
+  Object parts(Kind kind, List<@Nullable Object> parts) {
+    try {
+      return kind.build(parts);
+    } catch (ClassCastException
+        | IllegalArgumentException
+        | IndexOutOfBoundsException
+        | NoSuchElementException
+        | NullPointerException e) {
+      throw new Malformed(WRONG_TYPE);
+    }
+  }
+
+  @Override
+  Object bulk(Bulk bulk) {
+    return baggage.arrayOf(bulk);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package quarry.runtime.codec;
 
-import com.google.protobuf.ByteString;
 import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -8,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +17,8 @@ import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Witnessed;
 import quarry.runtime.sandbox.JobRecord;
@@ -25,7 +27,9 @@ import quarry.runtime.sandbox.JobRecord;
 final class Encoder {
   private final Codec codec;
   private final Style style;
+  private final Baggage baggage;
   private final Output out = new Output();
+  private final Numbering written = new Numbering();
   private int depth;
 
   /** The innermost record and component, to tell the author where a bad value is. */
@@ -36,20 +40,20 @@ final class Encoder {
   /** An entry of a map or set, as positions in the output. */
   private record Entry(int start, int keyEnd, int end) {}
 
-  Encoder(Codec codec, Style style) {
+  Encoder(Codec codec, Style style, Baggage baggage) {
     this.codec = codec;
     this.style = style;
+    this.baggage = baggage;
   }
 
-  ByteString encode(byte[] prefix, @Nullable Object value) {
-    out.room(prefix.length).put(prefix);
+  Parcel encode(@Nullable Object value) {
     write(value, Object.class);
-    return out.toByteString();
+    return out.toParcel(value == null ? null : value.getClass());
   }
 
   private void write(@Nullable Object value, Class<?> declared) {
     if (++depth > Codec.MAX_DEPTH) {
-      throw TaskFailure.limit(Codec.TOO_DEEP);
+      throw TaskFailure.limit(Codec.TOO_DEEP + place());
     }
     switch (value) {
       case null -> out.tag(Tag.NULL, 0);
@@ -60,23 +64,9 @@ final class Encoder {
         out.tag(Tag.DOUBLE, 8).putLong(bits < 0 ? ~bits : bits ^ Long.MIN_VALUE);
       }
       case Boolean truth -> out.tag(truth ? Tag.TRUE : Tag.FALSE, 0);
-      case JobRecord record -> record(record);
-      case Enum<?> constant -> constant(constant);
-      case String text -> {
-        out.tag(Tag.STRING, 0);
-        out.text(text);
-      }
-      case Object[] array -> array(array);
-      case List<?> list -> list(list, declared);
-      case Set<?> set -> sorted(Tag.SET, set, LinkedHashSet.class, declared);
-      case Map<?, ?> map -> sorted(Tag.MAP, map.entrySet(), LinkedHashMap.class, declared);
-      default -> rarer(value);
-    }
-    depth--;
-  }
-
-  private void rarer(Object value) {
-    switch (value) {
+      case JobRecord record -> object(record, declared);
+      // The JDK's natural order is an enum of its own.
+      case Enum<?> constant when !constant.equals(Comparator.naturalOrder()) -> constant(constant);
       case Byte number -> out.tag(Tag.BYTE, 1).put((byte) (number ^ 0x80));
       case Short number -> out.tag(Tag.SHORT, 2).putShort((short) (number ^ 0x8000));
       case Character letter -> out.tag(Tag.CHAR, 2).putChar(letter);
@@ -84,6 +74,44 @@ final class Encoder {
         int bits = Float.floatToIntBits(number);
         out.tag(Tag.FLOAT, 4).putInt(bits < 0 ? ~bits : bits ^ Integer.MIN_VALUE);
       }
+      case Optional<?> optional when optional.isEmpty() -> out.tag(Tag.EMPTY_OPTIONAL, 0);
+      default -> object(value, declared);
+    }
+    depth--;
+  }
+
+  /** Writes a value that has an identity. */
+  private void object(Object value, Class<?> declared) {
+    if (style == Style.CONTENTS) {
+      contents(value, declared);
+      return;
+    }
+    int constant = codec.constants.numberOf(value);
+    if (constant >= 0 && style == Style.TASK) {
+      out.tag(Tag.COMPACT_CONSTANT, 4).putInt(constant);
+      return;
+    }
+    int earlier = constant >= 0 ? -1 : written.find(value);
+    if (earlier >= 0) {
+      mustFit(value, declared);
+      out.tag(Tag.EARLIER, 4).putInt(written.size() - 1 - earlier);
+      return;
+    }
+    if (constant >= 0) {
+      out.tag(Tag.NAMED_CONSTANT, 4).putInt(constant);
+    }
+    contents(value, declared);
+    written.add(value);
+  }
+
+  private void contents(Object value, Class<?> declared) {
+    switch (value) {
+      case JobRecord record -> record(record);
+      case String text -> {
+        out.tag(Tag.STRING, 0);
+        out.text(text);
+      }
+      case Object[] array -> array(array);
       case BigInteger number when number.getClass() == BigInteger.class -> {
         out.tag(Tag.BIG_INTEGER, 0);
         out.bigInteger(number);
@@ -93,8 +121,8 @@ final class Encoder {
         out.bigInteger(number.unscaledValue());
       }
       case Optional<?> optional -> {
-        out.tag(optional.isPresent() ? Tag.OPTIONAL : Tag.EMPTY_OPTIONAL, 0);
-        optional.ifPresent(inner -> write(inner, Object.class));
+        out.tag(Tag.OPTIONAL, 0);
+        write(optional.orElseThrow(), Object.class);
       }
       case OptionalInt some -> optionalNumber(Tag.INT, some.isPresent() ? some.getAsInt() : null);
       case OptionalLong some ->
@@ -107,11 +135,46 @@ final class Encoder {
         write(pair.witness(), Object.class);
       }
       default -> {
-        if (!value.getClass().isArray()) {
-          throw cannotTravel(value.getClass());
+        if (value.getClass().isArray()) {
+          out.primitives(value, style == Style.CONTENTS ? null : baggage);
+        } else if (style == Style.CONTENTS) {
+          plainCollection(value, declared);
+        } else {
+          parts(value, declared);
         }
-        out.primitives(value);
       }
+    }
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Kinds are only ever added at the end.
+  private void parts(Object value, Class<?> declared) {
+    Kind kind = Kind.of(value);
+    if (kind == null || codec.changesWhatItExtends(value.getClass())) {
+      throw cannotTravel(value.getClass());
+    }
+    mustFit(value, declared);
+    List<@Nullable Object> parts = kind.parts(value);
+    out.tag(Tag.PARTS, 5).put((byte) kind.ordinal()).putInt(parts.size());
+    for (Object part : parts) {
+      write(part, Object.class);
+    }
+  }
+
+  private void plainCollection(Object value, Class<?> declared) {
+    switch (value) {
+      case List<?> list when declared.isAssignableFrom(ArrayList.class) -> list(list);
+      case Set<?> set
+          when declared.isAssignableFrom(LinkedHashSet.class) && !(set instanceof SortedSet) ->
+          sorted(Tag.SET, set);
+      case Map<?, ?> map
+          when declared.isAssignableFrom(LinkedHashMap.class) && !(map instanceof SortedMap) ->
+          sorted(Tag.MAP, map.entrySet());
+      default ->
+          throw TaskFailure.mistake(
+              "a check cannot vouch for a "
+                  + stableName(value.getClass())
+                  + place()
+                  + ": give a List, or a Set or Map whose order does not matter");
     }
   }
 
@@ -171,8 +234,7 @@ final class Encoder {
     }
   }
 
-  private void list(List<?> list, Class<?> declared) {
-    mustFit(ArrayList.class, declared);
+  private void list(List<?> list) {
     int countAt = out.tag(Tag.LIST, 4).putInt(0).position() - 4;
     int count = 0;
     for (Object value : list) {
@@ -182,8 +244,7 @@ final class Encoder {
     out.room(0).putInt(countAt, count);
   }
 
-  private void sorted(byte tag, Collection<?> elements, Class<?> arrivesAs, Class<?> declared) {
-    mustFit(arrivesAs, declared);
+  private void sorted(byte tag, Collection<?> elements) {
     int first = out.tag(tag, 4).putInt(0).position();
     List<Entry> entries = new ArrayList<>();
     for (Object element : elements) {
@@ -213,8 +274,10 @@ final class Encoder {
     return Arrays.compareUnsigned(bytes, a.start, a.keyEnd, bytes, b.start, b.keyEnd);
   }
 
-  private void mustFit(Class<?> arrivesAs, Class<?> declared) {
-    if (!declared.isAssignableFrom(arrivesAs)) {
+  /** A view, or a collection class of the job's, arrives as another class. */
+  private void mustFit(Object value, Class<?> declared) {
+    Kind kind = declared == Object.class || value instanceof JobRecord ? null : Kind.of(value);
+    if (kind != null && !declared.isAssignableFrom(kind.arrivesAs)) {
       throw TaskFailure.mistake(
           "a collection declared as "
               + declared.getName()
@@ -228,7 +291,7 @@ final class Encoder {
         "a "
             + stableName(type)
             + place()
-            + " cannot travel between machines: use records, enums, arrays, lists, sets, maps,"
+            + " cannot travel between machines: use records, lambdas, enums, arrays, the JDK's collections,"
             + " optionals, strings and numbers");
   }
 

@@ -3,6 +3,7 @@ package quarry.runtime.codec;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import quarry.runtime.sandbox.Shape;
 
 /** What the codec keeps about one of a job's records. */
@@ -12,6 +13,10 @@ final class JobType {
   final Shape shape;
   final List<RecordComponent> components;
   final String descriptor;
+  final boolean hasConstants;
+
+  /** The classes of the arrays that its code may write to, when it is run as a task or a maker. */
+  final Set<Class<?>> arraysWritten;
 
   /** The components whose size depends on their value. An enum's does only when it is named. */
   private final int[] varyingInValue;
@@ -20,7 +25,9 @@ final class JobType {
   private final int fixedBytesInValue;
   private final int fixedBytesInTask;
 
-  JobType(Class<?> type, int index) {
+  JobType(Class<?> type, int index, boolean hasConstants, Set<Class<?>> arraysWritten) {
+    this.hasConstants = hasConstants;
+    this.arraysWritten = arraysWritten;
     this.type = type;
     this.index = index;
     shape = Shape.of(type);

@@ -5,11 +5,22 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.lang.reflect.Array;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quarry.model.Values;
 
 /** Writes the scalar parts of the encoding into a growing, bounded buffer. */
 final class Output {
   private ByteBuffer buffer = ByteBuffer.allocate(64);
+  private List<Parcel.Gap> gaps = List.of();
+  private long gapBytes;
+
+  static void mustFit(long bytes) {
+    if (bytes > Values.MAX_BYTES) {
+      throw TaskFailure.limit("a task or a value takes more than 16 MiB");
+    }
+  }
 
   static int textBytes(String text) {
     int bytes = 1;
@@ -27,9 +38,7 @@ final class Output {
   ByteBuffer room(long bytes) {
     if (bytes > buffer.remaining()) {
       long needed = buffer.position() + bytes;
-      if (needed > Values.MAX_BYTES) {
-        throw TaskFailure.limit("a task or a value takes more than 16 MiB");
-      }
+      mustFit(needed + gapBytes);
       int capacity = (int) Math.min(Values.MAX_BYTES, Math.max(needed, 2L * buffer.capacity()));
       buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
     }
@@ -68,13 +77,26 @@ final class Output {
         .put(number.toByteArray());
   }
 
-  void primitives(Object array) {
-    Class<?> element = array.getClass().getComponentType();
-    int length = Array.getLength(array);
-    long bytes = (long) length * Tag.width(element);
-    ByteBuffer out = tag(Tag.PRIMITIVE_ARRAY, 5 + bytes);
-    out.put((byte) Tag.PRIMITIVES.indexOf(element)).putInt(length);
-    int end = out.position() + (int) bytes;
+  /** With {@code bulks}, the elements of a large array are left out. */
+  void primitives(Object array, @Nullable Baggage bulks) {
+    long bytes = Bulk.bytesOf(array);
+    tag(Tag.PRIMITIVE_ARRAY, 5)
+        .put((byte) Tag.PRIMITIVES.indexOf(array.getClass().getComponentType()))
+        .putInt(Array.getLength(array));
+    if (bulks == null || bytes < Bulk.MIN_BYTES) {
+      elements(array, room(bytes));
+      return;
+    }
+    gapBytes += bytes;
+    mustFit(size() + gapBytes);
+    if (gaps.isEmpty()) {
+      gaps = new ArrayList<>();
+    }
+    gaps.add(new Parcel.Gap(size(), bulks.bulkOf(array)));
+  }
+
+  static void elements(Object array, ByteBuffer out) {
+    int end = out.position() + (int) Bulk.bytesOf(array);
     switch (array) {
       case byte[] values -> out.put(values);
       case short[] values -> out.asShortBuffer().put(values);
@@ -100,7 +122,9 @@ final class Output {
     out.position(end);
   }
 
-  ByteString toByteString() {
-    return UnsafeByteOperations.unsafeWrap(buffer.array(), 0, buffer.position());
+  Parcel toParcel(@Nullable Class<?> type) {
+    mustFit(size() + gapBytes);
+    ByteString frame = UnsafeByteOperations.unsafeWrap(buffer.array(), 0, size());
+    return new Parcel(frame, gaps, (int) (size() + gapBytes), type);
   }
 }

@@ -11,11 +11,22 @@ import quarry.model.Malformed;
 
 /** Reads a value as the objects that JSON has, without the job's classes. */
 public final class PlainValues extends Reader {
+  /** Plain values have no identities, so an object is written out each time that it is reached. */
+  private static final long MAX_REPEATED_BYTES = 1 << 28;
+
+  /** An object, and how much it is once it is written out. */
+  private record Built(@Nullable Object value, long objects, long bytes, int height) {}
+
   private final int maxObjects;
+  private final List<Built> built = new ArrayList<>();
   private long objects;
+  private long repeatedBytes;
+
+  /** Of the highest part so far of the value that is being read. */
+  private int height;
 
   private PlainValues(ByteString bytes, int maxObjects) {
-    super(bytes, 0);
+    super(Parcel.of(bytes), 0);
     this.maxObjects = maxObjects;
   }
 
@@ -33,11 +44,60 @@ public final class PlainValues extends Reader {
   }
 
   @Override
-  @Nullable Object read() {
-    if (++objects > maxObjects) {
+  @Nullable Object read(byte tag) {
+    long objectsBefore = objects;
+    long start = position() + repeatedBytes;
+    int highestSibling = height;
+    height = 0;
+    count(1);
+    Object value = super.read(tag);
+    Malformed.unless(++height <= Codec.MAX_DEPTH, Codec.TOO_DEEP);
+    if (Tag.startsObject(tag)) {
+      long bytes = position() + repeatedBytes - start;
+      built.add(new Built(value, objects - objectsBefore, bytes, height));
+    }
+    height = Math.max(height, highestSibling);
+    return value;
+  }
+
+  private void count(long more) {
+    objects += more;
+    if (objects > maxObjects) {
       throw new Malformed("the value has more than " + maxObjects + " parts");
     }
-    return super.read();
+  }
+
+  @Override
+  @Nullable Object earlier(int distance) {
+    Malformed.unless(distance >= 0 && distance < built.size(), NO_SUCH_OBJECT);
+    Built earlier = built.get(built.size() - 1 - distance);
+    count(earlier.objects - 1);
+    height = earlier.height - 1;
+    repeatedBytes += earlier.bytes + 1;
+    Malformed.unless(
+        repeatedBytes <= MAX_REPEATED_BYTES, "the value repeats more than 256 MiB of its parts");
+    return earlier.value;
+  }
+
+  @Override
+  Object compactConstant(int number) {
+    return compactRecord(number);
+  }
+
+  @Override
+  @Nullable Object namedConstant(int number, @Nullable Object contents) {
+    return contents;
+  }
+
+  @Override
+  @Nullable Object parts(Kind kind, List<@Nullable Object> parts) {
+    Malformed.unless(parts.size() >= kind.header(), "a value is cut short");
+    List<@Nullable Object> rest = parts.subList(kind.header(), parts.size());
+    if (kind.isMap()) {
+      Malformed.unless(rest.size() % 2 == 0, "a value is cut short");
+      return map(rest);
+    }
+    return !kind.isCollection() && rest.size() == 1 ? rest.getFirst() : rest;
   }
 
   @Override

@@ -1,6 +1,5 @@
 package quarry.runtime.codec;
 
-import com.google.protobuf.ByteString;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -13,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
 
 /**
- * Parses one value from bytes that anyone may have made. It accepts only the canonical form, and
- * allocates in proportion to its input. A subclass says which objects to build.
+ * Parses one value from bytes that anyone may have made. It accepts one form of each number and
+ * text, and allocates in proportion to its input. A subclass says which objects to build.
  */
 abstract class Reader {
   private static final String NOT_CANONICAL = "a value is not in its canonical form";
+
+  static final String NO_SUCH_OBJECT = "a value refers to an object that it does not hold";
 
   private final ByteBuffer in;
 
@@ -26,9 +27,13 @@ abstract class Reader {
 
   private int depth;
 
-  Reader(ByteString bytes, int depth) {
-    in = ByteBuffer.wrap(bytes.toByteArray());
-    elementsLeft = bytes.size();
+  private final List<Parcel.Gap> gaps;
+  private int gapsPassed;
+
+  Reader(Parcel parcel, int depth) {
+    in = ByteBuffer.wrap(parcel.frame.toByteArray());
+    gaps = parcel.gaps;
+    elementsLeft = parcel.frame.size();
     this.depth = depth;
   }
 
@@ -58,6 +63,26 @@ abstract class Reader {
   /** Reads the components itself, with {@link #read}. */
   abstract Object compactRecord(int classIndex);
 
+  abstract @Nullable Object parts(Kind kind, List<@Nullable Object> parts);
+
+  /** The object that ended {@code distance} objects ago. */
+  abstract @Nullable Object earlier(int distance);
+
+  abstract @Nullable Object compactConstant(int number);
+
+  abstract @Nullable Object namedConstant(int number, @Nullable Object contents);
+
+  Object bulk(Bulk bulk) {
+    return bulk.array;
+  }
+
+  /** The next element of a join's list begins. */
+  void nextInJoin() {}
+
+  final int position() {
+    return in.position();
+  }
+
   final @Nullable Object readWhole() {
     try {
       Object value = read();
@@ -68,14 +93,14 @@ abstract class Reader {
     }
   }
 
-  @Nullable Object read() {
+  final @Nullable Object read() {
     Malformed.unless(++depth <= Codec.MAX_DEPTH, Codec.TOO_DEEP);
     Object value = read(in.get());
     depth--;
     return value;
   }
 
-  private @Nullable Object read(byte tag) {
+  @Nullable Object read(byte tag) {
     return switch (tag) {
       case Tag.NULL -> null;
       case Tag.FALSE -> false;
@@ -110,16 +135,24 @@ abstract class Reader {
         Malformed.unless(nextTag() == kind || nextTag() == Tag.NULL, NOT_CANONICAL);
         yield optionalNumber(kind, read());
       }
-      case Tag.LIST -> elements();
+      case Tag.LIST -> elements(true);
       case Tag.SET -> set(sorted(false));
       case Tag.MAP -> map(sorted(true));
       case Tag.PRIMITIVE_ARRAY -> primitives(primitiveArray());
-      case Tag.ARRAY -> array(text(), elements());
+      case Tag.ARRAY -> array(text(), elements(false));
       case Tag.WITNESSED -> witnessed(read(), read());
       case Tag.NAMED_ENUM -> namedEnum(text(), in.getChar(), text());
       case Tag.NAMED_RECORD -> namedRecord(text());
       case Tag.COMPACT_ENUM -> compactEnum(in.getChar(), in.getChar());
       case Tag.COMPACT_RECORD -> compactRecord(in.getChar());
+      case Tag.PARTS -> {
+        int kind = in.get();
+        Malformed.unless(kind >= 0 && kind < Kind.ALL.size(), "a value has an unknown tag");
+        yield parts(Kind.ALL.get(kind), elements(false));
+      }
+      case Tag.EARLIER -> earlier(in.getInt());
+      case Tag.COMPACT_CONSTANT -> compactConstant(in.getInt());
+      case Tag.NAMED_CONSTANT -> namedConstant(in.getInt(), read());
       default -> throw new Malformed("a value has an unknown tag");
     };
   }
@@ -136,10 +169,13 @@ abstract class Reader {
     return count;
   }
 
-  private List<@Nullable Object> elements() {
+  private List<@Nullable Object> elements(boolean ofJoin) {
     int count = count(in.getInt(), 1);
     List<@Nullable Object> elements = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
+      if (ofJoin) {
+        nextInJoin();
+      }
       elements.add(read());
     }
     return elements;
@@ -178,7 +214,7 @@ abstract class Reader {
       Malformed.unless(Output.charBytes(c) == length, NOT_CANONICAL);
       text.append((char) c);
     }
-    return text.toString();
+    return new String(text); // A new object even if it is empty.
   }
 
   private BigInteger bigInteger() {
@@ -197,7 +233,11 @@ abstract class Reader {
     int kind = in.get();
     Malformed.unless(kind >= 0 && kind < Tag.PRIMITIVES.size(), "a value has an unknown tag");
     Class<?> element = Tag.PRIMITIVES.get(kind);
-    int length = count(in.getInt(), Tag.width(element));
+    int length = in.getInt();
+    if (gapsPassed < gaps.size() && gaps.get(gapsPassed).at() == in.position()) {
+      return bulk(gaps.get(gapsPassed++).bulk());
+    }
+    count(length, Tag.width(element));
     int end = in.position() + length * Tag.width(element);
     Object array = Array.newInstance(element, length);
     switch (array) {

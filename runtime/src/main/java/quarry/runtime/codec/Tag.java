@@ -11,7 +11,10 @@ final class Tag {
   static final byte FALSE = Values.FALSE_TAG;
   static final byte TRUE = Values.TRUE_TAG;
   static final byte EMPTY_OPTIONAL = Values.EMPTY_OPTIONAL_TAG;
+
+  /** The list of a join's values, or any list in the style {@link Style#CONTENTS}. */
   static final byte LIST = Values.LIST_TAG;
+
   static final byte NULL = Values.FIRST_RUNTIME_TAG;
   static final byte BYTE = 6;
   static final byte SHORT = 7;
@@ -33,7 +36,7 @@ final class Tag {
   /** {@link #INT}, {@link #LONG} or {@link #DOUBLE}, then such a value or a null. */
   static final byte OPTIONAL_NUMBER = 17;
 
-  /** A count, then the elements in the order of their bytes. */
+  /** A count, then the elements in the order of their bytes. See {@link Style#CONTENTS}. */
   static final byte SET = 18;
 
   /** A count, then keys and values in turn, in the order of the keys' bytes. */
@@ -60,6 +63,21 @@ final class Tag {
   /** Two bytes of the class's index in the job, then the components. */
   static final byte COMPACT_RECORD = 26;
 
+  /** The ordinal of a {@link Kind} in one byte, a count, then the parts. */
+  static final byte PARTS = 27;
+
+  /**
+   * An object that is reached again. Four bytes say how many objects have ended since it did, which
+   * stays true when values are put in a list.
+   */
+  static final byte EARLIER = 28;
+
+  /** Four bytes of an object's number among the job's {@link Constants}. */
+  static final byte COMPACT_CONSTANT = 29;
+
+  /** The same, then the object's contents, for a reader without the job. */
+  static final byte NAMED_CONSTANT = 30;
+
   static final List<Class<?>> PRIMITIVES =
       List.of(
           boolean.class,
@@ -73,13 +91,19 @@ final class Tag {
 
   private Tag() {}
 
+  /** Whether the tag starts an object that {@link #EARLIER} counts. */
+  static boolean startsObject(byte tag) {
+    return tag == LIST
+        || (tag >= STRING && tag <= PARTS && tag != NAMED_ENUM && tag != COMPACT_ENUM);
+  }
+
   /** The bytes that one element takes in an array of a primitive type. */
   static int width(Class<?> primitive) {
-    return switch (primitive.getName()) {
-      case "boolean", "byte" -> 1;
-      case "short", "char" -> 2;
-      case "int", "float" -> 4;
-      default -> 8;
-    };
+    if (primitive == long.class || primitive == double.class) {
+      return 8;
+    } else if (primitive == int.class || primitive == float.class) {
+      return 4;
+    }
+    return primitive == short.class || primitive == char.class ? 2 : 1;
   }
 }

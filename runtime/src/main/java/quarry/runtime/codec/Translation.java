@@ -72,7 +72,28 @@ public record Translation(Version from, Version to) {
 
   private final class Translator extends Decoder {
     Translator(ByteString bytes, Style style) {
-      super(from.codec, style, bytes, 0);
+      super(from.codec, style, Parcel.of(bytes), 0, new Baggage(from.codec));
+    }
+
+    @Override
+    @Nullable Object compactConstant(int number) {
+      ByteString named = from.codec.encode(super.compactConstant(number), Style.VALUE);
+      return new Translator(named, Style.VALUE).readWhole();
+    }
+
+    /** A constant that was edited stays as it was, since the task was made with that. */
+    @Override
+    @Nullable Object namedConstant(int number, @Nullable Object contents) {
+      if (contents == null) {
+        return null;
+      }
+      ByteString wanted = to.codec.encode(contents, Style.CONTENTS);
+      return to.codec
+          .constants
+          .ofClass(contents.getClass())
+          .filter(constant -> to.codec.encode(constant, Style.CONTENTS).equals(wanted))
+          .findFirst()
+          .orElse(contents);
     }
 
     @Override

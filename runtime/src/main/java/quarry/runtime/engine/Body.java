@@ -1,16 +1,16 @@
 package quarry.runtime.engine;
 
 import com.google.protobuf.ByteString;
-import org.jspecify.annotations.Nullable;
 import quarry.api.CheckedTask;
 import quarry.runtime.codec.Codec;
+import quarry.runtime.codec.Parcel;
 import quarry.runtime.codec.Style;
 
 /**
  * A task or continuation as the bytes of {@code Task.body}: one byte that says what to do, then
  * what to do it with. Until it must travel, a small immutable one is held as the object itself.
  */
-record Body(ByteString bytes) {
+record Body(byte kind, Parcel parcel) {
   static final byte RUN = 1;
   static final byte RESUME = 2;
   static final byte RESUME_TWO = 3;
@@ -27,12 +27,13 @@ record Body(ByteString bytes) {
   /** See {@link Range.Indexed}. */
   static final byte INDEXED_RANGE = 8;
 
-  static Body of(byte kind, @Nullable Object code, Codec codec) {
-    return new Body(codec.encode(code, Style.TASK, kind));
-  }
+  /** Stands for a task that could not be made, and holds the failure. */
+  static final byte UNMADE = 9;
 
-  static Body ofTask(Object task, Codec codec) {
-    return of(task instanceof CheckedTask ? CHECKED : RUN, task, codec);
+  static Body parse(ByteString bytes) {
+    return bytes.isEmpty()
+        ? new Body((byte) 0, Parcel.of(bytes))
+        : new Body(bytes.byteAt(0), Parcel.of(bytes.substring(1)));
   }
 
   /** The bytes of a body, a range, or an object that is held for the use {@code kind}. */
@@ -40,22 +41,24 @@ record Body(ByteString bytes) {
     if (call instanceof Range range) {
       return range.encode(codec);
     }
-    return (call instanceof Body body ? body : of(kind, call, codec)).bytes;
+    return call instanceof Body body
+        ? body.bytes()
+        : new Body(kind, Parcel.of(codec.encode(call, Style.TASK))).bytes();
   }
 
   static boolean isChecked(Object call) {
-    return call instanceof Body body && body.kind() == CHECKED;
+    return call instanceof Body body && body.kind == CHECKED;
   }
 
-  byte kind() {
-    return bytes.isEmpty() ? 0 : bytes.byteAt(0);
+  ByteString bytes() {
+    return ByteString.copyFrom(new byte[] {kind}).concat(parcel.bytes());
   }
 
-  Body as(byte kind) {
-    return new Body(ByteString.copyFrom(new byte[] {kind}).concat(bytes.substring(1)));
+  int size() {
+    return 1 + parcel.size();
   }
 
-  @Nullable Object open(Codec codec) {
-    return codec.decode(bytes.substring(1), Style.TASK);
+  Body as(byte other) {
+    return new Body(other, parcel);
   }
 }

@@ -2,7 +2,6 @@ package quarry.runtime.engine;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quarry.api.CheckedTask;
 import quarry.api.Continuation;
@@ -10,8 +9,10 @@ import quarry.api.Measured;
 import quarry.api.Task;
 import quarry.api.Witnessed;
 import quarry.model.Malformed;
+import quarry.runtime.codec.Baggage;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Conformance;
+import quarry.runtime.codec.Parcel;
 import quarry.runtime.codec.Style;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.sandbox.Meter;
@@ -30,6 +31,7 @@ final class Caller {
   private static final long FUEL_PER_FAILURE = Meter.FUEL_PER_MILLI / 50;
 
   private final Codec codec;
+  private final Baggage baggage;
   private final Planner planner;
   private final Meter meter;
   private final Limits limits;
@@ -50,7 +52,9 @@ final class Caller {
 
   Caller(Codec codec, Meter meter, Limits limits) {
     this.codec = codec;
-    this.planner = new Planner(codec);
+    this.baggage = new Baggage(codec);
+    meter.traceOrigins(baggage);
+    this.planner = new Planner(codec, baggage);
     this.meter = meter;
     this.limits = limits;
   }
@@ -71,7 +75,7 @@ final class Caller {
         result = expand(call, use, depth + 1);
       } else {
         Malformed.unless(use > 0, "a task has an unknown kind");
-        Object code = call instanceof Body body ? body.open(codec) : call;
+        Object code = baggage.begin(call instanceof Body body ? body.parcel() : call, waits(use));
         owner = use == Body.RESUME || use == Body.RESUME_TWO ? null : code;
         ranJobTask = use != Body.CHECK;
         result = ranJobTask ? run(code, use, depth, input, owner) : check(code, input);
@@ -85,6 +89,10 @@ final class Caller {
     } catch (Throwable e) {
       return fail(e, owner, call, use, depth, input);
     }
+  }
+
+  private static boolean waits(byte use) {
+    return use == Body.RESUME || use == Body.RESUME_TWO || use == Body.CHECK;
   }
 
   private long usedFuel() {
@@ -101,10 +109,10 @@ final class Caller {
     if (use == Body.RUN) {
       step = ((Task<?>) code).run();
     } else if (use == Body.RESUME) {
-      step = ((Continuation<Object, ?>) code).resume(Held.open(input, codec));
+      step = ((Continuation<Object, ?>) code).resume(Held.open(input, baggage));
     } else if (use == Body.SOLVE) {
       step = ((CheckedTask<?, ?>) code).solve();
-    } else if (Held.open(input, codec) instanceof List<?> pair && pair.size() == 2) {
+    } else if (Held.open(input, baggage) instanceof List<?> pair && pair.size() == 2) {
       step = ((Continuation.OfTwo<Object, Object, ?>) code).resume(pair.get(0), pair.get(1));
     } else {
       throw new Malformed("a task that waits for two values got something else");
@@ -119,25 +127,26 @@ final class Caller {
     return result;
   }
 
-  /** The runtime's own tasks: ranges, and a checked task that is a job's root. */
-  private Node expand(Object call, byte use, int childDepth) {
+  /**
+   * The runtime's own tasks: ranges, tasks that could not be made, and a checked task that is a
+   * job's root.
+   */
+  private Object expand(Object call, byte use, int childDepth) {
     planner.bytes = 0;
     planner.encodedBytes = 0;
     if (use == Body.CHECKED) {
       return new Node(Vertex.Kind.SPAWN, new Object[] {call}, childDepth);
     }
+    if (use == Body.UNMADE) {
+      Held.Failed failed = Making.failureIn((Body) call);
+      planner.bytes = failed.outcome.getSerializedSize();
+      return failed;
+    }
     Malformed.unless(use <= Body.INDEXED_RANGE, "a task has an unknown kind");
     Range range = call instanceof Body body ? Range.decode(body) : (Range) call;
     if (!range.isWide() && range instanceof Range.Indexed indexed) {
       Malformed.unless(indexed.maker.kind() == Body.RUN, "a range makes no tasks");
-      if (!(indexed.maker.open(codec) instanceof IntFunction<?> maker)) {
-        throw TaskFailure.mistake("the function that makes a join's tasks is null");
-      }
-      Object[] tasks = new Object[range.to - range.from];
-      for (int i = 0; i < tasks.length; i++) {
-        tasks[i] = maker.apply(range.from + i);
-      }
-      return planner.plan(range.gate, tasks, childDepth);
+      return planner.plan(indexed, childDepth);
     }
     Node node =
         range.isWide()
@@ -148,27 +157,28 @@ final class Caller {
   }
 
   /** The input may come from a liar. Its value is the outcome; only the check can vouch for it. */
-  @SuppressWarnings("unchecked")
+  @SuppressWarnings({"unchecked", "NullAway"}) // A job's values may be null.
   private Object check(@Nullable Object code, @Nullable Object input) {
     if (!(code instanceof CheckedTask<?, ?> task
-        && Held.open(input, codec) instanceof Witnessed<?, ?> claim)) {
+        && Held.open(input, baggage) instanceof Witnessed<?, ?> claim)) {
       throw TaskFailure.mistake("solve() must give a Witnessed value");
     }
-    // Encoded before the check can change it.
-    ByteString value = codec.encode(claim.value(), Style.VALUE);
+    // The check sees what is passed on, and cannot change that.
+    ByteString value = codec.encode(claim.value(), Style.CONTENTS);
     planner.bytes = value.size();
     planner.encodedBytes = Held.bytes(input, codec).size();
     try {
+      Object contents = codec.decode(value, Style.CONTENTS);
       boolean accepted =
-          codec.encode(claim, Style.VALUE).equals(Held.bytes(input, codec))
-              && Conformance.fits(claim.value(), task.getClass(), CheckedTask.class, 0)
-              && ((CheckedTask<Object, Object>) task).check(claim.value(), claim.witness());
+          codec.encode(contents, Style.CONTENTS).equals(value)
+              && Conformance.fits(contents, task.getClass(), CheckedTask.class, 0)
+              && ((CheckedTask<Object, Object>) task).check(contents, claim.witness());
       meter.throwIfStopped();
       vouched = accepted;
     } catch (Throwable rejected) {
       Failures.rethrowIfLocal(rejected);
     }
-    return new Held.Packed(value);
+    return Parcel.of(value);
   }
 
   private Held.Failed fail(
@@ -186,12 +196,11 @@ final class Caller {
     }
     Failures.rethrowIfLocal(cause);
     thrown = cause;
-    boolean waited = use == Body.RESUME || use == Body.RESUME_TWO || use == Body.CHECK;
     quarry.wire.Task task =
         quarry.wire.Task.newBuilder()
             .setBody(Body.bytes(call, use, codec))
             .setDepth(depth)
-            .setInput(waited ? Held.bytes(input, codec) : ByteString.EMPTY)
+            .setInput(waits(use) ? Held.bytes(input, codec) : ByteString.EMPTY)
             .build();
     Held.Failed failed = Failures.of(cause, owner, task);
     workDone = 0;

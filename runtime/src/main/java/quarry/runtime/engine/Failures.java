@@ -29,13 +29,13 @@ final class Failures {
     }
   }
 
-  static Held.Failed of(Throwable thrown, @Nullable Object owner, Task task) {
+  static Held.Failed of(Throwable thrown, @Nullable Object owner, @Nullable Task task) {
     Failure.Builder failure = Failure.newBuilder().setKind(kind(thrown));
     failure.setMessage(Names.clip(message(thrown), MAX_MESSAGE_CHARS));
     if (owner != null) {
       failure.addPath(Names.of(owner));
     }
-    if (task.getSerializedSize() <= MAX_CARRIED_TASK_BYTES) {
+    if (task != null && task.getSerializedSize() <= MAX_CARRIED_TASK_BYTES) {
       failure.setTask(task);
     }
     return new Held.Failed(Outcome.newBuilder().setFailure(failure).build());

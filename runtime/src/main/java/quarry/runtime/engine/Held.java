@@ -5,24 +5,18 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Values;
+import quarry.runtime.codec.Baggage;
 import quarry.runtime.codec.Codec;
+import quarry.runtime.codec.Parcel;
 import quarry.runtime.codec.Style;
 import quarry.wire.Outcome;
 
 /**
- * An outcome between the task that gave it and the task that takes it. A small immutable value is
- * held as the object itself; every other is one of these, from which each taker gets a new copy.
+ * An outcome between the task that gave it and the task that takes it. A value is held as a {@link
+ * Parcel}, or as the object itself if {@link Codec#smallBytes} accepts it. Either way each taker
+ * gets a new copy.
  */
 abstract sealed class Held {
-  /** A value that is mutable or large, as its bytes. */
-  static final class Packed extends Held {
-    final ByteString bytes;
-
-    Packed(ByteString bytes) {
-      this.bytes = bytes;
-    }
-  }
-
   /** The list of a join's held values. No part is itself a {@code Joined}. */
   static final class Joined extends Held {
     final @Nullable Object[] parts;
@@ -41,15 +35,15 @@ abstract sealed class Held {
   }
 
   /** The value for one task to keep and change. */
-  static @Nullable Object open(@Nullable Object held, Codec codec) {
+  static @Nullable Object open(@Nullable Object held, Baggage baggage) {
     if (held instanceof Joined joined) {
       List<@Nullable Object> values = new ArrayList<>(joined.parts.length);
       for (Object part : joined.parts) {
-        values.add(part instanceof Packed packed ? codec.decodeElement(packed.bytes) : part);
+        values.add(baggage.value(part, 1));
       }
       return values;
     }
-    return held instanceof Packed packed ? codec.decode(packed.bytes, Style.VALUE) : held;
+    return baggage.value(held, 0);
   }
 
   static ByteString bytes(@Nullable Object held, Codec codec) {
@@ -60,7 +54,7 @@ abstract sealed class Held {
       }
       return Values.list(parts);
     }
-    return held instanceof Packed packed ? packed.bytes : codec.encode(held, Style.VALUE);
+    return held instanceof Parcel parcel ? parcel.bytes() : codec.encode(held, Style.VALUE);
   }
 
   static Outcome outcome(@Nullable Object held, Codec codec) {

@@ -11,13 +11,13 @@ public final class Mending {
 
   public static Task translate(Task failed, Translation translation) {
     Task.Builder task = failed.toBuilder();
-    Body body = new Body(failed.getBody());
+    Body body = Body.parse(failed.getBody());
     // Of the ranges, only this kind runs job code, and so only it can fail.
     if (body.kind() == Body.INDEXED_RANGE) {
       var range = (Range.Indexed) Range.decode(body);
-      Body maker = new Body(translate(range.maker, translation));
+      Body maker = Body.parse(translate(range.maker, translation));
       task.setBody(
-          new Range.Indexed(range.gate, maker, range.from, range.to)
+          new Range.Indexed(range.gate, maker, range.from, range.to, range.batch())
               .encode(translation.to().codec()));
     } else {
       task.setBody(translate(body, translation));

@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Values;
 import quarry.runtime.codec.Codec;
+import quarry.runtime.codec.Parcel;
 import quarry.wire.Vertex;
 
 /**
@@ -113,7 +114,7 @@ final class Node {
     if (kind == Vertex.Kind.ALL) {
       for (int i = 0; i < results.length; i++) {
         if (results[i] instanceof Held.Joined nested) {
-          results[i] = new Held.Packed(Held.bytes(nested, codec));
+          results[i] = Parcel.of(Held.bytes(nested, codec));
         }
       }
       return resolve(new Held.Joined(results), LIST_HEADER_BYTES + bytes);

@@ -1,26 +1,28 @@
 package quarry.runtime.engine;
 
-import com.google.protobuf.ByteString;
 import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 import quarry.api.CheckedTask;
 import quarry.api.Form;
 import quarry.api.Slot;
 import quarry.api.Step;
+import quarry.runtime.codec.Baggage;
 import quarry.runtime.codec.Codec;
+import quarry.runtime.codec.Parcel;
 import quarry.runtime.codec.Style;
 import quarry.runtime.codec.TaskFailure;
 import quarry.wire.Vertex;
 
 /**
  * Turns the step that a run returned into nodes, and finds the author's mistakes in it. Anything
- * mutable is encoded here, whether or not it will travel, so a job cannot tell which it did.
+ * mutable is packed here, whether or not it will travel, so a job cannot tell which it did.
  */
 final class Planner {
   private static final int VERTEX_BYTES = 16;
   private static final Node IN_PROGRESS = Node.done(null, 0);
 
-  private final Codec codec;
+  final Codec codec;
+  final Baggage baggage;
 
   /** Only steps below a slot or a formula can be reached twice, and most runs have neither. */
   private @Nullable IdentityHashMap<Object, Node> seen;
@@ -34,7 +36,8 @@ final class Planner {
   /** How much of that was really encoded. */
   long encodedBytes;
 
-  Planner(Codec codec) {
+  Planner(Codec codec, Baggage baggage) {
+    this.baggage = baggage;
     this.codec = codec;
   }
 
@@ -57,13 +60,29 @@ final class Planner {
     return root;
   }
 
-  /** The gate over the tasks that the smallest indexed range made. */
-  Node plan(Vertex.Kind gate, Object[] tasks, int childDepth) {
+  /** The gate over the tasks of an indexed range that is not wide. */
+  Node plan(Range.Indexed range, int childDepth) {
     bytes = 0;
     encodedBytes = 0;
-    Node node = new Node(gate, holdTasks(tasks), childDepth);
+    depth = childDepth;
+    Node node = Making.ofRange(range, baggage.begin(range.maker.parcel(), false), this);
     node.spawnedBytes = bytes;
     return node;
+  }
+
+  /** The gate over tasks that are held. */
+  Node gate(Vertex.Kind kind, Object[] tasks) {
+    return tasks.length <= Limits.FAN_OUT
+        ? Node.gate(kind, tasks, depth)
+        : new Range.Listed(kind, tasks, 0, tasks.length, 0).split(depth);
+  }
+
+  /** The gate over tasks that are yet to be made. */
+  Node gate(Range.Indexed range) {
+    add(range.bytes());
+    return range.isWide()
+        ? range.split(depth)
+        : new Node(Vertex.Kind.SPAWN, new Object[] {range}, depth);
   }
 
   private Node node(@Nullable Object step) {
@@ -102,10 +121,7 @@ final class Planner {
       node.use = use;
       return node;
     } else if (step instanceof Form.Fork<?> fork) {
-      Object[] tasks = holdTasks(fork.tasks);
-      return tasks.length <= Limits.FAN_OUT
-          ? Node.gate(kind(fork.gate), tasks, depth)
-          : new Range.Listed(kind(fork.gate), tasks, 0, tasks.length, 0).split(depth);
+      return gate(kind(fork.gate), holdTasks(fork.tasks));
     } else if (step instanceof Form.Spawn<?> spawn) {
       return new Node(Vertex.Kind.SPAWN, new Object[] {holdTask(spawn.task)}, depth);
     }
@@ -144,11 +160,7 @@ final class Planner {
     } else if (step.count == 0) {
       return Node.gate(kind(step.gate), new Object[0], depth);
     }
-    Range range = new Range.Indexed(kind(step.gate), encode(step.maker, Body.RUN), 0, step.count);
-    add(range.bytes());
-    return range.isWide()
-        ? range.split(depth)
-        : new Node(Vertex.Kind.SPAWN, new Object[] {range}, depth);
+    return Making.ofJoin(kind(step.gate), step.maker, step.count, this);
   }
 
   private static Vertex.Kind kind(Form.Gate gate) {
@@ -165,11 +177,11 @@ final class Planner {
     return held;
   }
 
-  private Object holdTask(@Nullable Object task) {
+  Object holdTask(@Nullable Object task) {
     if (task instanceof CheckedTask) {
       Body body = encode(task, Body.CHECKED);
       // Both its solver and its check carry it.
-      add(2L * body.bytes().size() + 2 * VERTEX_BYTES);
+      add(2L * body.size() + 2 * VERTEX_BYTES);
       return body;
     }
     return hold(task, Body.RUN);
@@ -182,35 +194,35 @@ final class Planner {
               ? "a task or a continuation is null"
               : "a task or a continuation cannot travel unless it is a record or a lambda");
     }
-    int size = codec.sharedBytes(code, Style.TASK);
+    int size = codec.smallBytes(code, Style.TASK);
     if (size >= 0) {
       add(2 + size);
       return code;
     }
     Body body = encode(code, use);
-    add(1 + body.bytes().size());
+    add(1 + body.size());
     return body;
   }
 
-  private Body encode(@Nullable Object code, byte use) {
-    Body body = Body.of(use, code, codec);
-    encodedBytes += VERTEX_BYTES + body.bytes().size();
+  Body encode(@Nullable Object code, byte use) {
+    Body body = new Body(use, baggage.pack(code, Style.TASK));
+    encodedBytes += VERTEX_BYTES + body.size();
     return body;
   }
 
   private @Nullable Object holdValue(@Nullable Object value) {
-    int size = codec.sharedBytes(value, Style.VALUE);
+    int size = codec.smallBytes(value, Style.VALUE);
     if (size >= 0) {
       add(size);
       return value;
     }
-    ByteString packed = codec.encode(value, Style.VALUE);
+    Parcel packed = baggage.pack(value, Style.VALUE);
     encodedBytes += VERTEX_BYTES + packed.size();
     add(packed.size());
-    return new Held.Packed(packed);
+    return packed;
   }
 
-  private void add(long more) {
+  void add(long more) {
     bytes += more;
     if (bytes > Limits.MAX_SPAWNED_BYTES) {
       throw TaskFailure.limit(

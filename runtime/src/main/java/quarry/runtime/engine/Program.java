@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import quarry.api.CheckedTask;
 import quarry.api.Inputs;
 import quarry.runtime.codec.ByteOrderMark;
 import quarry.runtime.codec.Codec;
@@ -49,7 +50,8 @@ public record Program(JobCode code, Codec codec, SortedMap<String, byte[]> input
 
   /** The job's first task. Call it within {@link #setUp}. */
   public Task root(Object task) {
-    ByteString body = Body.ofTask(task, codec).bytes();
+    ByteString body =
+        Body.bytes(task, task instanceof CheckedTask ? Body.CHECKED : Body.RUN, codec);
     return Task.newBuilder().setBody(body).build();
   }
 

@@ -32,6 +32,11 @@ abstract sealed class Range {
 
   abstract int fanOut();
 
+  /** The most tasks in a range that is not split. */
+  int batch() {
+    return fanOut();
+  }
+
   /** What the parts add to the size of a frontier. */
   abstract long bytes();
 
@@ -81,42 +86,50 @@ abstract sealed class Range {
     private static final int LARGE_MAKER_BYTES = 4096;
 
     final Body maker;
+    private final int batch;
 
-    Indexed(Vertex.Kind gate, Body maker, int from, int to) {
+    Indexed(Vertex.Kind gate, Body maker, int from, int to, int batch) {
       super(gate, from, to);
       this.maker = maker;
+      this.batch = batch;
     }
 
     @Override
     Range part(int partFrom, int partTo) {
-      return new Indexed(gate, maker, partFrom, partTo);
+      return new Indexed(gate, maker, partFrom, partTo, batch);
+    }
+
+    @Override
+    int batch() {
+      return batch;
     }
 
     @Override
     int fanOut() {
-      return maker.bytes().size() > LARGE_MAKER_BYTES ? 2 : Cuts.INDEXED_FAN_OUT;
+      return maker.size() > LARGE_MAKER_BYTES ? 2 : Cuts.INDEXED_FAN_OUT;
     }
 
     @Override
     long bytes() {
-      return fanOut() * (maker.bytes().size() + 16L);
+      return fanOut() * (maker.size() + 16L);
     }
 
     @Override
     void writeRest(CodedOutputStream out, Codec codec) throws IOException {
       out.writeUInt32NoTag(from);
       out.writeUInt32NoTag(to);
+      out.writeUInt32NoTag(batch);
       out.writeBytesNoTag(maker.bytes());
     }
   }
 
   boolean isWide() {
-    return to - from > fanOut();
+    return to - from > batch();
   }
 
   /** The gate over the parts of a wide range. */
   Node split(int depth) {
-    int size = fanOut();
+    int size = batch();
     while (Math.ceilDiv(to - from, size) > fanOut()) {
       size *= fanOut();
     }
@@ -143,7 +156,7 @@ abstract sealed class Range {
   }
 
   static Range decode(Body body) {
-    CodedInputStream in = body.bytes().substring(1).newCodedInput();
+    CodedInputStream in = body.parcel().bytes().newCodedInput();
     try {
       Vertex.Kind gate = Vertex.Kind.forNumber(in.readEnum());
       if (gate != Vertex.Kind.ALL && gate != Vertex.Kind.ANY && gate != Vertex.Kind.FIRST) {
@@ -152,16 +165,17 @@ abstract sealed class Range {
       if (body.kind() == Body.INDEXED_RANGE) {
         int from = in.readUInt32();
         int to = in.readUInt32();
-        Malformed.unless(from >= 0 && from < to, "a range is empty");
-        return new Indexed(gate, new Body(in.readBytes()), from, to);
+        int batch = in.readUInt32();
+        Malformed.unless(from >= 0 && from < to && batch > 0, "a range is empty");
+        return new Indexed(gate, Body.parse(in.readBytes()), from, to, batch);
       }
       List<Body> tasks = new ArrayList<>();
       while (!in.isAtEnd()) {
-        tasks.add(new Body(in.readBytes()));
-        Malformed.unless(tasks.getLast().bytes().size() >= 4, "a range holds no task");
+        tasks.add(Body.parse(in.readBytes()));
+        Malformed.unless(tasks.getLast().size() >= 4, "a range holds no task");
       }
       Malformed.unless(!tasks.isEmpty(), "a range is empty");
-      return new Listed(gate, tasks.toArray(), 0, tasks.size(), body.bytes().size());
+      return new Listed(gate, tasks.toArray(), 0, tasks.size(), body.size());
     } catch (IOException e) {
       throw new Malformed("a range is cut short");
     }

@@ -3,6 +3,7 @@ package quarry.runtime.engine;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.codec.Codec;
+import quarry.runtime.codec.Parcel;
 import quarry.runtime.sandbox.Meter;
 import quarry.runtime.sandbox.StepStopped;
 import quarry.wire.StepReport;
@@ -113,7 +114,7 @@ public final class StepRunner {
 
   private StepReport.Builder evaluate(Task task) {
     Object current =
-        call(new Body(task.getBody()), Body.RUN, task.getDepth(), new Held.Packed(task.getInput()));
+        call(Body.parse(task.getBody()), Body.RUN, task.getDepth(), Parcel.of(task.getInput()));
     while (true) {
       Node node = top;
       if (current instanceof Node entered) {

@@ -40,12 +40,12 @@ public final class Walk {
 
   /** Whether it is the costly half of a {@link quarry.api.CheckedTask}. */
   public static boolean solves(Task task) {
-    return new Body(task.getBody()).kind() == Body.SOLVE;
+    return Body.parse(task.getBody()).kind() == Body.SOLVE;
   }
 
   /** Whether it is the other half, which spawns nothing and is never lent. */
   public static boolean checks(Task task) {
-    return new Body(task.getBody()).kind() == Body.CHECK;
+    return Body.parse(task.getBody()).kind() == Body.CHECK;
   }
 
   /** Takes the outcome or graph of the running step. */

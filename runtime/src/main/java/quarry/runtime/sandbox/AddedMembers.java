@@ -2,7 +2,6 @@ package quarry.runtime.sandbox;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
-import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
@@ -59,7 +58,8 @@ final class AddedMembers {
 
   List<ClassDesc> interfaces() {
     if (type.isRecord()) {
-      return List.of(Platform.describe(JobRecord.class));
+      boolean single = type.is(AccessFlag.SYNTHETIC) && type.fields.isEmpty();
+      return List.of(Platform.describe(single ? Identity.Single.class : JobRecord.class));
     }
     return isCopiable() ? List.of(Platform.describe(JobObject.class)) : List.of();
   }
@@ -197,12 +197,5 @@ final class AddedMembers {
           }
           code.areturn();
         });
-    out.withMethodBody(
-        JobClass.RESERVED + "same",
-        MethodTypeDesc.of(CD_boolean, CD_Object),
-        ACCESS,
-        code ->
-            RecordMethods.writeComparison(
-                code, self, components, Platform.describe(Identity.class), "same"));
   }
 }

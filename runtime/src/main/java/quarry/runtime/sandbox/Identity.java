@@ -3,8 +3,8 @@ package quarry.runtime.sandbox;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Optional;
+import java.util.Comparator;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -21,52 +21,104 @@ public final class Identity {
     }
   }
 
+  /** Marks a lambda that captures nothing. The JVM makes one object for each. */
+  public interface Single extends JobRecord {}
+
   private Identity() {}
 
+  /** Knows where the objects of the running step came from. */
+  public interface Origins {
+    /**
+     * Whether they are equal copies that different tasks sent, which might be one object in plain
+     * Java.
+     */
+    boolean mayHaveBeenOne(Object a, Object b);
+  }
+
   /**
-   * Compares values by content, since a task may get the very object that its parent made or one
-   * decoded from bytes. It charges no fuel, which would differ between the two.
+   * Java's {@code ==}, but for the objects whose identity the JVM or its compilers choose: boxes,
+   * lambdas that capture nothing, and the JVM's own exceptions.
    */
   @SuppressWarnings("ReferenceEquality")
   public static boolean same(@Nullable Object a, @Nullable Object b) {
-    return a == b || (a != null && b != null && !(a instanceof Enum) && sameValue(a, b));
+    return a == b || (a != null && b != null && a.getClass() == b.getClass() && sameValue(a, b));
+  }
+
+  /** Like {@link #same}, but fails the step if the answer was lost in travel. */
+  public static boolean surelySame(@Nullable Object a, @Nullable Object b) {
+    if (same(a, b)) {
+      return true;
+    }
+    if (a != null
+        && b != null
+        && a.getClass() == b.getClass()
+        && Meter.current().origins.mayHaveBeenOne(a, b)) {
+      throw Guards.forbiddenHere(
+          "uses == or != on equal objects that came from different tasks, and may or may not"
+              + " be copies of one: compare them with equals, or compare their indexes");
+    }
+    return false;
   }
 
   private static boolean sameValue(Object a, Object b) {
-    if (a instanceof JobObject) {
-      return false;
-    }
-    if (a instanceof JobRecord record) {
-      Meter.current().stopIfCancelled();
-      return a.getClass() == b.getClass() && record.quarry$same(b);
-    }
-    if (isPlainValue(a)) {
-      return a.equals(b);
-    }
-    if (a instanceof Optional<?> x && b instanceof Optional<?> y) {
-      return same(x.orElse(null), y.orElse(null));
+    if (a instanceof JobRecord) {
+      return a instanceof Single;
     }
     if (a instanceof Throwable x && b instanceof Throwable y) {
       // Hot code throws one preallocated exception again and again.
-      return x.getClass() == y.getClass() && !Thrown.isAuthored(x) && !Thrown.isAuthored(y);
+      return !Thrown.isAuthored(x) && !Thrown.isAuthored(y);
     }
-    Meter.current().stopIfCancelled();
-    return StaticCopier.isImmutableList(a)
-        && StaticCopier.isImmutableList(b)
-        && Arrays.equals(
-            ((List<?>) a).toArray(), ((List<?>) b).toArray(), (x, y) -> same(x, y) ? 0 : 1);
+    return isBox(a) && a.equals(b);
   }
 
-  static boolean isPlainValue(Object object) {
-    return object instanceof String
-        || object instanceof Integer
+  private static boolean isBox(Object object) {
+    return object instanceof Integer
         || object instanceof Long
         || object instanceof Double
         || object instanceof Boolean
         || object instanceof Character
         || object instanceof Float
         || object instanceof Short
-        || object instanceof Byte
+        || object instanceof Byte;
+  }
+
+  /** Never the string itself unless that is a literal, which would depend on the other jobs. */
+  public static String intern(String text) {
+    return new String(text).intern();
+  }
+
+  // The JDK spares a comparator two arguments that are ==, which for boxes must be our ==.
+
+  public static <T> int compare(T a, T b, Comparator<T> order) {
+    return same(a, b) ? 0 : order.compare(a, b);
+  }
+
+  public static <T> int compare(T[] a, T[] b, Comparator<T> order) {
+    return Arrays.compare(a, b, sparing(order));
+  }
+
+  public static <T> int compare(
+      T[] a, int aFrom, int aTo, T[] b, int bFrom, int bTo, Comparator<T> order) {
+    return Arrays.compare(a, aFrom, aTo, b, bFrom, bTo, sparing(order));
+  }
+
+  public static <T> int mismatch(T[] a, T[] b, Comparator<T> order) {
+    return Arrays.mismatch(a, b, sparing(order));
+  }
+
+  public static <T> int mismatch(
+      T[] a, int aFrom, int aTo, T[] b, int bFrom, int bTo, Comparator<T> order) {
+    return Arrays.mismatch(a, aFrom, aTo, b, bFrom, bTo, sparing(order));
+  }
+
+  private static <T> Comparator<T> sparing(Comparator<T> order) {
+    Objects.requireNonNull(order);
+    return (a, b) -> compare(a, b, order);
+  }
+
+  static boolean isPlainValue(Object object) {
+    return object instanceof String
+        || isBox(object)
         || object instanceof BigInteger
         || object instanceof BigDecimal;
   }

@@ -34,6 +34,8 @@ final class InstructionRewriter {
   private static final Set<String> LOOKUPS =
       Set.of("get", "getOrDefault", "contains", "containsKey", "indexOf", "size", "isEmpty");
 
+  private static final Set<String> COMPARISONS = Set.of("equals", "compare", "compareTo");
+
   private final JobClass.Method method;
   private final Reach reach;
   private final StaticTypes statics;
@@ -144,11 +146,18 @@ final class InstructionRewriter {
       // A step has one thread, and a lock on a string or a class would be shared with other jobs.
       case MonitorInstruction _ -> code.pop();
       case BranchInstruction branch when comparesValues(branch, at) ->
-          Support.call(code, Identity.class, "same")
+          Support.call(code, Identity.class, comparison())
               .branch(
                   branch.opcode() == Opcode.IF_ACMPEQ ? Opcode.IFNE : Opcode.IFEQ, branch.target());
       default -> code.with(instruction);
     }
+  }
+
+  /** In libraries, and in methods that compare, {@code ==} is a short cut with the same result. */
+  private String comparison() {
+    return reach.classes.isAuthors(method.owner.name) && !COMPARISONS.contains(method.name)
+        ? "surelySame"
+        : "same";
   }
 
   private boolean comparesValues(BranchInstruction branch, int at) {

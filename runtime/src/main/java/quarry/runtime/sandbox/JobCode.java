@@ -10,11 +10,13 @@ import quarry.runtime.sandbox.StepStopped.Reason;
 /** A job's classes: checked, rewritten and initialised. Any number of threads may share it. */
 public final class JobCode {
   final Statics statics;
+  private final Handover handover;
   private final Class<?> mainClass;
   private final List<Class<?>> classes;
   private final Map<String, Class<?>> byName;
 
-  JobCode(Class<?> mainClass, List<Class<?>> classes, Statics statics) {
+  JobCode(Class<?> mainClass, List<Class<?>> classes, Statics statics, Handover handover) {
+    this.handover = handover;
     this.mainClass = mainClass;
     this.classes = List.copyOf(classes);
     this.byName = classes.stream().collect(Collectors.toUnmodifiableMap(Class::getName, c -> c));
@@ -39,6 +41,10 @@ public final class JobCode {
   /** All of the job's classes that its main class can reach, lambdas included, in name order. */
   public List<Class<?>> classes() {
     return classes;
+  }
+
+  public Handover handover() {
+    return handover;
   }
 
   public Class<?> mainClass() {

@@ -167,7 +167,7 @@ final class Lambdas {
         });
   }
 
-  /** A lambda is a value: two from the same place with the same captures are the same. */
+  /** A lambda equals only itself, and shows no address. */
   private void addObjectMethods(ClassBuilder out) {
     String name = Platform.internalName(self).replace('/', '.');
     out.withMethodBody(

@@ -68,7 +68,11 @@ final class Loading {
         new StaticSurvey(notes.parts, field -> reach.isWrittenAfterConstruction(idOf(field)))
             .survey(loaded);
     meter.throwIfStopped();
-    return new JobCode(loader.loadClass(classes.mainClass().replace('/', '.')), loaded, statics);
+    return new JobCode(
+        loader.loadClass(classes.mainClass().replace('/', '.')),
+        loaded,
+        statics,
+        new Handover(reach, loaded));
   }
 
   private boolean initialise(List<Class<?>> loaded, Statics.Initialising notes, Meter meter)

@@ -58,6 +58,8 @@ public final class Meter {
   /** How often a hash code has stood in for one that shows an address. */
   int addressesHidden;
 
+  Identity.Origins origins = (_, _) -> false;
+
   private final Hook hook;
   private final Consumer<String> printed;
   private @Nullable PrintStream out;
@@ -111,6 +113,11 @@ public final class Meter {
     inEquals = false;
     copies = null;
     stopped = null;
+  }
+
+  /** Says who knows where this thread's steps get their objects from. */
+  public void traceOrigins(Identity.Origins known) {
+    origins = known;
   }
 
   /** The fuel used since {@link #begin}. It means nothing once the meter is cancelled. */

@@ -106,11 +106,6 @@ final class MethodRewriter {
     if (baseCase != null && !isInitialiser) {
       baseCase.write(code);
     }
-    if (isEquals && method.owner.isRecord()) {
-      // The JDK skips equals for one object, and a task may get either that or a decoded copy.
-      Support.call(code.aload(0).aload(1), Identity.class, "same");
-      code.ifThen(same -> same.iconst_1().ireturn());
-    }
     tab.open();
     if (plan.countsDepth()) {
       callMeter(meter().loadConstant(frames), "enter").istore(depthSlot);

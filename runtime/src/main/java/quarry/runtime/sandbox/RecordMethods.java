@@ -41,19 +41,13 @@ final class RecordMethods {
 
   void write(CodeBuilder code) {
     switch (method) {
-      case "equals" -> writeComparison(code, owner, components, OBJECTS, "equals");
+      case "equals" -> writeEquals(code);
       case "hashCode" -> writeHash(code);
       default -> writeText(code);
     }
   }
 
-  /** Compares locals 0 and 1 field by field, references with the given static method. */
-  static void writeComparison(
-      CodeBuilder code,
-      ClassDesc owner,
-      List<Component> components,
-      ClassDesc comparer,
-      String comparison) {
+  private void writeEquals(CodeBuilder code) {
     Label different = code.newLabel();
     code.aload(1).instanceOf(owner).ifeq(different);
     for (Component component : components) {
@@ -64,7 +58,7 @@ final class RecordMethods {
         code.invokestatic(Conversions.boxOf(type), "compare", MethodTypeDesc.of(CD_int, type, type))
             .ifne(different);
       } else {
-        code.invokestatic(comparer, comparison, MethodTypeDesc.of(CD_boolean, CD_Object, CD_Object))
+        code.invokestatic(OBJECTS, "equals", MethodTypeDesc.of(CD_boolean, CD_Object, CD_Object))
             .ifeq(different);
       }
     }

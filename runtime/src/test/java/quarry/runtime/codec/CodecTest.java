@@ -156,22 +156,22 @@ class CodecTest {
   }
 
   @Property(tries = 500)
-  void theSizeOfASharedValueIsExact(@ForAll("values") Object sample) {
+  void theSizeOfASmallValueIsExact(@ForAll("values") Object sample) {
     Object value = real(sample);
-    assertThat(codec.sharedBytes(value, Style.VALUE))
+    assertThat(codec.smallBytes(value, Style.VALUE))
         .isIn(-1, codec.encode(value, Style.VALUE).size());
-    int bound = codec.sharedBytes(value, Style.TASK);
+    int bound = codec.smallBytes(value, Style.TASK);
     assertThat(bound < 0 || bound >= codec.encode(value, Style.TASK).size()).isTrue();
   }
 
   @Property(tries = 300)
-  void changedBytesAreRefusedOrAreAnotherValuesOnlyEncoding(
+  void changedBytesAreRefusedOrAreAnotherValue(
       @ForAll("values") Object sample, @ForAll Style style, @ForAll Random random)
       throws Exception {
     Object value = real(sample);
     for (int i = 0; i < 10; i++) {
       byte[] bytes = codec.encode(value, style).toByteArray();
-      bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(random.nextBoolean() ? 256 : 27);
+      bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(random.nextBoolean() ? 256 : 31);
       ByteString changed = ByteString.copyFrom(bytes);
       Object decoded;
       try {
@@ -179,16 +179,24 @@ class CodecTest {
       } catch (Malformed refused) {
         continue;
       }
-      assertThat(codec.encode(decoded, style)).isEqualTo(changed);
+      // Whatever a liar's bytes are read as, that has one encoding from then on.
+      Style again = style == Style.TASK ? style : Style.VALUE;
+      TestJobs.with(
+          program,
+          _ -> {
+            ByteString once = codec.encode(decoded, again);
+            return assertThat(codec.encode(codec.decode(once, again), again)).isEqualTo(once);
+          });
     }
   }
 
   @Property(tries = 200)
-  void aSetArrivesSortedHoweverItWasFilled(@ForAll Set<Long> numbers, @ForAll Random random) {
+  void aCheckedSetArrivesSortedHoweverItWasFilled(
+      @ForAll Set<Long> numbers, @ForAll Random random) {
     List<Long> shuffled = new ArrayList<>(numbers);
     Collections.shuffle(shuffled, random);
     Object arrived =
-        codec.decode(codec.encode(new LinkedHashSet<>(shuffled), Style.VALUE), Style.VALUE);
+        codec.decode(codec.encode(new LinkedHashSet<>(shuffled), Style.CONTENTS), Style.VALUE);
     assertThat(new ArrayList<Object>((Set<?>) arrived))
         .containsExactlyElementsOf(new TreeSet<>(numbers));
   }

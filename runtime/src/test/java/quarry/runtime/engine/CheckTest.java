@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.runtime.job.TestJobs.answerOf;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -12,6 +13,7 @@ import quarry.runtime.codec.Style;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.TestJobs;
 import quarry.wire.Graph;
+import quarry.wire.Outcome;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
 import quarry.wire.Vertex;
@@ -84,16 +86,25 @@ class CheckTest {
   }
 
   @Test
-  void noChangeToTheBytesIsVouchedFor() throws Exception {
+  void noChangeToTheBytesGetsAnotherOutcomeVouchedFor() throws Exception {
     ByteString honest = claim(List.of(6L, 7L), 1);
+    Outcome right = check(honest).getOutcome();
     assertThat(check(honest.concat(ByteString.copyFrom(new byte[1]))).getVouched()).isFalse();
     for (int i = 0; i < honest.size(); i++) {
       assertThat(check(honest.substring(0, i)).getVouched()).isFalse();
       for (int bit = 0; bit < 8; bit++) {
         byte[] changed = honest.toByteArray();
         changed[i] ^= (byte) (1 << bit);
-        assertThat(check(ByteString.copyFrom(changed)).getVouched()).isFalse();
+        StepReport report = check(ByteString.copyFrom(changed));
+        assertThat(!report.getVouched() || report.getOutcome().equals(right)).isTrue();
       }
     }
+  }
+
+  @Test
+  void aLiarCannotChooseTheKindOfAList() throws Exception {
+    StepReport mutable = check(claim(new ArrayList<>(List.of(6L, 7L)), 1));
+    assertThat(mutable.getVouched()).isTrue();
+    assertThat(mutable.getOutcome()).isEqualTo(check(claim(List.of(6L, 7L), 1)).getOutcome());
   }
 }

@@ -54,9 +54,9 @@ class EngineTest {
           unfilled    | mistake | slot "total" is never filled
           twice       | mistake | slot "total" is filled twice
           cycle       | mistake | slot "total" waits for itself
-          capture     | mistake | a java.util.ArrayDeque (captured by a lambda of Cases) cannot travel
+          capture     | mistake | a java.util.Random (captured by a lambda of Cases) cannot travel
           captureSlot | mistake | a quarry.api.Slot (captured by a lambda of Cases) cannot travel
-          treeMap     | mistake | java.util.TreeMap (in Sorted.counts) cannot travel: declare it as
+          ownList     | mistake | Cases$Digits (in Numeral.digits) cannot travel: declare it as
           null        | mistake | a step is null
           noInput     | mistake | no input named "data.csv"
           selfHolding | limit   | holds itself

@@ -71,7 +71,8 @@ class MendedRunTest {
   @Test
   void theFunctionThatMakesAWideJoinsTasksIsMended() throws Exception {
     String wide = JOB.replace("List.of(new Leaf(1), new Leaf(2))", "3, i -> new Leaf(6 / (i - 1))");
-    assertThat(mend(wide, "(i - 1)", "(i + 1)").toString()).contains("sum=6", "sum=3", "sum=2");
+    // Only the task that could not be made has failed.
+    assertThat(mend(wide, "(i - 1)", "(i + 1)")).hasToString("[{sum=3, signs=[MINUS]}]");
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.Function;
 import quarry.runtime.codec.PlainValues;
 import quarry.runtime.engine.Program;
+import quarry.runtime.sandbox.Shape;
 import quarry.wire.Outcome;
 
 /** Compiles and runs jobs for tests. */
@@ -47,6 +48,11 @@ public final class TestJobs {
 
   public static Program load(JobPackage job) throws RefusedJob {
     return OnStepThread.call(() -> Program.load(job.jar(), job.inputs()));
+  }
+
+  /** One of the job's records, with these components. */
+  public static Object record(Program program, String name, Object... components) {
+    return Shape.of(program.code().find(name).orElseThrow()).build(components);
   }
 
   /** Runs the action on a step thread, with a meter. */

@@ -53,10 +53,10 @@ class RepeatabilityTest {
           """
           nan; 7ff8000000000000 7ff8000000000000 1.0
           order; [q, b, z, a]{3=c, 1=a, 2=b}[SPADES, CLUBS, HEARTS]{HEARTS=[HEARTS], CLUBS=[CLUBS]}[y, x][9, 2, 5]
-          identity; true true true true false false false
+          identity; false true false false false false false
           locale; 1,234.50|titleI21
           assertions; off
-          shared or copied; true true 0
+          own equals; true false 1
           state; null 5 5 1 1 1 x 1 {a=[1]}72
           uncaught; 'java.lang.ArrayIndexOutOfBoundsException: '
           """)

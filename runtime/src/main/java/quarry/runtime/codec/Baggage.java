@@ -1,0 +1,156 @@
+package quarry.runtime.codec;
+
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import quarry.runtime.sandbox.Identity;
+import quarry.runtime.sandbox.JobRecord;
+import quarry.runtime.sandbox.Meter;
+
+/**
+ * Unpacks what one run of the job's code is given, and packs what it gives. A job cannot tell
+ * whether a task travelled, because each run gets objects of its own, built as the {@link Decoder}
+ * builds them. Only what no code can tell from such a copy is handed over as it is: numbers, enums,
+ * {@link Constants}, and large arrays that the run cannot write to.
+ *
+ * <p>One thread uses it, for one run after another.
+ */
+public final class Baggage implements Identity.Origins {
+  private final Codec codec;
+
+  /** The classes of the arrays that the running code may write to. Null stands for all. */
+  private @Nullable Set<Class<?>> written;
+
+  /** The large arrays that were unpacked or packed, and cannot have changed since. */
+  private @Nullable IdentityHashMap<Object, Bulk> unchanged;
+
+  /** What a waiting task was given, with a null after the objects from each sender. */
+  private final List<@Nullable Object> arrived = new ArrayList<>();
+
+  private @Nullable IdentityHashMap<Object, Integer> senders;
+  private boolean waited;
+
+  public Baggage(Codec codec) {
+    this.codec = codec;
+  }
+
+  /**
+   * Forgets the last run, and unpacks the code of the next.
+   *
+   * @param held a {@link Parcel}, or what {@link Codec#smallBytes} accepts
+   * @param waited whether it will also be given other tasks' values
+   */
+  public @Nullable Object begin(Object held, boolean waited) {
+    this.waited = waited;
+    written = null;
+    unchanged = null;
+    senders = null;
+    if (!arrived.isEmpty()) {
+      arrived.clear();
+    }
+    if (!(held instanceof Parcel parcel)) {
+      Object code = codec.small.copyOfCode((JobRecord) held, this);
+      written = codec.typeOf((JobRecord) held).arraysWritten;
+      return code;
+    }
+    if (parcel.type != null && JobRecord.class.isAssignableFrom(parcel.type)) {
+      written = codec.record(parcel.type).arraysWritten;
+    }
+    Object code = new Decoder(codec, Style.TASK, parcel, 0, this).readWhole();
+    if (code instanceof JobRecord record) {
+      written = codec.typeOf(record).arraysWritten;
+    }
+    return code;
+  }
+
+  /**
+   * Unpacks one task's value.
+   *
+   * @param held a {@link Parcel}, or what {@link Codec#smallBytes} accepts
+   * @param depth 1 for an element of a join's list, else 0
+   */
+  public @Nullable Object value(@Nullable Object held, int depth) {
+    if (Constants.isPlain(held)) {
+      return held;
+    }
+    nextSender();
+    return held instanceof Parcel parcel
+        ? new Decoder(codec, Style.VALUE, parcel, depth, this).readWhole()
+        : codec.small.copy(held, this);
+  }
+
+  /** Throws {@link TaskFailure} if the value cannot travel or is too large. */
+  public Parcel pack(@Nullable Object value, Style style) {
+    return new Encoder(codec, style, this).encode(value);
+  }
+
+  /** This code of the job has run, and may have changed arrays that were packed before. */
+  public void ran(Object code) {
+    if (unchanged != null) {
+      Set<Class<?>> types =
+          code instanceof JobRecord record ? codec.typeOf(record).arraysWritten : null;
+      unchanged.keySet().removeIf(array -> types == null || types.contains(array.getClass()));
+    }
+  }
+
+  Bulk bulkOf(Object array) {
+    return unchanged().computeIfAbsent(array, Bulk::new);
+  }
+
+  /** Two parcels may hold one array, and a run that is given both must still see two. */
+  Object arrayOf(Bulk bulk) {
+    boolean onlyRead = written != null && !written.contains(bulk.array.getClass());
+    return onlyRead && unchanged().putIfAbsent(bulk.array, bulk) == null
+        ? bulk.array
+        : Bulk.copyOf(bulk.array);
+  }
+
+  private IdentityHashMap<Object, Bulk> unchanged() {
+    if (unchanged == null) {
+      unchanged = new IdentityHashMap<>();
+    }
+    return unchanged;
+  }
+
+  void arrived(Object object) {
+    if (waited) {
+      arrived.add(object);
+    }
+  }
+
+  void nextSender() {
+    if (!arrived.isEmpty() && arrived.getLast() != null) {
+      arrived.add(null);
+    }
+  }
+
+  @Override
+  public boolean mayHaveBeenOne(Object a, Object b) {
+    if (arrived.isEmpty()) {
+      return false;
+    }
+    if (senders == null) {
+      senders = new IdentityHashMap<>();
+      int sender = 0;
+      for (Object object : arrived) {
+        sender += object == null ? 1 : 0;
+        senders.put(object, sender);
+      }
+    }
+    Integer first = senders.get(a);
+    Integer second = first == null ? null : senders.get(b);
+    return second != null && !second.equals(first) && haveSameContents(a, b);
+  }
+
+  private boolean haveSameContents(Object a, Object b) {
+    try {
+      var first = codec.encode(a, Style.TASK);
+      Meter.current().charge(first.size());
+      return first.equals(codec.encode(b, Style.TASK));
+    } catch (TaskFailure changedSinceItArrived) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package quarry.runtime.codec;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.MathContext;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quarry.model.Malformed;
+import quarry.runtime.sandbox.JobCode;
+import quarry.runtime.sandbox.JobRecord;
+
+/**
+ * The immutable objects that every peer has of a job before any step: its string literals, what its
+ * static fields hold, and the JDK's well-known ones. They travel by number, so that {@code node ==
+ * EMPTY} holds wherever it runs.
+ */
+final class Constants {
+  private final List<Object> all = new ArrayList<>();
+  private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
+  private final Set<Class<?>> classes = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** An object that the walk has entered, and the parts that it has yet to look at. */
+  private record Visit(Object object, Collection<?> parts, Iterator<?> rest) {}
+
+  Constants(JobCode code) {
+    List<@Nullable Object> roots = new ArrayList<>();
+    Collections.addAll(roots, "", List.of(), Collections.emptyList());
+    Collections.addAll(roots, BigDecimal.ZERO, BigDecimal.ONE, BigDecimal.TWO, BigDecimal.TEN);
+    Collections.addAll(roots, BigInteger.ZERO, BigInteger.ONE, BigInteger.TWO, BigInteger.TEN);
+    roots.addAll(code.handover().lastingObjects());
+
+    // Without recursion, since a static field may hold a long chain.
+    Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    ArrayDeque<Visit> path = new ArrayDeque<>(List.of(new Visit(roots, roots, roots.iterator())));
+    while (!path.isEmpty()) {
+      Visit visit = path.peek();
+      if (!visit.rest.hasNext()) {
+        keepIfImmutable(path.pop());
+        continue;
+      }
+      Object part = visit.rest.next();
+      if (part != null && !isPlain(part) && seen.add(part)) {
+        Collection<?> parts = partsOf(part);
+        path.push(new Visit(part, parts, parts.iterator()));
+      }
+    }
+  }
+
+  /** Has no identity that a copy could lose. */
+  static boolean isPlain(@Nullable Object object) {
+    return object == null || Codec.boxBytes(object) > 0 || object instanceof Enum;
+  }
+
+  /** The object's number, or -1. */
+  int numberOf(Object object) {
+    // The first identity hash of an object is a call into the JVM, so most are spared it.
+    return hasAny(object.getClass()) ? numbers.getOrDefault(object, -1) : -1;
+  }
+
+  boolean hasAny(Class<?> type) {
+    return classes.contains(type);
+  }
+
+  Stream<Object> ofClass(Class<?> type) {
+    return all.stream().filter(type::isInstance);
+  }
+
+  Object at(int number) {
+    Malformed.unless(
+        number >= 0 && number < all.size(), "a value names a constant that the job does not have");
+    return all.get(number);
+  }
+
+  private static Collection<?> partsOf(Object object) {
+    return switch (object) {
+      case JobRecord record -> Arrays.asList(record.quarry$fields());
+      case Object[] array -> Arrays.asList(array);
+      case Optional<?> optional -> optional.stream().toList();
+      case Collection<?> elements when isTheJdks(object) -> elements;
+      case Map<?, ?> map when isTheJdks(object) -> {
+        List<Object> parts = new ArrayList<>(map.keySet());
+        parts.addAll(map.values());
+        yield parts;
+      }
+      default -> List.of();
+    };
+  }
+
+  private static boolean isTheJdks(Object object) {
+    return object.getClass().getClassLoader() == null;
+  }
+
+  private void keepIfImmutable(Visit visit) {
+    Object object = visit.object;
+    Class<?> type = object.getClass();
+    boolean neverChanges =
+        object instanceof JobRecord
+            || object instanceof String
+            || object instanceof Optional
+            || object instanceof MathContext
+            || type == BigInteger.class
+            || type == BigDecimal.class
+            || type == List.of().getClass()
+            || type == List.of(0).getClass()
+            || type == Collections.emptyList().getClass();
+    if (neverChanges && visit.parts.stream().allMatch(p -> isPlain(p) || numberOf(p) >= 0)) {
+      numbers.put(object, all.size());
+      all.add(object);
+      classes.add(type);
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package quarry.runtime.codec;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import quarry.runtime.sandbox.JobRecord;
+
+/**
+ * The short cut for tiny tasks and values: a small tree of records, optionals and strings cannot
+ * change, so it is measured when it is given and copied when it is taken, and has no bytes between.
+ */
+final class SmallTrees {
+  private static final int MAX_OBJECTS = 24;
+  private static final int MAX_CHARS = 1024;
+
+  private final Codec codec;
+
+  SmallTrees(Codec codec) {
+    this.codec = codec;
+  }
+
+  /** See {@link Codec#smallBytes}. */
+  int bytes(@Nullable Object value, Style style, @Nullable Numbering seen) {
+    if (value == null) {
+      return 1;
+    } else if (value instanceof JobRecord record) {
+      return recordBytes(record, style, seen);
+    }
+    int bytes = Codec.boxBytes(value);
+    return bytes > 0 ? bytes : otherBytes(value, style, seen);
+  }
+
+  private int recordBytes(JobRecord record, Style style, @Nullable Numbering outer) {
+    JobType type = codec.typeOf(record);
+    if ((type.hasConstants && codec.constants.numberOf(record) >= 0) || !isNew(record, outer)) {
+      return -1;
+    }
+    int bytes = type.fixedBytes(style);
+    int[] varying = type.varying(style);
+    if (varying.length == 0) {
+      return bytes;
+    }
+    Numbering seen = outer == null ? new Numbering() : outer;
+    @Nullable Object[] fields = record.quarry$fields();
+    for (int component : varying) {
+      int more = bytes(fields[component], style, seen);
+      if (more < 0) {
+        return -1;
+      }
+      bytes += more;
+    }
+    return bytes;
+  }
+
+  private int otherBytes(Object value, Style style, @Nullable Numbering seen) {
+    if (value instanceof Enum<?> constant && codec.owns(constant.getDeclaringClass())) {
+      return style == Style.TASK
+          ? Codec.COMPACT_ENUM_BYTES
+          : 3
+              + Output.textBytes(constant.getDeclaringClass().getName())
+              + Output.textBytes(constant.name());
+    } else if (value instanceof String text && text.length() <= MAX_CHARS) {
+      if (codec.constants.numberOf(text) >= 0) {
+        return Codec.NUMBER_BYTES + (style == Style.TASK ? 0 : 1 + Output.textBytes(text));
+      }
+      return isNew(text, seen) ? 1 + Output.textBytes(text) : -1;
+    } else if (value instanceof Optional<?> optional) {
+      if (optional.isEmpty()) {
+        return 1;
+      }
+      Numbering all = seen == null ? new Numbering() : seen;
+      boolean isNew = codec.constants.numberOf(optional) < 0 && isNew(optional, all);
+      int inner = isNew ? bytes(optional.get(), style, all) : -1;
+      return inner < 0 ? -1 : 1 + inner;
+    }
+    return -1;
+  }
+
+  private static boolean isNew(Object object, @Nullable Numbering seen) {
+    if (seen == null) {
+      return true;
+    }
+    boolean isNew = seen.size() < MAX_OBJECTS && seen.find(object) < 0;
+    seen.add(object);
+    return isNew;
+  }
+
+  /** All else that a run sees is a copy, so a task with no objects in it can be itself. */
+  Object copyOfCode(JobRecord code, Baggage baggage) {
+    if (codec.typeOf(code).varying(Style.TASK).length > 0) {
+      return copyOfRecord(code, baggage);
+    }
+    baggage.arrived(code);
+    return code;
+  }
+
+  @Nullable Object copy(@Nullable Object value, Baggage baggage) {
+    if (value instanceof JobRecord record) {
+      return copyOfRecord(record, baggage);
+    }
+    Object copy;
+    if (value instanceof String text && codec.constants.numberOf(text) < 0) {
+      copy = new String(text);
+    } else if (value instanceof Optional<?> optional && optional.isPresent()) {
+      copy = Optional.ofNullable(copy(optional.get(), baggage));
+    } else {
+      return value;
+    }
+    baggage.arrived(copy);
+    return copy;
+  }
+
+  private Object copyOfRecord(JobRecord record, Baggage baggage) {
+    JobType type = codec.typeOf(record);
+    @Nullable Object[] fields = record.quarry$fields();
+    for (int component : type.varying(Style.TASK)) {
+      fields[component] = copy(fields[component], baggage);
+    }
+    Object copy = type.shape.build(fields);
+    baggage.arrived(copy);
+    return copy;
+  }
+}

@@ -1,0 +1,179 @@
+package quarry.runtime.engine;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import quarry.model.Cuts;
+import quarry.model.Malformed;
+import quarry.runtime.codec.Names;
+import quarry.runtime.codec.Parcel;
+import quarry.runtime.codec.Style;
+import quarry.runtime.codec.TaskFailure;
+import quarry.runtime.sandbox.Meter;
+import quarry.wire.Failure;
+import quarry.wire.Outcome;
+import quarry.wire.Task;
+import quarry.wire.Vertex;
+
+/**
+ * Calls the function of {@code Step.all(count, maker)}, with the effect of a plain loop.
+ *
+ * <p>A maker that holds nothing mutable is called in small batches, where the tasks run. Any other
+ * makes its first batch at once. If that changed it, it goes on to make the rest in order; if not,
+ * the rest can be made anywhere. Its batches grow with its size, so that unpacking it costs each
+ * task little.
+ */
+final class Making {
+  private static final int MIN_BATCH = 64;
+  private static final int MAKER_BYTES_PER_TASK = 8;
+
+  /** A batch ends early, and the batches become smaller, when it passes either of these. */
+  private static final long BATCH_BYTES = 4 << 20;
+
+  private static final long BATCH_FUEL = 20 * Meter.FUEL_PER_MILLI;
+
+  private final Vertex.Kind gate;
+  private final IntFunction<?> maker;
+  private final Planner planner;
+  private final int from;
+  private final long bytesBefore;
+  private final List<Object> tasks = new ArrayList<>();
+
+  /** The maker before its first call. Null if it cannot travel. */
+  private final @Nullable Body packed;
+
+  private boolean failed;
+
+  /** A range of one task fails with its maker's exception, which is how that is replayed. */
+  private boolean alone;
+
+  private Making(
+      Vertex.Kind gate, @Nullable Object maker, @Nullable Body packed, int from, Planner planner) {
+    if (!(maker instanceof IntFunction<?> function)) {
+      throw TaskFailure.mistake("the function that makes a join's tasks is null");
+    }
+    this.gate = gate;
+    this.maker = function;
+    this.packed = packed;
+    this.from = from;
+    this.planner = planner;
+    bytesBefore = planner.bytes;
+  }
+
+  /** The gate for a join that a run returned. */
+  static Node ofJoin(Vertex.Kind gate, Object maker, int count, Planner planner) {
+    if (cannotChange(maker, planner)) {
+      Body body = planner.encode(maker, Body.RUN);
+      return planner.gate(new Range.Indexed(gate, body, 0, count, Cuts.INDEXED_FAN_OUT));
+    }
+    Body packed = packIfItCanTravel(maker, planner);
+    Making making = new Making(gate, maker, packed, 0, planner);
+    if (packed != null) {
+      int batch = Math.max(MIN_BATCH, packed.size() / MAKER_BYTES_PER_TASK);
+      making.makeBatch(Math.min(count, batch));
+      if (!making.isComplete(count) && !making.hasChanged()) {
+        return making.inBatches(packed, count);
+      }
+    }
+    while (!making.isComplete(count)) {
+      making.makeNext();
+    }
+    return planner.gate(gate, making.tasks.toArray());
+  }
+
+  /** The gate for a range that is not wide. */
+  static Node ofRange(Range.Indexed range, @Nullable Object maker, Planner planner) {
+    Making making = new Making(range.gate, maker, range.maker, range.from, planner);
+    making.alone = range.to - range.from == 1;
+    making.makeBatch(range.to);
+    if (!cannotChange(maker, planner) && making.hasChanged()) {
+      throw TaskFailure.mistake(
+          Names.of(maker)
+              + " makes a join's tasks and changes what it captures, but only for some of them:"
+              + " make the tasks in a loop, and give the join their list");
+    }
+    return making.isComplete(range.to)
+        ? planner.gate(range.gate, making.tasks.toArray())
+        : making.inBatches(range.maker, range.to);
+  }
+
+  static Held.Failed failureIn(Body unmade) {
+    try {
+      Failure failure = Failure.parseFrom(unmade.parcel().bytes());
+      return new Held.Failed(Outcome.newBuilder().setFailure(failure).build());
+    } catch (InvalidProtocolBufferException e) {
+      throw new Malformed("a task that could not be made holds no failure");
+    }
+  }
+
+  private static boolean cannotChange(@Nullable Object maker, Planner planner) {
+    return planner.codec.smallBytes(maker, Style.TASK) >= 0;
+  }
+
+  private static @Nullable Body packIfItCanTravel(Object maker, Planner planner) {
+    try {
+      return planner.encode(maker, Body.RUN);
+    } catch (TaskFailure staysHere) {
+      return null;
+    }
+  }
+
+  private boolean hasChanged() {
+    Body now = packIfItCanTravel(maker, planner);
+    return now == null || packed == null || !now.bytes().equals(packed.bytes());
+  }
+
+  /** Only an {@code any} can still be decided by a task to the right of a failure. */
+  private boolean isComplete(int to) {
+    return from + tasks.size() == to || (failed && gate != Vertex.Kind.ANY);
+  }
+
+  private void makeBatch(int to) {
+    long fuelBefore = Meter.current().used();
+    do {
+      makeNext();
+    } while (!isComplete(to)
+        && planner.bytes - bytesBefore < BATCH_BYTES
+        && Meter.current().used() - fuelBefore < BATCH_FUEL);
+  }
+
+  /** Drops what was made, for ranges that each make as many. */
+  private Node inBatches(Body body, int to) {
+    planner.bytes = bytesBefore;
+    return planner.gate(new Range.Indexed(gate, body, from, to, tasks.size()));
+  }
+
+  private void makeNext() {
+    int index = from + tasks.size();
+    Object task;
+    try {
+      task = maker.apply(index);
+    } catch (Throwable thrown) {
+      Failures.rethrowIfLocal(thrown);
+      Meter.current().throwIfStopped();
+      if (alone) {
+        throw thrown;
+      }
+      tasks.add(unmade(thrown, index));
+      return;
+    } finally {
+      planner.baggage.ran(maker);
+    }
+    tasks.add(planner.holdTask(task));
+  }
+
+  /** The exception is that one task's failure, which the gate may not need. */
+  private Body unmade(Throwable thrown, int index) {
+    Task again = null;
+    if (packed != null && !failed) {
+      Range range = new Range.Indexed(gate, packed, index, index + 1, 1);
+      again = Task.newBuilder().setBody(range.encode(planner.codec)).build();
+    }
+    failed = true;
+    Failure failure = Failures.of(thrown, null, again).outcome.getFailure();
+    planner.add(failure.getSerializedSize());
+    return new Body(Body.UNMADE, Parcel.of(failure.toByteString()));
+  }
+}

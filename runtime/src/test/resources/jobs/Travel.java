@@ -1,0 +1,185 @@
+import java.math.*;
+import java.util.*;
+import java.util.concurrent.atomic.*;
+import java.util.function.*;
+import java.util.stream.*;
+import quarry.api.*;
+
+/** Each case gives a text, which must be the one that it gives as plain Java. */
+public record Travel(String name) implements Task<String> {
+  enum Suit { CLUBS, HEARTS, SPADES { } }
+  record Item(int weight) {}
+  record Node(double[] x) {}
+  record Spring(Node a, Node b) {}
+  record Cons(int head, Cons tail) {}
+  record Near(int x) { public boolean equals(Object o) { return o instanceof Near n && n.x != x; } public int hashCode() { return 0; } }
+  record Fraction(int p, int q) implements Comparable<Fraction> { public int compareTo(Fraction o) { return Integer.compare(p * o.q, o.p * q); } }
+  record Typed(TreeMap<String, Integer> map, ArrayDeque<Integer> deque, PriorityQueue<Integer> heap, EnumSet<Suit> suits, HashMap<Integer, Integer> table) {}
+  record Give<T>(T value) implements Task<T> { public Step<T> run() { return Step.done(value); } }
+  record Use<T>(T value, Function<T, Object> use) implements Task<String> { public Step<String> run() { return Step.done("" + use.apply(value)); } }
+  record Try(int i, int bad) implements Task<Boolean> {
+    Try { if (i == bad) throw new IllegalArgumentException("out of range"); }
+    public Step<Boolean> run() { return Step.done(i == 3); }
+  }
+  record Sum(long[] numbers, int from, int to) implements Task<Long> {
+    public Step<Long> run() {
+      if (to - from == 1) return Step.done(numbers[from]);
+      int middle = (from + to) / 2;
+      return Step.all(List.of(new Sum(numbers, from, middle), new Sum(numbers, middle, to))).then(v -> Step.done(31 * v.get(0) + v.get(1)));
+    }
+  }
+
+  static final Item NONE = new Item(0);
+  static final Item[] ITEMS = {new Item(1), new Item(1)};
+  static final Comparator<Item> NEVER_TIES = (a, b) -> a.weight < b.weight ? -1 : 1;
+
+  /** The value goes to a task, comes back, and goes to another, which uses it. */
+  static <T> Step<String> after(T value, Function<T, Object> use) {
+    return Step.forward(new Give<>(value)).then(back -> Step.forward(new Use<>(back, use)));
+  }
+
+  static <T> Step<String> text(Step<T> step) { return step.then(value -> Step.done("" + value)); }
+
+  static <C extends Collection<E>, E> C with(C collection, List<E> elements) { collection.addAll(elements); return collection; }
+
+  static String attempt(Runnable action) {
+    try { action.run(); return "done"; } catch (RuntimeException e) { return e.getClass().getSimpleName(); }
+  }
+
+  static int pairs(List<?> things) {
+    int pairs = 0;
+    for (Object a : things) for (Object b : things) if (a != b && a.equals(b)) pairs++;
+    return pairs;
+  }
+
+  static Supplier<Integer> constant() { return () -> 1; }
+
+  public Step<String> run() {
+    Item five = new Item(5);
+    List<String> words = List.of("pear", "Fig", "apple", "kiwi");
+    switch (name) {
+      case "equal records": return after(List.of(five, new Item(5), five, new Item(3)), Travel::pairs);
+      case "equal strings": return after(Arrays.asList("a b a a".split(" ")), Travel::pairs);
+      case "equal lists": return after(List.of(List.of(1), List.of(1), new ArrayList<>(List.of(1))), Travel::pairs);
+      case "equal numbers": return after(List.of(BigInteger.TEN.pow(9), BigInteger.TEN.pow(9), new BigDecimal("1.5"), new BigDecimal("1.5")), Travel::pairs);
+      case "small boxes": return after(List.of(1, 1, 'c', 'c', true, true), Travel::pairs);
+      case "literals": return after(List.of("wide", new String("wide"), Suit.CLUBS.name()), l -> (l.get(0) == "wide") + " " + (l.get(1) == "wide") + " " + (l.get(1).intern() == "wide") + (l.get(2) == "CLUBS"));
+      case "one literal": return after("wide", s -> s == "wide");
+      case "one built string": return after(new String("wide"), s -> s == "wide");
+      case "sentinel": return after(NONE, item -> item == NONE);
+      case "equal to a sentinel": return after(new Item(0), item -> item == NONE);
+      case "table entries": return after(List.of(ITEMS[1], BigInteger.ZERO), l -> (l.get(0) == ITEMS[0]) + " " + (l.get(0) == ITEMS[1]) + (l.get(1) == BigInteger.ZERO));
+      case "lambdas": return after(constant(), s -> s == constant());
+      case "own equals": return after(new Near(1), n -> n.equals(n) + " " + n.equals(new Near(1)) + " " + Objects.equals(n, n) + " " + n.equals(new Near(2)));
+      case "compare's short cut": return after(List.of(five, five, new Item(5)), l -> Objects.compare(l.get(0), l.get(1), NEVER_TIES) + " " + Objects.compare(l.get(0), l.get(2), NEVER_TIES)
+          + " " + Arrays.mismatch(new Item[] {l.get(0), l.get(0)}, new Item[] {l.get(1), l.get(2)}, NEVER_TIES));
+      case "long chain": {
+        Cons stop = null;
+        for (int i = 0; i < 100_000; i++) stop = new Cons(0, stop);
+        Cons top = stop;
+        for (int i = 0; i < 100_000; i++) top = new Cons(0, top);
+        int steps = 0;
+        for (Cons at = top; at != stop; at = at.tail) steps++;
+        return Step.done("" + steps);
+      }
+      case "one array twice": {
+        Node a = new Node(new double[] {0}), b = new Node(new double[] {1});
+        return after(Map.entry(List.of(a, b), new Spring(a, b)), e -> {
+          e.getKey().forEach(n -> n.x[0] *= 10);
+          return e.getValue().b.x[0] + " " + e.getKey().indexOf(e.getValue().b);
+        });
+      }
+      case "one large array twice": {
+        int[] row = new int[5000];
+        return after(new int[][] {row, row, row.clone()}, rows -> ++rows[0][7] + " " + rows[1][7] + " " + rows[2][7]);
+      }
+      case "one list twice": return after(Collections.nCopies(2, new ArrayList<Integer>()), l -> l.get(0).add(1) + " " + l);
+      case "shared halves": {
+        List<Object> tree = List.of();
+        for (int i = 0; i < 60; i++) tree = List.of(tree, tree);
+        return after(tree, t -> t.get(0) == t.get(1));
+      }
+      case "sorted map": return after(new TreeMap<>(Map.of(10, "a", 20, "b")), m -> m.put(5, "c") + " " + m + m.headMap(15));
+      case "natural orders": return after(List.of(new TreeSet<>(List.of(new BigDecimal("0.25"), BigDecimal.TEN, new BigDecimal("-3.5"))),
+          new TreeSet<>(List.of(new Fraction(1, 2), new Fraction(1, 3), new Fraction(2, 7))), new TreeSet<>(List.of(3, 1, 2)).descendingSet()), l -> l);
+      case "comparators": {
+        int pivot = 4;
+        List<Comparator<String>> orders = List.of(String.CASE_INSENSITIVE_ORDER, Comparator.reverseOrder(), Comparator.naturalOrder(),
+            String.CASE_INSENSITIVE_ORDER.reversed(), Comparator.comparing(String::length), Comparator.comparing(s -> s.substring(1), Comparator.reverseOrder()),
+            Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()).reversed(), Comparator.<String>comparingLong(String::hashCode),
+            Comparator.<String>comparingDouble(s -> Math.abs(s.length() - pivot)).thenComparingInt(s -> s.charAt(1)),
+            Comparator.nullsFirst(Comparator.naturalOrder()), Comparator.nullsLast(Comparator.comparing(String::length)), Comparator.nullsLast(null), (a, b) -> b.compareTo(a));
+        return after(orders.stream().map(order -> with(new TreeSet<>(order), words)).toList(),
+            sets -> sets.stream().map(set -> set.add("APPLE") + attempt(() -> set.add(null)) + set).toList());
+      }
+      case "entry comparators": return after(List.<Comparator<Map.Entry<Integer, String>>>of(Map.Entry.comparingByKey(), Map.Entry.comparingByValue(),
+          Map.Entry.comparingByKey(Comparator.reverseOrder()), Map.Entry.comparingByValue(Comparator.reverseOrder())),
+          l -> l.stream().map(order -> order.compare(Map.entry(1, "b"), Map.entry(2, "a"))).toList());
+      case "linked order": {
+        Map<String, Integer> map = new LinkedHashMap<>();
+        words.forEach(word -> map.put(word, word.length()));
+        return after(List.of(map, new LinkedHashSet<>(words), map.keySet(), map.values(), map.entrySet()), l -> l);
+      }
+      case "declared classes": return after(new Typed(new TreeMap<>(Map.of("b", 1)), new ArrayDeque<>(List.of(2, 1)),
+          with(new PriorityQueue<>(Comparator.reverseOrder()), List.of(1, 5, 3, 4, 2)), EnumSet.of(Suit.SPADES), new HashMap<>()),
+          t -> "" + t + t.heap.poll() + t.deque.pollLast() + t.suits.add(Suit.CLUBS) + EnumSet.complementOf(t.suits) + t);
+      case "empty enum collections": return after(Map.entry(EnumSet.noneOf(Suit.class), new EnumMap<Suit, Integer>(Suit.class)), e -> {
+        e.getValue().put(Suit.SPADES, 1);
+        e.getValue().put(Suit.CLUBS, 2);
+        return EnumSet.complementOf(e.getKey()) + " " + e.getValue();
+      });
+      case "kinds of list": return after(List.<List<String>>of(words, new ArrayList<>(words), new LinkedList<>(words), Arrays.asList("x"), new Vector<>(words),
+          with(new Stack<>(), words), Collections.unmodifiableList(new ArrayList<>(words)), Stream.of("y").toList(), List.of()),
+          lists -> lists.stream().map(l -> (l instanceof Deque) + " " + (l instanceof Stack) + attempt(() -> l.set(0, "s")) + attempt(() -> l.add("a")) + l).toList());
+      case "read-only": return after(List.of(Set.of(1), Map.of(1, 2).keySet(), Collections.unmodifiableSortedSet(new TreeSet<>(words))),
+          sets -> sets.stream().map(set -> attempt(set::clear) + (set instanceof SortedSet)).toList());
+      case "small holders": return after(List.of(BitSet.valueOf(new long[] {5, 9}), new StringBuilder("ab"), new AtomicInteger(3), new AtomicLong(4),
+          new AtomicReference<>(five), new MathContext(7), new AbstractMap.SimpleEntry<>(1, null)), l -> l);
+      case "counting maker": {
+        long[] seed = {1};
+        return Step.all(1000, i -> new Give<>(seed[0]++)).then(v -> Step.done(new HashSet<>(v).size() + " " + v.getLast() + " " + seed[0]));
+      }
+      case "maker with a generator": {
+        Random random = new Random(7);
+        return text(Step.all(300, i -> new Give<>(random.nextInt(100))));
+      }
+      case "maker with an iterator": {
+        Iterator<String> each = words.iterator();
+        return text(Step.all(4, i -> new Give<>(each.next())));
+      }
+      case "maker that reuses its array": {
+        int[] state = new int[1000];
+        return text(Step.all(100, i -> { state[1] += i; return new Use<>(state, s -> s[1]); }));
+      }
+      case "maker that only reads": {
+        int[] seeds = new Random(1).ints(3).toArray();
+        return Step.all(5000, i -> new Give<>(seeds[i % 3] + i)).then(v -> Step.done("" + v.hashCode()));
+      }
+      case "maker throws right of true": return text(Step.any(100, i -> new Try(i, 5)));
+      case "changing maker throws right of true": {
+        int[] next = {0};
+        return text(Step.any(100, i -> new Try(next[0]++, 5)));
+      }
+      case "maker throws right of the first": return text(Step.first(100, i -> new Give<>(Optional.of(10 / (2 - i)))));
+      case "large array down a tree": return text(Step.forward(new Sum(new Random(3).longs(300).toArray(), 0, 300)));
+      default: return failing();
+    }
+  }
+
+  /** These have no plain value on a grid. */
+  private Step<String> failing() {
+    Item five = new Item(5);
+    int[] calls = {0};
+    return switch (name) {
+      case "picked" -> Step.forward(new Give<>(five)).then(picked -> Step.done("" + (picked == five)));
+      case "twins" -> Step.all(List.of(new Give<>(five), new Give<>(five))).then(v -> Step.done("" + (v.get(0) != v.get(1))));
+      case "late maker" -> text(Step.all(1000, i -> new Give<>(i > 500 ? calls[0]++ : 0)));
+      case "maker throws left of true" -> text(Step.any(100, i -> new Try(i, 2)));
+      case "maker throws" -> text(Step.all(100, i -> new Try(i, 42)));
+      case "evicting map" -> after(new LinkedHashMap<Integer, Integer>() {
+        protected boolean removeEldestEntry(Map.Entry<Integer, Integer> eldest) { return true; }
+      }, m -> m);
+      default -> throw new IllegalArgumentException(name);
+    };
+  }
+}
