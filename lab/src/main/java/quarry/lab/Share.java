@@ -94,7 +94,12 @@ final class Share {
     jobs =
         setup.waiting()
             ? new WaitingJobs(setup.collusion())
-            : new ComputingJobs(setup.collusion(), scratch.resolve("jobs"));
+            : new ComputingJobs(setup.collusion(), coresHere(), scratch.resolve("jobs"));
+  }
+
+  private int coresHere() {
+    int slots = Math.ceilDiv(setup.peers(), layout.shares()) * setup.slots();
+    return Math.min(slots, Runtime.getRuntime().availableProcessors());
   }
 
   /** With no rendezvous, starts when the fleet is ready and stops when the jobs have ended. */
@@ -213,14 +218,19 @@ final class Share {
       Jobs.Solved job = solved.get(order.recipe());
       String plan = order.recipe() + " #" + i;
       if (researcher != null && job != null) {
+        Future<?> before = placed.isEmpty() ? null : placed.getLast();
         Action see =
             () -> {
+              if (order.atMs() == Script.Order.IN_TURN && before != null) {
+                await(List.of(before), List.of(), Long.MAX_VALUE, time);
+                Thread.sleep(SETTLE_MS);
+              }
               Hash id = researcher.see(plan, job, time);
               if (id != null) {
                 secondLooks.add(task(() -> researcher.askAgain(id, time)));
               }
             };
-        placed.add(at(order.atMs(), time, pool, see));
+        placed.add(at(Math.max(0, order.atMs()), time, pool, see));
       }
     }
     return placed;

@@ -13,17 +13,22 @@ import quarry.wire.Outcome;
 /** Turns recipes into jobs, and finds their answers and costs with no grid. */
 public interface Jobs {
   /** The result is in the form of {@link #text}. */
-  record Solved(Draft draft, State state, String result, long cpuMs, long criticalPathMs) {
-    Solved(Draft draft, String value, long cpuMs, long criticalPathMs) {
-      this(draft, State.DONE, value, cpuMs, criticalPathMs);
-    }
-
+  record Solved(
+      Draft draft,
+      State state,
+      String result,
+      long cpuMs,
+      long criticalPathMs,
+      long longestTaskMs) {
     History.Plan plan(String name, String researcher) {
-      return new History.Plan(name, researcher, state, result, cpuMs, criticalPathMs);
+      int collusion = draft.body().getCollusion();
+      return new History.Plan(
+          name, researcher, state, result, collusion, cpuMs, criticalPathMs, longestTaskMs);
     }
   }
 
-  Map<Recipe, Solved> solve(Collection<Recipe> recipes) throws IOException, RefusedJob;
+  Map<Recipe, Solved> solve(Collection<Recipe> recipes)
+      throws IOException, InterruptedException, RefusedJob;
 
   String text(Outcome outcome);
 

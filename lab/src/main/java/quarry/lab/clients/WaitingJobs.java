@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import quarry.core.blobs.Chunks;
 import quarry.lab.script.Recipe;
 import quarry.peer.client.Draft;
+import quarry.sim.history.History;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Oracle;
 import quarry.sim.jobs.Shape;
@@ -55,9 +56,11 @@ public final class WaitingJobs implements Jobs {
             .build();
     return new Solved(
         new Draft(body, Map.of(Chunks.hash(CODE), CODE)),
+        History.State.DONE,
         text(answer.outcome()),
         answer.cpuUs() / 1000,
-        answer.criticalPathUs() / 1000);
+        answer.criticalPathUs() / 1000,
+        0);
   }
 
   public static JobSpec standIn(Recipe recipe) {

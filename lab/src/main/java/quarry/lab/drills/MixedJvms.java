@@ -40,7 +40,8 @@ final class MixedJvms {
   }
 
   /** One more is two more units of fuel, out of three trillion. */
-  private static long mostThatCanBeBurnt(Stage stage) throws IOException, RefusedJob {
+  private static long mostThatCanBeBurnt(Stage stage)
+      throws IOException, InterruptedException, RefusedJob {
     long fits = 0;
     long fails = Limits.STANDARD.taskFuel();
     while (fails - fits > 1) {

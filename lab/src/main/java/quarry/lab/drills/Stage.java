@@ -90,7 +90,7 @@ public record Stage(
     return through(Stream.concat(Stream.of(peer), peersBut(List.of(peer)).stream()).toList());
   }
 
-  Jobs.Solved solve(Recipe recipe) throws IOException, RefusedJob {
+  Jobs.Solved solve(Recipe recipe) throws IOException, InterruptedException, RefusedJob {
     return requireNonNull(jobs.solve(List.of(recipe)).get(recipe));
   }
 

@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -95,12 +94,15 @@ public final class Merger {
             .put("collusion", setup.collusion())
             .put("tasks", setup.waiting() ? "wait" : "compute")
             .add("faults_injected", shares.stream().mapToLong(ShareRecord::faults).sum())
-            .measure(history, (from, to) -> coreMs(from, to, Merger::countedMs));
+            .measure(history, this::offeredMs);
     List<Checker.Finished> finished = new Checker(history).finished();
     long endMs = finished.stream().mapToLong(Checker.Finished::endMs).max().orElse(0);
     double cpuMs = finished.stream().mapToLong(job -> job.plan().cpuMs()).sum();
     if (setup.scenario().equals(RealScenario.TREE.toString()) && !finished.isEmpty()) {
       addBenchmark(report, setup, cpuMs, endMs - finished.getFirst().startMs());
+    }
+    if (setup.scenario().equals(RealScenario.ALONE.toString())) {
+      Alone.addTo(report, finished, setup.peers() * setup.slots());
     }
     report
         .put("finished", finished.size())
@@ -108,7 +110,7 @@ public final class Merger {
         .put("offered_core_s", coreMs(0, endMs, Second::offeredMs) / 1000)
         .put("used_core_s", coreMs(0, endMs, Second::usedMs) / 1000);
     if (!finished.isEmpty()) {
-      double offeredMs = coreMs(0, tailStartMs(), Merger::countedMs);
+      double offeredMs = offeredMs(0, tailStartMs());
       report.put("goodput_before_tail", (1 - TAIL_SHARE) * cpuMs / offeredMs);
     }
     addPeerFigures(report, setup, endMs);
@@ -116,18 +118,28 @@ public final class Merger {
     for (History.Attempt attempt : history.attempts()) {
       report.atLeast("slowest_answer_s", (attempt.answeredMs() - attempt.sentMs()) / 1000.0);
     }
-    shares.stream()
-        .map(ShareRecord::findings)
-        .filter(Objects::nonNull)
-        .forEach(findings -> findings.addTo(report));
+    shares.stream().map(ShareRecord::findings).forEach(findings -> findings.addTo(report));
     report.put("runs_per_step_by_example", runsPerStep).put("resources", resources());
     shares.stream().flatMap(share -> share.notes().stream()).distinct().forEach(report::note);
     return report;
   }
 
-  /** Protocol work on a spare core counts as offered too. */
-  private static double countedMs(Second second) {
-    return Math.max(second.offeredMs(), second.usedMs());
+  /** Protocol work on a spare core counts as offered too, and so do the steps that liars ran. */
+  private double offeredMs(long fromMs, long toMs) {
+    Script script = script();
+    double liarsUs = 0;
+    for (Line line : lines) {
+      if (line.entry() instanceof Entry.Run run && !script.conductOf(line.peer()).isHonest()) {
+        long atMs = run.atUs() / 1000 - shares.getFirst().startMs();
+        liarsUs += run.finished() && fromMs <= atMs && atMs <= toMs ? run.cpuUs() : 0;
+      }
+    }
+    return liarsUs / 1000 + coreMs(fromMs, toMs, it -> Math.max(it.offeredMs(), it.usedMs()));
+  }
+
+  private Script script() {
+    Setup setup = shares.getFirst().setup();
+    return RealScenario.find(setup.scenario()).orElseThrow().write(setup);
   }
 
   /** When all but the tail's share of the steps' CPU time had been spent. */
@@ -212,7 +224,7 @@ public final class Merger {
 
   private void addPeerFigures(Report report, Setup setup, long endMs) {
     long startUs = 1000 * shares.getFirst().startMs();
-    Script script = RealScenario.find(setup.scenario()).orElseThrow().write(setup);
+    Script script = script();
     List<Fault> cuts =
         script.faults().stream().filter(fault -> fault.kind() == Fault.Kind.CUT).toList();
     StepTally tally = new StepTally(setup.collusion());

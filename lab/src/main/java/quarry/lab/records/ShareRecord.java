@@ -4,11 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import quarry.lab.script.Setup;
 import quarry.sim.history.History;
 import tools.jackson.core.JacksonException;
-import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -16,7 +14,6 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param startMs Unix time
  * @param seconds one for each second of the run
- * @param findings absent from the records of earlier versions
  */
 public record ShareRecord(
     int version,
@@ -29,13 +26,11 @@ public record ShareRecord(
     List<Second> seconds,
     List<Resources> resources,
     List<String> notes,
-    @Nullable Findings findings) {
-  public static final int VERSION = 1;
+    Findings findings) {
+  public static final int VERSION = 2;
   public static final String FILE_NAME = "share.json";
 
-  private static final JsonMapper JSON =
-      // Earlier records lack the later options.
-      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build();
+  private static final JsonMapper JSON = JsonMapper.shared();
 
   /** The core time that this machine's honest peers offered, and that they used, workers too. */
   public record Second(double offeredMs, double usedMs) {}

@@ -16,6 +16,11 @@ public enum RealScenario {
   CAMPUS("many owners' jobs of every kind, with churn, pauses and liars", 60, Campus::campus),
   CAMPUS_BASELINE("a frozen campus, for comparing versions", 60, Campus::baseline),
   CAMPUS_DEATHS("campus-baseline, and two peers die at peak load", 60, Campus::deaths),
+  REAL("campus with the kinds of job that researchers write", 60, RealLoad::real),
+  REAL_CALM("real with no faults, liars or slow machines", 60, RealLoad::calm),
+  REAL_STEADY("the same jobs at 70% of capacity, arriving all the time", 60, RealLoad::steady),
+  REAL_DEATHS("real-steady, and two peers die at peak load", 60, RealLoad::deaths),
+  ALONE("one job of each of those kinds, one after another", 60, RealLoad::alone),
   ORPHANS("the hosts of a deep spine and a wide join die in pairs", 40, RealScenario::orphans),
   PARTITION("a campus is cut off, and disks go back in time", 60, RealScenario::partition),
   OVERLOAD("three times the work that fits, and a flood of jobs", 20, RealScenario::overload),
@@ -80,7 +85,11 @@ public enum RealScenario {
 
   /** Whether it has jobs for which the simulator has no stand-in. */
   public boolean mustCompute() {
-    return List.of(WITNESS, GAME, SOLUTION, CHAIN, MIXED_JVMS).contains(this);
+    return List.of(WITNESS, GAME, SOLUTION, CHAIN, MIXED_JVMS).contains(this) || hasRealJobs();
+  }
+
+  private boolean hasRealJobs() {
+    return List.of(REAL, REAL_CALM, REAL_STEADY, REAL_DEATHS, ALONE).contains(this);
   }
 
   /** Whether its job is the simulator's alone. */

@@ -1,6 +1,7 @@
 package quarry.lab.script;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One of the examples, with its arguments.
@@ -34,8 +35,8 @@ public record Recipe(String example, List<String> args, long nominalMs) {
     return of(0, QUIRKS, end, "" + leaves, "" + burn);
   }
 
-  static Recipe of(long nominalMs, String example, String... args) {
-    return new Recipe(example, List.of(args), nominalMs);
+  static Recipe of(long nominalMs, String example, Object... args) {
+    return new Recipe(example, Stream.of(args).map(Object::toString).toList(), nominalMs);
   }
 
   public boolean isTree() {

@@ -21,7 +21,10 @@ public record Script(
     List<String> notes) {
 
   /** A researcher submits a job, and follows it. */
-  public record Order(long atMs, int researcher, Recipe recipe) {}
+  public record Order(long atMs, int researcher, Recipe recipe) {
+    /** In place of a time: once the order before it has ended, and the grid is idle again. */
+    public static final long IN_TURN = -1;
+  }
 
   static Script empty() {
     return new Script(

@@ -69,8 +69,8 @@ class DrillsTest {
 
   /** The drill itself would need a second fleet, with workers. */
   @Test
-  void theJobOfMixedJvmsEndsAsItsDrillExpects(@TempDir Path dir) throws IOException, RefusedJob {
-    ComputingJobs jobs = new ComputingJobs(1, dir);
+  void theJobOfMixedJvmsEndsAsItsDrillExpects(@TempDir Path dir) throws Exception {
+    ComputingJobs jobs = new ComputingJobs(1, 1, dir);
     for (String end : MixedJvms.ENDS) {
       Recipe recipe = Recipe.quirks(end, 2, 10);
       assertThat(jobs.solve(List.of(recipe)).values())

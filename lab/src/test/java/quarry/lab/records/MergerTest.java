@@ -2,6 +2,7 @@ package quarry.lab.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +12,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.lab.records.ShareRecord.Second;
+import quarry.lab.script.RealScenario;
 import quarry.lab.script.Recipe;
 import quarry.lab.script.Setup;
 import quarry.model.Hash;
@@ -21,7 +23,7 @@ import quarry.sim.history.Report;
 /** Two machines with a peer each, and figures that can be worked out by hand. */
 class MergerTest {
   private static final Hash JOB = new Hash(1, 2, 3, 4);
-  private static final Setup SETUP =
+  private Setup setup =
       new Setup("burst", 2, 1, 1, 1, 2000, false, Recipe.tree("wide", 2, 1), null, false);
 
   @TempDir Path dir;
@@ -83,16 +85,23 @@ class MergerTest {
   }
 
   @Test
-  void recordsFromBeforeDrillsStillOpen() throws IOException {
+  void aLiarsStepsCountAsOffered() throws IOException {
+    setup = new Setup("bloc", 2, 1, 1, 1, 2000, false, setup.tree(), null, false);
+    int liar = RealScenario.BLOC.write(setup).conducts().firstKey();
+    Entry second = new Entry.Run(1, new Entry.Step(JOB.a(), 1, 1, true), 1_000_000, 1, true);
+    writeShare(liar, history("42"), 1000, List.of(second));
+    writeShare(1 - liar, History.empty(), 1000, List.of(second));
+    assertThat(Merger.merge(List.of(dir)).number("goodput")).isEqualTo(1000.0 / (4000 + 1000));
+  }
+
+  @Test
+  void aJobAloneIsSetAgainstItsTarget() throws IOException {
+    setup = new Setup("alone", 2, 1, 1, 1, 2000, false, setup.tree(), null, false);
     writeShare(0, history("42"), 1000, List.of(run(1, true)));
     writeShare(1, History.empty(), 1000, List.of());
-    Path file = dir.resolve("machine-0").resolve(ShareRecord.FILE_NAME);
-    String now = Files.readString(file);
-    String before = now.replaceAll(",\"(lie|oneOwner|findings)\":\\w+", "");
-    assertThat(now).contains("oneOwner");
-    assertThat(before).doesNotContain("oneOwner", "findings");
-    Files.writeString(file, before);
-    assertThat(Merger.merge(List.of(dir)).ok()).isTrue();
+    double targetMs = 1.25 * (2 * 1000 / 2.0 + 150 + 50) + 1000;
+    assertThat(Merger.merge(List.of(dir)).number("worst_over_target"))
+        .isCloseTo(2000 / targetMs, within(1e-4));
   }
 
   @Test
@@ -111,7 +120,7 @@ class MergerTest {
 
   private static History history(String plan, String result) {
     History history = History.empty();
-    history.plans().add(new History.Plan(plan, "researcher", State.DONE, "42", 1000, 0));
+    history.plans().add(new History.Plan(plan, "researcher", State.DONE, "42", 1, 1000, 150, 50));
     history.attempts().add(new History.Attempt(plan, 0, 10, History.Reply.SAVED, JOB.hex()));
     history.sightings().add(new History.Sighting(JOB.hex(), 10, 2000, State.DONE, result));
     return history;
@@ -123,7 +132,7 @@ class MergerTest {
     List<Second> seconds = List.of(new Second(1000, usedMs), new Second(1000, usedMs));
     new ShareRecord(
             ShareRecord.VERSION,
-            SETUP,
+            setup,
             share,
             2,
             0,
@@ -132,7 +141,7 @@ class MergerTest {
             seconds,
             List.of(),
             List.of(),
-            null)
+            Findings.none())
         .write(folder);
     Files.writeString(
         ShareRecord.peerFile(folder, share),

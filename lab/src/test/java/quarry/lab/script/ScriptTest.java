@@ -47,6 +47,26 @@ class ScriptTest {
   }
 
   @Test
+  void realHasEveryKindOfJobWithFreshArgumentsAndNoneGrowsWithTheFleet() {
+    for (int peers : List.of(16, 256)) {
+      List<Recipe> jobs = recipes(write(RealScenario.REAL, peers, 3, 60_000));
+      assertThat(jobs.stream().map(Recipe::example).distinct()).hasSize(9);
+      assertThat(jobs.stream().mapToLong(Recipe::nominalMs).sum() / peers)
+          .isBetween(26_900L, 27_100L);
+      assertThat(jobs)
+          .allMatch(job -> job.nominalMs() <= 90_000)
+          .doesNotContainAnyElementsOf(recipes(write(RealScenario.REAL, peers, 4, 60_000)));
+    }
+    Script deaths = write(RealScenario.REAL_DEATHS, 16, 3, 60_000);
+    assertThat(deaths.orders()).isEqualTo(write(RealScenario.REAL_STEADY, 16, 3, 60_000).orders());
+    assertThat(deaths.faults().stream().map(Fault::target).distinct()).hasSize(2);
+  }
+
+  private static List<Recipe> recipes(Script script) {
+    return script.orders().stream().map(Script.Order::recipe).toList();
+  }
+
+  @Test
   void aBlocHasFOwnersAndItsControlOneMore() {
     assertThat(write(RealScenario.BLOC, 16, 1, 1000).conducts()).hasSize(1);
     assertThat(write(RealScenario.BLOC_TOO_LARGE, 16, 1, 1000).conducts()).hasSize(2);

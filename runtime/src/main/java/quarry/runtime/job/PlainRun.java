@@ -22,87 +22,128 @@ import quarry.runtime.engine.Program;
  * the runtime costs. Use it only on code that you trust. A task's exception ends the whole run.
  */
 public final class PlainRun {
+  /** Is set back at each fork, so that it ends at the time that unlimited cores would need. */
+  public interface Clock {
+    long read();
+
+    void set(long time);
+  }
+
+  private static final Clock UNTIMED =
+      new Clock() {
+        @Override
+        public long read() {
+          return 0;
+        }
+
+        @Override
+        public void set(long time) {}
+      };
+
+  private record Filled(@Nullable Object value, long time) {}
+
   private final Task<?> root;
   private final Inputs.Source inputs;
+  private final byte[] jar;
 
-  private PlainRun(Task<?> root, Inputs.Source inputs) {
-    this.root = root;
+  private PlainRun(Class<?> main, byte[] jar, Inputs.Source inputs, List<String> args)
+      throws RefusedJob {
     this.inputs = inputs;
+    this.jar = jar;
+    root =
+        (Task<?>)
+            ScopedValue.where(Inputs.SOURCE, inputs)
+                .call(() -> Arguments.construct(main, jar, args));
   }
 
   public static PlainRun of(JobPackage job, List<String> args) throws RefusedJob, IOException {
-    Inputs.Source inputs = new Program.Source(job.inputs(), false);
-    Class<?> main = load(job.jar());
-    Object root =
-        ScopedValue.where(Inputs.SOURCE, inputs)
-            .call(() -> Arguments.construct(main, job.jar(), args));
-    return new PlainRun((Task<?>) root, inputs);
+    return new PlainRun(load(job.jar()), job.jar(), new Program.Source(job.inputs(), false), args);
+  }
+
+  /** The same classes, which the JIT has then already seen, with other arguments. */
+  public PlainRun with(List<String> args) throws RefusedJob {
+    return new PlainRun(root.getClass(), jar, inputs, args);
+  }
+
+  public Task<?> root() {
+    return root;
   }
 
   /** The root task's value. */
   public @Nullable Object run() {
+    return run(UNTIMED);
+  }
+
+  public @Nullable Object run(Clock clock) {
     return ScopedValue.where(Inputs.SOURCE, inputs)
-        .call(() -> Optional.ofNullable(valueOf(root)))
+        .call(() -> Optional.ofNullable(valueOf(root, clock)))
         .orElse(null);
   }
 
-  private static @Nullable Object valueOf(Object task) {
+  private static @Nullable Object valueOf(Object task, Clock clock) {
     if (task instanceof CheckedTask<?, ?> checked) {
-      return valueOf(checked.solve().then(solved -> Step.done(solved.value())), null);
+      return valueOf(checked.solve().then(solved -> Step.done(solved.value())), null, clock);
     }
-    return valueOf(((Task<?>) task).run(), null);
+    return valueOf(((Task<?>) task).run(), null, clock);
   }
 
   @SuppressWarnings({"unchecked", "NullAway"}) // A job's values may be null.
   private static @Nullable Object valueOf(
-      Step<?> step, @Nullable IdentityHashMap<Slot<?>, @Nullable Object> known) {
+      Step<?> step, @Nullable IdentityHashMap<Slot<?>, Filled> known, Clock clock) {
     if (step instanceof Form.Done<?> done) {
       return done.value;
     } else if (step instanceof Form.Then<?> then) {
-      Object input = valueOf(then.input, known);
+      Object input = valueOf(then.input, known, clock);
       Step<?> next =
           then.ofTwo && input instanceof List<?> pair
               ? ((Continuation.OfTwo<Object, Object, ?>) then.continuation)
                   .resume(pair.get(0), pair.get(1))
               : ((Continuation<Object, ?>) then.continuation).resume(input);
-      return valueOf(next, null);
+      return valueOf(next, null, clock);
     } else if (step instanceof Form.Fork<?> fork) {
-      return join(fork.gate, fork.tasks.length, i -> valueOf(fork.tasks[i]));
+      return join(fork.gate, fork.tasks.length, clock, i -> valueOf(fork.tasks[i], clock));
     } else if (step instanceof Form.Spawn<?> spawn) {
-      return valueOf(spawn.task);
+      return valueOf(spawn.task, clock);
     } else if (step instanceof Form.Indexed<?> range) {
-      return join(range.gate, range.count, i -> valueOf(((IntFunction<?>) range.maker).apply(i)));
+      IntFunction<?> maker = (IntFunction<?>) range.maker;
+      return join(range.gate, range.count, clock, i -> valueOf(maker.apply(i), clock));
     }
-    IdentityHashMap<Slot<?>, @Nullable Object> slots =
-        known != null ? known : new IdentityHashMap<>();
+    IdentityHashMap<Slot<?>, Filled> slots = known != null ? known : new IdentityHashMap<>();
     if (step instanceof Form.Formula<?> formula) {
+      Object[] steps = formula.steps;
       return join(
-          formula.gate, formula.steps.length, i -> valueOf((Step<?>) formula.steps[i], slots));
+          formula.gate, steps.length, clock, i -> valueOf((Step<?>) steps[i], slots, clock));
     }
     Slot<?> slot = (Slot<?>) step;
     if (!slots.containsKey(slot)) {
-      slots.put(slot, valueOf(Objects.requireNonNull(Form.source(slot)), slots));
+      Object value = valueOf(Objects.requireNonNull(Form.source(slot)), slots, clock);
+      slots.put(slot, new Filled(value, clock.read()));
     }
-    return slots.get(slot);
+    clock.set(slots.get(slot).time());
+    return slots.get(slot).value();
   }
 
   private static @Nullable Object join(
-      Form.Gate gate, int count, IntFunction<@Nullable Object> input) {
-    if (gate == Form.Gate.ALL) {
-      List<@Nullable Object> values = new ArrayList<>(count);
-      for (int i = 0; i < count; i++) {
-        values.add(input.apply(i));
-      }
-      return values;
-    }
+      Form.Gate gate, int count, Clock clock, IntFunction<@Nullable Object> input) {
+    long start = clock.read();
+    long end = start;
+    List<@Nullable Object> values = new ArrayList<>(gate == Form.Gate.ALL ? count : 0);
     Object nothing = gate == Form.Gate.ANY ? false : Optional.empty();
     for (int i = 0; i < count; i++) {
+      clock.set(start);
       Object value = input.apply(i);
-      if (!nothing.equals(value)) {
+      long time = clock.read();
+      end = Math.max(end, time);
+      if (gate == Form.Gate.ALL) {
+        values.add(value);
+      } else if (!nothing.equals(value)) {
+        // A true input ends an `any` without waiting for those before it.
+        clock.set(gate == Form.Gate.ANY ? time : end);
         return value;
       }
     }
-    return nothing;
+    clock.set(end);
+    return gate == Form.Gate.ALL ? values : nothing;
   }
 
   private static Class<?> load(byte[] jar) throws IOException {

@@ -27,6 +27,7 @@ public final class Host {
   private boolean honest = true;
   private boolean gone;
   private double offered;
+  private double busyAsLiar;
 
   Host(Grid grid, Machine machine, int slots) {
     this.grid = grid;
@@ -52,7 +53,7 @@ public final class Host {
     return honest;
   }
 
-  /** Takes its cores out of what the grid is offered, and allows others to shun it. */
+  /** Takes its idle cores out of what the grid is offered, and allows others to shun it. */
   public void markDishonest() {
     honest = false;
     observe();
@@ -135,6 +136,14 @@ public final class Host {
     if (now != offered) {
       grid.offered().change(now - offered);
       offered = now;
+    }
+    double busy =
+        !honest && machine.isAwake()
+            ? Math.min(slots, machine.runningSteps()) * machine.speed()
+            : 0;
+    if (busy != busyAsLiar) {
+      grid.offered().changeCounted(busy - busyAsLiar);
+      busyAsLiar = busy;
     }
     grid.observe(this);
   }

@@ -6,19 +6,24 @@ import java.util.TreeMap;
 import quarry.sim.history.Report;
 import quarry.sim.world.World;
 
-/** The cores of honest, awake hosts over time, each weighted by its speed. */
+/**
+ * The cores of honest, awake hosts and the busy ones of liars over time, each weighted by its
+ * speed.
+ */
 public final class OfferedCores implements Report.Capacity {
   private record Level(double cores, double coreMsBefore) {}
 
   private final World world;
   private final TreeMap<Long, Level> levels = new TreeMap<>(Map.of(0L, new Level(0, 0)));
+  private double honestCores;
 
   OfferedCores(World world) {
     this.world = world;
   }
 
+  /** Of honest hosts alone. */
   public double now() {
-    return levels.lastEntry().getValue().cores();
+    return honestCores;
   }
 
   @Override
@@ -27,7 +32,13 @@ public final class OfferedCores implements Report.Capacity {
   }
 
   void change(double cores) {
-    levels.put(world.nowMs(), new Level(now() + cores, coreMsUntil(world.nowMs())));
+    honestCores += cores;
+    changeCounted(cores);
+  }
+
+  void changeCounted(double cores) {
+    double level = levels.lastEntry().getValue().cores() + cores;
+    levels.put(world.nowMs(), new Level(level, coreMsUntil(world.nowMs())));
   }
 
   private double coreMsUntil(long atMs) {

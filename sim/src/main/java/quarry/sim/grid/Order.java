@@ -83,8 +83,10 @@ public final class Order {
                 researcher.machine().identity().ownerName(),
                 stateOf(answer.outcome()),
                 textOf(answer.outcome()),
+                collusion,
                 answer.cpuUs() / 1000,
-                answer.criticalPathUs() / 1000));
+                answer.criticalPathUs() / 1000,
+                0));
   }
 
   public JobSpec spec() {

@@ -32,14 +32,17 @@ public record History(
    * @param name unique in the history
    * @param state {@link State#DONE} or {@link State#FAILED}
    * @param result the value or failure, in the same text as a {@link Sighting} has it
+   * @param longestTaskMs 0 if it was not measured
    */
   public record Plan(
       String name,
       String researcher,
       State state,
       String result,
+      int collusion,
       long cpuMs,
-      long criticalPathMs) {}
+      long criticalPathMs,
+      long longestTaskMs) {}
 
   /** How a submission was answered. */
   public enum Reply {

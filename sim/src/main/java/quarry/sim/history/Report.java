@@ -13,7 +13,7 @@ import quarry.sim.history.Checker.Finished;
  * The verdict and the figures of one lab run, simulated or real, under the names that scripts use.
  */
 public final class Report {
-  /** The core time that honest, awake peers offered between two times of the history. */
+  /** The core time that honest, awake peers offered between two times, and that liars worked. */
   public interface Capacity {
     double coreMs(long fromMs, long toMs);
   }

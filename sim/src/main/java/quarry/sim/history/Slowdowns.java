@@ -9,10 +9,13 @@ import java.util.stream.LongStream;
 import quarry.sim.history.Checker.Finished;
 
 /**
- * How much longer jobs took than they had to. A job's fair share is the cores divided among the
- * researchers with open jobs, then among that researcher's jobs, averaged over the job's life.
+ * A job's time, over its ideal time and half a second. The ideal is the larger of its critical path
+ * and its f + 1 runs on its researcher's fair share: the cores divided among the researchers with
+ * open jobs, averaged over the job's life.
  */
 final class Slowdowns {
+  private static final double START_MS = 500;
+
   private Slowdowns() {}
 
   static Map<Finished, Double> of(List<Finished> jobs, double cores) {
@@ -32,14 +35,16 @@ final class Slowdowns {
         }
       }
       double eachCoreMs = cores * (timesMs[t + 1] - timesMs[t]) / open.size();
-      open.values().forEach(own -> own.forEach(i -> dueCoreMs[i] += eachCoreMs / own.size()));
+      open.values().forEach(own -> own.forEach(i -> dueCoreMs[i] += eachCoreMs));
     }
     Map<Finished, Double> slowdowns = new LinkedHashMap<>();
     for (int i = 0; i < jobs.size(); i++) {
       Finished job = jobs.get(i);
       double tookMs = job.endMs() - job.startMs();
-      double overPath = tookMs / Math.max(1, job.plan().criticalPathMs());
-      slowdowns.put(job, Math.min(overPath, dueCoreMs[i] / Math.max(1, job.plan().cpuMs())));
+      double share = dueCoreMs[i] / Math.max(1, tookMs);
+      double runsMs = (job.plan().collusion() + 1.0) * job.plan().cpuMs();
+      double idealMs = Math.max((double) job.plan().criticalPathMs(), runsMs / share);
+      slowdowns.put(job, tookMs / (idealMs + START_MS));
     }
     return slowdowns;
   }
@@ -47,6 +52,8 @@ final class Slowdowns {
   /** By the job's sequential CPU time. */
   static String sizeClass(Finished job) {
     long cpuS = job.plan().cpuMs() / 1000;
-    return cpuS < 10 ? "under_10_s" : cpuS < 1000 ? "10_to_1000_s" : "over_1000_s";
+    return cpuS < 1
+        ? "under_1_s"
+        : cpuS < 10 ? "1_to_10_s" : cpuS < 1000 ? "10_to_1000_s" : "over_1000_s";
   }
 }

@@ -1,6 +1,7 @@
 package quarry.sim.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,7 +19,7 @@ class CheckerTest {
 
   @BeforeEach
   void planOneJob() {
-    history.plans().add(new Plan("sum", "a", State.DONE, "42", 8000, 100));
+    history.plans().add(new Plan("sum", "a", State.DONE, "42", 1, 8000, 100, 0));
   }
 
   private void attempt(long atMs, Reply reply) {
@@ -133,6 +134,7 @@ class CheckerTest {
     assertThat(report.ok()).isTrue();
     assertThat(report.number("refused")).isEqualTo(1);
     assertThat(report.number("goodput")).isEqualTo(0.5);
-    assertThat(report.spread("slowdown")).isEqualTo(new Spread(2, 2, 2));
+    // Two runs of 8 s on four cores, and half a second.
+    assertThat(report.spread("slowdown").max()).isCloseTo(4 / 4.5, within(1e-4));
   }
 }
