@@ -10,6 +10,7 @@ import quarry.core.job.Job;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Workers;
+import quarry.core.stealing.Demand;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
 
@@ -94,14 +95,14 @@ public final class Cores {
   }
 
   /** Whose step each busy slot runs. */
-  public List<OwnerId> researchers() {
-    List<OwnerId> researchers = new ArrayList<>();
+  public List<Demand> running() {
+    List<Demand> running = new ArrayList<>();
     for (Started step : steps) {
-      if (!step.paused && researchers.size() < slots) {
-        researchers.add(step.job.owner());
+      if (!step.paused && running.size() < slots) {
+        running.add(new Demand(step.job, step.sizeMicros()));
       }
     }
-    return researchers;
+    return running;
   }
 
   public boolean expressIsFree() {

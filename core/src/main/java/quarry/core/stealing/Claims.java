@@ -76,18 +76,19 @@ final class Claims {
     claimedMs = env.clock().nowMs();
     List<Surplus> surplus =
         workload.surplus().stream()
-            .filter(spare -> shares.isCounted(spare.researcher()))
-            .sorted(Comparator.comparingDouble(spare -> shares.gridCores(spare.researcher())))
+            .filter(spare -> shares.isCounted(spare.demand().researcher()))
+            .sorted(
+                Comparator.comparingDouble(spare -> shares.gridCores(spare.demand().researcher())))
             .toList();
-    List<OwnerId> running = workload.running();
+    List<OwnerId> running = running();
     surplus.stream()
         .filter(spare -> spare.tasks() > 0)
         .findFirst()
-        .ifPresent(poorest -> reconsider(poorest.researcher(), running));
+        .ifPresent(poorest -> reconsider(poorest.demand().researcher(), running));
     leaveTheRich(richest(running));
     int budget = findsIdlePeers ? 0 : MAX_CLAIMS;
     for (Surplus spare : surplus) {
-      budget -= claim(spare, running.contains(spare.researcher()), budget);
+      budget -= claim(spare, running.contains(spare.demand().researcher()), budget);
     }
   }
 
@@ -150,10 +151,10 @@ final class Claims {
    * follows the logarithm of the debt: fast from afar, and slow near the mark.
    */
   private int claim(Surplus spare, boolean runsHere, int most) {
-    double cores = shares.gridCores(spare.researcher());
+    double cores = shares.gridCores(spare.demand().researcher());
     double level = shares.level();
     boolean owed = cores < OWED_BELOW * level;
-    long owedMs = shares.owedMs(spare.researcher(), owed);
+    long owedMs = shares.owedMs(spare.demand().researcher(), owed);
     // Peers that only hold some of the tasks can far outnumber those that run them.
     if (!owed || (!runsHere && cores >= level / 2)) {
       return 0;
@@ -163,7 +164,7 @@ final class Claims {
     int count = Math.min(most, (int) (due + env.random().nextDouble()));
     Claim.Builder claim =
         Claim.newBuilder()
-            .setResearcher(spare.researcher().bytes())
+            .setResearcher(spare.demand().researcher().bytes())
             .setCenticores((int) (100 * cores))
             .setOwedMs(Math.clamp(owedMs, 0, Integer.MAX_VALUE))
             .setBackup(spare.tasks() == 0);
@@ -176,9 +177,14 @@ final class Claims {
 
   /** Whether a researcher with so many cores deserves one from here, before any who waits here. */
   private boolean outweighs(double cores) {
-    return richest(workload.running()) > worth(cores)
+    return richest(running()) > worth(cores)
         && workload.surplus().stream()
-            .noneMatch(spare -> spare.tasks() > 0 && shares.gridCores(spare.researcher()) <= cores);
+            .noneMatch(spare ->
+                spare.tasks() > 0 && shares.gridCores(spare.demand().researcher()) <= cores);
+  }
+
+  private List<OwnerId> running() {
+    return workload.running().stream().map(Demand::researcher).toList();
   }
 
   private double richest(List<OwnerId> running) {

@@ -3,18 +3,40 @@ package quarry.core.stealing;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
 
 /** Brings idle cores and ready tasks together, and decides whose turn it is. */
 public interface Finder {
-  /** Something that {@link Workload} reports may have changed. Called after nearly every step. */
+  /**
+   * Something that {@link Workload} reports may have changed. Called after nearly every step, and
+   * never in the middle of a change, since it may lend tasks at once.
+   */
   void changed();
 
-  /** Whether this peer has lately asked the lender for a task. Each true answer uses one up. */
+  /**
+   * Whether this peer wants a loan that has just come from the lender, which it does not count yet.
+   * Each true answer uses one request up. After a false one, the loan goes back at once.
+   */
   boolean claimAsked(PeerId lender);
 
   /** A loan arrived and was accepted. {@link #changed} follows. */
-  void borrowed(Identity lender, OwnerId researcher);
+  void borrowed(Identity lender, Job job);
 
-  /** A free core runs the ready task whose researcher has the lowest rank at that moment. */
+  /**
+   * This peer has taken on a job's root task, whose code it has. Idle peers are called together, so
+   * that they are ready when it splits. {@link #changed} follows.
+   */
+  void gather(Demand demand);
+
+  /**
+   * How many cores elsewhere are known to wait for a task from here. Steps are worth cutting at
+   * once while it exceeds the ready tasks. Each task that is then lent lowers it.
+   */
+  int thievesWaiting();
+
+  /**
+   * A free core runs a ready task of the researcher who has the lowest rank at that moment, and of
+   * their job that is first {@link Demand#IN_TURN}.
+   */
   long rank(OwnerId researcher);
 }

@@ -79,15 +79,15 @@ final class Shares {
     smoothedMs = countedMs;
   }
 
-  void changed(List<OwnerId> running, List<Surplus> surplus) {
+  void changed(List<Demand> running, List<Surplus> surplus) {
     long elapsedMs = clock.nowMs() - countedMs;
     countedMs += elapsedMs;
     for (Account account : accounts.values()) {
       account.coreMs += (double) account.running * (double) elapsedMs;
       account.running = 0;
     }
-    running.forEach(researcher -> open(researcher).running++);
-    surplus.forEach(spare -> open(spare.researcher()));
+    running.forEach(demand -> open(demand.researcher()).running++);
+    surplus.forEach(spare -> open(spare.demand().researcher()));
   }
 
   boolean isBusy() {
@@ -95,7 +95,7 @@ final class Shares {
   }
 
   /** What this peer gives each researcher that has had tasks here lately. */
-  Usage usage(List<OwnerId> running, List<Surplus> surplus) {
+  Usage usage(List<Demand> running, List<Surplus> surplus) {
     changed(running, surplus);
     smooth();
     NavigableMap<Long, Double> rows = new TreeMap<>();

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Lru;
 import quarry.core.members.Member;
@@ -102,9 +103,17 @@ public final class Stealing implements Finder {
   }
 
   @Override
-  public void borrowed(Identity lender, OwnerId researcher) {
+  public void borrowed(Identity lender, Job job) {
     thief.borrowed(lender.peer());
-    claims.borrowed(lender.peer(), researcher);
+    claims.borrowed(lender.peer(), job.owner());
+  }
+
+  @Override
+  public void gather(Demand demand) {}
+
+  @Override
+  public int thievesWaiting() {
+    return victim.thievesWaiting();
   }
 
   @Override
@@ -142,6 +151,9 @@ public final class Stealing implements Finder {
       case KIND_NOT_SET -> env.monitor().count("stealing_messages_unknown", 1);
     }
     changed();
+    if (victim.wantsCuts()) {
+      workload.thievesArrived();
+    }
   }
 
   public void unreachable(PeerId peer) {

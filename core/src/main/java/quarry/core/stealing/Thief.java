@@ -283,7 +283,7 @@ final class Thief {
     welcome.put(victim, new Pending(ask.getTasks(), deadlineMs + WELCOME_MS));
     alarm.ringBy(deadlineMs);
     env.monitor().count("stealing_requests_sent", 1);
-    Wire.send(env, victim, StealingMessage.newBuilder().setAsk(ask));
+    Wire.send(env, victim, StealingMessage.newBuilder().setAsk(ask.setHeapMib(workload.heapMib())));
   }
 
   private void settle(PeerId victim, int tasks) {

@@ -1,6 +1,5 @@
 package quarry.core.stealing;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -82,6 +81,14 @@ final class Victim {
     return Math.min(2 + (tasks > 0 ? tasks : backups), MAX_OPEN_OFFERS);
   }
 
+  int thievesWaiting() {
+    return parked.size() + open.size();
+  }
+
+  boolean wantsCuts() {
+    return thievesWaiting() > tasks;
+  }
+
   boolean hasOnlyBackups() {
     return tasks == 0 && backups > 0;
   }
@@ -104,7 +111,7 @@ final class Victim {
     int lent = 0;
     // A backup is for a thief that gets nothing else.
     while (lent < ask.getTasks()
-        && lend(thief, researcher, belowCores, ask.getBackups() && lent == 0)) {
+        && lend(thief, ask, researcher, belowCores, ask.getBackups() && lent == 0)) {
       lent++;
     }
     if (lent > 0 && idle) {
@@ -146,20 +153,22 @@ final class Victim {
 
   /** Serves the researcher with the fewest cores first. */
   private boolean lend(
-      Identity thief, @Nullable OwnerId researcher, double belowCores, boolean orBackup) {
-    if (researcher != null) {
-      return workload.lend(thief, researcher, orBackup);
-    }
-    List<Surplus> surplus = new ArrayList<>(workload.surplus());
-    surplus.sort(Comparator.comparingDouble(spare -> shares.gridCores(spare.researcher())));
-    for (Surplus spare : surplus) {
-      if (spare.tasks() > 0
-          && shares.gridCores(spare.researcher()) < belowCores
-          && workload.lend(thief, spare.researcher(), false)) {
-        return true;
-      }
-    }
-    return orBackup && workload.lend(thief, null, true);
+      Identity thief, Ask ask, @Nullable OwnerId researcher, double belowCores, boolean orBackup) {
+    List<Demand> demands =
+        workload.surplus().stream()
+            .map(Surplus::demand)
+            .filter(demand ->
+                researcher == null
+                    ? shares.gridCores(demand.researcher()) < belowCores
+                    : researcher.equals(demand.researcher()))
+            .filter(demand -> demand.fits(ask.getHeapMib()))
+            .sorted(
+                Comparator.<Demand>comparingDouble(demand -> shares.gridCores(demand.researcher()))
+                    .thenComparing(Demand.IN_TURN))
+            .toList();
+    return demands.stream().anyMatch(demand -> workload.lend(thief, demand.job(), false))
+        || (orBackup
+            && demands.stream().anyMatch(demand -> workload.lend(thief, demand.job(), true)));
   }
 
   private void park(Identity thief, long restMs) {

@@ -1,20 +1,26 @@
 package quarry.core.stealing;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+import quarry.wire.Submission;
 
-/** What the search for work needs to know of this peer's tasks and cores. */
+/**
+ * What the search for work needs to know of this peer's tasks and cores. It may be called from
+ * inside {@link Finder#changed}, and may call that back.
+ */
 public interface Workload {
   /**
-   * One researcher's ready tasks that no core here can start now.
+   * One job's ready tasks that no core here can start now.
    *
    * @param backups second runs of late loans, and speculative tasks: only worth a core that has
    *     nothing else to do
    */
-  record Surplus(OwnerId researcher, int tasks, int backups) {}
+  record Surplus(Demand demand, int tasks, int backups) {}
 
+  /** One entry for each job that has any. */
   List<Surplus> surplus();
 
   /** How many cores have nothing to run, less the loans whose code is still on its way. */
@@ -26,14 +32,30 @@ public interface Workload {
   /** Whether it would start a new loan soon. Not while paused, or far ahead of its checks. */
   boolean accepting();
 
+  /** The most memory that a task can have here. It is lent no job that declares more. */
+  int heapMib();
+
   /** Whose step or check each busy core runs now: one entry for each core. */
-  List<OwnerId> running();
+  List<Demand> running();
+
+  /** Whether a running step would pause now for a task of such a job. */
+  boolean yieldsTo(OwnerId researcher, int priority, long attainedMicros);
 
   /**
-   * Sends the thief a loan of the best task to give away, if there is one that it may have.
+   * Sends the thief a loan of the job's best task to give away, if there is one that it may have. A
+   * thief may give it straight back, when its core has found other work meanwhile. That is routine,
+   * and the task is simply ready again.
    *
-   * @param researcher whose task it must be, or null for anyone's
    * @param backups whether a backup will do
    */
-  boolean lend(Identity thief, @Nullable OwnerId researcher, boolean backups);
+  boolean lend(Identity thief, Job job, boolean backups);
+
+  /**
+   * Tasks of this job are likely to come soon, so its code is worth loading. The submission is as a
+   * peer sent it, and not verified.
+   */
+  void prepare(Submission submission, PeerId source);
+
+  /** {@link Finder#thievesWaiting} has risen above the ready tasks, so a cut would be taken. */
+  void thievesArrived();
 }

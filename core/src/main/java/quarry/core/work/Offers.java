@@ -1,15 +1,16 @@
 package quarry.core.work;
 
-import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Checker;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+import quarry.core.stealing.Demand;
 import quarry.core.stealing.Workload;
+import quarry.wire.Submission;
 
 /** Says what this peer has to give and room to take, and picks the task that a thief gets. */
 final class Offers implements Workload {
@@ -25,19 +26,15 @@ final class Offers implements Workload {
 
   @Override
   public List<Surplus> surplus() {
-    Map<OwnerId, Surplus> byOwner = new LinkedHashMap<>();
+    List<Surplus> surplus = new ArrayList<>();
     for (Share share : host.shares()) {
-      OwnerId owner = share.job.owner();
       int tasks = share.ready.size() + share.overdue.size();
       int spare = share.late.size() + share.speculativeOnOffer().size();
       if (tasks + spare > 0) {
-        byOwner.merge(
-            owner,
-            new Surplus(owner, tasks, spare),
-            (a, b) -> new Surplus(owner, a.tasks() + b.tasks(), a.backups() + b.backups()));
+        surplus.add(new Surplus(new Demand(share.job, share.attainedMicros), tasks, spare));
       }
     }
-    return List.copyOf(byOwner.values());
+    return surplus;
   }
 
   @Override
@@ -56,31 +53,49 @@ final class Offers implements Workload {
   }
 
   @Override
-  public List<OwnerId> running() {
-    return host.cores.researchers();
+  public int heapMib() {
+    return Integer.MAX_VALUE;
   }
 
   @Override
-  public boolean lend(Identity thief, @Nullable OwnerId researcher, boolean backups) {
-    if (!host.reliesOn(thief) || thief.peer().equals(host.self())) {
+  public List<Demand> running() {
+    return host.cores.running();
+  }
+
+  @Override
+  public boolean yieldsTo(OwnerId researcher, int priority, long attainedMicros) {
+    return host.cores.wouldJumpQueue(researcher, attainedMicros);
+  }
+
+  @Override
+  public void prepare(Submission submission, PeerId source) {
+    Job job = host.library.admit(submission);
+    if (job != null) {
+      host.library.open(job, source, _ -> {});
+      host.library.close(job);
+    }
+  }
+
+  /** Steps are cut by fuel, whoever waits. */
+  @Override
+  public void thievesArrived() {}
+
+  @Override
+  public boolean lend(Identity thief, Job job, boolean backups) {
+    if (!host.reliesOn(thief)
+        || !job.reliesOn(thief, host.env.trust())
+        || thief.peer().equals(host.self())) {
       return false;
     }
-    // The job that has had least goes first, so that a small one is not crowded out.
-    List<Share> shares =
-        host.shares().stream()
-            .filter(share -> researcher == null || share.job.owner().equals(researcher))
-            .filter(share -> share.job.reliesOn(thief, host.env.trust()))
-            .sorted(Comparator.comparingLong(share -> share.attainedMicros))
-            .toList();
-    for (Share share : shares) {
-      if (lendFrom(share.overdue, thief) || lendFrom(share.ready, thief)) {
-        return true;
+    for (Share share : host.shares()) {
+      if (share.job.id().equals(job.id())) {
+        return lendFrom(share.overdue, thief)
+            || lendFrom(share.ready, thief)
+            || (backups
+                && (lendFrom(share.late, thief) || lendFrom(share.speculativeOnOffer(), thief)));
       }
     }
-    return backups
-        && shares.stream()
-            .anyMatch(share ->
-                lendFrom(share.late, thief) || lendFrom(share.speculativeOnOffer(), thief));
+    return false;
   }
 
   private boolean lendFrom(Set<Node> nodes, Identity thief) {

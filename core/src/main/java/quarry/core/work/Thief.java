@@ -10,12 +10,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
-import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
+import quarry.core.stealing.Demand;
 import quarry.core.stealing.Finder;
 import quarry.core.work.Borrowing.Lease;
 import quarry.core.work.Node.State;
@@ -39,7 +40,8 @@ final class Thief implements Holding.Destination {
   private final Set<Node> arriving = new LinkedHashSet<>();
 
   private Predicate<PeerId> asked = _ -> false;
-  private BiConsumer<Identity, OwnerId> borrowed = (_, _) -> {};
+  private BiConsumer<Identity, Job> borrowed = (_, _) -> {};
+  private Consumer<Demand> gather = _ -> {};
 
   Thief(Host host) {
     this.host = host;
@@ -48,6 +50,7 @@ final class Thief implements Holding.Destination {
   void findThrough(Finder finder) {
     asked = finder::claimAsked;
     borrowed = finder::borrowed;
+    gather = finder::gather;
   }
 
   boolean isIdle() {
@@ -154,7 +157,10 @@ final class Thief implements Holding.Destination {
     arriving.add(root);
     root.wanted = lend.getCertify();
     lease(borrowing, lender.peer(), lend.getTicket(), false, false, lenderTaskId);
-    borrowed.accept(lender, job.owner());
+    borrowed.accept(lender, job);
+    if (root.id.equals(job.rootId())) {
+      gather.accept(new Demand(job, share.attainedMicros));
+    }
     host.library.open(
         job,
         lender.peer(),

@@ -36,7 +36,6 @@ public record Draft(Submission.Body body, Map<Hash, ByteString> chunks) {
     return signed.toBuilder()
         .clearOwnerKey()
         .clearCreatedMs()
-        .clearRoll()
         .clearNonce()
         .clearRoll()
         .clearCommittee();

@@ -100,7 +100,7 @@ public final class FairShares {
             .work()
             .workload()
             .running()
-            .forEach(who -> shares.merge(who, sample, Double::sum));
+            .forEach(job -> shares.merge(job.researcher(), sample, Double::sum));
       }
     }
     return shares;

@@ -5,13 +5,17 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import quarry.core.identity.OwnerId;
+import quarry.core.job.Job;
+import quarry.core.stealing.Demand;
+import quarry.model.Hasher;
+import quarry.wire.Submission;
 
 /** A job without joins or values: a tree that splits unevenly down to leaves that take time. */
 public final class Batch {
   /** So many of a batch's leaves. */
   record Piece(Batch batch, long leaves) {}
 
-  final OwnerId researcher;
+  final Job job;
   private final long leaves;
   private final int width;
   private final ToLongFunction<RandomGenerator> leafMs;
@@ -23,10 +27,25 @@ public final class Batch {
 
   /** A piece of at most {@code width} leaves splits into single ones, which make tiny loans. */
   public Batch(OwnerId researcher, long leaves, int width, ToLongFunction<RandomGenerator> leafMs) {
-    this.researcher = researcher;
+    this(job(researcher, 0, 0), leaves, width, leafMs);
+  }
+
+  /** Several batches may be parts of one job. */
+  public Batch(Job job, long leaves, int width, ToLongFunction<RandomGenerator> leafMs) {
+    this.job = job;
     this.leaves = leaves;
     this.width = width;
     this.leafMs = leafMs;
+  }
+
+  /** An unsigned job. Those of one researcher differ by their numbers. */
+  public static Job job(OwnerId researcher, int number, int priority) {
+    Submission.Builder submission = Submission.newBuilder();
+    submission.getBodyBuilder().setOwnerKey(researcher.bytes()).setPriority(priority);
+    return new Job(
+        Hasher.of("batch").add(researcher.key()).add(number).hash(),
+        researcher,
+        submission.build());
   }
 
   /** Pareto, from 50 ms to 30 s, with a mean of about 290 ms. */
@@ -54,6 +73,10 @@ public final class Batch {
 
   long longestLeafMs() {
     return longestLeafMs;
+  }
+
+  Demand demand() {
+    return new Demand(job, 1000 * cpuMs);
   }
 
   Piece root() {

@@ -16,6 +16,7 @@ import quarry.core.kernel.Env;
 import quarry.core.kernel.Network;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
+import quarry.core.stealing.Demand;
 import quarry.core.stealing.Post;
 import quarry.sim.world.Machine;
 import quarry.sim.world.World;
@@ -29,12 +30,14 @@ public final class Field {
   /** Long enough for peers to stop counting as newcomers. */
   private static final long WARM_UP_MS = 28_000;
 
+  private static final long HOLDERS_MICROS = 3_600_000_000L;
+
   private final World world;
   private final Scheme scheme;
   private final RandomGenerator random;
   private final Tally tally;
   private final Directory directory;
-  private final OwnerId holder;
+  private final Demand holder;
   private final List<Pool> pools = new ArrayList<>();
   private final Set<Machine> liars = new HashSet<>();
   private final int campuses;
@@ -60,7 +63,7 @@ public final class Field {
     world = new World(seed);
     random = world.newRandom();
     tally = new Tally(world);
-    holder = newResearcher();
+    holder = new Demand(Batch.job(newResearcher(), 0, 0), HOLDERS_MICROS);
     for (int i = 0; i < peers; i++) {
       world.addMachine(i % campuses);
     }
@@ -172,7 +175,7 @@ public final class Field {
   }
 
   /** Whose steps keep held cores busy. */
-  OwnerId holder() {
+  Demand holder() {
     return holder;
   }
 

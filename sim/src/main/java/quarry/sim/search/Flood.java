@@ -99,7 +99,12 @@ public final class Flood {
   /** Every third job ends in wide rows of single leaves. */
   private Batch submit(OwnerId researcher, long msAtFairShare, int number) {
     long leaves = (long) Math.ceil(shareCores * (double) msAtFairShare / MEAN_LEAF_MS);
-    Batch batch = new Batch(researcher, leaves, number % 3 == 2 ? 16 : 2, Batch::heavyTailedMs);
+    Batch batch =
+        new Batch(
+            Batch.job(researcher, number, 0),
+            leaves,
+            number % 3 == 2 ? 16 : 2,
+            Batch::heavyTailedMs);
     field.draw(1).getFirst().submit(batch);
     return batch;
   }

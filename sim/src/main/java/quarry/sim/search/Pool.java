@@ -13,13 +13,17 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.members.Members;
+import quarry.core.stealing.Demand;
 import quarry.core.stealing.Workload;
+import quarry.model.Hash;
 import quarry.sim.search.Batch.Piece;
 import quarry.sim.world.Machine;
 import quarry.sim.world.Program;
 import quarry.wire.Message;
+import quarry.wire.Submission;
 import quarry.wire.WorkMessage;
 
 /** A peer that has cores, ready tasks and a search for work, and no leases, checks or results. */
@@ -33,7 +37,9 @@ public final class Pool implements Workload, Program {
   /** A real peer gives back a loan that it has not begun in about this time. */
   private static final long STUCK_MS = 1_500;
 
-  private record Step(OwnerId researcher, long sinceMs) {}
+  private static final int HEAP_MIB = 1024;
+
+  private record Step(Batch batch, long sinceMs) {}
 
   private record Loan(PeerId lender, Piece piece) {}
 
@@ -42,7 +48,7 @@ public final class Pool implements Workload, Program {
   private final Env env;
   private final int slots;
   private final Scheme.Search search;
-  private final Map<OwnerId, ArrayDeque<Piece>> ready = new LinkedHashMap<>(2);
+  private final Map<Hash, ArrayDeque<Piece>> ready = new LinkedHashMap<>(2);
   private final List<Step> running = new ArrayList<>(0);
 
   /** Loans on their way here. The message that stands for one only says who sent it. */
@@ -110,9 +116,9 @@ public final class Pool implements Workload, Program {
   @Override
   public List<Surplus> surplus() {
     List<Surplus> surplus = new ArrayList<>(ready.size());
-    ready.forEach((researcher, pieces) -> surplus.add(new Surplus(researcher, pieces.size(), 0)));
+    ready.values().forEach(pieces -> surplus.add(new Surplus(demand(pieces), pieces.size(), 0)));
     if (!backups.isEmpty()) {
-      surplus.add(new Surplus(backups.getFirst().batch().researcher, 0, backups.size()));
+      surplus.add(new Surplus(demand(backups), 0, backups.size()));
     }
     return surplus;
   }
@@ -142,9 +148,9 @@ public final class Pool implements Workload, Program {
   }
 
   @Override
-  public List<OwnerId> running() {
-    List<OwnerId> all = new ArrayList<>(slots);
-    running.forEach(step -> all.add(step.researcher()));
+  public List<Demand> running() {
+    List<Demand> all = new ArrayList<>(slots);
+    running.forEach(step -> all.add(step.batch().demand()));
     for (int i = 0; i < heldSlots; i++) {
       all.add(field.holder());
     }
@@ -152,13 +158,28 @@ public final class Pool implements Workload, Program {
   }
 
   @Override
-  public boolean lend(Identity thief, @Nullable OwnerId researcher, boolean orBackup) {
+  public int heapMib() {
+    return HEAP_MIB;
+  }
+
+  /** Its steps never pause. */
+  @Override
+  public boolean yieldsTo(OwnerId researcher, int priority, long attainedMicros) {
+    return false;
+  }
+
+  @Override
+  public void prepare(Submission submission, PeerId source) {}
+
+  @Override
+  public void thievesArrived() {}
+
+  @Override
+  public boolean lend(Identity thief, Job job, boolean orBackup) {
     if (refused.test(thief)) {
       return false;
     }
-    OwnerId whose =
-        researcher != null ? researcher : ready.keySet().stream().findFirst().orElse(null);
-    Piece piece = whose == null ? null : take(whose, true);
+    Piece piece = take(job, true);
     piece = piece == null && orBackup ? backups.poll() : piece;
     if (piece == null) {
       return false;
@@ -186,7 +207,7 @@ public final class Pool implements Workload, Program {
         if (idleSlots() == 0) {
           env.clock().after(STUCK_MS, () -> release(loan.piece()));
         }
-        search.finder().borrowed(from, loan.piece().batch().researcher);
+        search.finder().borrowed(from, loan.piece().batch().job);
         dispatch();
         return;
       }
@@ -203,6 +224,10 @@ public final class Pool implements Workload, Program {
     return field.isListed(other.id());
   }
 
+  private static Demand demand(ArrayDeque<Piece> pieces) {
+    return pieces.getFirst().batch().demand();
+  }
+
   private void release(Piece loan) {
     if (fresh.remove(loan)) {
       queue(loan);
@@ -211,17 +236,17 @@ public final class Pool implements Workload, Program {
   }
 
   private void queue(Piece piece) {
-    ready.computeIfAbsent(piece.batch().researcher, _ -> new ArrayDeque<>()).add(piece);
+    ready.computeIfAbsent(piece.batch().job.id(), _ -> new ArrayDeque<>()).add(piece);
   }
 
-  private @Nullable Piece take(OwnerId researcher, boolean shallowest) {
-    ArrayDeque<Piece> pieces = ready.get(researcher);
+  private @Nullable Piece take(Job job, boolean shallowest) {
+    ArrayDeque<Piece> pieces = ready.get(job.id());
     if (pieces == null) {
       return null;
     }
     Piece piece = shallowest ? pieces.removeFirst() : pieces.removeLast();
     if (pieces.isEmpty()) {
-      ready.remove(researcher);
+      ready.remove(job.id());
     }
     return piece;
   }
@@ -230,9 +255,12 @@ public final class Pool implements Workload, Program {
     if (!fresh.isEmpty()) {
       return fresh.remove();
     }
-    return ready.keySet().stream()
-        .min(Comparator.comparingLong(search.finder()::rank))
-        .map(researcher -> take(researcher, false))
+    return ready.values().stream()
+        .map(Pool::demand)
+        .min(
+            Comparator.<Demand>comparingLong(demand -> search.finder().rank(demand.researcher()))
+                .thenComparing(Demand.IN_TURN))
+        .map(demand -> take(demand.job(), false))
         .orElse(null);
   }
 
@@ -250,7 +278,7 @@ public final class Pool implements Workload, Program {
   private void run(Piece piece) {
     Batch batch = piece.batch();
     long tookMs = batch.begin(piece, env.random(), field.world().nowMs());
-    Step step = new Step(batch.researcher, field.world().nowMs());
+    Step step = new Step(batch, field.world().nowMs());
     running.add(step);
     field.tally().began(piece, loaded.add(batch));
     env.clock()

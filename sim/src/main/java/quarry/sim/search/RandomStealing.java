@@ -4,10 +4,12 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Env;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
+import quarry.core.stealing.Demand;
 import quarry.core.stealing.Finder;
 import quarry.core.stealing.Workload;
 import quarry.wire.Message;
@@ -55,9 +57,17 @@ final class RandomStealing implements Finder {
   }
 
   @Override
-  public void borrowed(Identity lender, OwnerId researcher) {
+  public void borrowed(Identity lender, Job job) {
     misses = 0;
     stopWaiting();
+  }
+
+  @Override
+  public void gather(Demand demand) {}
+
+  @Override
+  public int thievesWaiting() {
+    return 0;
   }
 
   @Override
@@ -68,7 +78,9 @@ final class RandomStealing implements Finder {
   void receive(Identity from, StealingMessage message) {
     if (message.hasAsk()) {
       int lent = 0;
-      while (lent < message.getAsk().getTasks() && workload.lend(from, null, false)) {
+      while (lent < message.getAsk().getTasks()
+          && workload.surplus().stream()
+              .anyMatch(spare -> workload.lend(from, spare.demand().job(), false))) {
         lent++;
       }
       if (lent == 0) {

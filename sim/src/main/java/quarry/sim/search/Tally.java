@@ -73,13 +73,13 @@ public final class Tally {
 
   void began(Piece piece, boolean loadsCode) {
     busyCores++;
-    use(piece.batch().researcher).cores++;
+    use(piece.batch().job.owner()).cores++;
     codeLoads += loadsCode ? 1 : 0;
   }
 
   void ended(Piece piece) {
     busyCores--;
-    use(piece.batch().researcher).cores--;
+    use(piece.batch().job.owner()).cores--;
   }
 
   private Use use(OwnerId researcher) {
