@@ -75,8 +75,7 @@ public record Cases(String name, int n) implements Task<Object> {
         return Step.all(n, Leaf::new).then(Cases::inOrder);
       case "aliasing":
         int[] cells = {0};
-        return Step.all(List.of(new Bump(cells), new Bump(cells)))
-            .then(bumped -> Step.done(List.of(bumped, cells[0])));
+        return Step.all(List.of(new Bump(cells), new Bump(cells)));
       default:
         System.out.println("hello from " + name);
         return Step.done(n);

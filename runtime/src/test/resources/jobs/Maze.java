@@ -33,7 +33,7 @@ public record Maze(long seed, int size, long[] scratch) implements Task<Long> {
     for (int i = 0; i < width; i++) {
       parts.add(new Maze(random.nextLong(), (size - 1) / width, scratch));
     }
-    Maze next = new Maze(random.nextLong(), size / 3, scratch);
+    Maze next = new Maze(random.nextLong(), size / 3, random.nextInt(60) == 0 ? scratch : scratch.clone());
     return switch (random.nextInt(10)) {
       case 0 -> Step.forward(parts.getFirst());
       case 1 -> Step.any(parts.stream().map(Rare::new).toList()).then(next::after);

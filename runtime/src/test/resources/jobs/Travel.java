@@ -29,6 +29,13 @@ public record Travel(String name) implements Task<String> {
     }
   }
 
+  record Fill(long[] out, int levels) implements Task<Long> {
+    public Step<Long> run() { return levels > 0 ? Step.forward(new Fill(out, levels - 1)) : Step.done(++out[0]); }
+  }
+  record Boss(long[] scratch, int bonus) implements Task<String> {
+    public Step<String> run() { return Step.forward(new Fill(scratch, 1)).then(v -> Step.done("" + (v + bonus))); }
+  }
+
   static final Item NONE = new Item(0);
   static final Item[] ITEMS = {new Item(1), new Item(1)};
   static final Comparator<Item> NEVER_TIES = (a, b) -> a.weight < b.weight ? -1 : 1;
@@ -161,6 +168,12 @@ public record Travel(String name) implements Task<String> {
         return text(Step.any(100, i -> new Try(next[0]++, 5)));
       }
       case "maker throws right of the first": return text(Step.first(100, i -> new Give<>(Optional.of(10 / (2 - i)))));
+      case "change that no waiter reads": return Step.forward(new Boss(new long[1], 2));
+      case "change that is undone": {
+        List<Integer> path = new ArrayList<>();
+        return Step.all(3, i -> new Use<>(path, p -> p.add(i) + " " + p + p.removeLast())).then(v -> Step.done("" + v + path));
+      }
+      case "results that differ": return Step.all(3, i -> new Give<>(new Item(i))).then(v -> Step.done("" + (v.get(0) == v.get(1)) + (v.get(2) != five)));
       case "large array down a tree": return text(Step.forward(new Sum(new Random(3).longs(300).toArray(), 0, 300)));
       default: return failing();
     }
@@ -173,6 +186,19 @@ public record Travel(String name) implements Task<String> {
     return switch (name) {
       case "picked" -> Step.forward(new Give<>(five)).then(picked -> Step.done("" + (picked == five)));
       case "twins" -> Step.all(List.of(new Give<>(five), new Give<>(five))).then(v -> Step.done("" + (v.get(0) != v.get(1))));
+      case "found again" -> {
+        List<Node> nodes = List.of(new Node(new double[1]));
+        yield Step.forward(new Give<>(nodes.get(0))).then(node -> Step.done("" + nodes.indexOf(node)));
+      }
+      case "tally" -> Step.all(1000, i -> new Use<>(calls, c -> c[0]++)).then(v -> Step.done("" + calls[0]));
+      case "filled below" -> {
+        long[] out = new long[1000];
+        yield Step.forward(new Fill(out, 3)).then(v -> Step.done("" + out[0]));
+      }
+      case "gathered" -> {
+        List<Integer> found = new ArrayList<>();
+        yield Step.forward(new Give<>(1)).then(v -> Step.done(found.add(v))).then(v -> Step.done("" + found));
+      }
       case "late maker" -> text(Step.all(1000, i -> new Give<>(i > 500 ? calls[0]++ : 0)));
       case "maker throws left of true" -> text(Step.any(100, i -> new Try(i, 2)));
       case "maker throws" -> text(Step.all(100, i -> new Try(i, 42)));

@@ -3,7 +3,7 @@ package quarry.runtime.codec;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.Identity;
 import quarry.runtime.sandbox.JobRecord;
@@ -17,11 +17,13 @@ import quarry.runtime.sandbox.Meter;
  *
  * <p>One thread uses it, for one run after another.
  */
-public final class Baggage implements Identity.Origins {
+public final class Baggage implements Identity.Origins, JobRecord.Copier {
+  final Watch watch;
+
   private final Codec codec;
 
-  /** The classes of the arrays that the running code may write to. Null stands for all. */
-  private @Nullable Set<Class<?>> written;
+  /** The class of the running code, once that is known. */
+  private @Nullable Class<?> running;
 
   /** The large arrays that were unpacked or packed, and cannot have changed since. */
   private @Nullable IdentityHashMap<Object, Bulk> unchanged;
@@ -34,6 +36,7 @@ public final class Baggage implements Identity.Origins {
 
   public Baggage(Codec codec) {
     this.codec = codec;
+    watch = new Watch(codec);
   }
 
   /**
@@ -44,25 +47,34 @@ public final class Baggage implements Identity.Origins {
    */
   public @Nullable Object begin(Object held, boolean waited) {
     this.waited = waited;
-    written = null;
     unchanged = null;
     senders = null;
+    watch.clear();
     if (!arrived.isEmpty()) {
       arrived.clear();
     }
     if (!(held instanceof Parcel parcel)) {
-      Object code = codec.small.copyOfCode((JobRecord) held, this);
-      written = codec.typeOf((JobRecord) held).arraysWritten;
-      return code;
+      running = held.getClass();
+      return ((JobRecord) held).quarry$copy(this);
     }
-    if (parcel.type != null && JobRecord.class.isAssignableFrom(parcel.type)) {
-      written = codec.record(parcel.type).arraysWritten;
-    }
+    running = parcel.type;
     Object code = new Decoder(codec, Style.TASK, parcel, 0, this).readWhole();
-    if (code instanceof JobRecord record) {
-      written = codec.typeOf(record).arraysWritten;
-    }
+    running = code == null ? null : code.getClass();
     return code;
+  }
+
+  /** The tasks that are packed until {@link #leaveWaiter} run before this continuation does. */
+  public void enterWaiter(Object continuation) {
+    watch.push(continuation);
+  }
+
+  public void leaveWaiter() {
+    watch.pop();
+  }
+
+  /** Ends a run. Throws {@link TaskFailure} if a waiting task would miss what it has written. */
+  public void end() {
+    watch.failIfChanged();
   }
 
   /**
@@ -78,7 +90,24 @@ public final class Baggage implements Identity.Origins {
     nextSender();
     return held instanceof Parcel parcel
         ? new Decoder(codec, Style.VALUE, parcel, depth, this).readWhole()
-        : codec.small.copy(held, this);
+        : copy(held);
+  }
+
+  /** Copies a part of one of the {@link SmallTrees}. */
+  @Override
+  public @Nullable Object copy(@Nullable Object part) {
+    Object copy;
+    if (part instanceof Record) {
+      copy = ((JobRecord) part).quarry$copy(this);
+    } else if (part instanceof String text && codec.constants.numberOf(text) < 0) {
+      copy = new String(text);
+    } else if (part instanceof Optional<?> optional && optional.isPresent()) {
+      copy = Optional.ofNullable(copy(optional.get()));
+    } else {
+      return part;
+    }
+    arrived(copy);
+    return copy;
   }
 
   /** Throws {@link TaskFailure} if the value cannot travel or is too large. */
@@ -89,10 +118,12 @@ public final class Baggage implements Identity.Origins {
   /** This code of the job has run, and may have changed arrays that were packed before. */
   public void ran(Object code) {
     if (unchanged != null) {
-      Set<Class<?>> types =
-          code instanceof JobRecord record ? codec.typeOf(record).arraysWritten : null;
-      unchanged.keySet().removeIf(array -> types == null || types.contains(array.getClass()));
+      unchanged.keySet().removeIf(array -> codec.mayWrite(code.getClass(), array));
     }
+  }
+
+  boolean mayWrite(Object object) {
+    return codec.mayWrite(running, object);
   }
 
   Bulk bulkOf(Object array) {
@@ -101,8 +132,7 @@ public final class Baggage implements Identity.Origins {
 
   /** Two parcels may hold one array, and a run that is given both must still see two. */
   Object arrayOf(Bulk bulk) {
-    boolean onlyRead = written != null && !written.contains(bulk.array.getClass());
-    return onlyRead && unchanged().putIfAbsent(bulk.array, bulk) == null
+    return !mayWrite(bulk.array) && unchanged().putIfAbsent(bulk.array, bulk) == null
         ? bulk.array
         : Bulk.copyOf(bulk.array);
   }

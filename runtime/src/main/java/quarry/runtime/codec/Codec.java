@@ -104,12 +104,7 @@ public final class Codec {
     for (Class<?> type : classes) {
       if (type.isRecord()) {
         records.put(
-            type,
-            new JobType(
-                type,
-                indexes.size(),
-                constants.hasAny(type),
-                code.handover().arraysWrittenBy(type)));
+            type, new JobType(type, indexes.size(), constants.hasAny(type), code.handover()));
       }
       indexes.put(type, indexes.size());
     }
@@ -146,6 +141,15 @@ public final class Codec {
       return 3;
     }
     return value instanceof Byte ? 2 : 0;
+  }
+
+  /** False only for an array of primitives that code of this class cannot write to. */
+  boolean mayWrite(@Nullable Class<?> code, Object object) {
+    JobType type = records.get(code);
+    return type == null
+        || object instanceof Object[]
+        || !object.getClass().isArray()
+        || type.footprint.arraysWritten().contains(object.getClass());
   }
 
   boolean owns(Class<?> type) {

@@ -24,6 +24,11 @@ class Decoder extends Reader {
   private final Baggage baggage;
   private final List<Object> built = new ArrayList<>();
 
+  /** The innermost record and component, to tell the author where an object is. */
+  private @Nullable JobType holder;
+
+  private int component;
+
   Decoder(Codec codec, Style style, Parcel parcel, int depth, Baggage baggage) {
     super(parcel, depth);
     this.codec = codec;
@@ -42,6 +47,15 @@ class Decoder extends Reader {
       }
     }
     return value;
+  }
+
+  @Override
+  @Nullable Object watched(@Nullable Object object) {
+    Malformed.unless(style == Style.TASK, WRONG_TYPE);
+    if (object != null) {
+      baggage.watch.arrived(object, baggage.mayWrite(object), holder, component);
+    }
+    return object;
   }
 
   @Override
@@ -172,9 +186,15 @@ class Decoder extends Reader {
 
   private Object build(JobType type) {
     @Nullable Object[] fields = new Object[type.components.size()];
+    JobType outerHolder = holder;
+    int outerComponent = component;
     for (int i = 0; i < fields.length; i++) {
+      holder = type;
+      component = i;
       fields[i] = read();
     }
+    holder = outerHolder;
+    component = outerComponent;
     return construct(type, fields);
   }
 

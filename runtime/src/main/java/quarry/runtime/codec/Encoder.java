@@ -99,6 +99,8 @@ final class Encoder {
     }
     if (constant >= 0) {
       out.tag(Tag.NAMED_CONSTANT, 4).putInt(constant);
+    } else if (style == Style.TASK && baggage.watch.covers(value)) {
+      out.tag(Tag.WATCHED, 0);
     }
     contents(value, declared);
     written.add(value);
@@ -296,7 +298,7 @@ final class Encoder {
   }
 
   private String place() {
-    return holder == null ? "" : " (" + Names.ofComponent(holder, component) + ")";
+    return Names.ofComponent(holder, component);
   }
 
   /** The JDK's hidden and private classes have names that differ between machines. */

@@ -3,7 +3,7 @@ package quarry.runtime.codec;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import quarry.runtime.sandbox.Handover;
 import quarry.runtime.sandbox.Shape;
 
 /** What the codec keeps about one of a job's records. */
@@ -14,9 +14,8 @@ final class JobType {
   final List<RecordComponent> components;
   final String descriptor;
   final boolean hasConstants;
-
-  /** The classes of the arrays that its code may write to, when it is run as a task or a maker. */
-  final Set<Class<?>> arraysWritten;
+  final Handover.Footprint footprint;
+  final String line;
 
   /** The components whose size depends on their value. An enum's does only when it is named. */
   private final int[] varyingInValue;
@@ -25,9 +24,10 @@ final class JobType {
   private final int fixedBytesInValue;
   private final int fixedBytesInTask;
 
-  JobType(Class<?> type, int index, boolean hasConstants, Set<Class<?>> arraysWritten) {
+  JobType(Class<?> type, int index, boolean hasConstants, Handover handover) {
     this.hasConstants = hasConstants;
-    this.arraysWritten = arraysWritten;
+    footprint = handover.footprintOf(type);
+    line = handover.lineOf(type);
     this.type = type;
     this.index = index;
     shape = Shape.of(type);
@@ -54,6 +54,11 @@ final class JobType {
     fixedBytesInValue = 1 + Output.textBytes(descriptor) + primitiveBytes;
     fixedBytesInTask =
         3 + primitiveBytes + Codec.COMPACT_ENUM_BYTES * (references.size() - others.size());
+  }
+
+  /** As in a footprint. */
+  String fieldId(int component) {
+    return type.getName() + "." + components.get(component).getName();
   }
 
   int[] varying(Style style) {

@@ -180,6 +180,14 @@ enum Kind {
     return Collection.class.isAssignableFrom(arrivesAs);
   }
 
+  boolean canChange() {
+    return switch (this) {
+      case READ_ONLY_LIST, READ_ONLY_SET, READ_ONLY_TREE_SET, READ_ONLY_MAP -> false;
+      case READ_ONLY_TREE_MAP, READ_ONLY_ENTRY, PRECISION, COMPARATOR -> false;
+      default -> true;
+    };
+  }
+
   /** How many parts precede the elements. */
   int header() {
     return switch (this) {

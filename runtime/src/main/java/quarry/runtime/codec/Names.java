@@ -37,10 +37,15 @@ public final class Names {
     return kept.toString();
   }
 
-  static String ofComponent(JobType type, int component) {
+  /** Where a part of a value is, in brackets and after a space; or nothing, outside any record. */
+  static String ofComponent(@Nullable JobType type, int component) {
+    if (type == null) {
+      return "";
+    }
     return Shape.isLambda(type.type)
-        ? "captured by " + ofClass(type.type)
-        : "in " + ofClass(type.type) + "." + type.components.get(component).getName();
+        ? " (captured by the lambda at " + type.line + ")"
+        : " (in %s.%s at %s)"
+            .formatted(ofClass(type.type), type.components.get(component).getName(), type.line);
   }
 
   private static String ofClass(Class<?> type) {

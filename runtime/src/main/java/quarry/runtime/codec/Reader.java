@@ -72,6 +72,10 @@ abstract class Reader {
 
   abstract @Nullable Object namedConstant(int number, @Nullable Object contents);
 
+  @Nullable Object watched(@Nullable Object object) {
+    return object;
+  }
+
   Object bulk(Bulk bulk) {
     return bulk.array;
   }
@@ -150,9 +154,17 @@ abstract class Reader {
         Malformed.unless(kind >= 0 && kind < Kind.ALL.size(), "a value has an unknown tag");
         yield parts(Kind.ALL.get(kind), elements(false));
       }
+      case Tag.WATCHED -> {
+        Malformed.unless(Tag.startsObject(nextTag()), NOT_CANONICAL);
+        yield watched(read(in.get()));
+      }
       case Tag.EARLIER -> earlier(in.getInt());
       case Tag.COMPACT_CONSTANT -> compactConstant(in.getInt());
-      case Tag.NAMED_CONSTANT -> namedConstant(in.getInt(), read());
+      case Tag.NAMED_CONSTANT -> {
+        int number = in.getInt();
+        Malformed.unless(Tag.startsObject(nextTag()), NOT_CANONICAL);
+        yield namedConstant(number, read(in.get()));
+      }
       default -> throw new Malformed("a value has an unknown tag");
     };
   }

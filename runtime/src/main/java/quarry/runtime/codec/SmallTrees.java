@@ -83,40 +83,4 @@ final class SmallTrees {
     seen.add(object);
     return isNew;
   }
-
-  /** All else that a run sees is a copy, so a task with no objects in it can be itself. */
-  Object copyOfCode(JobRecord code, Baggage baggage) {
-    if (codec.typeOf(code).varying(Style.TASK).length > 0) {
-      return copyOfRecord(code, baggage);
-    }
-    baggage.arrived(code);
-    return code;
-  }
-
-  @Nullable Object copy(@Nullable Object value, Baggage baggage) {
-    if (value instanceof JobRecord record) {
-      return copyOfRecord(record, baggage);
-    }
-    Object copy;
-    if (value instanceof String text && codec.constants.numberOf(text) < 0) {
-      copy = new String(text);
-    } else if (value instanceof Optional<?> optional && optional.isPresent()) {
-      copy = Optional.ofNullable(copy(optional.get(), baggage));
-    } else {
-      return value;
-    }
-    baggage.arrived(copy);
-    return copy;
-  }
-
-  private Object copyOfRecord(JobRecord record, Baggage baggage) {
-    JobType type = codec.typeOf(record);
-    @Nullable Object[] fields = record.quarry$fields();
-    for (int component : type.varying(Style.TASK)) {
-      fields[component] = copy(fields[component], baggage);
-    }
-    Object copy = type.shape.build(fields);
-    baggage.arrived(copy);
-    return copy;
-  }
 }

@@ -78,6 +78,9 @@ final class Tag {
   /** The same, then the object's contents, for a reader without the job. */
   static final byte NAMED_CONSTANT = 30;
 
+  /** Precedes an object in a task that is under a {@link Watch}. */
+  static final byte WATCHED = 31;
+
   static final List<Class<?>> PRIMITIVES =
       List.of(
           boolean.class,

@@ -118,6 +118,7 @@ final class Caller {
       throw new Malformed("a task that waits for two values got something else");
     }
     Object result = planner.plan(step, depth + 1);
+    baggage.end();
     if (result instanceof Node node) {
       node.owner = owner;
     } else if (owner instanceof Measured measured) {

@@ -116,7 +116,10 @@ final class Planner {
     add(VERTEX_BYTES);
     if (step instanceof Form.Then<?> then) {
       byte use = then.ofTwo ? Body.RESUME_TWO : Body.RESUME;
-      Object[] inputs = {node(then.input), hold(then.continuation, use)};
+      baggage.enterWaiter(then.continuation);
+      Node input = node(then.input);
+      baggage.leaveWaiter();
+      Object[] inputs = {input, hold(then.continuation, use)};
       Node node = new Node(Vertex.Kind.THEN, inputs, depth);
       node.use = use;
       return node;

@@ -67,6 +67,7 @@ final class AddedMembers {
   void write(ClassBuilder out) {
     if (type.isRecord()) {
       writeRecordMembers(out, components());
+      writeRecordCopy(out, components());
     } else if (isRoot && platformSuperclass != Enum.class) {
       writeHashAndText(out);
     }
@@ -166,6 +167,40 @@ final class AddedMembers {
       throw new IllegalArgumentException(type.displayName() + " is not a proper record");
     }
     return declared;
+  }
+
+  private void writeRecordCopy(ClassBuilder out, List<Component> components) {
+    ClassDesc copier = Platform.describe(JobRecord.Copier.class);
+    MethodTypeDesc constructor = MethodTypeDesc.of(CD_void, self, copier);
+    out.withMethodBody(
+        INIT_NAME,
+        constructor,
+        ClassFile.ACC_PRIVATE | ClassFile.ACC_SYNTHETIC,
+        code -> {
+          code.aload(0).invokespecial(Platform.describe(Record.class), INIT_NAME, MTD_void);
+          for (Component component : components) {
+            code.aload(0).aload(1).getfield(self, component.name(), component.type());
+            if (!component.type().isPrimitive()) {
+              code.aload(2)
+                  .swap()
+                  .invokeinterface(copier, "copy", MethodTypeDesc.of(CD_Object, CD_Object))
+                  .checkcast(component.type());
+            }
+            code.putfield(self, component.name(), component.type());
+          }
+          code.return_();
+        });
+    out.withMethodBody(
+        JobClass.RESERVED + "copy",
+        MethodTypeDesc.of(Platform.describe(JobRecord.class), copier),
+        ACCESS,
+        code ->
+            code.new_(self)
+                .dup()
+                .aload(0)
+                .aload(1)
+                .invokespecial(self, INIT_NAME, constructor)
+                .areturn());
   }
 
   private void writeRecordMembers(ClassBuilder out, List<Component> components) {

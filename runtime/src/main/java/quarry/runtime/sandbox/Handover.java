@@ -1,7 +1,10 @@
 package quarry.runtime.sandbox;
 
+import java.lang.classfile.Attributes;
 import java.lang.classfile.constantpool.StringEntry;
 import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LineNumber;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -14,15 +17,27 @@ import org.jspecify.annotations.Nullable;
 
 /** What the codec needs to know of a job's code, to hand objects from one task to another. */
 public final class Handover {
+  /**
+   * What a task, continuation or maker of one class may do while the engine runs it.
+   *
+   * @param arraysWritten the classes of primitive array that it may write to, other than arrays
+   *     that the writing method has just made. It needs no copy of the rest, and no guard.
+   * @param fieldsRead the components of the author's records that it reads by its own calls
+   */
+  public record Footprint(Set<Class<?>> arraysWritten, Set<String> fieldsRead) {}
+
   private final List<@Nullable Object> lasting = new ArrayList<>();
-  private final Map<String, Set<Class<?>>> arraysWritten = new HashMap<>();
+  private final Map<String, Footprint> footprints = new HashMap<>();
+  private final Map<String, String> lines = new HashMap<>();
 
   /** The classes are initialised. */
   Handover(Reach reach, List<Class<?>> classes) {
-    ArrayWrites writes = new ArrayWrites(reach);
+    Footprints all = new Footprints(reach);
     for (JobClass type : reach.present()) {
-      arraysWritten.put(type.displayName(), writes.by(type));
-      type.methods.values().stream().filter(reach::isReached).forEach(this::addLiterals);
+      if (type.isRecord()) {
+        footprints.put(type.displayName(), all.of(type));
+      }
+      type.methods.values().stream().filter(reach::isReached).forEach(this::read);
     }
     for (Class<?> type : classes) {
       for (Field field : JobFields.declaredFields(type)) {
@@ -37,9 +52,26 @@ public final class Handover {
     }
   }
 
-  private void addLiterals(JobClass.Method method) {
+  private void read(JobClass.Method method) {
+    String file =
+        method
+            .owner
+            .model
+            .findAttribute(Attributes.sourceFile())
+            .map(source -> source.sourceFile().stringValue() + ":")
+            .orElse("line ");
+    int line = 0;
     for (Object element : method.code()) {
-      if (element instanceof ConstantInstruction.LoadConstantInstruction load
+      if (element instanceof LineNumber number) {
+        line = number.line();
+        if (method.name.equals("<init>")) {
+          lines.putIfAbsent(method.owner.displayName(), file + line);
+        }
+      } else if (element instanceof InvokeInstruction call
+          && line > 0
+          && call.owner().asInternalName().contains(Lambdas.NAME_PART)) {
+        lines.putIfAbsent(call.owner().asInternalName().replace('/', '.'), file + line);
+      } else if (element instanceof ConstantInstruction.LoadConstantInstruction load
           && load.constantEntry() instanceof StringEntry text) {
         lasting.add(text.stringValue().intern());
       }
@@ -54,8 +86,12 @@ public final class Handover {
     return lasting;
   }
 
-  /** The classes of primitive array that a task, continuation or maker may write to. */
-  public Set<Class<?>> arraysWrittenBy(Class<?> type) {
-    return Objects.requireNonNull(arraysWritten.get(type.getName()));
+  public Footprint footprintOf(Class<?> record) {
+    return Objects.requireNonNull(footprints.get(record.getName()));
+  }
+
+  /** Where a record or a lambda stands, like {@code Job.java:12}. */
+  public String lineOf(Class<?> record) {
+    return lines.getOrDefault(record.getName(), "an unknown line");
   }
 }

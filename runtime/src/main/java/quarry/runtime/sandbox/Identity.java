@@ -54,8 +54,9 @@ public final class Identity {
         && a.getClass() == b.getClass()
         && Meter.current().origins.mayHaveBeenOne(a, b)) {
       throw Guards.forbiddenHere(
-          "uses == or != on equal objects that came from different tasks, and may or may not"
-              + " be copies of one: compare them with equals, or compare their indexes");
+          "asks whether two equal objects are the same one, but they came from different tasks"
+              + " and may be copies: compare their contents, with equals or Arrays.equals, or their"
+              + " indexes");
     }
     return false;
   }

@@ -2,8 +2,16 @@ package quarry.runtime.sandbox;
 
 import org.jspecify.annotations.Nullable;
 
-/** Added to every record of a job, lambdas included. Job code cannot name its method. */
+/** Added to every record of a job, lambdas included. Job code cannot name these methods. */
 public interface JobRecord {
   /** The fields in component order, with primitives boxed. */
   @Nullable Object[] quarry$fields();
+
+  /** A new record with the same primitives, and with what {@code copier} makes of the rest. */
+  JobRecord quarry$copy(Copier copier);
+
+  /** A type of the sandbox's own, so that no job's constructor has the same parameters. */
+  interface Copier {
+    @Nullable Object copy(@Nullable Object component);
+  }
 }

@@ -54,9 +54,9 @@ class EngineTest {
           unfilled    | mistake | slot "total" is never filled
           twice       | mistake | slot "total" is filled twice
           cycle       | mistake | slot "total" waits for itself
-          capture     | mistake | a java.util.Random (captured by a lambda of Cases) cannot travel
-          captureSlot | mistake | a quarry.api.Slot (captured by a lambda of Cases) cannot travel
-          ownList     | mistake | Cases$Digits (in Numeral.digits) cannot travel: declare it as
+          capture     | mistake | a java.util.Random (captured by the lambda at Cases.java:35) cannot travel
+          captureSlot | mistake | a quarry.api.Slot (captured by the lambda at Cases.java:37) cannot travel
+          ownList     | mistake | Cases$Digits (in Numeral.digits at Cases.java:93) cannot travel: declare it as
           null        | mistake | a step is null
           noInput     | mistake | no input named "data.csv"
           selfHolding | limit   | holds itself
@@ -116,7 +116,7 @@ class EngineTest {
 
   @Test
   void eachTaskChangesOnlyItsOwnCopy() throws Exception {
-    assertThat(answerOf(run("aliasing", 0))).isEqualTo(List.of(List.of(1, 1), 0));
+    assertThat(answerOf(run("aliasing", 0))).isEqualTo(List.of(1, 1));
   }
 
   @ParameterizedTest

@@ -66,10 +66,14 @@ class TravelTest {
       delimiter = '|',
       textBlock =
           """
-          picked       | Travel.java:\\d+.* uses == or != on equal objects .* with equals
-          twins        | Travel.java:\\d+.* uses == or != on equal objects .* with equals
-          late maker   | changes what it captures.* make the tasks in a loop
-          evicting map | Travel.\\d+ .in Give.value. cannot travel
+          picked        | Travel.java:\\d+. asks whether two equal objects .* with equals
+          twins         | Travel.java:\\d+. asks whether two equal objects .* with equals
+          found again   | Travel.java:\\d+. asks whether two equal objects .* Arrays.equals
+          late maker    | changes what it captures.* make the tasks in a loop
+          evicting map  | Travel.\\d+ .in Give.value at Travel.java:\\d+. cannot travel
+          tally         | changes .* .in Use.value at Travel.java:\\d+.* return the data
+          filled below  | changes .* .in Fill.out at Travel.java:\\d+.* return the data
+          gathered      | changes .* .captured by the lambda at Travel.java:\\d+.* return the data
           """)
   void whatHasNoPlainValueFailsAndSaysWhatToWrite(String name, String message) throws Exception {
     assertThat(run(name).getFailure().getMessage()).containsPattern(message);

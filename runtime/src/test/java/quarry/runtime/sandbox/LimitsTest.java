@@ -118,7 +118,6 @@ class LimitsTest {
         case "print": System.out.println("a" + 1); System.err.printf("%d", 2); return fib(20);
         case "spin": System.out.print("started"); try { for (;;) {} } finally { return "outlived"; }
         case "count": System.out.print("started"); for (;;) sumTo(Integer.MAX_VALUE);
-        case "==": System.out.print("started"); return tower(80) == tower(80);
         case "equals": System.out.print("started"); return tower(80).equals(tower(80));
         case "views": Arrays.asList(WORDS).set(0, "x"); return 0;
         case "buffers": return java.nio.ByteBuffer.wrap(ROWS.get(0)).put((byte) 1);
@@ -166,7 +165,7 @@ class LimitsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"spin", "count", "==", "equals"})
+  @ValueSource(strings = {"spin", "count", "equals"})
   void anotherThreadCanCancelAStep(String name) {
     var running = new CompletableFuture<Meter>();
     CompletableFuture<Void> cancelled = running.thenAcceptAsync(Meter::cancel);

@@ -3,6 +3,7 @@ package quarry.runtime.sandbox;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.nio.Buffer;
@@ -17,10 +18,9 @@ import java.util.stream.Collectors;
 import quarry.api.Step;
 
 /**
- * Finds which classes of primitive array a task may write to, other than arrays that the writing
- * method has just made. A task that cannot write to an array needs no copy of it, and no guard.
+ * Works out each class's {@link Handover.Footprint}, over the graph of the calls that may happen.
  */
-final class ArrayWrites {
+final class Footprints {
   private static final Set<Class<?>> ALL =
       Set.of(
           boolean[].class,
@@ -32,17 +32,23 @@ final class ArrayWrites {
           float[].class,
           double[].class);
 
+  private static final Set<String> OBJECT_METHODS =
+      Set.of("equals(Ljava/lang/Object;)Z", "hashCode()I", "toString()Ljava/lang/String;");
+
   private final Reach reach;
 
-  /** By method, or by the signature of a virtual call, which stands for all that it may reach. */
-  private final Map<Object, Set<Class<?>>> written = new HashMap<>();
+  /**
+   * The classes of the arrays written and the names of the fields read. By method, or by the
+   * signature of a virtual call, which stands for all that it may reach.
+   */
+  private final Map<Object, Set<Object>> touched = new HashMap<>();
 
   private final Map<Object, List<Object>> callers = new HashMap<>();
 
   /** What the JDK may call back from any task. */
   private final Set<Class<?>> writtenByCallbacks = new HashSet<>();
 
-  ArrayWrites(Reach reach) {
+  Footprints(Reach reach) {
     this.reach = reach;
     List<JobClass.Method> methods =
         reach.present().stream()
@@ -50,31 +56,37 @@ final class ArrayWrites {
             .filter(reach::isReached)
             .toList();
     methods.forEach(this::visit);
-    ArrayDeque<Object> changed = new ArrayDeque<>(written.keySet());
+    ArrayDeque<Object> changed = new ArrayDeque<>(touched.keySet());
     while (!changed.isEmpty()) {
       Object callee = changed.remove();
       for (Object caller : callers.getOrDefault(callee, List.of())) {
-        if (of(caller).addAll(of(callee))) {
+        if (by(caller).addAll(by(callee))) {
           changed.add(caller);
         }
       }
     }
     for (JobClass.Method method : methods) {
       if (reach.isCalledFromOutside(method) && !isForTheEngine(method)) {
-        writtenByCallbacks.addAll(of(method));
+        ALL.stream().filter(by(method)::contains).forEach(writtenByCallbacks::add);
       }
     }
   }
 
-  /** What may be written while the engine runs an object of this class. */
-  Set<Class<?>> by(JobClass type) {
-    Set<Class<?>> all = new HashSet<>(writtenByCallbacks);
+  Handover.Footprint of(JobClass type) {
+    Set<Class<?>> arrays = new HashSet<>(writtenByCallbacks);
+    Set<String> fields = new HashSet<>();
     for (JobClass supertype : reach.classes.ancestry(type).own()) {
-      supertype.methods.values().stream()
-          .filter(reach::isCalledFromOutside)
-          .forEach(method -> all.addAll(of(method)));
+      for (JobClass.Method method : supertype.methods.values()) {
+        for (Object item : reach.isCalledFromOutside(method) ? by(method) : Set.of()) {
+          if (item instanceof Class<?> array) {
+            arrays.add(array);
+          } else if (isForTheEngine(method)) {
+            fields.add((String) item);
+          }
+        }
+      }
     }
-    return Set.copyOf(all);
+    return new Handover.Footprint(Set.copyOf(arrays), Set.copyOf(fields));
   }
 
   /** No method of the JDK returns a step, or is named so. */
@@ -83,8 +95,8 @@ final class ArrayWrites {
         || method.name.equals("check");
   }
 
-  private Set<Class<?>> of(Object node) {
-    return written.computeIfAbsent(node, _ -> new HashSet<>());
+  private Set<Object> by(Object node) {
+    return touched.computeIfAbsent(node, _ -> new HashSet<>());
   }
 
   private void calls(Object caller, Object callee) {
@@ -98,17 +110,31 @@ final class ArrayWrites {
     for (int at = 0; at < method.code().size(); at++) {
       if (method.code().get(at) instanceof ArrayStoreInstruction store) {
         if (!method.operands().storesToNewArray(at)) {
-          of(method).addAll(withElements(store.typeKind()));
+          by(method).addAll(withElements(store.typeKind()));
         }
       } else if (method.code().get(at) instanceof InvokeInstruction call) {
         visit(method, call);
+      } else if (method.code().get(at) instanceof FieldInstruction access) {
+        visit(method, access);
       }
+    }
+  }
+
+  private void visit(JobClass.Method method, FieldInstruction access) {
+    if (access.opcode() == Opcode.GETFIELD
+        && !access.typeSymbol().isPrimitive()
+        && reach.checker.check(access) instanceof Checker.OwnField(JobClass.Field field)
+        && field.owner().isRecord()
+        && reach.classes.isAuthors(field.owner().name)) {
+      by(method).add(field.id());
     }
   }
 
   private void visit(JobClass.Method method, InvokeInstruction call) {
     String name = call.name().stringValue();
-    if (call.opcode() != Opcode.INVOKESTATIC) {
+    // These are callbacks, and would make every task a reader of every record.
+    if (call.opcode() != Opcode.INVOKESTATIC
+        && !OBJECT_METHODS.contains(name + call.type().stringValue())) {
       calls(method, name + call.type().stringValue());
     }
     Checker.Use use = reach.checker.check(call);
@@ -117,12 +143,12 @@ final class ArrayWrites {
     } else if (use instanceof Checker.Call(Class<?> owner, Rule rule, var _)) {
       if (rule.has("writes")) {
         ClassDesc target = call.typeSymbol().parameterType(rule.number("writes"));
-        of(method)
+        by(method)
             .addAll(target.isArray() ? withElements(TypeKind.from(target.componentType())) : ALL);
       }
       // A buffer may wrap any array.
       if (Buffer.class.isAssignableFrom(owner) && name.matches("put.*|compact")) {
-        of(method).addAll(ALL);
+        by(method).addAll(ALL);
       }
     }
   }
