@@ -244,6 +244,8 @@
                   <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer">
                     <manifestEntries>
                       <Multi-Release>true</Multi-Release>
+                      <Main-Class>quarry.cli.Quarry</Main-Class>
+                      <Launcher-Agent-Class>quarry.runtime.sandbox.TieBreaks</Launcher-Agent-Class>
                       <Premain-Class>quarry.runtime.sandbox.TieBreaks</Premain-Class>
                       <Can-Redefine-Classes>true</Can-Redefine-Classes>
                       <Implementation-Version>${project.version}</Implementation-Version>

@@ -4,9 +4,19 @@ rem Java inherits these variables, and their names ignore case: "home" would mov
 setlocal
 for %%h in ("%~dp0..") do set "quarry_home=%%~fh"
 set "quarry_lib=%quarry_home%\lib"
+rem These are meant for other programs. One that names a collector or a heap would stop this JVM.
+set "JAVA_TOOL_OPTIONS="
+set "JDK_JAVA_OPTIONS="
+set "_JAVA_OPTIONS="
 set "quarry_tuning=-XX:TieredStopAtLevel=1"
-if "%~1"=="run" set "quarry_tuning=-javaagent:%quarry_lib%\quarry.jar"
-if "%~1"=="replay" set "quarry_tuning=-javaagent:%quarry_lib%\quarry.jar"
+set "quarry_from=-cp"
+set "quarry_class=quarry.cli.Quarry"
+rem These run job code, and -jar also starts the agent that makes hash tables repeatable.
+for %%c in (run replay) do if "%~1"=="%%c" (
+  set "quarry_tuning=-XX:+TieredCompilation"
+  set "quarry_from=-jar"
+  set "quarry_class="
+)
 if "%~1"=="peer" set "quarry_tuning=@%quarry_lib%\peer.flags"
-"%quarry_home%\runtime\bin\java.exe" "@%quarry_lib%\java.flags" "%quarry_tuning%" "-XX:SharedArchiveFile=%quarry_lib%\quarry.jsa" %QUARRY_JAVA_OPTS% -cp "%quarry_lib%\quarry.jar" quarry.cli.Quarry %*
+"%quarry_home%\runtime\bin\java.exe" "@%quarry_lib%\java.flags" "%quarry_tuning%" "-XX:SharedArchiveFile=%quarry_lib%\quarry.jsa" "-Djava.library.path=%quarry_lib%" %QUARRY_JAVA_OPTS% %quarry_from% "%quarry_lib%\quarry.jar" %quarry_class% %*
 exit /b %errorlevel%

@@ -14,13 +14,15 @@ import quarry.cli.grid.SmallCharter;
 import quarry.peer.Daemon;
 import quarry.peer.DaemonOptions;
 import quarry.peer.JvmFlags;
+import quarry.peer.NativeLibraries;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Invitation;
 
 /**
  * Runs once after a build: a peer and the common commands in one JVM, which then archives the
- * classes that they loaded. Also writes a peer's JVM flags to the named file, for the launcher.
+ * classes that they loaded. Also puts a peer's JVM flags and the native libraries in the named
+ * folder.
  */
 public final class Rehearsal {
   private static final Duration LIMIT = Duration.ofSeconds(20);
@@ -28,7 +30,9 @@ public final class Rehearsal {
   private Rehearsal() {}
 
   public static void main(String[] args) throws IOException, InterruptedException {
-    Files.write(Path.of(args[0]), JvmFlags.forPeer());
+    Path build = Path.of(args[0]);
+    Files.write(build.resolve("peer.flags"), JvmFlags.forPeer());
+    NativeLibraries.unpack(build);
     try (Scratch scratch = new Scratch("quarry-rehearsal")) {
       Thread.ofPlatform().daemon().start(() -> rehearse(scratch.folder())).join(LIMIT);
     }

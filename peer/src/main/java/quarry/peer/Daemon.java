@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +23,7 @@ import quarry.peer.keys.Profile;
 import quarry.peer.net.Host;
 import quarry.peer.net.Limits;
 import quarry.peer.net.Loop;
+import quarry.peer.volunteer.Drive;
 import quarry.peer.volunteer.Preferences;
 import quarry.peer.volunteer.Volunteer;
 import quarry.peer.workers.ProcessWorkers;
@@ -100,6 +102,10 @@ public final class Daemon implements AutoCloseable {
       daemon = new Daemon(profile, options, metrics, parts);
     } catch (IOException | RuntimeException | Error e) {
       closeAll(parts, metrics);
+      Optional<String> full = Drive.shortage(folder);
+      if (e instanceof IOException && full.isPresent()) {
+        throw new IOException(full.get() + "; free some space (" + e.getMessage() + ")", e);
+      }
       throw e;
     }
     metrics.event("peer_started", profile.identity() + " listens on " + daemon.address());

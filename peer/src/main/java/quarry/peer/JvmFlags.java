@@ -16,6 +16,11 @@ public final class JvmFlags {
 
   private static Stream<String> own() {
     return Stream.of(
+        // A service may find another collector named in its user's JAVA_TOOL_OPTIONS.
+        "-XX:-UseG1GC",
+        "-XX:-UseParallelGC",
+        "-XX:-UseZGC",
+        "-XX:-UseShenandoahGC",
         // Room for the network's queues and a few messages of the largest size.
         "-Xmx1g",
         // It would grow with the member list, and even an idle peer touches all of it in time.

@@ -3,6 +3,7 @@ package quarry.cli.volunteer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
+import java.net.NoRouteToHostException;
 import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
@@ -28,6 +29,8 @@ import quarry.peer.keys.Contact;
 import quarry.peer.keys.Profile;
 import quarry.peer.net.ClientConnection;
 import quarry.peer.net.Refused;
+import quarry.peer.volunteer.Drive;
+import quarry.peer.volunteer.Platform;
 import quarry.peer.volunteer.Preferences;
 import quarry.peer.volunteer.Volunteer;
 import quarry.wire.VolunteerStatus;
@@ -38,6 +41,10 @@ public final class DoctorCommand implements Callable<Integer> {
   private static final Duration DIAL_TIME = Duration.ofSeconds(5);
   private static final int CONTACTS_TRIED = 16;
   private static final long LOW_DISK_MB = 500;
+  private static final String LOCAL_NETWORK =
+      "From macOS 15 on, a program needs leave to reach its own subnet: allow java in System"
+          + " Settings > Privacy & Security > Local Network. If it is not listed, add a contact on"
+          + " another subnet, or run `quarry peer` in Terminal.";
 
   /** A note is worth knowing, but needs no action while all else is well. */
   private enum Level {
@@ -86,8 +93,10 @@ public final class DoctorCommand implements Callable<Integer> {
           "The peer once found its database damaged, and began a new one. You may delete the old one: "
               + damaged);
     }
+    Drive.shortage(folder)
+        .ifPresent(full -> add(Level.PROBLEM, "It cannot work, because " + full + "."));
     long freeMb = Files.getFileStore(folder).getUsableSpace() >> 20;
-    if (freeMb < LOW_DISK_MB) {
+    if (freeMb < LOW_DISK_MB && Drive.shortage(folder).isEmpty()) {
       add(
           Level.PROBLEM,
           "The disk has only " + freeMb + " MB free, so jobs may not be saved here.");
@@ -137,6 +146,9 @@ public final class DoctorCommand implements Callable<Integer> {
         add(
             admitted && answer.level() == Level.PROBLEM ? Level.NOTE : answer.level(),
             answer.text()));
+    if (admitted && !inGrid && FolderLock.isHeld(profile.folder())) {
+      add(Level.NOTE, whyAlone(Platform.current()));
+    }
     if (answers.stream().allMatch(answer -> answer.level() == Level.NOTE)) {
       add(
           inGrid ? Level.NOTE : Level.PROBLEM,
@@ -144,6 +156,12 @@ public final class DoctorCommand implements Callable<Integer> {
               + profile.folder()
               + ".");
     }
+  }
+
+  /** macOS exempts what runs in Terminal from its rule for the local network, but no agent. */
+  static String whyAlone(Platform platform) {
+    return "This command reaches a contact, but the peer has found no other yet."
+        + (platform == Platform.MAC ? " " + LOCAL_NETWORK : " If that lasts, read peer.log.");
   }
 
   private static Finding dial(Profile profile, Contact contact) {
@@ -163,6 +181,8 @@ public final class DoctorCommand implements Callable<Integer> {
           "is not a known name. Check its spelling, and that you are online.";
       case SocketTimeoutException _ ->
           "does not answer. It is off, or a firewall blocks that port.";
+      case NoRouteToHostException _ when Platform.current() == Platform.MAC ->
+          "has no route from here. " + LOCAL_NETWORK;
       case ConnectException _ ->
           "takes no connection. No peer runs there, or a firewall refuses it.";
       case SSLException _ ->

@@ -11,11 +11,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import quarry.cli.Patience;
 import quarry.cli.Quarry;
 import quarry.model.Hasher;
 import quarry.peer.DataFolder;
 import quarry.peer.JvmFlags;
+import quarry.peer.NativeLibraries;
 import quarry.peer.disk.FolderLock;
 import quarry.peer.keys.PrivateFiles;
 import quarry.peer.volunteer.Volunteer;
@@ -74,6 +76,7 @@ final class Service {
     command.add(Path.of(System.getProperty("java.home"), "bin", manager.javaName()).toString());
     command.addAll(JvmFlags.forPeer());
     command.add("-XX:SharedArchiveFile=" + folder.resolve(ARCHIVE_NAME));
+    command.add("-Djava.library.path=" + folder);
     command.addAll(List.of("-cp", folder.resolve(JAR_NAME).toString(), Quarry.class.getName()));
     command.addAll(List.of("peer", "--profile", profile.toString()));
     command.addAll(peerOptions);
@@ -88,8 +91,10 @@ final class Service {
       Path jar = ClassPath.of(Quarry.class);
       // The archive of classes fits only a jar with the same time of change.
       Files.copy(jar, folder.resolve(JAR_NAME), StandardCopyOption.COPY_ATTRIBUTES);
-      if (Files.exists(jar.resolveSibling(ARCHIVE_NAME))) {
-        Files.copy(jar.resolveSibling(ARCHIVE_NAME), folder.resolve(ARCHIVE_NAME));
+      for (String each : besideTheJar()) {
+        if (Files.exists(jar.resolveSibling(each))) {
+          Files.copy(jar.resolveSibling(each), folder.resolve(each));
+        }
       }
       PrivateFiles.write(folder.resolve(OPTIONS_NAME), String.join("\n", peerOptions));
       PrivateFiles.write(file, definition(peerOptions));
@@ -128,7 +133,9 @@ final class Service {
     Files.deleteIfExists(file);
     if (Files.isDirectory(folder)) {
       // A copied profile also holds the definition of the original's service.
-      String own = String.join(",", JAR_NAME, ARCHIVE_NAME, OPTIONS_NAME, NAME_PREFIX + "*");
+      String own =
+          String.join(
+              ",", JAR_NAME, String.join(",", besideTheJar()), OPTIONS_NAME, NAME_PREFIX + "*");
       try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "{" + own + "}")) {
         for (Path each : files) {
           Files.delete(each);
@@ -137,6 +144,10 @@ final class Service {
     }
     // This leaves a folder that holds a user's own files.
     boolean _ = folder.toFile().delete();
+  }
+
+  private static List<String> besideTheJar() {
+    return Stream.concat(Stream.of(ARCHIVE_NAME), NativeLibraries.fileNames().stream()).toList();
   }
 
   private void start() throws IOException, InterruptedException {

@@ -94,6 +94,7 @@ enum ServiceManager {
 
     [Service]
     Environment=LC_ALL=C.UTF-8
+    UnsetEnvironment=JAVA_TOOL_OPTIONS JDK_JAVA_OPTIONS _JAVA_OPTIONS
     ExecStart=/usr/bin/env nice -n 10 %s
     ExecStartPost=-/bin/sh -c "echo 10 >/proc/${MAINPID}/autogroup"
     CPUWeight=10
@@ -114,6 +115,10 @@ enum ServiceManager {
     return "\"" + escaped.replace("%", "%%").replace("$", "$$") + "\"";
   }
 
+  /**
+   * Any other ProcessType throttles the peer's CPU and disk, while other peers wait for its votes.
+   * Its worker has the lowest priority in any case.
+   */
   private static String propertyList(String name, List<String> command) {
     return """
     <?xml version="1.0" encoding="UTF-8"?>
@@ -127,7 +132,7 @@ enum ServiceManager {
       <key>KeepAlive</key><dict><key>SuccessfulExit</key><false/></dict>
       <key>ThrottleInterval</key><integer>30</integer>
       <key>ExitTimeOut</key><integer>30</integer>
-      <key>ProcessType</key><string>Background</string>
+      <key>ProcessType</key><string>Interactive</string>
     </dict>
     </plist>
     """

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,6 +16,7 @@ import quarry.cli.Table;
 import quarry.cli.Units;
 import quarry.peer.DataFolder;
 import quarry.peer.disk.FolderLock;
+import quarry.peer.volunteer.Drive;
 import quarry.peer.volunteer.Ledger;
 import quarry.peer.volunteer.Volunteer;
 import quarry.wire.VolunteerStatus;
@@ -39,6 +41,12 @@ public final class VolunteerCommand implements Callable<Integer> {
               .setConfinement(status.getConfinement())
               .build();
     }
+    Optional<String> full = Drive.shortage(folder);
+    if (running && full.isPresent()) {
+      // The peer may have had no room to save this news.
+      status =
+          status.toBuilder().setSlots(0).setRunningSteps(0).setPausedBecause(full.get()).build();
+    }
     output.answer(
         json(status, running), text(status, running ? doing(status) : whyNotRunning(folder)));
     return Exit.OK;
@@ -46,7 +54,10 @@ public final class VolunteerCommand implements Callable<Integer> {
 
   static String whyNotRunning(Path folder) throws IOException {
     String failure =
-        DataFolder.startFailure(folder).map(" It could not start: %s."::formatted).orElse("");
+        DataFolder.startFailure(folder)
+            .map(" It could not start: %s."::formatted)
+            .or(() -> Drive.shortage(folder).map(" It may not start, as %s."::formatted))
+            .orElse("");
     return Service.isInstalled(folder)
         ? "No peer is running, though the service is installed."
             + failure

@@ -23,10 +23,12 @@ import quarry.cli.Quarry;
 import quarry.cli.grid.PeerCommand;
 import quarry.peer.Daemon;
 import quarry.peer.DaemonOptions;
+import quarry.peer.disk.FolderLock;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Profile;
+import quarry.peer.volunteer.Platform;
 
 @Timeout(120)
 class VolunteerCommandsTest {
@@ -104,6 +106,16 @@ class VolunteerCommandsTest {
       profile.setContacts(List.of(new Contact(daemon.address(), null)));
       assertThat(quarry(1, "doctor")).contains("has been revoked").doesNotContain("contacts.txt");
     }
+  }
+
+  @Test
+  void theDoctorNoticesAPeerThatCannotReachWhatTheCommandCan() throws IOException {
+    try (FolderLock _ = FolderLock.acquire(profile.folder());
+        Daemon contact = Daemon.start(join("contact").folder(), OPTIONS)) {
+      profile.setContacts(List.of(new Contact(contact.address(), null)));
+      assertThat(quarry(0, "doctor")).contains("the peer has found no other");
+    }
+    assertThat(DoctorCommand.whyAlone(Platform.MAC)).contains("Privacy & Security > Local Network");
   }
 
   @Test

@@ -41,7 +41,7 @@ public final class PayloadFiles {
   private final AtomicLong drafts = new AtomicLong();
 
   public PayloadFiles(Path dataFolder) throws IOException {
-    folder = Files.createDirectories(dataFolder.resolve(FOLDER_NAME));
+    folder = Files.createDirectories(dataFolder.toAbsolutePath().resolve(FOLDER_NAME));
     try (Stream<Path> files = Files.list(folder)) {
       for (Path file : files.toList()) {
         Matcher name = LASTING_NAME.matcher(String.valueOf(file.getFileName()));

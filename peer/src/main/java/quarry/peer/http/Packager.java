@@ -21,9 +21,13 @@ final class Packager implements AutoCloseable {
   private final Stage compiler;
   private final Stage starter;
 
-  Packager(Path cache) {
+  Packager(Path profile, Path cache) {
     ProcessBuilder compile = ChildJvm.builder(Packaging.Compiler.class, JVM);
     compile.command().add(cache.toString());
+    // Not in the temporary folder, which may be full.
+    compile
+        .command()
+        .add(profile.toAbsolutePath().normalize().resolve(".quarry-upload").toString());
     compiler = new Stage("compiling", compile);
     starter = new Stage("starting", ChildJvm.builder(Packaging.Starter.class, JVM));
   }

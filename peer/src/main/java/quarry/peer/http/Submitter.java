@@ -25,7 +25,7 @@ final class Submitter implements AutoCloseable {
 
   Submitter(GridClient client, Path profile, Path cache) {
     this.client = client;
-    packager = new Packager(cache);
+    packager = new Packager(profile, cache);
     retries = new Retries(profile);
   }
 

@@ -16,7 +16,7 @@ import quarry.runtime.codec.ByteOrderMark;
 /** Files that only their user may read. On Windows they inherit the user folder's access list. */
 public final class PrivateFiles {
   private static final int MAX_BYTES = 64 << 20;
-  private static final long LONGEST_PAUSE_MS = 512;
+  private static final long LONGEST_PAUSE_MS = 256;
 
   private PrivateFiles() {}
 
@@ -53,14 +53,16 @@ public final class PrivateFiles {
     void make() throws IOException;
   }
 
-  /** Windows denies a rename while a reader or a virus scanner has either file open. */
+  /**
+   * Windows denies a rename while a reader or a virus scanner has either file open. Its sharing
+   * violations have no exception class of their own.
+   */
   static void retryWhileDenied(Change change) throws IOException {
     for (long pauseMs = 1; ; pauseMs *= 2) {
       try {
         change.make();
         return;
       } catch (FileSystemException e) {
-        // A sharing violation has no class of its own.
         if (pauseMs > LONGEST_PAUSE_MS) {
           throw e;
         }

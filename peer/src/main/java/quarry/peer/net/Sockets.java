@@ -10,6 +10,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -149,7 +150,8 @@ final class Sockets {
 
   private static SslContext build(SslContextBuilder builder) throws SSLException {
     return builder
-        .sslProvider(SslProvider.OPENSSL)
+        // There is no BoringSSL for some systems, such as Windows on ARM.
+        .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
         .protocols("TLSv1.3")
         .trustManager(new AnyCertificate())
         .build();

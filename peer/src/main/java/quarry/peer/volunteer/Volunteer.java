@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import quarry.peer.keys.MessageFile;
 import quarry.peer.keys.Profile;
@@ -29,15 +30,22 @@ public final class Volunteer {
 
   private static final Duration SAVE_IDLE_EVERY = Duration.ofMinutes(10);
 
+  private static final int FAILED_SAVES_TO_STOP = 3;
+
   /** What it can find out about the machine. */
   public record Sensors(
       InstantSource clock,
       Supplier<Power> power,
       DoubleSupplier othersShare,
-      BooleanSupplier inUse) {
+      BooleanSupplier inUse,
+      Function<Path, Optional<String>> shortage) {
     public static Sensors real(DoubleSupplier workerCores) {
       return new Sensors(
-          InstantSource.system(), Power::now, new OtherPrograms(workerCores), new UserActivity());
+          InstantSource.system(),
+          Power::now,
+          new OtherPrograms(workerCores),
+          new UserActivity(),
+          Drive::shortage);
     }
   }
 
@@ -55,6 +63,7 @@ public final class Volunteer {
   private String confinement;
   private Optional<String> breakdown = Optional.empty();
   private VolunteerStatus saved;
+  private int failedSaves;
   private volatile VolunteerStatus status;
 
   /** Throws if the limits file makes no sense. A dedicated machine counts as always awake. */
@@ -137,11 +146,13 @@ public final class Volunteer {
     }
     long bytesToday = next.getTotals().getTrafficBytes();
     double othersShare = preferences.whenBusy() ? 0 : sensors.othersShare().getAsDouble();
+    Optional<String> noRoom = sensors.shortage().apply(profile.folder()).or(this::cannotSave);
     Optional<String> objection =
         willingness
             .objection(
                 preferences,
                 new Willingness.Reading(controls.pausedUntil(now), power, othersShare, bytesToday))
+            .or(() -> noRoom)
             .or(() -> breakdown.map(reason -> "no worker starts here (" + reason + ")"));
     int slots = objection.isPresent() ? 0 : preferences.cores();
     if (slots > 1 && !preferences.whenBusy() && sensors.inUse().getAsBoolean()) {
@@ -152,6 +163,7 @@ public final class Volunteer {
     status = next.setSlots(slots).setPausedBecause(objection.orElse("")).build();
     boolean mostlyAwake =
         (dedicated || ledger.isMostlyAwake())
+            && noRoom.isEmpty()
             && !Willingness.isNearTrafficLimit(preferences, bytesToday);
     long ceilingBytes = bytes - bytesToday + preferences.trafficBytesPerDay();
     return new Offer(slots, mostlyAwake, (long) preferences.diskMb() << 20, ceilingBytes);
@@ -164,15 +176,25 @@ public final class Volunteer {
             || status.getRunningSteps() != saved.getRunningSteps()
             || !status.getConnection().equals(saved.getConnection());
     long ageMs = Math.abs(status.getUpdatedMs() - saved.getUpdatedMs());
-    if (!news(status).equals(news(saved))
+    if (failedSaves > 0
+        || !news(status).equals(news(saved))
         || ageMs >= (worked ? SAVE_WORK_EVERY : SAVE_IDLE_EVERY).toMillis()) {
       save();
     }
   }
 
   public synchronized void save() throws IOException {
+    failedSaves++;
     STATUS_FILE.write(profile.folder().resolve(STATUS_FILE_NAME), status);
+    failedSaves = 0;
     saved = status;
+  }
+
+  /** A drive's free space does not show a user's quota, or that it has become read-only. */
+  private Optional<String> cannotSave() {
+    return failedSaves < FAILED_SAVES_TO_STOP
+        ? Optional.empty()
+        : Optional.of("it cannot write in " + profile.folder());
   }
 
   private static VolunteerStatus news(VolunteerStatus status) {

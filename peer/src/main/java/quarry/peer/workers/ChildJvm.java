@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import quarry.runtime.sandbox.Meter;
+import quarry.runtime.sandbox.TieBreaks;
 import quarry.runtime.worker.ClassPath;
 import quarry.runtime.worker.HeapTrimmer;
+import quarry.runtime.worker.Worker;
 
 /** How a peer starts a JVM of the runtime's, which talks to it through its standard streams. */
 public final class ChildJvm {
@@ -35,13 +37,17 @@ public final class ChildJvm {
 
   private ChildJvm() {}
 
-  /** The start of a command: this JVM's program and archive of classes. */
+  /** The start of a command: this JVM's program, archive of classes and folders. */
   public static List<String> java() {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(flag -> flag.startsWith("-XX:SharedArchiveFile="))
         .forEach(command::add);
+    // Windows finds its temporary folder only through the environment, which a worker lacks.
+    for (String folder : List.of("java.library.path", "java.io.tmpdir")) {
+      command.add("-D" + folder + "=" + System.getProperty(folder));
+    }
     return command;
   }
 
@@ -57,6 +63,18 @@ public final class ChildJvm {
     // The peer's environment may hold secrets. The JVM needs the locale to find non-ASCII paths.
     builder.environment().keySet().retainAll(Set.of("SystemRoot", "LANG", "LC_ALL", "LC_CTYPE"));
     return builder;
+  }
+
+  /** With {@link TieBreaks} as its agent. */
+  static ProcessBuilder worker(ProcessWorkers.Options options) throws IOException {
+    Path program = ClassPath.of(TieBreaks.class);
+    boolean isBuild = program.equals(ClassPath.of(ChildJvm.class));
+    Path agent = isBuild ? program : TieBreaks.temporaryJar();
+    // The flag's path ends at its first "=", so the worker starts in the jar's folder.
+    String name = String.valueOf(agent.getFileName());
+    ProcessBuilder builder = builder(Worker.class, options);
+    builder.command().add(1, "-javaagent:" + name + (isBuild ? "" : "=" + name));
+    return builder.directory(agent.resolveSibling("").toFile());
   }
 
   /**

@@ -14,7 +14,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import quarry.peer.volunteer.Windows;
-import quarry.runtime.sandbox.TieBreaks;
 import quarry.runtime.worker.Frames;
 import quarry.runtime.worker.Worker;
 import quarry.wire.FromWorker;
@@ -78,8 +77,7 @@ final class WorkerPipe {
     if (!Windows.isThisSystem()) {
       command.addAll(List.of("nice", "-n", "19"));
     }
-    ProcessBuilder builder = ChildJvm.builder(Worker.class, options);
-    builder.command().add(1, TieBreaks.agentFlag());
+    ProcessBuilder builder = ChildJvm.worker(options);
     command.addAll(builder.command());
     Process started = ChildJvm.start(builder.command(command));
     if (Windows.isThisSystem()) {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +30,7 @@ class VolunteerTest {
   private Power power = Power.MAINS;
   private double othersShare;
   private boolean inUse;
+  private Optional<String> shortage = Optional.empty();
   private long bytes;
 
   @BeforeEach
@@ -39,7 +41,8 @@ class VolunteerTest {
 
   private void restart() throws IOException {
     Volunteer.Sensors sensors =
-        new Volunteer.Sensors(() -> now, () -> power, () -> othersShare, () -> inUse);
+        new Volunteer.Sensors(
+            () -> now, () -> power, () -> othersShare, () -> inUse, _ -> shortage);
     volunteer = new Volunteer(profile, Preferences.volunteer(8), false, sensors);
     bytes = 0;
   }
@@ -135,6 +138,25 @@ class VolunteerTest {
     assertThatThrownBy(volunteer::saveIfDue).isInstanceOf(IOException.class);
     Files.delete(obstacle);
     assertThat(savedReason()).contains("battery");
+  }
+
+  @Test
+  void itTakesNoWorkWhileItsDriveIsFullOrItCannotWrite() throws IOException {
+    shortage = Optional.of("the drive is full");
+    assertThat(after(1).slots()).isZero();
+    assertThat(savedReason()).isEqualTo("the drive is full");
+    shortage = Optional.empty();
+    Path status = profile.folder().resolve(Volunteer.STATUS_FILE_NAME);
+    Files.delete(status);
+    Files.createDirectory(status);
+    for (int i = 0; i < 3; i++) {
+      assertThat(after(1).slots()).isEqualTo(2);
+      assertThatThrownBy(volunteer::saveIfDue).isInstanceOf(IOException.class);
+    }
+    assertThat(after(1).slots()).isZero();
+    Files.delete(status);
+    assertThat(savedReason()).contains("cannot write in");
+    assertThat(after(1).slots()).isEqualTo(2);
   }
 
   @Test

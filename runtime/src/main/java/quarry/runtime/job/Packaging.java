@@ -36,13 +36,16 @@ public final class Packaging {
 
   private Packaging() {}
 
-  /** Makes the job's jar. It needs files, and loads no job code. Its argument is the cache. */
+  /**
+   * Makes the job's jar. It needs files, and loads no job code. Its arguments are the cache, and a
+   * folder of its own to unpack sources in.
+   */
   public static final class Compiler {
     private Compiler() {}
 
     public static void main(String[] args) throws IOException {
       JarCache cache = new JarCache(Path.of(args[0]));
-      serve(request -> compile(request.getCodeList(), cache));
+      serve(request -> compile(request.getCodeList(), cache, Path.of(args[1])));
     }
   }
 
@@ -103,9 +106,11 @@ public final class Packaging {
                 .setWorkTotal(job.workTotal()));
   }
 
-  private static PackagingReply.Builder compile(List<PackagingRequest.File> files, JarCache cache)
+  private static PackagingReply.Builder compile(
+      List<PackagingRequest.File> files, JarCache cache, Path scratch)
       throws RefusedJob, IOException {
-    Path scratch = Files.createTempDirectory("quarry-job");
+    // A compiler that was killed leaves its files.
+    delete(scratch);
     // A folder's name is part of the cache's key, so it is always the same.
     Path folder = scratch.resolve("job");
     try {
@@ -118,7 +123,15 @@ public final class Packaging {
       return PackagingReply.newBuilder().setJar(ByteString.copyFrom(jar));
     } catch (RefusedJob e) {
       throw new RefusedJob(String.valueOf(e.getMessage()).replace(folder + File.separator, ""));
+    } catch (IOException e) {
+      throw new RefusedJob("this peer cannot unpack the job in " + scratch + ": " + e.getMessage());
     } finally {
+      delete(scratch);
+    }
+  }
+
+  private static void delete(Path scratch) throws IOException {
+    if (Files.exists(scratch)) {
       try (Stream<Path> tree = Files.walk(scratch)) {
         for (Path path : tree.sorted(Comparator.reverseOrder()).toList()) {
           Files.delete(path);

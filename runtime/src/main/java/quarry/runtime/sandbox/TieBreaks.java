@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A Java agent that makes the JDK's hash tables repeatable. They arrange keys with one hash code by
@@ -24,19 +25,25 @@ import java.util.jar.Manifest;
 public final class TieBreaks {
   private TieBreaks() {}
 
-  /** The flag for one JVM that is about to start with this class on its class path. */
-  public static String agentFlag() throws IOException {
+  /** An agent's jar for one JVM that has this class on its class path, but not in a build's jar. */
+  public static Path temporaryJar() throws IOException {
     Manifest manifest = new Manifest();
     manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
     manifest.getMainAttributes().putValue("Premain-Class", TieBreaks.class.getName());
     manifest.getMainAttributes().putValue("Can-Redefine-Classes", "true");
     Path jar = Files.createTempFile("quarry-agent", ".jar");
     new JarOutputStream(Files.newOutputStream(jar), manifest).close();
-    return "-javaagent:" + jar + "=" + jar;
+    return jar.toAbsolutePath();
   }
 
-  /** {@code spentJar} is the file that {@link #agentFlag} wrote, if it named this agent. */
-  public static void premain(String spentJar, Instrumentation jvm)
+  /** For {@code java -jar}, which unlike {@code -javaagent} takes any path. */
+  public static void agentmain(String unused, Instrumentation jvm)
+      throws IOException, ClassNotFoundException, UnmodifiableClassException {
+    premain(null, jvm);
+  }
+
+  /** {@code spentJar} is the file that {@link #temporaryJar} wrote, if it named this agent. */
+  public static void premain(@Nullable String spentJar, Instrumentation jvm)
       throws IOException, ClassNotFoundException, UnmodifiableClassException {
     Class<?> node = Class.forName("java.util.HashMap$TreeNode");
     CodeTransform sameAddress =
