@@ -39,7 +39,8 @@ public abstract sealed class Step<T>
 
   /**
    * Like {@link #all(List)} for the tasks numbered 0 to {@code count - 1}. Each is made only where
-   * it runs, so this is the cheaper way to write a very wide join.
+   * it runs, so this is the cheaper way to write a very wide join. If the function changes what it
+   * captures, they are all made at once, in order.
    */
   public static <A> Step<List<A>> all(int count, IntFunction<? extends Task<A>> task) {
     return new Form.Indexed<>(Form.Gate.ALL, count, task);

@@ -5,9 +5,10 @@
  * <h2>What can travel</h2>
  *
  * <p>Tasks, their values and whatever a continuation captures move between machines. They may be
- * made of primitives and their boxes, strings, arrays, enums, records, lambdas, lists, sets, maps,
- * optionals, {@code BigInteger}, {@code BigDecimal} and null. Whoever receives one gets its own
- * copy: a change to an array is never seen by another task. Lists arrive as {@code ArrayList}, and
- * sets and maps as {@code LinkedHashSet} and {@code LinkedHashMap} in the order of their keys.
+ * made of primitives and their boxes, strings, arrays, enums, records, lambdas, the JDK's
+ * collections and comparators, optionals, {@code BigInteger}, {@code BigDecimal} and null. Whoever
+ * receives one gets its own copy, with the same classes, the same order, and one object wherever
+ * there was one. A change to an array is never seen by another task, and fails the task if one that
+ * waits for it would have read that array.
  */
 package quarry.api;

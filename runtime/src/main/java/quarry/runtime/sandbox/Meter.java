@@ -196,7 +196,7 @@ public final class Meter {
 
   /**
    * For rewritten code: enters an {@code equals} method. Short ones are free, because how often the
-   * JDK calls them depends on identity, through its {@code a == b} shortcuts. Returns what to pass
+   * JDK calls them may depend on addresses, as for lists of arrays in a table. Returns what to pass
    * to {@link #leaveEquals}.
    */
   public long enterEquals() {

@@ -69,6 +69,15 @@ public final class Ordered {
     return elements.toArray(writable(maker));
   }
 
+  /** The JDK's {@code sort} takes another type of array than this {@code parallelSort} does. */
+  public static void parallelSort(Comparable<?>[] array) {
+    Arrays.sort(array);
+  }
+
+  public static void parallelSort(Comparable<?>[] array, int from, int to) {
+    Arrays.sort(array, from, to);
+  }
+
   private static IntFunction<Object[]> writable(IntFunction<Object[]> maker) {
     return length -> {
       Object[] array = maker.apply(length);

@@ -83,7 +83,7 @@ class AllowListTest {
     assertThat(gaps).isEmpty();
   }
 
-  private static Stream<Executable> members(Class<?> owner) {
+  static Stream<Executable> members(Class<?> owner) {
     Stream<Executable> constructors =
         Modifier.isAbstract(owner.getModifiers())
             ? Stream.empty()
@@ -91,7 +91,7 @@ class AllowListTest {
     return Stream.concat(constructors, Arrays.stream(owner.getMethods()));
   }
 
-  private static Rule ruleOf(Class<?> owner, Executable member) {
+  static Rule ruleOf(Class<?> owner, Executable member) {
     return AllowList.forMethod(
         owner, member instanceof Constructor ? "<init>" : member.getName(), typeOf(member));
   }
