@@ -35,3 +35,20 @@ Sixteen queens were done 9 s after the start, too soon to open a page. A larger 
 which suits no two machines alike. So a long job fills a fixed time, and is then cancelled. At first it ran until the
 queens were counted, but they got one core in eight beside it, and took 20 s. Cancelled at 24 s, the demo takes 34 s
 with ten cores and 49 s with two.
+
+## A place to work
+
+The first page was for watching. With sixty jobs it could not be used: names were cut where they differed, the panel
+swapped to another job when the watched one ended, and each update threw away the focus.
+
+| Problem | Options | Chosen |
+|---|---|---|
+| A running job older than the newest 200 vanished | filters in the API, or fetch the whole list | The whole list. The grid sends all of it to the peer for any request, so a filter would save nothing there, and each search would cost another read |
+| Names that differ at the end | an ellipsis in the middle, or wrapping | Wrapping. Names differ in the middle too |
+| Focus and selected text | restore them after each redraw, or patch the elements in place | Patching, in 30 lines. A restored focus would still lose a selection and a scroll position. Only an element that moves is focused again |
+| Long values | parse the result in the page, or a route for the value alone | The route, read as text. `JSON.parse` rounds integers above 2^53, and cannot show the start of a value without the rest |
+| A lost campus | remember it in the page, or in the peer | The peer, which looks every 15 s. People open the page after the trouble |
+| Totals covered eight jobs | ask about all each second, or take turns | Turns of eight, so the load on keepers stays the same |
+
+Screenshots showed what the tests did not: numbers broken across lines in a value and, on a phone, tiles whose words wrapped
+to three lines and profile bars too short to compare.

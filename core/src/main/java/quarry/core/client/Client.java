@@ -203,6 +203,7 @@ public final class Client {
             .setListPeers(ClientRequest.ListPeers.getDefaultInstance())
             .build(),
         Errand.LIMIT_MS,
+        Errand.PATIENCE_MS,
         reply -> {
           Errand.expect(reply, reply.hasPeers());
           return reply.getPeers().getListingsList();
@@ -215,6 +216,7 @@ public final class Client {
     ask(
         ClientRequest.newBuilder().setListLies(ClientRequest.ListLies.getDefaultInstance()).build(),
         Errand.LIMIT_MS,
+        Errand.PATIENCE_MS,
         reply -> {
           Errand.expect(reply, reply.hasLies());
           return reply.getLies().getProofsList().stream()
@@ -237,6 +239,7 @@ public final class Client {
                     .setHash(hash.bytes()))
             .build(),
         60_000,
+        Errand.PATIENCE_MS + Math.min(roundTripMs(job), 13_000),
         reply -> {
           Errand.expect(reply, reply.hasChunk());
           Malformed.unless(Chunks.hash(reply.getChunk()).equals(hash), "a peer sent other bytes");
@@ -298,6 +301,7 @@ public final class Client {
   private <T> void ask(
       ClientRequest request,
       long limitMs,
+      long patienceMs,
       Function<ClientReply, T> reader,
       Consumer<Answer<T>> done) {
     new Errand<Answer<T>>(rotation, done) {
@@ -306,7 +310,7 @@ public final class Client {
         this.ask(
             gateway,
             request,
-            limitMs / 4,
+            patienceMs,
             reply -> {
               T value = reader.apply(reply);
               rotation.prefer(gateway);

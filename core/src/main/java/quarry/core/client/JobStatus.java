@@ -10,4 +10,9 @@ import quarry.wire.Progress;
  * @param progress as peers report it, with the reason for any wait; of an ended job, the last
  * @param keepersAnswering as the gateway reports it; 0 once the job has ended
  */
-public record JobStatus(Chain chain, Progress progress, int keepersAnswering) {}
+public record JobStatus(Chain chain, Progress progress, int keepersAnswering) {
+  /** Whether it runs, but too few of its keepers answer for it to end. */
+  public boolean isStranded() {
+    return !chain.hasEnded() && keepersAnswering < chain.committee().shape().quorum();
+  }
+}

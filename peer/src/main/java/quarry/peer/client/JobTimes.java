@@ -19,6 +19,9 @@ public record JobTimes(
 
   private static final double LEAST_FRACTION = 0.01;
 
+  /** Until a job has spread, its pace is several times too slow. */
+  private static final long SPREADING_MS = 5_000;
+
   public static JobTimes of(JobStatus status) {
     Chain chain = status.chain();
     long untilMs = chain.hasEnded() ? chain.account().getEndedMs() : System.currentTimeMillis();
@@ -33,12 +36,15 @@ public record JobTimes(
     }
     double done = status.progress().getWorkDone();
     double fraction = done > 0 ? Math.min(1, done / total) : 0;
-    boolean hasPace =
-        fraction >= LEAST_FRACTION && status.progress().getMsSinceProgress() < STALLED_MS;
     // The time before it found a host says nothing about its pace.
     long hostedMs = status.progress().getElapsedMs();
-    long leftMs =
-        Math.round((hostedMs > 0 ? hostedMs : elapsed.toMillis()) * (1 - fraction) / fraction);
+    long workedMs = hostedMs > 0 ? hostedMs : elapsed.toMillis();
+    boolean hasPace =
+        fraction >= LEAST_FRACTION
+            && workedMs >= SPREADING_MS
+            && status.progress().getMsSinceProgress() < STALLED_MS
+            && !status.isStranded();
+    long leftMs = Math.round(workedMs * (1 - fraction) / fraction);
     return new JobTimes(elapsed, fraction, hasPace ? Duration.ofMillis(leftMs) : null);
   }
 

@@ -18,7 +18,7 @@ final class Resumption {
     require(chain.job().owner().equals(self), "only its owner can resume a job");
     require(chain.state() != JobListing.State.DONE, "that job is done: it has its result");
     require(
-        chain.hasEnded() || ancestor.keepersAnswering() < chain.committee().shape().quorum(),
+        chain.hasEnded() || ancestor.isStranded(),
         "that job is still running, and its keepers answer; cancel it first to resume it");
     require(
         body.getRuntimeVersion() == JobPackage.RUNTIME_VERSION,

@@ -53,7 +53,7 @@ export const count = (number, noun, plural = `${noun}s`) =>
 export function duration(seconds) {
   if (seconds < 0.9995) return seconds > 0 ? `${SHORT.format(1000 * seconds)} ms` : "0 s";
   if (seconds < 120) return `${seconds < 10 ? seconds.toFixed(1) : whole(seconds)} s`;
-  return seconds < 7200 ? `${whole(seconds / 60)} min` : `${SHORT.format(seconds / 3600)} h`;
+  return seconds < 7200 ? `${(seconds / 60).toFixed(seconds < 600 ? 1 : 0)} min` : `${SHORT.format(seconds / 3600)} h`;
 }
 
 export const moment = (iso) =>

@@ -42,7 +42,8 @@ function drawJob(job, trouble) {
       "div",
       { id: "job-about" },
       job.name && html("p", {}, job.title),
-      html("p", { class: "note" }, html("code", { id: "job-id" }, job.id), ` · ${settings(job).join(" · ")}`),
+      html("p", { class: "note" }, html("code", { id: "job-id" }, job.id)),
+      note(settings(job).join(" · ")),
       isRunning && cancellation.trouble && failure(cancellation.trouble),
       trouble && warning(hasStatus ? `This may be out of date: ${trouble}` : trouble),
     ),
@@ -53,7 +54,7 @@ function drawJob(job, trouble) {
 
 const settings = (job) =>
   [
-    `submitted ${moment(job.submitted)}`,
+    `Submitted ${moment(job.submitted)}`,
     job.priority && `priority ${job.priority}`,
     job.memory_mib && `${whole(job.memory_mib)} MiB for a task`,
     job.resumes && `resumes ${job.resumes.slice(0, 10)}`,

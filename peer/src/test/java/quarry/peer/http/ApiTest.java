@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import quarry.core.client.JobStatus;
 import quarry.core.keepers.Chain;
 import quarry.model.Hash;
 import quarry.peer.Daemon;
@@ -35,8 +36,10 @@ import quarry.peer.DaemonOptions;
 import quarry.peer.DataFolder;
 import quarry.peer.TestCooperative;
 import quarry.peer.client.GridClient;
+import quarry.peer.client.JobTimes;
 import quarry.peer.keys.Profile;
 import quarry.runtime.job.JobPackage;
+import quarry.wire.Progress;
 import tools.jackson.databind.JsonNode;
 
 @Timeout(180)
@@ -167,6 +170,34 @@ class ApiTest {
     job.put("args", List.of("binary", 5, 20));
     assertThat(api.submit(422, job).toString()).contains("arguments");
     assertThat(api.submit(400, Map.of("resume", first, "memory", 512)).toString()).contains("512m");
+  }
+
+  @Test
+  void aLargeCancelledJobGivesItsRoomBackAndNeedsItsFilesToResume() throws IOException {
+    Map<String, Object> job = new HashMap<>(job("Tree", "", "binary", 100_000, 20));
+    job.put("inputs", Map.of("zeros", base64(new byte[17 << 20])));
+    String id = api.save(job);
+    api.post(200, "/v1/jobs/" + id + "/cancel");
+    assertThat(api.submit(422, Map.of("resume", id)).toString()).contains("no longer have");
+  }
+
+  @Test
+  void theTimeLeftComesFromTheJobsPaceUnlessItStandsStill() throws IOException {
+    Hash id = Hash.fromHex(api.save(job("Tree", "", "binary", 100_000, 20)));
+    Daemon daemon = grid.daemons.getFirst();
+    try (GridClient client = GridClient.inside(daemon.profile(), daemon)) {
+      Chain chain = client.status(id).chain();
+      client.cancel(id);
+      Progress quarter = Progress.newBuilder().setWorkDone(25_000).setElapsedMs(60_000).build();
+      assertThat(JobTimes.of(new JobStatus(chain, quarter, 3)).left()).hasMinutes(3);
+      assertThat(
+              List.of(
+                  new JobStatus(chain, quarter, 1),
+                  new JobStatus(chain, quarter.toBuilder().setElapsedMs(1_000).build(), 3),
+                  new JobStatus(chain, quarter.toBuilder().setMsSinceProgress(40_000).build(), 3),
+                  new JobStatus(chain, quarter.toBuilder().setWorkDone(Double.NaN).build(), 3)))
+          .allMatch(status -> JobTimes.of(status).left() == null);
+    }
   }
 
   @Test
