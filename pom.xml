@@ -195,7 +195,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>${test.tuning} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <argLine>${test.tuning} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:-OmitStackTraceInFastThrow</argLine>
             <systemPropertyVariables>
               <quarry.root>${maven.multiModuleProjectDirectory}</quarry.root>
             </systemPropertyVariables>

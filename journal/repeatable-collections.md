@@ -36,3 +36,23 @@ another second of CPU time, and the steps beside it run again; `ProcessWorkersTe
 Sorts, streams and Unicode tables change between feature releases, so the runtime version is the feature release
 times 1,000 plus our revision. Refusing any JDK but 25 was the other choice; this way a lab that is all on 26
 still works. Updates within a release are trusted, and only 25.0.3 was run.
+
+## One hash code for an enum
+
+Job code got a name's hash for an enum, but the JDK's `List.hashCode` called the real method. A list class of the job's therefore
+missed an equal `List.of` key.
+
+| Option | Verdict |
+|---|---|
+| Leave an inherited `hashCode` to the JDK | mends `AbstractList`, and then differs from Guava's lists, which have their own |
+| The agent changes `HashMap.hash` | every table in the worker would run metered code, class loading included |
+| The agent changes `Enum.hashCode` | a JVM without the agent is silently wrong |
+| **Write the name's hash into `Enum.hash`, the JDK's own cache** | built; it needs `Unsafe`, and fails loudly without |
+
+Arrays have no such field. A collection class of the job's that hashes one fails, since no equal JDK list could match it.
+
+## Messages of the JDK's exceptions
+
+They were left out because compiled code throws preallocated exceptions without one. `-XX:-OmitStackTraceInFastThrow` ends that, so
+`/ by zero` is back, also in failure reports. The price falls on a loop that lives on catching the JVM's exceptions, which now takes the slow
+path each time. That was not measured.

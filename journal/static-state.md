@@ -41,3 +41,34 @@ length are now compared without one, and the first row fell to 1.1 to 1.2.
   an object made only of itself, and shared it with all that it held.
 
 Both are in the tests now.
+
+## A fresh copy is pure, but it is not Java
+
+Copies kept honest peers in agreement, on wrong values. A tally that ten tasks had added to read 0. A lookup was given the
+shared map before its argument had written to the task's copy. Meanwhile `static long nodes` and a memo array were refused.
+The rule became: the plain value, or a failure at the line. Whether a table is a memo or a tally cannot be decided in general.
+
+| Option | Verdict |
+|---|---|
+| Fail any task that leaves a static changed | sound, and 30 lines. It fails every memo and scratch buffer |
+| Run the task again on what it left, and compare | misses a child that writes `RESULTS[i]` for its parent to read, since that is idempotent; doubles the cost |
+| Carry the set of changed fields in outcomes | a sibling to the right depends on the change, and never gets that outcome |
+| One dynamic rule for all fields | the writer and the reader of `RESULTS[i]` each look innocent alone: one is scratch space, the other a constant |
+| **Choose one discipline a field from the code, and hold every task to it as it runs** | built |
+
+Only the last was built; the others fell to the examples above. The disciplines are: put it back; set it before reading it;
+write each element before reading it. Each alone makes earlier tasks invisible, so the choice among them is only a guess at which will
+pass. The guess is the first use in a walk of the code. Purity still rests on the copies and the frozen arrays, never on the analysis.
+
+Memos are the exception, because they read what they did not write. `Memo` proves the shape instead: one test of the looked-up value
+against a constant; a miss stores under the same key expression; both sides give the same result; the miss needs nothing but the key;
+it touches no other changing field. Each condition came from a job that looks like a memo and is not: a visited set, an ID
+counter, a wavefront, a key without the task's own field, a count of misses. It does not prove that the key is injective.
+
+- A lambda that is made before `computeIfAbsent` was at first left out of the miss, so a captured `this` passed. The test caught it.
+- The root's constructor runs on the submitter, before the first task. The root's exemption as first task had to exclude what it writes.
+- Guava's `ImmutableMap` caches its views in fields, and hands out views that could write. A library's instance field is judged by its
+  assignments alone.
+
+Initialisers had run in name order. Running them lazily in each task would be exact for one task and wrong for the second, at the price of
+every table. They now run in the order of first use in the walk, and the three ways in which order can matter are refused unless that order is certain.

@@ -25,7 +25,8 @@ public final class ChildJvm {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("--enable-native-access=ALL-UNNAMED", "-XX:+UseSerialGC"));
-    command.add("--sun-misc-unsafe-memory-access=allow");
+    command.addAll(
+        List.of("--sun-misc-unsafe-memory-access=allow", "-XX:-OmitStackTraceInFastThrow"));
     command.addAll(flags);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
     command.addAll(List.of(arguments));

@@ -37,6 +37,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import quarry.runtime.sandbox.HashTables;
 
 /**
  * The JDK's objects that travel as a list of parts, and are built again from those. A collection's
@@ -62,7 +63,7 @@ enum Kind {
   /** Elements that are added in the order of a heap's array stay in those places. */
   HEAP(PriorityQueue.class, parts -> filled(new PriorityQueue<>(order(parts)), parts, 1)),
 
-  HASH_SET(HashSet.class, parts -> filled(new HashSet<>(), parts, 0)),
+  HASH_SET(HashSet.class, parts -> filled(new HashTables.OfElements<>(), parts, 0)),
   LINKED_SET(LinkedHashSet.class, LinkedHashSet::new),
   READ_ONLY_SET(Set.class, parts -> Collections.unmodifiableSet(new LinkedHashSet<>(parts))),
   TREE_SET(TreeSet.class, parts -> filled(new TreeSet<>(order(parts)), parts, 1)),
@@ -71,7 +72,7 @@ enum Kind {
       parts -> Collections.unmodifiableNavigableSet((NavigableSet<?>) TREE_SET.build(parts))),
   ENUM_SET(EnumSet.class, parts -> filled(EnumSet.noneOf(enumClass(parts)), parts, 1)),
 
-  HASH_MAP(HashMap.class, parts -> filled(new HashMap<>(), parts, 0)),
+  HASH_MAP(HashMap.class, parts -> filled(new HashTables.OfKeys<>(), parts, 0)),
   LINKED_MAP(LinkedHashMap.class, parts -> filled(new LinkedHashMap<>(), parts, 0)),
   READ_ONLY_MAP(
       Map.class, parts -> Collections.unmodifiableMap((Map<?, ?>) LINKED_MAP.build(parts))),
@@ -155,9 +156,13 @@ enum Kind {
     } else if (SortedMap.class.isAssignableFrom(type)) {
       return readOnly ? READ_ONLY_TREE_MAP : TREE_MAP;
     } else if (Set.class.isAssignableFrom(type)) {
-      return readOnly ? READ_ONLY_SET : type == HashSet.class ? HASH_SET : LINKED_SET;
+      return readOnly
+          ? READ_ONLY_SET
+          : type == HashSet.class || type == HashTables.OfElements.class ? HASH_SET : LINKED_SET;
     } else if (Map.class.isAssignableFrom(type)) {
-      return readOnly ? READ_ONLY_MAP : type == HashMap.class ? HASH_MAP : LINKED_MAP;
+      return readOnly
+          ? READ_ONLY_MAP
+          : type == HashMap.class || type == HashTables.OfKeys.class ? HASH_MAP : LINKED_MAP;
     } else if (Queue.class.isAssignableFrom(type)) {
       return ArrayDeque.class.isAssignableFrom(type) ? DEQUE : null;
     } else if (type == Arrays.asList().getClass()) {

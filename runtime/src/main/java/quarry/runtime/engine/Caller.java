@@ -63,6 +63,9 @@ final class Caller {
   @Nullable Object call(Object call, byte sharedUse, int depth, @Nullable Object input) {
     meter.begin(Math.min(limits.inlineFuel(), limits.taskFuel()));
     byte use = call instanceof Body body ? body.kind() : sharedUse;
+    if (depth == 0 && use == Body.RUN) {
+      meter.markFirstTask();
+    }
     Object owner = null;
     ranJobTask = false;
     workDone = 0;
@@ -81,6 +84,7 @@ final class Caller {
         result = ranJobTask ? run(code, use, depth, input, owner) : check(code, input);
       }
       if (use != Body.CHECK) {
+        meter.endTask(result instanceof Node);
         meter.throwIfStopped();
       }
       bytes = planner.bytes;

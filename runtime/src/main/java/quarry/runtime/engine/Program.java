@@ -52,6 +52,7 @@ public record Program(JobCode code, Codec codec, SortedMap<String, byte[]> input
   public Task root(Object task) {
     ByteString body =
         Body.bytes(task, task instanceof CheckedTask ? Body.CHECKED : Body.RUN, codec);
+    Meter.current().endTask(true);
     return Task.newBuilder().setBody(body).build();
   }
 

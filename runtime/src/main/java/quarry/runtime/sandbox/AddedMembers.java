@@ -19,8 +19,11 @@ import java.lang.reflect.AccessFlag;
 import java.util.AbstractCollection;
 import java.util.AbstractList;
 import java.util.AbstractMap;
+import java.util.AbstractQueue;
+import java.util.AbstractSequentialList;
 import java.util.AbstractSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import quarry.runtime.sandbox.RecordMethods.Component;
 
@@ -38,7 +41,10 @@ final class AddedMembers {
           AbstractCollection.class,
           AbstractList.class,
           AbstractSet.class,
-          AbstractMap.class);
+          AbstractQueue.class,
+          AbstractSequentialList.class,
+          AbstractMap.class,
+          AbstractMap.SimpleImmutableEntry.class);
 
   private final JobClass type;
   private final ClassDesc self;
@@ -101,7 +107,8 @@ final class AddedMembers {
     boolean byContent =
         List.class.isAssignableFrom(platformSuperclass)
             || Set.class.isAssignableFrom(platformSuperclass)
-            || AbstractMap.class.isAssignableFrom(platformSuperclass);
+            || AbstractMap.class.isAssignableFrom(platformSuperclass)
+            || Map.Entry.class.isAssignableFrom(platformSuperclass);
     if (!byContent) {
       out.withField(HASH_FIELD, CD_int, ClassFile.ACC_PRIVATE | ClassFile.ACC_SYNTHETIC);
     }

@@ -67,6 +67,19 @@ final class Callees {
         : alike.stream().filter(method -> !method.is(AccessFlag.ABSTRACT)).toList();
   }
 
+  /** Each of the job's methods that a call may run directly. */
+  List<JobClass.Method> possible(InvokeInstruction call) {
+    Checker.Use use = reach.checker.check(call);
+    if (use instanceof Checker.OwnCall(JobClass.Method named)) {
+      return !named.isVirtual() || call.opcode() == Opcode.INVOKESPECIAL
+          ? List.of(named)
+          : bySignature.getOrDefault(named.signature(), List.of()).stream()
+              .filter(method -> reach.classes.isSubtype(method.owner, named.owner))
+              .toList();
+    }
+    return List.of();
+  }
+
   /** Whether the JDK or the sandbox may run job code on behalf of this instruction. */
   boolean mayCallBack(Instruction instruction, Checker.Use use) {
     return switch (use) {

@@ -16,6 +16,7 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Method;
+import java.util.AbstractList;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -112,6 +113,11 @@ final class Checker {
           ? new Forbidden("uses " + field.id() + ", whose initialiser cannot run in a job")
           : new OwnField(field);
     }
+    if (own != null
+        && name.equals("modCount")
+        && AbstractList.class.isAssignableFrom(classes.ancestry(own).platformSuperclass())) {
+      return new PlatformField(Rule.API);
+    }
     Class<?> owner = Platform.find(ownerName);
     boolean reads = access.opcode() == Opcode.GETSTATIC || access.opcode() == Opcode.GETFIELD;
     Rule rule =
@@ -163,7 +169,7 @@ final class Checker {
       // Only a job's own exception can call this, and it may see its own message.
       advice = name.endsWith("Message") ? null : "call it without super";
       rule = Rule.API;
-    } else if (toSuper && (rule.has("via") || rule.has("as"))) {
+    } else if (toSuper && rule.has("via") && !name.equals("getClass")) {
       advice = "call it without super";
     } else if (rule.has("via")) {
       substitute = AllowList.substitute(rule, name, PlatformCall.operands(call, owner));

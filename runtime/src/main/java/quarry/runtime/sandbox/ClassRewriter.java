@@ -26,11 +26,13 @@ final class ClassRewriter {
   private final Reach reach;
   private final FuelPlan.Planner planner;
   private final StaticTypes statics;
+  private final StaticPlan staticPlan;
   private final ClassFile files;
 
-  ClassRewriter(Reach reach) {
+  ClassRewriter(Reach reach, Callees callees, StaticPlan staticPlan) {
+    this.staticPlan = staticPlan;
     this.reach = reach;
-    planner = new FuelPlan.Planner(reach);
+    planner = new FuelPlan.Planner(reach, callees);
     statics = new StaticTypes(reach);
     files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(reach.classes::hierarchyOf));
   }
@@ -50,7 +52,7 @@ final class ClassRewriter {
             type.is(AccessFlag.INTERFACE)
                 ? (flags | ClassFile.ACC_ABSTRACT) & ~ClassFile.ACC_SUPER
                 : flags)
-        .withSuperclass(PlatformCall.made(ClassDesc.ofInternalName(type.superName)))
+        .withSuperclass(PlatformCall.extended(ClassDesc.ofInternalName(type.superName)))
         .withInterfaceSymbols(interfaces);
     type.model.elementStream().filter(ClassRewriter::isKept).forEach(out::with);
     type.fields.values().forEach(field -> writeField(field, out));
@@ -104,7 +106,7 @@ final class ClassRewriter {
       code.ldc(method.owner.place(method, 0) + " is native: write it in Java");
       Support.call(code, Guards.class, "forbidden").athrow();
     } else {
-      new MethodRewriter(method, reach, planner.of(method), statics, code).write();
+      new MethodRewriter(method, reach, planner.of(method), statics, staticPlan, code).write();
     }
   }
 }

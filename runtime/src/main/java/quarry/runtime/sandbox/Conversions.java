@@ -34,6 +34,15 @@ final class Conversions {
     return BOXES.getOrDefault(primitive, primitive);
   }
 
+  static boolean isBox(ClassDesc type) {
+    return BOXES.containsValue(type);
+  }
+
+  /** Whether one of the two types is the other's box. */
+  static boolean isBoxing(ClassDesc a, ClassDesc b) {
+    return b.equals(BOXES.get(a)) || a.equals(BOXES.get(b));
+  }
+
   /** Casts, boxes, unboxes or widens the value on top of the stack. */
   static void convert(CodeBuilder code, ClassDesc from, ClassDesc to) {
     if (from.equals(to) || (!from.isPrimitive() && to.equals(CD_Object))) {

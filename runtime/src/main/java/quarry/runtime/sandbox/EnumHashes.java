@@ -7,6 +7,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Field;
 import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.stream.Collector;
 
 /**
  * Gives enum constants the hash code of their names. {@code Enum.hashCode} is final, and the JDK's
@@ -33,6 +34,7 @@ public final class EnumHashes {
   /** The constants that jobs can name outside their own classes. */
   static void settleJdks() {
     Arrays.stream(RoundingMode.values()).forEach(EnumHashes::settle);
+    Arrays.stream(Collector.Characteristics.values()).forEach(EnumHashes::settle);
   }
 
   private static MethodHandle setter() {

@@ -31,9 +31,9 @@ final class FuelPlan {
     private final Map<JobClass.Method, FuelPlan> plans = new HashMap<>();
     private final Set<JobClass.Method> planning = new HashSet<>();
 
-    Planner(Reach reach) {
+    Planner(Reach reach, Callees callees) {
       this.reach = reach;
-      callees = new Callees(reach);
+      this.callees = callees;
     }
 
     FuelPlan of(JobClass.Method method) {

@@ -115,9 +115,9 @@ public final class Guards {
 
   private static void refuseIfFrozen(Object array, int length) {
     if (Meter.current().statics.tables.contains(array, length)) {
-      throw forbidden(
-          "a step writes to an array that a static field holds; static arrays are constant tables,"
-              + " so write to a clone() of it, or pass the data between tasks as values");
+      throw forbiddenHere(
+          "writes to an array that a static field holds, by way of another object; write to a"
+              + " clone() of it, or pass the data between tasks as values");
     }
   }
 }

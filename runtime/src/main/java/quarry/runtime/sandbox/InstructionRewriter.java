@@ -19,8 +19,10 @@ import java.lang.classfile.instruction.NewMultiArrayInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
 import java.lang.classfile.instruction.NewReferenceArrayInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.reflect.AccessFlag;
+import java.util.AbstractMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -30,15 +32,13 @@ final class InstructionRewriter {
   private static final int MAX_UNGUARDED_LENGTH = 16;
   private static final ClassDesc PLAIN = Platform.describe(Identity.Plain.class);
 
-  /** Methods of the JDK's collections that neither change them nor hand out a way to. */
-  private static final Set<String> LOOKUPS =
-      Set.of("get", "getOrDefault", "contains", "containsKey", "indexOf", "size", "isEmpty");
-
   private static final Set<String> COMPARISONS = Set.of("equals", "compare", "compareTo");
 
   private final JobClass.Method method;
   private final Reach reach;
   private final StaticTypes statics;
+  private final StaticPlan staticPlan;
+  private final StaticAccess staticAccess;
   private final CodeBuilder code;
   private final int firstFreeSlot;
   private final boolean isInitialiser;
@@ -50,20 +50,24 @@ final class InstructionRewriter {
       JobClass.Method method,
       Reach reach,
       StaticTypes statics,
+      StaticPlan staticPlan,
       CodeBuilder code,
       int firstFreeSlot) {
     this.method = method;
     this.reach = reach;
     this.statics = statics;
+    this.staticPlan = staticPlan;
+    staticAccess = new StaticAccess(staticPlan, reach.checker, code, firstFreeSlot);
     this.code = code;
     this.firstFreeSlot = firstFreeSlot;
     isInitialiser = method.name.equals("<clinit>");
   }
 
   void write(Instruction instruction, int at, int line) {
+    staticAccess.watchElements(new Site(method, at));
     switch (reach.checker.check(instruction)) {
       case Checker.Forbidden(String why) -> trap(line, why);
-      case Checker.Call use -> writeCall((InvokeInstruction) instruction, use);
+      case Checker.Call use -> writeCall((InvokeInstruction) instruction, use, at);
       case Checker.OwnField(JobClass.Field field) ->
           writeField((FieldInstruction) instruction, field, at, line);
       case Checker.PlatformField(Rule rule) when rule.has("via") ->
@@ -78,7 +82,7 @@ final class InstructionRewriter {
         .athrow();
   }
 
-  private void writeCall(InvokeInstruction call, Checker.Call use) {
+  private void writeCall(InvokeInstruction call, Checker.Call use, int at) {
     String name = call.name().stringValue();
     if (name.equals(INIT_NAME) && use.owner() == Object.class && plainObjectsBegun > 0) {
       plainObjectsBegun--;
@@ -89,6 +93,12 @@ final class InstructionRewriter {
     } else if (name.equals(INIT_NAME) && use.owner() == Enum.class) {
       code.istore(firstFreeSlot).swap().dup_x1().swap().iload(firstFreeSlot).with(call);
       Support.call(code, EnumHashes.class, "settle");
+    } else if (name.equals(INIT_NAME)
+        && use.owner() == AbstractMap.SimpleImmutableEntry.class
+        && method.values().operandsOf(at).stream()
+            .limit(1)
+            .anyMatch(o -> o.contains(DataFlow.parameter(0)))) {
+      code.invokespecial(Platform.describe(JobEntry.class), INIT_NAME, call.typeSymbol());
     } else {
       new PlatformCall(code, call, use, firstFreeSlot).write();
     }
@@ -98,9 +108,16 @@ final class InstructionRewriter {
     // An enum's constants are shared by all steps, so their fields are as good as static.
     boolean shared = field.is(AccessFlag.STATIC) || reach.classes.isEnum(field.owner());
     boolean writes = access.opcode() == Opcode.PUTSTATIC || access.opcode() == Opcode.PUTFIELD;
-    if (writes && shared && !isInitialiser) {
-      code.ldc(
-          method.owner.place(method, line) + " writes " + field.id() + Reach.STATIC_WRITE_ADVICE);
+    StaticPlan.Slot slot = isInitialiser ? null : staticPlan.slotOf(field.id());
+    if (slot != null && !writes) {
+      staticAccess.read(new Site(method, at), slot);
+      return;
+    } else if (slot != null && slot.isAssigned()) {
+      staticAccess.assign(access, slot);
+      return;
+    } else if (writes && shared && !isInitialiser) {
+      String what = method.owner.place(method, line) + " writes " + field.id();
+      code.ldc(what + ", which all tasks share; pass state between tasks as values");
       Support.call(code, Guards.class, "onlyWhileInitialising");
     } else if (writes
         && !shared
@@ -113,13 +130,6 @@ final class InstructionRewriter {
       requireOwnObject(TypeKind.from(access.typeSymbol()));
     }
     code.with(access);
-    if (!writes && shared && !isInitialiser && statics.mayBeMutable(access.typeSymbol())) {
-      boolean lookup =
-          method.operands().callOn(at) instanceof InvokeInstruction call
-              && LOOKUPS.contains(call.name().stringValue());
-      Support.call(code, Statics.class, lookup ? "ownForLookup" : "own")
-          .checkcast(access.typeSymbol());
-    }
   }
 
   private void requireOwnObject(TypeKind value) {
@@ -139,12 +149,17 @@ final class InstructionRewriter {
           newArray(creation, creation.typeKind().upperBound(), at);
       case NewReferenceArrayInstruction creation -> newArray(creation, CD_Object, at);
       case NewMultiArrayInstruction creation -> newArrays(creation);
+      case TypeCheckInstruction test
+          when test.opcode() == Opcode.INSTANCEOF
+              && HashTables.isOnlyLinked(Platform.find(test.type().asInternalName())) ->
+          Support.call(code, HashTables.class, "unlessUnordered").with(test);
       case ArrayStoreInstruction store -> storeElement(store, at);
       // JDK 25's stack map generator loops forever on a method that ends in a switch without cases.
       case LookupSwitchInstruction lookup when lookup.cases().isEmpty() ->
           code.pop().goto_(lookup.defaultTarget());
       // A step has one thread, and a lock on a string or a class would be shared with other jobs.
-      case MonitorInstruction _ -> code.pop();
+      case MonitorInstruction _ ->
+          Support.call(code, Objects.class, "requireNonNull", CD_Object).pop();
       case BranchInstruction branch when comparesValues(branch, at) ->
           Support.call(code, Identity.class, comparison())
               .branch(

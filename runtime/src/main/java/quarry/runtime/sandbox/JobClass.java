@@ -6,6 +6,7 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
@@ -30,6 +31,7 @@ final class JobClass {
     final MethodTypeDesc type;
     private @Nullable List<CodeElement> code;
     private @Nullable Operands operands;
+    private @Nullable DataFlow values;
 
     private Method(JobClass owner, MethodModel model) {
       this.owner = owner;
@@ -64,12 +66,42 @@ final class JobClass {
       }
       return operands;
     }
+
+    DataFlow values() {
+      if (values == null) {
+        values = new DataFlow(this);
+      }
+      return values;
+    }
+
+    /** Its parameters and its receiver, if it has one. */
+    int operandCount() {
+      return type.parameterCount() + (is(AccessFlag.STATIC) ? 0 : 1);
+    }
+
+    /** The local variable in which that operand arrives. */
+    int slotOfOperand(int operand) {
+      int receivers = operandCount() - type.parameterCount();
+      int slot = Math.min(operand, receivers);
+      for (int i = 0; i < operand - receivers; i++) {
+        slot += TypeKind.from(type.parameterType(i)).slotSize();
+      }
+      return slot;
+    }
   }
 
   /** One field. */
   record Field(JobClass owner, FieldModel model) {
     String id() {
       return owner.displayName() + "." + model.fieldName().stringValue();
+    }
+
+    ClassDesc type() {
+      return model.fieldTypeSymbol();
+    }
+
+    boolean isStatic() {
+      return is(AccessFlag.STATIC);
     }
 
     boolean is(AccessFlag flag) {

@@ -122,6 +122,10 @@ final class JobClasses {
     return null;
   }
 
+  boolean isSubtype(JobClass type, JobClass of) {
+    return find(type.name) == null || ancestry(type).own().contains(of);
+  }
+
   boolean isEnum(JobClass type) {
     return ancestry(type).platformSuperclass() == Enum.class;
   }
@@ -137,9 +141,13 @@ final class JobClasses {
     if (own != null) {
       return own.is(AccessFlag.INTERFACE)
           ? ClassHierarchyInfo.ofInterface()
-          : ClassHierarchyInfo.ofClass(PlatformCall.made(ClassDesc.ofInternalName(own.superName)));
+          : ClassHierarchyInfo.ofClass(
+              PlatformCall.extended(ClassDesc.ofInternalName(own.superName)));
     }
-    Class<?> known = Platform.find(Platform.internalName(type));
+    Class<?> known =
+        type.packageName().equals(Meter.class.getPackageName())
+            ? Platform.load(Platform.internalName(type).replace('/', '.'))
+            : Platform.find(Platform.internalName(type));
     if (known == null) {
       return ClassHierarchyInfo.ofClass(ConstantDescs.CD_Object);
     }

@@ -15,7 +15,9 @@ final class JobFields {
         @Override
         protected List<Field> computeValue(Class<?> type) {
           List<Field> fields = new ArrayList<>();
-          for (Class<?> c = type; JobClassLoader.defined(c); c = c.getSuperclass()) {
+          for (Class<?> c = type;
+              JobClassLoader.defined(c) || c == JobEntry.class;
+              c = c.getSuperclass()) {
             fields.addAll(declaredFields(c));
           }
           return fields.stream().filter(f -> !Modifier.isStatic(f.getModifiers())).toList();
@@ -39,6 +41,10 @@ final class JobFields {
     List<@Nullable Object> values = new ArrayList<>();
     instanceFields(object).forEach(field -> values.add(read(field, object)));
     return values;
+  }
+
+  static String idOf(Field field) {
+    return field.getDeclaringClass().getName() + "." + field.getName();
   }
 
   static void settleHash(Object object) {

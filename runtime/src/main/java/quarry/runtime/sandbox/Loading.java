@@ -1,7 +1,7 @@
 package quarry.runtime.sandbox;
 
-import java.lang.reflect.Field;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,25 +48,27 @@ final class Loading {
 
   private @Nullable JobCode attempt() throws Refusal, ClassNotFoundException {
     var reach = new Reach(classes, new Checker(classes, Set.copyOf(uninitialised)));
-    var rewriter = new ClassRewriter(reach);
+    var callees = new Callees(reach);
+    var plan = new StaticPlan(reach, callees);
+    List<JobClass> order = new InitialiserOrder(reach, callees, plan).classes();
+    var rewriter = new ClassRewriter(reach, callees, plan);
     Map<String, byte[]> classFiles = new HashMap<>();
     for (JobClass type : reach.present()) {
       classFiles.put(type.displayName(), rewriter.rewrite(type));
     }
     var loader = new JobClassLoader(classFiles);
     List<Class<?>> loaded = new ArrayList<>();
-    for (JobClass type : reach.present()) {
+    for (JobClass type : order) {
       loaded.add(Class.forName(type.displayName(), false, loader));
     }
-    var notes = new Statics.Initialising();
-    Meter meter = Meter.install(new Statics(notes), Loading::outOfFuel, _ -> {});
+    var notes = new Initialising();
+    Meter meter = Meter.install(new Statics(notes, plan.slots), Loading::outOfFuel, _ -> {});
     if (!initialise(loaded, notes, meter)) {
       return null;
     }
     meter.begin(fuelLeft);
-    Statics statics =
-        new StaticSurvey(notes.parts, field -> reach.isWrittenAfterConstruction(idOf(field)))
-            .survey(loaded);
+    loaded.sort(Comparator.comparing(Class::getName));
+    Statics statics = new StaticSurvey(notes.parts, reach, plan).survey(loaded);
     meter.throwIfStopped();
     return new JobCode(
         loader.loadClass(classes.mainClass().replace('/', '.')),
@@ -75,7 +77,7 @@ final class Loading {
         new Handover(reach, loaded));
   }
 
-  private boolean initialise(List<Class<?>> loaded, Statics.Initialising notes, Meter meter)
+  private boolean initialise(List<Class<?>> loaded, Initialising notes, Meter meter)
       throws Refusal, ClassNotFoundException {
     int failedBefore = uninitialised.size();
     meter.begin(fuelLeft);
@@ -128,10 +130,6 @@ final class Loading {
   private static String firstLine(Throwable thrown) {
     String message = thrown.getMessage();
     return message == null ? thrown.getClass().getName() : message.lines().findFirst().orElse("");
-  }
-
-  private static String idOf(Field field) {
-    return field.getDeclaringClass().getName() + "." + field.getName();
   }
 
   private static long outOfFuel(long usedFuel) {

@@ -1,7 +1,6 @@
 package quarry.runtime.sandbox;
 
 import java.io.PrintStream;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,9 +14,10 @@ public final class Meter {
   /** Roughly the fuel that compiled code burns in a millisecond on a slow laptop. */
   public static final long FUEL_PER_MILLI = 5_000_000;
 
-  /** For a JVM that runs job code. They change its speed, and never its fuel. */
+  /** For a JVM that runs job code. All but the first change only its speed. */
   public static final List<String> JVM_FLAGS =
       List.of(
+          Thrown.JVM_FLAG,
           // Without these, one step's long loop holds up a collection and so every other step.
           "-XX:+UseCountedLoopSafepoints",
           "-XX:LoopStripMiningIter=1000",
@@ -52,8 +52,13 @@ public final class Meter {
   final Statics statics;
   final long frozenLengthBits;
 
-  /** This step's own versions of what static fields hold, by the original. */
-  @Nullable IdentityHashMap<Object, Object> copies;
+  /** The task has made a NaN that carries bits of its own. */
+  boolean madeOddNan;
+
+  @Nullable OwnStatics own;
+
+  /** No task of the job comes before this one, in plain Java either. */
+  boolean isFirstTask;
 
   /** How often a hash code has stood in for one that shows an address. */
   int addressesHidden;
@@ -111,13 +116,32 @@ public final class Meter {
     depthLeft = MAX_CALL_DEPTH;
     hashesGiven = 0;
     inEquals = false;
-    copies = null;
+    own = null;
+    madeOddNan = false;
+    isFirstTask = false;
     stopped = null;
   }
 
   /** Says who knows where this thread's steps get their objects from. */
   public void traceOrigins(Identity.Origins known) {
     origins = known;
+  }
+
+  /** Follows {@link #begin} for the first run of a job's root task. */
+  public void markFirstTask() {
+    isFirstTask = true;
+  }
+
+  /**
+   * Follows a task that ran to its end.
+   *
+   * @param spawned whether it leaves anything to run after it
+   * @throws StepStopped if plain Java would show another task what this one did to static fields
+   */
+  public void endTask(boolean spawned) {
+    if (own != null) {
+      own.end(isFirstTask && !spawned);
+    }
   }
 
   /** The fuel used since {@link #begin}. It means nothing once the meter is cancelled. */

@@ -41,7 +41,12 @@ final class MethodRewriter {
   private final Map<Label, Label> gates = new LinkedHashMap<>();
 
   MethodRewriter(
-      JobClass.Method method, Reach reach, FuelPlan plan, StaticTypes statics, CodeBuilder code) {
+      JobClass.Method method,
+      Reach reach,
+      FuelPlan plan,
+      StaticTypes statics,
+      StaticPlan staticPlan,
+      CodeBuilder code) {
     this.method = method;
     this.reach = reach;
     this.plan = plan;
@@ -59,7 +64,8 @@ final class MethodRewriter {
     depthSlot = method.operands().firstFreeSlot();
     usedSlot = depthSlot + 1;
     tab = new Tab(method, reach.checker, plan, code, usedSlot + 2);
-    instructions = new InstructionRewriter(method, reach, statics, code, usedSlot + 2 + Tab.SLOTS);
+    instructions =
+        new InstructionRewriter(method, reach, statics, staticPlan, code, usedSlot + 2 + Tab.SLOTS);
     int stack = method.model.code().map(c -> ((CodeAttribute) c).maxStack()).orElse(0);
     frames = plan.countsDepth() ? 1 + (depthSlot + stack) / SLOTS_PER_FRAME : 0;
   }
@@ -94,7 +100,7 @@ final class MethodRewriter {
 
   private void writeEntry() {
     if (isInitialiser) {
-      Support.call(code.ldc(method.owner.name), Statics.class, "initialiserBegins");
+      Support.call(code.ldc(method.owner.name), Initialising.class, "begins");
     }
     if (hashesCollection) {
       Support.call(code, Hashes.class, "collectionBegins").istore(usedSlot);
@@ -133,7 +139,7 @@ final class MethodRewriter {
       callMeter(meter().iload(depthSlot), "leave");
     }
     if (isInitialiser) {
-      Support.call(code, Statics.class, "initialiserEnds");
+      Support.call(code, Initialising.class, "ends");
     }
   }
 

@@ -36,6 +36,42 @@ public final class Numbers {
     return Float.isNaN(value) ? Float.NaN : value;
   }
 
+  public static double longBitsToDouble(long bits) {
+    double value = Double.longBitsToDouble(bits);
+    if (Double.isNaN(value) && bits != Double.doubleToLongBits(value)) {
+      Meter.current().madeOddNan = true;
+    }
+    return value;
+  }
+
+  public static float intBitsToFloat(int bits) {
+    float value = Float.intBitsToFloat(bits);
+    if (Float.isNaN(value) && bits != Float.floatToIntBits(value)) {
+      Meter.current().madeOddNan = true;
+    }
+    return value;
+  }
+
+  public static long doubleToRawLongBits(double value) {
+    return Double.isNaN(value)
+        ? Double.doubleToLongBits(onlyNan())
+        : Double.doubleToRawLongBits(value);
+  }
+
+  public static int floatToRawIntBits(float value) {
+    return Float.isNaN(value) ? Float.floatToIntBits(onlyNan()) : Float.floatToRawIntBits(value);
+  }
+
+  /** Processors differ in which bits of a NaN they keep. Only a task that chose them can mind. */
+  private static float onlyNan() {
+    if (Meter.current().madeOddNan) {
+      throw Guards.forbiddenHere(
+          "reads the bits of a NaN after making one from other bits, which not every machine keeps;"
+              + " keep such bits in a long or an int");
+    }
+    return Float.NaN;
+  }
+
   public static BigInteger pow(BigInteger base, int exponent) {
     chargePower(base.abs().bitLength() - 1L, exponent);
     return base.pow(exponent);

@@ -3,6 +3,7 @@ package quarry.runtime.sandbox;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,8 +23,11 @@ public final class Ordered {
 
   public static Set<Object> setOf(Object[] elements) {
     Set<Object> set = copyOf(Arrays.asList(elements));
-    if (set.size() != elements.length) {
-      throw new IllegalArgumentException("duplicate element");
+    Set<Object> seen = new HashSet<>();
+    for (int i = 0; set.size() < elements.length && i < elements.length; i++) {
+      if (!seen.add(elements[i])) {
+        throw new IllegalArgumentException("duplicate element: " + Texts.valueOf(elements[i]));
+      }
     }
     return set;
   }
@@ -96,12 +100,19 @@ public final class Ordered {
 
   public static <T, K, V> Collector<T, ?, Map<K, V>> toMap(
       Function<T, K> key, Function<T, V> value) {
-    return toMap(
-        key,
-        value,
-        (_, _) -> {
-          throw new IllegalStateException("duplicate key");
-        });
+    return Collector.<T, Map<K, V>>of(
+        LinkedHashMap::new,
+        (map, element) -> {
+          K k = key.apply(element);
+          V v = Objects.requireNonNull(value.apply(element));
+          V old = map.putIfAbsent(k, v);
+          if (old != null) {
+            throw new IllegalStateException(
+                "Duplicate key %s (attempted merging values %s and %s)"
+                    .formatted(Texts.valueOf(k), Texts.valueOf(old), Texts.valueOf(v)));
+          }
+        },
+        (first, _) -> first); // Every stream of a job is sequential.
   }
 
   public static <T, K, V> Collector<T, ?, Map<K, V>> toMap(
@@ -130,13 +141,13 @@ public final class Ordered {
 
   private static <K, V> void putOnce(Map<K, V> map, K key, V value) {
     if (map.put(Objects.requireNonNull(key), Objects.requireNonNull(value)) != null) {
-      throw new IllegalArgumentException("duplicate key");
+      throw new IllegalArgumentException("duplicate key: " + Texts.valueOf(key));
     }
   }
 
   private static <C> C readOnly(Function<C, C> viewOf, C contents) {
     C view = viewOf.apply(contents);
-    Statics.composed(view, new Object[] {contents});
+    Initialising.composed(view, new Object[] {contents});
     return view;
   }
 }

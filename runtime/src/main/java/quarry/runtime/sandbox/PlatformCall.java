@@ -18,12 +18,11 @@ import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.Method;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -34,8 +33,8 @@ import java.util.stream.IntStream;
 final class PlatformCall {
   private static final Map<ClassDesc, ClassDesc> IN_INSERTION_ORDER =
       Map.of(
-          Platform.describe(HashMap.class), Platform.describe(LinkedHashMap.class),
-          Platform.describe(HashSet.class), Platform.describe(LinkedHashSet.class));
+          Platform.describe(HashMap.class), Platform.describe(HashTables.OfKeys.class),
+          Platform.describe(HashSet.class), Platform.describe(HashTables.OfElements.class));
   private static final Set<String> TAGS_THAT_NEED_NO_OPERANDS =
       Set.of("plain", "fuel", "via", "as", "result", "stream");
 
@@ -68,9 +67,16 @@ final class PlatformCall {
     Arrays.setAll(slots, i -> firstFreeSlot + 2 * i);
   }
 
-  /** The class that a job really gets when it makes or extends this one. */
+  /** The class that a job really gets when it makes this one. */
   static ClassDesc made(ClassDesc type) {
     return IN_INSERTION_ORDER.getOrDefault(type, type);
+  }
+
+  /** The same for a class that it extends. */
+  static ClassDesc extended(ClassDesc type) {
+    return type.equals(Platform.describe(AbstractMap.SimpleImmutableEntry.class))
+        ? Platform.describe(JobEntry.class)
+        : made(type);
   }
 
   static List<ClassDesc> operands(InvokeInstruction call, Class<?> owner) {
@@ -194,10 +200,14 @@ final class PlatformCall {
   }
 
   /** Two ints after an array or a text pick a part of it: as from and to, or offset and length. */
+  static boolean picksPart(List<ClassDesc> operands, int operand) {
+    return operand + 2 < operands.size()
+        && !operands.get(operand).isPrimitive()
+        && operands.subList(operand + 1, operand + 3).equals(List.of(CD_int, CD_int));
+  }
+
   private boolean loadLengthOfPart(int operand) {
-    if (operand + 2 >= operands.size()
-        || operands.get(operand).isPrimitive()
-        || !operands.subList(operand + 1, operand + 3).equals(List.of(CD_int, CD_int))) {
+    if (!picksPart(operands, operand)) {
       return false;
     }
     load(operand + 2);
@@ -240,8 +250,14 @@ final class PlatformCall {
       loadAsArray();
       return;
     }
-    for (int i = 0; i < operands.size(); i++) {
+    int kept = operands.size() - (rule.has("hint") ? 1 : 0);
+    for (int i = 0; i < kept; i++) {
       load(i);
+    }
+    if (rule.has("hint")) {
+      type = type.dropParameterTypes(type.parameterCount() - 1, type.parameterCount());
+    } else if (rule.has("false")) {
+      code.pop().iconst_0();
     }
     if (rule.has("root")) {
       addArgument(Locale.class, "ROOT", Locale.class);
@@ -268,7 +284,7 @@ final class PlatformCall {
     if (rule.has("composes")) {
       code.dup();
       loadAsArray();
-      Support.call(code, Statics.class, "composed");
+      Support.call(code, Initialising.class, "composed");
     }
   }
 

@@ -27,6 +27,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -38,9 +39,6 @@ import java.util.regex.Pattern;
  * the step that gets there.
  */
 final class Reach {
-  static final String STATIC_WRITE_ADVICE =
-      ": static fields are constants in a job; pass state between tasks as values";
-
   private static final int MAX_REPORTED = 10;
   private static final int MAX_CLASSES = 10_000;
   private static final Pattern CLASS_IN_SIGNATURE = Pattern.compile("(?<=L)[^;<]+");
@@ -52,13 +50,14 @@ final class Reach {
   private final Set<JobClass.Method> reached = new HashSet<>();
   private final Deque<JobClass> newClasses = new ArrayDeque<>();
   private final Deque<JobClass.Method> newMethods = new ArrayDeque<>();
-  private final Deque<JobClass.Method> initialisers = new ArrayDeque<>();
   private final Set<String> calledVirtually = new HashSet<>();
   private final Map<String, List<JobClass.Method>> notYetCalled = new HashMap<>();
   private final Set<JobClass.Method> calledFromOutside = new HashSet<>();
   private final Set<String> writtenFields = new HashSet<>();
   private final Set<String> complaints = new LinkedHashSet<>();
-  private boolean onlyInitialisersLeft;
+
+  /** Whether code writes the one field that a job's list inherits. */
+  boolean writesModCount;
 
   Reach(JobClasses classes, Checker checker) throws Refusal {
     this.classes = classes;
@@ -68,19 +67,20 @@ final class Reach {
       throw new Refusal(problem);
     }
     mention(classes.mainClass());
-    while (!newClasses.isEmpty() || !newMethods.isEmpty() || !initialisers.isEmpty()) {
+    while (!newClasses.isEmpty() || !newMethods.isEmpty()) {
       if (!newClasses.isEmpty()) {
         visit(newClasses.remove());
-      } else if (!newMethods.isEmpty()) {
-        visit(newMethods.remove());
       } else {
-        onlyInitialisersLeft = true;
-        reach(initialisers.remove());
+        visit(newMethods.remove());
       }
     }
     if (!complaints.isEmpty()) {
       throw new Refusal(String.join("\n", complaints.stream().limit(MAX_REPORTED).toList()));
     }
+  }
+
+  JobClass main() {
+    return Objects.requireNonNull(present.get(classes.mainClass()));
   }
 
   /** In name order. */
@@ -119,7 +119,7 @@ final class Reach {
     for (JobClass.Method method : type.methods.values()) {
       if (method.name.equals("<clinit>")) {
         if (!checker.isUninitialised(type)) {
-          initialisers.add(method);
+          reach(method);
         }
       } else if (isCalledByReflection(method)
           || (method.isVirtual() && calledVirtually.contains(method.signature()))) {
@@ -139,12 +139,16 @@ final class Reach {
             .filter(supertype -> !supertype.is(AccessFlag.INTERFACE))
             .map(supertype -> supertype.methods.get(declared.signature()))
             .anyMatch(method -> method != null && method.isVirtual());
-    if (overridden || Checker.isHashOrText(declared.name, declared.type)) {
+    if (overridden
+        || type.is(AccessFlag.INTERFACE)
+        || Checker.isHashOrText(declared.name, declared.type)) {
       return;
     }
+    boolean ownDefault = hasOwnDefault(type, declared.signature());
     boolean inheritsCode =
         classes.ancestry(type).platform().stream()
             .flatMap(supertype -> Platform.methods(supertype, declared.name, declared.type))
+            .filter(method -> !ownDefault || !method.getDeclaringClass().isInterface())
             .anyMatch(method -> !method.accessFlags().contains(AccessFlag.ABSTRACT));
     Rule rule = AllowList.forMethod(outside, declared.name, declared.type);
     if (inheritsCode && (rule.advice() != null || !rule.leavesCallUnchanged())) {
@@ -156,6 +160,22 @@ final class Reach {
               + declared.owner.displayName()
               + ": override it, or rename the interface's method");
     }
+  }
+
+  /** Whether one of the job's interfaces has a default that none below it declares again. */
+  private boolean hasOwnDefault(JobClass type, String signature) {
+    List<JobClass.Method> declared =
+        classes.ancestry(type).own().stream()
+            .filter(supertype -> supertype.is(AccessFlag.INTERFACE))
+            .map(supertype -> supertype.methods.get(signature))
+            .filter(method -> method != null && method.isVirtual())
+            .toList();
+    return declared.stream()
+        .filter(method -> !method.is(AccessFlag.ABSTRACT))
+        .anyMatch(method ->
+            declared.stream()
+                .allMatch(
+                    other -> other == method || !classes.isSubtype(other.owner, method.owner)));
   }
 
   private boolean isCalledByReflection(JobClass.Method method) {
@@ -230,11 +250,10 @@ final class Reach {
       if (call.opcode() != Opcode.INVOKESTATIC && calledVirtually.add(signature)) {
         notYetCalled.getOrDefault(signature, List.of()).forEach(this::reach);
       }
+    } else if (use instanceof Checker.PlatformField && instruction.opcode() == Opcode.PUTFIELD) {
+      writesModCount = true;
     } else if (use instanceof Checker.OwnField(JobClass.Field field)) {
       mention(((FieldInstruction) instruction).owner().asInternalName());
-      if (instruction.opcode() == Opcode.PUTSTATIC && !onlyInitialisersLeft) {
-        complain(method, line, "writes " + field.id() + STATIC_WRITE_ADVICE);
-      }
       if (instruction.opcode() == Opcode.PUTFIELD
           && !field.is(AccessFlag.FINAL)
           && !method.operands().writesOwnFieldInConstructor(at)) {

@@ -1,5 +1,10 @@
 package quarry.runtime.sandbox;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
 import java.io.PrintStream;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -7,6 +12,7 @@ import java.math.MathContext;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.Charset;
+import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,13 +30,19 @@ import java.util.LinkedList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.PriorityQueue;
-import java.util.SequencedMap;
-import java.util.SequencedSet;
+import java.util.Random;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.Stack;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.Vector;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -42,6 +54,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings({"unchecked", "JdkObsolete", "ReferenceEquality", "UnnecessaryStringBuilder"})
 final class StaticCopier {
   private static final int COPY_FUEL = 200;
+  private static final int SERIALISING_FUEL = 100_000;
   private static final Class<?> ARRAY_AS_LIST = Arrays.asList().getClass();
   private static final Class<?> READ_ONLY_BUFFER =
       ByteBuffer.allocate(0).asReadOnlyBuffer().getClass();
@@ -62,6 +75,8 @@ final class StaticCopier {
           blank(ArrayDeque.class, _ -> new ArrayDeque<>()),
           blank(LinkedHashSet.class, _ -> new LinkedHashSet<>()),
           blank(LinkedHashMap.class, _ -> new LinkedHashMap<>()),
+          blank(HashTables.OfElements.class, _ -> new HashTables.OfElements<>()),
+          blank(HashTables.OfKeys.class, _ -> new HashTables.OfKeys<>()),
           blank(TreeSet.class, _ -> new TreeSet<>()),
           blank(TreeMap.class, _ -> new TreeMap<>()),
           blank(PriorityQueue.class, _ -> new PriorityQueue<>()),
@@ -69,9 +84,13 @@ final class StaticCopier {
           blank(ARRAY_AS_LIST, list -> Arrays.asList(new Object[((List<?>) list).size()])),
           blank(BitSet.class, bits -> ((BitSet) bits).clone()),
           blank(StringBuilder.class, text -> new StringBuilder((StringBuilder) text)),
+          blank(AtomicBoolean.class, flag -> new AtomicBoolean(((AtomicBoolean) flag).get())),
           blank(AtomicInteger.class, n -> new AtomicInteger(((AtomicInteger) n).get())),
           blank(AtomicLong.class, n -> new AtomicLong(((AtomicLong) n).get())),
           blank(AtomicReference.class, _ -> new AtomicReference<>()),
+          blank(Vector.class, _ -> new Vector<>()),
+          blank(Stack.class, _ -> new Stack<>()),
+          blank(Random.class, StaticCopier::twin),
           blank(READ_ONLY_BUFFER, StaticCopier::duplicate),
           blank(PrintStream.class, _ -> Meter.current().out()));
 
@@ -130,12 +149,22 @@ final class StaticCopier {
       return ((List<?>) original).stream().map(element -> copy(element, copies)).toList();
     }
     Object[] viewed = composedParts.get(original);
-    return viewed == null ? copyMutableJdk(original, copies) : viewOf(copy(viewed[0], copies));
+    return viewed == null
+        ? copyMutableJdk(original, copies)
+        : viewLike(original, copy(viewed[0], copies));
   }
 
   private Object copyMutableJdk(Object original, IdentityHashMap<Object, Object> copies) {
     if (original instanceof EnumSet<?> set) {
       return set.clone();
+    } else if (original instanceof MessageDigest digest) {
+      return twin(digest);
+    } else if (original instanceof ByteBuffer from && from.hasArray()) {
+      return ByteBuffer.wrap((byte[]) copy(from.array(), copies))
+          .slice(from.arrayOffset(), from.capacity())
+          .limit(from.limit())
+          .position(from.position())
+          .order(from.order());
     }
     var order = (Comparator<Object>) copy(comparatorOf(original), copies);
     Object copy =
@@ -186,17 +215,20 @@ final class StaticCopier {
   }
 
   static boolean isMutableJdk(Object object) {
-    return object instanceof EnumSet || BLANKS.containsKey(object.getClass());
+    return object instanceof EnumSet
+        || object instanceof MessageDigest
+        || (object instanceof ByteBuffer buffer && buffer.hasArray())
+        || BLANKS.containsKey(object.getClass());
   }
 
-  /** Whether {@link #viewOf} makes a read-only view that can stand in for this one. */
+  /** Whether {@link #viewLike} makes a read-only view that can stand in for this one. */
   static boolean isCopiableView(Object view) {
     return view.getClass().getName().startsWith("java.util.Collections$Unmodifiable")
-        && (view instanceof List || view instanceof Set || view instanceof Map)
-        && !(view instanceof SequencedSet || view instanceof SequencedMap);
+        && (view instanceof Collection || view instanceof Map);
   }
 
   /** The references that an {@link #isMutableJdk} object holds. */
+  @SuppressWarnings("ByteBufferBackingArray") // The whole array is meant.
   static List<@Nullable Object> contents(Object object) {
     List<@Nullable Object> contents = new ArrayList<>();
     contents.add(comparatorOf(object));
@@ -207,20 +239,68 @@ final class StaticCopier {
         contents.addAll(map.values());
       }
       case AtomicReference<?> reference -> contents.add(reference.get());
+      case ByteBuffer buffer when buffer.hasArray() -> contents.add(buffer.array());
       default -> {}
     }
     return contents;
+  }
+
+  /** What an {@link #isMutableJdk} object holds besides its {@link #contents}. */
+  static @Nullable Object stateOf(Object object) {
+    return switch (object) {
+      case BitSet bits -> bits;
+      case StringBuilder _, Number _, AtomicBoolean _ -> object.toString();
+      case ByteBuffer buffer -> List.of(buffer.position(), buffer.limit(), buffer.order());
+      case Random random -> serialised(random);
+      case MessageDigest digest -> twin(digest).digest();
+      default -> null;
+    };
+  }
+
+  private static MessageDigest twin(MessageDigest digest) {
+    try {
+      return (MessageDigest) digest.clone();
+    } catch (CloneNotSupportedException e) {
+      throw new InternalError(e);
+    }
+  }
+
+  /** Serialising is the only way to a generator's state. */
+  @SuppressWarnings("BanSerializableRead") // The bytes are those of the JDK's own Random.
+  private static Object twin(Object random) {
+    Meter.current().charge(SERIALISING_FUEL);
+    try (var in = new ObjectInputStream(new ByteArrayInputStream(serialised(random)))) {
+      return in.readObject();
+    } catch (IOException | ClassNotFoundException e) {
+      throw new InternalError(e);
+    }
+  }
+
+  private static byte[] serialised(Object random) {
+    var bytes = new ByteArrayOutputStream();
+    try (var out = new ObjectOutputStream(bytes)) {
+      out.writeObject(random);
+    } catch (IOException e) {
+      throw new InternalError(e);
+    }
+    return bytes.toByteArray();
   }
 
   private static Object duplicate(Object buffer) {
     return ((ByteBuffer) buffer).duplicate().order(((ByteBuffer) buffer).order());
   }
 
-  private static Object viewOf(@Nullable Object viewed) {
-    return switch (viewed) {
-      case List<?> list -> Collections.unmodifiableList(list);
-      case Set<?> set -> Collections.unmodifiableSet(set);
-      case null, default -> Collections.unmodifiableMap((Map<?, ?>) viewed);
+  private static Object viewLike(Object view, @Nullable Object viewed) {
+    return switch (view) {
+      case List<?> _ -> Collections.unmodifiableList((List<?>) viewed);
+      case NavigableSet<?> _ -> Collections.unmodifiableNavigableSet((NavigableSet<?>) viewed);
+      case SortedSet<?> _ -> Collections.unmodifiableSortedSet((SortedSet<?>) viewed);
+      case Set<?> _ -> Collections.unmodifiableSet((Set<?>) viewed);
+      case Collection<?> _ -> Collections.unmodifiableCollection((Collection<?>) viewed);
+      case NavigableMap<?, ?> _ ->
+          Collections.unmodifiableNavigableMap((NavigableMap<?, ?>) viewed);
+      case SortedMap<?, ?> _ -> Collections.unmodifiableSortedMap((SortedMap<?, ?>) viewed);
+      default -> Collections.unmodifiableMap((Map<?, ?>) viewed);
     };
   }
 

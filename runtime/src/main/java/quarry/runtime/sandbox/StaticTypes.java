@@ -31,16 +31,17 @@ final class StaticTypes {
   }
 
   /** Whether a value of this type may hold anything but arrays and immutable objects. */
-  boolean mayBeMutable(ClassDesc type) {
+  static boolean mayBeMutable(ClassDesc type, JobClasses classes) {
     return type.isArray()
-        ? mayBeMutable(type.componentType())
+        ? mayBeMutable(type.componentType(), classes)
         : !(type.isPrimitive()
             || IMMUTABLE.contains(type.descriptorString())
+            || Conversions.isBox(type)
             || classes.isEnum(type));
   }
 
   private void addTablesIn(ClassDesc type) {
-    if (mayBeMutable(type)) {
+    if (mayBeMutable(type, classes)) {
       tableKinds.addAll(EnumSet.allOf(TypeKind.class));
     }
     for (ClassDesc array = type; array.isArray(); array = array.componentType()) {

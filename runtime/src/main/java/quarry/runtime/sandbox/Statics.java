@@ -1,131 +1,161 @@
 package quarry.runtime.sandbox;
 
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.Deque;
-import java.util.IdentityHashMap;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import quarry.runtime.sandbox.StaticPlan.Discipline;
+import quarry.runtime.sandbox.StaticPlan.Slot;
 
 /**
- * Keeps a job's static fields from carrying state between steps. A field that holds only arrays and
- * immutable objects is shared, and its arrays are frozen. For any other, a step gets its own copy.
+ * Keeps a job's static fields from carrying state between tasks. The real fields never change after
+ * the initialisers. What is immutable is shared, with its arrays frozen; of anything else a task
+ * gets its {@link OwnStatics own version}.
  */
 public final class Statics {
-  private static final Pattern COMPOSITE_CLASS =
-      Pattern.compile(
-          "java\\.util\\.(KeyValueHolder|Comparators.*|stream\\.Collectors.*|Collections.(Unmodifiable\\w+|Reverse\\w+))");
+  /** How an instruction reads a field: for any purpose. */
+  static final int READS = 0;
 
-  /** What a step gets when it reads a static field that holds something mutable. */
-  enum Treatment {
-    COPY,
-    /** A collection of immutable things: lookups in it need no copy. */
-    COPY_UNLESS_LOOKING_UP,
-    UNUSABLE
-  }
+  /** Only to call methods that neither change a collection nor hand out a way to. */
+  static final int LOOKS_UP = 1;
 
-  /** {@code culprit} is the class that makes an unusable value so. */
-  record Mutable(Treatment treatment, String culprit) {}
+  /** To clear or fill what it holds. */
+  static final int SETS = 2;
 
-  /** What is noted while the initialisers run. */
-  static final class Initialising {
-    /** The classes whose initialisers have begun and not ended, innermost first. */
-    final Deque<String> running = new ArrayDeque<>();
+  /** To see whether it has been set. */
+  static final int TESTS = 3;
 
-    /** What the JDK's comparators, views and the like were made from, which they do not tell. */
-    final IdentityHashMap<Object, Object[]> parts = new IdentityHashMap<>();
-  }
+  /**
+   * What the survey found, by slot.
+   *
+   * @param copied the values of slots that are not shared, by identity
+   * @param unusable the class that keeps such a value from being copied
+   * @param flat collections of shared things, in which lookups need no copy
+   * @param entangled those that hold something mutable which another holds too
+   */
+  record Survey(
+      Set<Object> copied,
+      Map<Object, String> unusable,
+      BitSet holdsCopied,
+      BitSet flat,
+      BitSet entangled) {}
 
   final @Nullable Initialising initialising;
   final FrozenArrays tables;
-  private final IdentityHashMap<Object, Mutable> mutable;
-  private final StaticCopier copier;
+  final List<Slot> slots;
+  final Survey survey;
+  final StaticCopier copier;
+  final StaticChanges changes;
+
+  private final boolean[] shared;
+  private final boolean[] flat;
+  private final boolean[] mustBeSet;
 
   /** For the initialisers, which may write anything. */
-  Statics(Initialising initialising) {
+  Statics(Initialising initialising, List<Slot> slots) {
+    this(
+        initialising,
+        slots,
+        new FrozenArrays(List.of()),
+        new Survey(Set.of(), Map.of(), new BitSet(), new BitSet(), new BitSet()),
+        new StaticCopier(Set.of(), Map.of()),
+        new StaticChanges(Set.of(), Map.of()));
+  }
+
+  Statics(
+      @Nullable Initialising initialising,
+      List<Slot> slots,
+      FrozenArrays tables,
+      Survey survey,
+      StaticCopier copier,
+      StaticChanges changes) {
     this.initialising = initialising;
-    this.tables = new FrozenArrays(List.of());
-    this.mutable = new IdentityHashMap<>();
-    this.copier = new StaticCopier(Set.of(), Map.of());
-  }
-
-  Statics(FrozenArrays tables, IdentityHashMap<Object, Mutable> mutable, StaticCopier copier) {
-    this.initialising = null;
+    this.slots = slots;
     this.tables = tables;
-    this.mutable = mutable;
+    this.survey = survey;
     this.copier = copier;
+    this.changes = changes;
+    shared = new boolean[slots.size()];
+    flat = new boolean[slots.size()];
+    mustBeSet = new boolean[slots.size()];
+    for (Slot slot : slots) {
+      int i = slot.index();
+      shared[i] = initialising != null || !(slot.isAssigned() || survey.holdsCopied().get(i));
+      flat[i] = survey.flat().get(i);
+      mustBeSet[i] = initialising == null && slot.discipline() == Discipline.SET_FIRST;
+    }
   }
 
-  /** For rewritten code: the running step's version of what a static field holds. */
-  public static @Nullable Object own(@Nullable Object value) {
+  /** For rewritten code: the running task's version of what the real field holds. */
+  public static @Nullable Object object(@Nullable Object real, int slot, int mode) {
     Meter meter = Meter.current();
-    return meter.statics.mutable.isEmpty() ? value : meter.statics.versionFor(meter, value, false);
+    Statics statics = meter.statics;
+    if (statics.shared[slot]) {
+      return real;
+    }
+    OwnStatics own = meter.own;
+    if (own != null && own.isSet[slot]) {
+      return own.objects[slot];
+    } else if (mode == LOOKS_UP && statics.flat[slot]) {
+      return own == null ? real : own.copyIfAny(real);
+    }
+    statics.readingUnset(meter, slot, mode);
+    boolean settles = !statics.mustBeSet[slot] || mode == SETS || statics.isFirstUser(meter, slot);
+    return own(meter).take(real, statics.slots.get(slot), settles);
   }
 
-  /** For rewritten code: like {@link #own}, when the value is only the receiver of a lookup. */
-  public static @Nullable Object ownForLookup(@Nullable Object value) {
+  /** For rewritten code: the same for the bits of a primitive field. */
+  public static long number(long real, int slot, int mode) {
     Meter meter = Meter.current();
-    return meter.statics.mutable.isEmpty() ? value : meter.statics.versionFor(meter, value, true);
-  }
-
-  /** For rewritten code: a JDK method made {@code result}, which holds on to {@code parts}. */
-  public static void composed(Object result, Object[] parts) {
-    Initialising notes = Meter.current().statics.initialising;
-    if (notes != null && isCompositeOf(result, parts)) {
-      notes.parts.putIfAbsent(result, parts);
+    OwnStatics own = meter.own;
+    if (own != null && own.isSet[slot]) {
+      return own.numbers[slot];
     }
+    meter.statics.readingUnset(meter, slot, mode);
+    return real;
   }
 
-  /** A factory may hand back its argument, and a job's override of one may return anything. */
-  @SuppressWarnings("ReferenceEquality")
-  private static boolean isCompositeOf(Object result, Object[] parts) {
-    return result != null
-        && Arrays.stream(parts).noneMatch(part -> part == result)
-        && (result.getClass().isHidden()
-            || COMPOSITE_CLASS.matcher(result.getClass().getName()).matches());
+  /** For rewritten code: a task assigns to a static field. */
+  public static void setObject(@Nullable Object value, @Nullable Object real, int slot) {
+    own(Meter.current()).assign(slot, value, real);
   }
 
-  /** For rewritten code: a class's initialiser begins. */
-  public static void initialiserBegins(String className) {
-    Guards.onlyWhileInitialising(className + " could not be initialised");
-    Initialising notes = Meter.current().statics.initialising;
-    if (notes != null) {
-      notes.running.push(className);
-    }
+  /** For rewritten code: the same for the bits of a primitive field. */
+  public static void setNumber(long value, long real, int slot) {
+    own(Meter.current()).assign(slot, value, real);
   }
 
-  /** For rewritten code: the innermost initialiser ends well. */
-  public static void initialiserEnds() {
-    Initialising notes = Meter.current().statics.initialising;
-    if (notes != null) {
-      notes.running.pop();
-    }
+  /** For rewritten code: whether an assignment goes to the real field. */
+  public static boolean isInitialising() {
+    return Meter.current().statics.initialising != null;
   }
 
   static boolean isFrozen(Object array) {
     return Meter.current().statics.tables.contains(array, Costs.arrayLength(array));
   }
 
-  private @Nullable Object versionFor(Meter meter, @Nullable Object value, boolean lookingUp) {
-    Mutable found = value == null ? null : mutable.get(value);
-    if (found == null) {
-      return value;
+  /** Whether plain Java would show this task the field as the initialisers left it. */
+  boolean isFirstUser(Meter meter, int slot) {
+    return meter.isFirstTask && !slots.get(slot).precedesRoot();
+  }
+
+  private void readingUnset(Meter meter, int slot, int mode) {
+    if (mustBeSet[slot] && mode < SETS && !isFirstUser(meter, slot)) {
+      throw Guards.forbiddenHere(
+          "reads "
+              + slots.get(slot).field().id()
+              + " before this task has set it, as "
+              + slots.get(slot).changedAt()
+              + " does"
+              + OwnStatics.ADVICE);
     }
-    if (found.treatment() == Treatment.UNUSABLE) {
-      throw Guards.forbidden(
-          "a step reads a static field that holds a "
-              + found.culprit()
-              + ", which could carry state between steps; create it inside the task instead");
+  }
+
+  private static OwnStatics own(Meter meter) {
+    if (meter.own == null) {
+      meter.own = new OwnStatics(meter);
     }
-    if (lookingUp && found.treatment() == Treatment.COPY_UNLESS_LOOKING_UP) {
-      return meter.copies == null ? value : meter.copies.getOrDefault(value, value);
-    }
-    if (meter.copies == null) {
-      meter.copies = new IdentityHashMap<>();
-    }
-    return copier.copy(value, meter.copies);
+    return meter.own;
   }
 }

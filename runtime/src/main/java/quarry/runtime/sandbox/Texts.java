@@ -21,6 +21,7 @@ import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.StringJoiner;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,6 +36,9 @@ public final class Texts {
   private static final int FORMAT_FUEL = 5_000;
   private static final Pattern SPECIFIER =
       Pattern.compile("%(?:\\d+\\$)?[-#+ 0,(<]*+(\\d*+)(?:\\.(\\d++))?([a-zA-Z%])");
+
+  private static final Pattern STANDARD_CHARSET =
+      Pattern.compile("(?i)UTF-?8|US-ASCII|ISO-8859-1|UTF-(16|32)(BE|LE)?");
 
   /** Hands a format argument's text and hash code to the JDK only if it asks for them. */
   private record Shown(Object value) {
@@ -105,7 +109,7 @@ public final class Texts {
     return switch (object) {
       case CharSequence _, Number _, StringJoiner _, BitSet _, MathContext _ -> true;
       case OptionalInt _, OptionalLong _, OptionalDouble _, Pattern _, Charset _ -> true;
-      case Locale _, ByteOrder _, Buffer _, HexFormat _, Matcher _ -> true;
+      case Locale _, AtomicBoolean _, ByteOrder _, Buffer _, HexFormat _, Matcher _ -> true;
       default -> false;
     };
   }
@@ -197,6 +201,14 @@ public final class Texts {
       throw Guards.forbidden("%t formats depend on the time zone; format the numbers yourself");
     }
     return specifier.group().equals("%n") ? "\n" : Matcher.quoteReplacement(specifier.group());
+  }
+
+  /** Only those that every JDK has. */
+  public static Charset charset(String name) {
+    if (!STANDARD_CHARSET.matcher(name).matches()) {
+      throw Guards.forbiddenHere("asks for the charset " + name + "; use StandardCharsets.UTF_8");
+    }
+    return Charset.forName(name);
   }
 
   public static String lineSeparator() {

@@ -1,16 +1,20 @@
 package quarry.runtime.sandbox;
 
 import java.util.Collections;
-import java.util.Objects;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What jobs can learn from exceptions. Only those that a job made itself have a message, because
- * compiled code leaves out the JVM's messages, and the JDK's may hold identity hashes.
+ * What jobs can learn from exceptions. The message of one that the JVM or the JDK made is kept
+ * unless it shows an address or the rewritten code. That needs {@link #JVM_FLAG}.
  */
 public final class Thrown {
+  /** Without it, compiled code leaves out the messages that the interpreter gives. */
+  static final String JVM_FLAG = "-XX:-OmitStackTraceInFastThrow";
+
+  private static final Pattern ADDRESS = Pattern.compile("@\\p{XDigit}|/0x");
   private static final int CONSTRUCTION_FUEL = 5_000;
   private static final Set<Throwable> AUTHORED =
       Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
@@ -28,11 +32,11 @@ public final class Thrown {
   }
 
   public static @Nullable String getMessage(Throwable thrown) {
-    return hasMessage(thrown) ? thrown.getMessage() : null;
+    return isAuthored(thrown) ? thrown.getMessage() : repeatableMessage(thrown);
   }
 
   public static @Nullable String getLocalizedMessage(Throwable thrown) {
-    return hasMessage(thrown) ? thrown.getLocalizedMessage() : null;
+    return isAuthored(thrown) ? thrown.getLocalizedMessage() : repeatableMessage(thrown);
   }
 
   /** The message for an exception that is made from its cause alone. */
@@ -63,7 +67,21 @@ public final class Thrown {
     return object;
   }
 
-  private static boolean hasMessage(Throwable thrown) {
-    return isAuthored(Objects.requireNonNull(thrown)) || thrown instanceof NumberFormatException;
+  private static @Nullable String repeatableMessage(Throwable thrown) {
+    String message = thrown instanceof NullPointerException ? null : thrown.getMessage();
+    if (message == null || thrown instanceof NumberFormatException) {
+      return message;
+    } else if (thrown instanceof ClassCastException) {
+      // The rest names class loaders.
+      message = message.split(" \\(", 2)[0];
+    }
+    // The JDK formats some with the host's digits and line separator.
+    var portable = new StringBuilder();
+    message
+        .replace(System.lineSeparator(), "\n")
+        .chars()
+        .forEach(
+            c -> portable.append((char) (Character.isDigit(c) ? '0' + Character.digit(c, 10) : c)));
+    return ADDRESS.matcher(portable).find() ? null : portable.toString();
   }
 }

@@ -91,10 +91,10 @@ class EngineTest {
   }
 
   @Test
-  void aMessageThatTheJvmMadeIsLeftOut() throws Exception {
+  void aMessageThatTheJvmMadeIsKept() throws Exception {
     Failure failure = run("divide", 0).getFailure();
     assertThat(failure.getKind()).isEqualTo("java.lang.ArithmeticException");
-    assertThat(failure.getMessage()).isEmpty();
+    assertThat(failure.getMessage()).isEqualTo("/ by zero");
   }
 
   @Test

@@ -84,10 +84,25 @@ final class Jobs {
         () -> step(code, Meter.install(code, Jobs::outOfFuel, _ -> {}), name, fuel));
   }
 
+  /** As one of many tasks, where {@link #run} is the job's only one. */
+  static Run runAmongOthers(JobCode code, String name, long fuel) {
+    return onStepThread(() -> {
+      Meter meter = Meter.install(code, Jobs::outOfFuel, _ -> {});
+      meter.begin(fuel);
+      return finish(code, meter, name);
+    });
+  }
+
   static Run step(JobCode code, Meter meter, String name, long fuel) {
     meter.begin(fuel);
+    meter.markFirstTask();
+    return finish(code, meter, name);
+  }
+
+  private static Run finish(JobCode code, Meter meter, String name) {
     try {
       Object value = instantiate(code.mainClass()).apply(name);
+      meter.endTask(false);
       meter.throwIfStopped();
       return new Run(String.valueOf(value), meter.used());
     } catch (StepStopped e) {
@@ -187,8 +202,12 @@ final class Jobs {
   }
 
   static byte[] jar(Map<String, byte[]> classes) {
+    return jar(classes, "Job");
+  }
+
+  static byte[] jar(Map<String, byte[]> classes, String mainClass) {
     Map<String, byte[]> entries = new TreeMap<>();
-    entries.put("META-INF/MANIFEST.MF", "Main-Class: Job\n".getBytes(UTF_8));
+    entries.put("META-INF/MANIFEST.MF", ("Main-Class: " + mainClass + "\n").getBytes(UTF_8));
     classes.forEach((name, bytes) -> entries.put(name + ".class", bytes));
     return zip(entries);
   }

@@ -60,7 +60,7 @@ class LimitsTest {
       CALL_DEPTH class Echo extends RuntimeException { public Throwable fillInStackTrace() { return new Echo(); } } return new Echo();
       FORBIDDEN for (int[] table : List.of(new int[2], PAIR_C)) for (int i = 0; i < 2; i++) table[i] = 0; return 0;
       FORBIDDEN TABLE[0]++; return 0;
-      FORBIDDEN try { int[] row = GRID[1]; row[0] = 1; } finally { return "outlived"; }
+      FORBIDDEN try { int[] row = Optional.of(GRID).get()[1]; row[0] = 1; } finally { return "outlived"; }
       FORBIDDEN int[] a = new int[3]; if (!name.isEmpty()) a = TABLE; a[1] = 5; return 0;
       FORBIDDEN int[] a = TABLE; for (int i = 0; i < a.length; i++) a[i] = 0; return 0;
       FORBIDDEN int[] a = TABLE; for (int i = 2; i <= 2; i++) a[i] += 1; return 0;
@@ -119,8 +119,8 @@ class LimitsTest {
         case "spin": System.out.print("started"); try { for (;;) {} } finally { return "outlived"; }
         case "count": System.out.print("started"); for (;;) sumTo(Integer.MAX_VALUE);
         case "equals": System.out.print("started"); return tower(80).equals(tower(80));
-        case "views": Arrays.asList(WORDS).set(0, "x"); return 0;
-        case "buffers": return java.nio.ByteBuffer.wrap(ROWS.get(0)).put((byte) 1);
+        case "views": Arrays.asList(Optional.of(WORDS).get()).set(0, "x"); return 0;
+        case "buffers": return java.nio.ByteBuffer.wrap(Optional.of(ROWS).get().get(0)).put((byte) 1);
         default: return Arrays.toString(TABLE) + Arrays.toString(ROWS.get(0)) + WORDS[0]; }
         """);
     code = Jobs.load(cases.toString(), MEMBERS);
@@ -129,7 +129,7 @@ class LimitsTest {
   @ParameterizedTest
   @FieldSource("RUNAWAYS")
   void aRunawayStepStopsAndLeavesNothingBehind(String runaway) {
-    assertThat(Jobs.run(code, "" + RUNAWAYS.indexOf(runaway), FUEL).text())
+    assertThat(Jobs.runAmongOthers(code, "" + RUNAWAYS.indexOf(runaway), FUEL).text())
         .startsWith(runaway.split(" ", 2)[0] + ": ");
     assertThat(Jobs.run(code, "tables").text()).isEqualTo("[3, 2, 1][0, 0]w");
   }

@@ -3,10 +3,13 @@ package quarry.runtime.sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
+import com.google.common.collect.ImmutableList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import kotlin.collections.CollectionsKt;
 import org.apache.commons.math3.special.Gamma;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
@@ -41,6 +44,16 @@ class OrdinaryJavaTest {
                 assertThat(Jobs.run(code, "reversed bounds").text())
                     .startsWith("org.apache.commons.math3.exception.NumberIsTooLargeException")));
     return tests;
+  }
+
+  @TestFactory
+  List<DynamicTest> collectionLibrariesRunFromTheJobsJar() throws Exception {
+    String source = Jobs.resource("collections.java.txt");
+    Map<String, byte[]> classes = Jobs.compile(source);
+    for (Class<?> library : List.of(ImmutableList.class, IntArrayList.class, CollectionsKt.class)) {
+      classes.putAll(Jobs.libraryOf(library));
+    }
+    return compare(source, Jobs.plain(classes), Jobs.load(Jobs.jar(classes)));
   }
 
   private static List<DynamicTest> compare(

@@ -40,17 +40,16 @@ class RefusalTest {
           return java.time.LocalDate.now(); | LocalDate.now() | time zone
           return Integer.getInteger(name); | getInteger | arguments
           return new IdentityHashMap<>(); | IdentityHashMap | use HashMap
-          return new ArrayList<>() {}.spliterator(); | spliterator() | docs/sandbox.md
+          return new Vector<>().capacity(); | capacity() | docs/sandbox.md
           name.wait(); return 0; | wait() | one thread
           return System.in; | java.lang.System.in | --input
-          return count++; | writes Job.count | pass state between tasks
           return secret(); | native method secret | write it in Java
           return quarry.runtime.sandbox.Meter.current(); | quarry.runtime.sandbox.Meter | not in the job's jar
           return new Thread() {}; | extends java.lang.Thread | Step.all
           """)
   void aRefusalNamesThePlaceTheCallAndWhatToDo(String statement, String call, String advice) {
     assertThatExceptionOfType(Refusal.class)
-        .isThrownBy(() -> Jobs.load(statement, "static int count; static native int secret();"))
+        .isThrownBy(() -> Jobs.load(statement, "static native int secret();"))
         .withMessageStartingWith("Job")
         .withMessageContainingAll("(Job.java:2)", call, advice);
   }
@@ -60,10 +59,10 @@ class RefusalTest {
     assertThatExceptionOfType(Refusal.class)
         .isThrownBy(() ->
             Jobs.load(
-                "Wide wide = new Both(); return wide.spliterator();",
-                "interface Wide { Spliterator<Object> spliterator(); }"
+                "Wide wide = new Both(); return wide.toArray(new Object[0]);",
+                "interface Wide { <T> T[] toArray(T[] into); }"
                     + " static class Both extends ArrayList<Object> implements Wide {}"))
-        .withMessageContaining("inherits java.util.ArrayList.spliterator()");
+        .withMessageContaining("inherits java.util.ArrayList.toArray(Object[])");
   }
 
   @Test
@@ -101,16 +100,6 @@ class RefusalTest {
         Jobs.load("return 0;", "@SuppressWarnings(\"removal\") protected void finalize() {}");
     assertThat(code.mainClass().getDeclaredMethods())
         .noneMatch(m -> m.getName().equals("finalize"));
-  }
-
-  @Test
-  void initialisersRunFirstInNameOrder() throws Exception {
-    JobCode code =
-        Jobs.load(
-            "return Z.AT + \" \" + B.AT;",
-            "static int next; static class Z { static final int AT = next++; }"
-                + " static class B { static final int AT = next++; }");
-    assertThat(Jobs.run(code, "").text()).isEqualTo("1 0");
   }
 
   @ParameterizedTest

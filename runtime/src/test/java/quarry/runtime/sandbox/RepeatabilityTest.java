@@ -58,12 +58,20 @@ class RepeatabilityTest {
           assertions; off
           own equals; true false 1
           state; null 5 5 1 1 1 x 1 {a=[1]}72
-          uncaught; 'java.lang.ArrayIndexOutOfBoundsException: '
+          uncaught; java.lang.ArrayIndexOutOfBoundsException: Index 1 out of bounds for length 1
           """)
   void hostDependentJavaHasOneMeaningInEveryStep(String name, String expected) {
     Jobs.Run first = Jobs.run(code, name);
     assertThat(first.text()).isEqualTo(expected);
     assertThat(Jobs.run(code, name)).isEqualTo(first);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"nan with a payload, keep such bits in a long", "own list of arrays, List.copyOf"})
+  void whatCannotHaveItsPlainValueFailsAtItsLine(String name, String advice) {
+    assertThat(Jobs.run(code, name).text())
+        .startsWith("FORBIDDEN: Job.apply (Job.java:")
+        .contains(advice);
   }
 
   @Test

@@ -1,0 +1,162 @@
+package quarry.runtime.sandbox;
+
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a job's code from top to bottom and into each call, as a person would. That gives the code
+ * that may run, and the likely order. It never enters an initialiser unasked.
+ */
+final class CodeWalk {
+  /** A use that makes the JVM initialise a class. It is {@code certain} if no branch skips it. */
+  record Touch(Site site, int order, boolean certain) {}
+
+  /** The first use of each class, in order. */
+  final Map<JobClass, Touch> touched = new LinkedHashMap<>();
+
+  /** The reads and writes of each field, in order. */
+  final Map<JobClass.Field, List<Site>> accesses = new LinkedHashMap<>();
+
+  private final Reach reach;
+  private final Callees callees;
+  private final boolean wide;
+  private final Map<JobClass.Method, int[]> orders = new HashMap<>();
+  private final Map<JobClass.Method, List<Site>> callers = new HashMap<>();
+  private int count;
+  private int constructed;
+
+  /**
+   * @param wide whether to enter libraries, and all that the JDK or the engine may later call on a
+   *     new object. A narrow walk enters only the lambdas that go straight to the JDK.
+   */
+  CodeWalk(Reach reach, Callees callees, boolean wide) {
+    this.reach = reach;
+    this.callees = callees;
+    this.wide = wide;
+  }
+
+  /** The main class's constructors, and then all that its tasks may run. */
+  static CodeWalk ofTasks(Reach reach, Callees callees) {
+    var walk = new CodeWalk(reach, callees, true);
+    JobClass main = reach.main();
+    List<JobClass.Method> constructors =
+        main.methods.values().stream().filter(method -> method.name.equals("<init>")).toList();
+    constructors.forEach(constructor -> walk.enter(constructor, constructors.size() == 1));
+    walk.constructed = walk.count;
+    List<JobClass.Method> entries = walk.entriesOf(main);
+    entries.stream().filter(m -> m.name.matches("run|solve")).forEach(m -> walk.enter(m, true));
+    entries.forEach(entry -> walk.enter(entry, false));
+    // Initialisers make objects too, but their lambdas mostly fill tables there and then.
+    reach.present().stream()
+        .filter(type -> !type.name.contains(Lambdas.NAME_PART))
+        .forEach(type -> walk.entriesOf(type).forEach(entry -> walk.enter(entry, false)));
+    return walk;
+  }
+
+  boolean covers(JobClass.Method method) {
+    return orders.containsKey(method);
+  }
+
+  /** Whether it may run while the root task is made, which is outside any task. */
+  boolean isInConstruction(Site site) {
+    return orderOf(site) < constructed;
+  }
+
+  int orderOf(Site site) {
+    int[] order = orders.get(site.method());
+    return order == null ? Integer.MAX_VALUE : order[site.at()];
+  }
+
+  List<Site> callersOf(JobClass.Method method) {
+    return callers.getOrDefault(method, List.of());
+  }
+
+  List<Site> accessesOf(JobClass.Field field) {
+    return accesses.getOrDefault(field, List.of());
+  }
+
+  void enter(JobClass.Method method, boolean certain) {
+    if (covers(method) || !reach.isReached(method)) {
+      return;
+    }
+    int[] order = new int[method.code().size()];
+    orders.put(method, order);
+    var flow = new Flow(method.code());
+    int skippedUntil = certain ? 0 : Integer.MAX_VALUE;
+    for (int at = flow.first(); at < order.length; at = flow.following(at)) {
+      var site = new Site(method, at);
+      order[at] = count++;
+      visit(site, at >= skippedUntil);
+      for (int next : flow.successors(at)) {
+        skippedUntil = Math.max(skippedUntil, next);
+      }
+      skippedUntil = site.instruction() instanceof ReturnInstruction ? order.length : skippedUntil;
+    }
+  }
+
+  /** Takes in one instruction, and all that it calls. */
+  void visit(Site site, boolean certain) {
+    Instruction instruction = site.instruction();
+    if (instruction instanceof NewObjectInstruction creation) {
+      JobClass type = reach.classes.find(creation.className().asInternalName());
+      touch(type, site, certain);
+      if (type != null && wide) {
+        entriesOf(type).forEach(entry -> enter(entry, false));
+      }
+    } else if (instruction instanceof FieldInstruction
+        && reach.checker.check(instruction) instanceof Checker.OwnField(JobClass.Field field)) {
+      accesses.computeIfAbsent(field, _ -> new ArrayList<>()).add(site);
+      touch(field.isStatic() ? field.owner() : null, site, certain);
+    } else if (instruction instanceof InvokeInstruction call) {
+      call(call, site, certain);
+    }
+  }
+
+  private void call(InvokeInstruction call, Site site, boolean certain) {
+    List<JobClass.Method> targets = callees.possible(call);
+    for (JobClass.Method target : targets) {
+      touch(call.opcode() == Opcode.INVOKESTATIC ? target.owner : null, site, certain);
+      if (wide || reach.classes.isAuthors(target.owner.name)) {
+        callers.computeIfAbsent(target, _ -> new ArrayList<>()).add(site);
+        enter(target, certain && targets.size() == 1);
+        if (!wide && target.owner.name.contains(Lambdas.NAME_PART) && goesToTheJdk(site)) {
+          entriesOf(target.owner).forEach(entry -> enter(entry, false));
+        }
+      }
+    }
+  }
+
+  private boolean goesToTheJdk(Site lambda) {
+    DataFlow values = lambda.method().values();
+    return values.usersOf(lambda.at()).stream()
+        .anyMatch(user ->
+            values.instruction(user.at()) instanceof InvokeInstruction call
+                && reach.checker.check(call) instanceof Checker.Call
+                && call.typeSymbol().parameterList().stream()
+                    .anyMatch(type -> type.descriptorString().startsWith("Ljava/util/function/")));
+  }
+
+  private List<JobClass.Method> entriesOf(JobClass type) {
+    return reach.classes.ancestry(type).own().stream()
+        .flatMap(supertype -> supertype.methods.values().stream())
+        .filter(reach::isCalledFromOutside)
+        .toList();
+  }
+
+  private void touch(@Nullable JobClass type, Site site, boolean certain) {
+    if (type != null && !touched.containsKey(type)) {
+      touched.put(type, new Touch(site, count++, certain));
+      touch(reach.classes.find(type.superName), site, certain);
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package quarry.runtime.sandbox;
+
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Numbers the values of one method, so that two which are worked out alike get one number. */
+final class Formulas {
+  private final DataFlow values;
+  private final Set<Integer> alike;
+  private final Map<List<?>, Integer> numbers = new HashMap<>();
+  private final Map<Integer, Integer> byOrigin = new HashMap<>();
+
+  /** The origins in {@code alike} count as one value. */
+  Formulas(DataFlow values, Set<Integer> alike) {
+    this.values = values;
+    this.alike = alike;
+  }
+
+  int of(Set<Integer> origins) {
+    List<Integer> each = origins.stream().map(this::of).distinct().sorted().toList();
+    return each.size() == 1 ? each.getFirst() : number(List.of("either", each));
+  }
+
+  int of(int origin) {
+    Integer known = byOrigin.get(origin);
+    if (known != null) {
+      return known;
+    }
+    // This stands for a parameter, and for a value in a loop that depends on itself.
+    int number = number(alike.contains(origin) ? List.of() : List.of("origin", origin));
+    byOrigin.put(origin, number);
+    if (origin >= 0
+        && !alike.contains(origin)
+        && values.instruction(origin).opcode() != Opcode.IINC) {
+      List<Integer> parts = partsOf(origin).stream().map(this::of).toList();
+      number = number(List.of(describe(values.instruction(origin)), parts));
+      byOrigin.put(origin, number);
+    }
+    return number;
+  }
+
+  /** What a value is made from. For a new object, that is the arguments of its constructor. */
+  List<Set<Integer>> partsOf(int origin) {
+    List<Set<Integer>> parts = new ArrayList<>(values.operandsOf(origin));
+    if (origin >= 0 && values.instruction(origin).opcode() == Opcode.NEW) {
+      for (DataFlow.Operand user : values.usersOf(origin)) {
+        if (user.index() == 0
+            && values.instruction(user.at()) instanceof InvokeInstruction call
+            && call.name().equalsString("<init>")) {
+          values.operandsOf(user.at()).stream().skip(1).forEach(parts::add);
+        }
+      }
+    }
+    return parts;
+  }
+
+  private int number(List<?> formula) {
+    return numbers.computeIfAbsent(formula, _ -> numbers.size());
+  }
+
+  private static String describe(Instruction instruction) {
+    return switch (instruction) {
+      case ConstantInstruction constant -> constant.typeKind() + " " + constant.constantValue();
+      case FieldInstruction field ->
+          field.owner().asInternalName() + " " + field.name().stringValue();
+      case InvokeInstruction call ->
+          call.owner().asInternalName()
+              + " "
+              + call.name().stringValue()
+              + call.type().stringValue();
+      default -> instruction.opcode().name();
+    };
+  }
+}

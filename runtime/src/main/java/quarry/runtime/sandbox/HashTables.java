@@ -1,0 +1,70 @@
+package quarry.runtime.sandbox;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a job gets for {@code HashMap} and {@code HashSet}. They keep insertion order, because the
+ * JDK's order can show an address, but do not say so to {@code instanceof} or {@code getClass}.
+ */
+@SuppressWarnings("serial")
+public final class HashTables {
+  /** A job's {@code HashMap}. */
+  public static class OfKeys<K, V> extends LinkedHashMap<K, V> {
+    public OfKeys() {}
+
+    public OfKeys(int capacity) {
+      super(capacity);
+    }
+
+    public OfKeys(Map<? extends K, ? extends V> entries) {
+      super(entries);
+    }
+  }
+
+  /** A job's {@code HashSet}. */
+  public static class OfElements<E> extends LinkedHashSet<E> {
+    public OfElements() {}
+
+    public OfElements(int capacity) {
+      super(capacity);
+    }
+
+    public OfElements(Collection<? extends E> elements) {
+      super(elements);
+    }
+  }
+
+  private HashTables() {}
+
+  @SuppressWarnings("NonApiType") // It stands in for the JDK's method.
+  public static HashMap<?, ?> newHashMap(int entries) {
+    return new OfKeys<>(entries);
+  }
+
+  @SuppressWarnings("NonApiType")
+  public static HashSet<?> newHashSet(int elements) {
+    return new OfElements<>(elements);
+  }
+
+  public static Class<?> getClass(Object object) {
+    Class<?> type = object.getClass();
+    return type == OfKeys.class ? HashMap.class : type == OfElements.class ? HashSet.class : type;
+  }
+
+  /** For rewritten code: precedes a test for one of the types that only the linked tables have. */
+  public static @Nullable Object unlessUnordered(@Nullable Object object) {
+    return object instanceof OfKeys || object instanceof OfElements ? null : object;
+  }
+
+  static boolean isOnlyLinked(@Nullable Class<?> type) {
+    return type != null
+        && ((type.isAssignableFrom(OfKeys.class) && !type.isAssignableFrom(HashMap.class))
+            || (type.isAssignableFrom(OfElements.class) && !type.isAssignableFrom(HashSet.class)));
+  }
+}

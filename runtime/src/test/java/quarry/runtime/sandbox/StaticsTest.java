@@ -1,0 +1,80 @@
+package quarry.runtime.sandbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.runtime.engine.Limits;
+import quarry.runtime.job.JobPackage;
+import quarry.runtime.job.PlainRun;
+import quarry.runtime.job.RefusedJob;
+import quarry.runtime.job.SequentialRun;
+import quarry.runtime.job.TestJobs;
+import quarry.wire.Outcome;
+
+/** Each job gives the value that it has in plain Java, or stops at the line that is marked. */
+class StaticsTest {
+  private static final Pattern JOB = Pattern.compile("^  public record (\\w+)\\(\\)");
+  private static final String MARK = "// stops: ";
+  private static final Limits CUT_EVERYWHERE = new Limits(1, 1, Limits.STANDARD.taskFuel());
+
+  @TempDir static Path jars;
+
+  @TestFactory
+  List<DynamicTest> staticFieldsMeanWhatTheyMeanInPlainJava() {
+    String source = Jobs.resource("statics.java.txt");
+    Map<String, byte[]> classes = Jobs.compile(source);
+    List<DynamicTest> tests = new ArrayList<>();
+    List<String> lines = source.lines().toList();
+    for (int start = 0; start < lines.size(); start++) {
+      Matcher job = JOB.matcher(lines.get(start));
+      if (job.find()) {
+        String name = job.group(1);
+        List<String> expected = new ArrayList<>();
+        for (int at = start; !lines.get(at).equals("  }"); at++) {
+          String[] parts = lines.get(at).split(MARK, 2);
+          if (parts.length == 2) {
+            expected.addAll(List.of("(Job.java:" + (at + 1) + ")", parts[1]));
+          }
+        }
+        tests.add(dynamicTest(name, () -> check(name, classes, expected)));
+      }
+    }
+    assertThat(tests).hasSizeGreaterThan(50);
+    return tests;
+  }
+
+  private static void check(String name, Map<String, byte[]> classes, List<String> complaint)
+      throws Exception {
+    Path jar = Files.write(jars.resolve(name + ".jar"), Jobs.jar(classes, "Job$" + name));
+    String stopped;
+    try {
+      JobPackage job = TestJobs.prepare(jar);
+      Outcome outcome = SequentialRun.run(job, TestJobs.SILENT).outcome();
+      assertThat(SequentialRun.run(job, CUT_EVERYWHERE, TestJobs.SILENT).outcome())
+          .as(name)
+          .isEqualTo(outcome);
+      if (outcome.hasValue()) {
+        assertThat(TestJobs.answerOf(outcome))
+            .as(name)
+            .isEqualTo(PlainRun.of(job, List.of()).run());
+        assertThat(complaint).as(name).isEmpty();
+        return;
+      }
+      stopped = outcome.getFailure().getMessage();
+    } catch (RefusedJob refused) {
+      stopped = refused.getMessage();
+    }
+    assertThat(complaint).as("%s: %s", name, stopped).isNotEmpty();
+    assertThat(stopped).as(name).contains(complaint);
+  }
+}
