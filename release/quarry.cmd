@@ -12,11 +12,10 @@ set "quarry_tuning=-XX:TieredStopAtLevel=1"
 set "quarry_from=-cp"
 set "quarry_class=quarry.cli.Quarry"
 rem These run job code, and -jar also starts the agent that makes hash tables repeatable.
-for %%c in (run replay) do if "%~1"=="%%c" (
-  set "quarry_tuning=-XX:+TieredCompilation"
-  set "quarry_from=-jar"
-  set "quarry_class="
-)
+if "%~1"=="run" set "quarry_from=-jar"
+if "%~1"=="replay" set "quarry_from=-jar"
+if "%quarry_from%"=="-jar" set "quarry_class="
+if "%quarry_from%"=="-jar" set "quarry_tuning=-XX:+TieredCompilation"
 if "%~1"=="peer" set "quarry_tuning=@%quarry_lib%\peer.flags"
 "%quarry_home%\runtime\bin\java.exe" "@%quarry_lib%\java.flags" "%quarry_tuning%" "-XX:SharedArchiveFile=%quarry_lib%\quarry.jsa" "-Djava.library.path=%quarry_lib%" %QUARRY_JAVA_OPTS% %quarry_from% "%quarry_lib%\quarry.jar" %quarry_class% %*
 exit /b %errorlevel%

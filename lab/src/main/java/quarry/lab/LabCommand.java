@@ -21,7 +21,6 @@ import quarry.lab.script.RealScenario;
 import quarry.lab.script.Setup;
 import quarry.sim.history.Report;
 import quarry.sim.scenarios.Scenario;
-import quarry.sim.scenarios.Scenarios;
 import tools.jackson.databind.json.JsonMapper;
 
 /** {@code quarry lab}. It is an extension, so that volunteers are not shipped liars and faults. */
@@ -73,7 +72,7 @@ public final class LabCommand implements Extension {
     output.answer(
         Map.of(
             "run", Stream.of(RealScenario.values()).toList(),
-            "sim", Scenarios.all().stream().map(Scenario::name).toList()),
+            "sim", SimCommand.scenarios().stream().map(Scenario::name).toList()),
         "lab run:\n" + SetupOptions.names() + "\n\nlab sim:\n" + SimCommand.names());
   }
 

@@ -22,6 +22,7 @@ import quarry.lab.script.Script;
 import quarry.lab.script.Setup;
 import quarry.model.Hash;
 import quarry.sim.liars.Lie;
+import quarry.sim.scenarios.Settings;
 
 /** The options that choose a run on real processes. */
 final class SetupOptions {
@@ -86,6 +87,17 @@ final class SetupOptions {
       description = "The liars are one owner's machines, and hold each other's keys.")
   private boolean oneOwner;
 
+  /** With every other option at its default. */
+  static Setup usual(RealScenario scenario, Settings settings) {
+    SetupOptions options = new SetupOptions();
+    options.scenario = scenario.toString();
+    options.peers = settings.peersOr(options.peers);
+    options.seed = settings.seed();
+    options.collusion = settings.collusion();
+    options.tasks = Tasks.WAIT;
+    return options.unchecked();
+  }
+
   RealScenario scenario() {
     return RealScenario.find(scenario)
         .orElseThrow(
@@ -136,8 +148,15 @@ final class SetupOptions {
     Problem.requireRange("--slots", slots, 1, PeerCommand.MAX_SLOTS);
     Problem.requireRange("--leaves", leaves, 1, Integer.MAX_VALUE);
     Problem.requireRange("--leaf-ms", leafMs, 0, 30_000);
-    Duration length = Objects.requireNonNullElse(duration, scenario().usualDuration());
-    Problem.requireRange("--duration, in seconds,", length.toSeconds(), 1, 86_400);
+    Problem.requireRange("--duration, in seconds,", length().toSeconds(), 1, 86_400);
+    return unchecked();
+  }
+
+  private Duration length() {
+    return Objects.requireNonNullElse(duration, scenario().usualDuration());
+  }
+
+  private Setup unchecked() {
     boolean oversubscribed = peers * slots > Runtime.getRuntime().availableProcessors();
     return new Setup(
         scenario,
@@ -145,7 +164,7 @@ final class SetupOptions {
         slots,
         seed,
         collusion,
-        length.toMillis(),
+        length().toMillis(),
         tasks == null ? oversubscribed : tasks == Tasks.WAIT,
         Recipe.tree(shape.name().toLowerCase(Locale.ROOT), leaves, leafMs),
         lie,

@@ -1,7 +1,9 @@
 package quarry.lab;
 
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -11,6 +13,12 @@ import quarry.cli.Output;
 import quarry.cli.Problem;
 import quarry.cli.Table;
 import quarry.core.job.Job;
+import quarry.lab.drills.Drill;
+import quarry.lab.peer.Sites;
+import quarry.lab.peer.Twin;
+import quarry.lab.script.RealScenario;
+import quarry.lab.script.Setup;
+import quarry.sim.history.Report;
 import quarry.sim.scenarios.Scenario;
 import quarry.sim.scenarios.Scenarios;
 import quarry.sim.scenarios.Settings;
@@ -42,16 +50,33 @@ final class SimCommand implements Callable<Integer> {
 
   @Mixin private Output output;
 
+  /** The simulator's own, and each script of real processes that it can play and has no twin of. */
+  static List<Scenario> scenarios() {
+    Stream<Scenario> scripted =
+        Stream.of(RealScenario.values())
+            .filter(it -> Drill.of(it) == null && !it.mustCompute())
+            .filter(it -> Scenarios.find(it.toString()).isEmpty())
+            .map(it -> new Scenario(it.toString(), it.description(), run -> play(it, run)));
+    return Stream.concat(Scenarios.all().stream(), scripted).toList();
+  }
+
+  private static Report play(RealScenario scenario, Settings settings) {
+    Setup setup = SetupOptions.usual(scenario, settings);
+    return new Twin(setup, new Sites(1, List.of())).play(scenario.write(setup));
+  }
+
   static Table names() {
     Table table = new Table();
-    Scenarios.all().forEach(it -> table.row("", it.name(), it.description()));
+    scenarios().forEach(it -> table.row("", it.name(), it.description()));
     return table;
   }
 
   @Override
   public Integer call() {
     Scenario scenario =
-        Scenarios.find(name)
+        scenarios().stream()
+            .filter(it -> it.name().equals(name))
+            .findFirst()
             .orElseThrow(() ->
                 Problem.usage("no simulated scenario is named " + name + "; try:\n" + names()));
     if (peers != 0) {

@@ -50,6 +50,14 @@ class LabTest {
   }
 
   @Test
+  void theSimulatorPlaysRealJobsByTheirStandIns() {
+    JsonNode report = lab(Exit.OK, "sim real-deaths --peers 10");
+    assertThat(report.required("jobs").asInt()).isEqualTo(50);
+    assertThat(report.required("faults_injected").asInt()).isEqualTo(2);
+    assertThat(report.required("slowdown_by_size").propertyNames()).hasSize(3);
+  }
+
+  @Test
   void mistakesAreNamed() {
     assertThat(lab(Exit.USAGE, "run campsu").toString()).contains("campus-baseline");
     assertThat(lab(Exit.USAGE, "sim campsu").toString()).contains("orphans");

@@ -3,6 +3,7 @@ package quarry.lab.clients;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -68,7 +69,36 @@ public final class WaitingJobs implements Jobs {
       Shape shape = Shape.valueOf(recipe.shape().toUpperCase(Locale.ROOT));
       return JobSpec.of(shape, recipe.leaves(), recipe.leafMs());
     }
-    Shape shape = recipe.example().equals("ConnectFour") ? Shape.GAME : Shape.BINARY;
+    List<String> args = recipe.args();
+    return switch (recipe.example()) {
+      case "ConnectFour", "Duel" -> even(Shape.GAME, recipe);
+      case "Funnel" -> split(Shape.SKEWED, recipe, args.get(1)).withDepth(number(args.get(0)));
+      case "Cubature" -> even(Shape.SKEWED, recipe);
+      case "Tune" -> even(Shape.ROUNDS, recipe).withDepth(number(args.get(0)));
+      case "Bootstrap" -> split(Shape.WIDE, recipe, args.get(1));
+      case "Outbreaks" -> heavyTail(recipe);
+      default -> even(Shape.BINARY, recipe);
+    };
+  }
+
+  private static JobSpec even(Shape shape, Recipe recipe) {
     return JobSpec.of(shape, (int) Math.max(1, recipe.nominalMs() / LEAF_MS), LEAF_MS);
+  }
+
+  private static JobSpec split(Shape shape, Recipe recipe, String leaves) {
+    long leafMs = Math.max(1, Math.round((double) recipe.nominalMs() / number(leaves)));
+    return JobSpec.of(shape, number(leaves), (int) leafMs);
+  }
+
+  private static JobSpec heavyTail(Recipe recipe) {
+    int leaves = number(recipe.args().get(0));
+    long most = Long.parseLong(recipe.args().get(2)) / Long.parseLong(recipe.args().get(1));
+    JobSpec unit = JobSpec.of(Shape.WIDE, leaves, 1).withTailUpToMs((int) most);
+    int leastUs = (int) (1e6 * recipe.nominalMs() / leaves / unit.meanLeafUs());
+    return new JobSpec(Shape.WIDE, leaves, unit.depth(), leastUs, (int) (leastUs * most), 0);
+  }
+
+  private static int number(String word) {
+    return Integer.parseInt(word);
   }
 }

@@ -85,11 +85,7 @@ public enum RealScenario {
 
   /** Whether it has jobs for which the simulator has no stand-in. */
   public boolean mustCompute() {
-    return List.of(WITNESS, GAME, SOLUTION, CHAIN, MIXED_JVMS).contains(this) || hasRealJobs();
-  }
-
-  private boolean hasRealJobs() {
-    return List.of(REAL, REAL_CALM, REAL_STEADY, REAL_DEATHS, ALONE).contains(this);
+    return List.of(WITNESS, GAME, SOLUTION, CHAIN, MIXED_JVMS, ALONE).contains(this);
   }
 
   /** Whether its job is the simulator's alone. */
