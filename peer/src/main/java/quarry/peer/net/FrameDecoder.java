@@ -11,6 +11,7 @@ import quarry.wire.Frame;
 
 /** Puts {@link Packets} together again. Throws {@link Malformed} as soon as a limit is broken. */
 final class FrameDecoder {
+  private final Glossary glossary = new Glossary();
   private @Nullable Budget budget;
   private ByteString parts = ByteString.EMPTY;
   private int missingBytes;
@@ -31,7 +32,7 @@ final class FrameDecoder {
   /** The length of the body that follows the header. */
   static int bodyBytes(int header) {
     int length = header & 0xffffff;
-    Malformed.unless(header >>> 24 <= Packets.PART, "a packet is of no known kind");
+    Malformed.unless(header >>> 24 <= Packets.ABRIDGED, "a packet is of no known kind");
     Malformed.unless(length <= Packets.MAX_BODY_BYTES, "a packet is too long");
     return length;
   }
@@ -41,6 +42,10 @@ final class FrameDecoder {
     try {
       return switch (header >>> 24) {
         case Packets.WHOLE -> parse(UnsafeByteOperations.unsafeWrap(body));
+        case Packets.ABRIDGED -> {
+          Malformed.unless(budget != null, "an abridged frame came before the hello");
+          yield parse(glossary.expand(body));
+        }
         case Packets.START -> {
           start(body);
           yield null;

@@ -32,6 +32,7 @@ final class Outbox {
   private static final long OVERHEAD_BYTES = 64;
 
   private final Room room;
+  private final Glossary glossary = new Glossary();
   private final Queue<Packets> small = new ArrayDeque<>();
   private final Queue<Packets> large = new ArrayDeque<>(1);
 
@@ -55,7 +56,7 @@ final class Outbox {
     if (!frame.hasNext()) {
       room.giveBack(queue.remove().frameBytes());
     }
-    return packet;
+    return Packets.isSmall(frame.frameBytes()) ? glossary.abridge(packet) : packet;
   }
 
   boolean hasLarge() {

@@ -20,6 +20,9 @@ final class Packets implements Iterator<ByteBuffer> {
 
   static final int PART = 2;
 
+  /** A whole frame, as a {@link Glossary} has shortened it. */
+  static final int ABRIDGED = 3;
+
   static final int HEADER_BYTES = 4;
 
   /** With its header, a packet fills one TLS record at most. */

@@ -36,9 +36,11 @@ final class NetworkBenchmark extends NodeFixture {
     for (String round : new String[] {"cold", "warm"}) {
       System.out.println(round);
       roundTrips("direct", a, b, 20_000, false);
-      stream("direct", a, b, 400_000);
+      stream("direct", a, b, 400_000, SMALL);
+      stream("two votes", a, b, 400_000, GlossaryTest.votes(1, 2));
+      stream("ten votes", a, b, 100_000, GlossaryTest.votes(1, 2, 1, 2, 1, 2, 1, 2, 1, 2));
       roundTrips("relayed", shy, hidden, 3000, false);
-      stream("relayed", shy, hidden, 10_000);
+      stream("relayed", shy, hidden, 10_000, SMALL);
       roundTrips("beside bulk", a, b, 500, true);
     }
   }
@@ -81,7 +83,7 @@ final class NetworkBenchmark extends NodeFixture {
             : "CPU " + (cpuNanos(a) + cpuNanos(b) - cpuBefore) / 2000 / count + " us a message");
   }
 
-  private static void stream(String name, Node a, Node b, int count) {
+  private static void stream(String name, Node a, Node b, int count, Message message) {
     Semaphore window = new Semaphore(1000);
     b.handler = (_, _) -> window.release();
     long cpuBefore = cpuNanos(a) + cpuNanos(b);
@@ -90,7 +92,7 @@ final class NetworkBenchmark extends NodeFixture {
       window.acquireUninterruptibly(20);
       a.loop.execute(() -> {
         for (int i = 0; i < 20; i++) {
-          a.network.send(b.id(), SMALL);
+          a.network.send(b.id(), message);
         }
       });
     }
