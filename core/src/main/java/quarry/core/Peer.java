@@ -11,6 +11,8 @@ import quarry.core.kernel.Env;
 import quarry.core.members.Member;
 import quarry.core.members.Membership;
 import quarry.core.members.Rosters;
+import quarry.core.payloads.PayloadStore;
+import quarry.core.payloads.Payloads;
 import quarry.core.stealing.Stealing;
 import quarry.core.work.Work;
 import quarry.model.Malformed;
@@ -23,6 +25,7 @@ public final class Peer {
   private final Env env;
   private final Membership membership;
   private final BlobStore blobs;
+  private final PayloadStore payloads;
   private final Work work;
   private final Stealing stealing;
   private final Keepers keepers;
@@ -37,6 +40,7 @@ public final class Peer {
     membership = new Membership(env, rosters);
     Env joined = env.withNetwork(membership.network());
     blobs = new BlobStore(joined);
+    payloads = new PayloadStore(joined, membership.members());
     work = new Work(joined, membership.members(), membership.bulletins(), blobs, defences);
     stealing = new Stealing(joined, membership.members(), work.workload());
     keepers = new Keepers(joined, membership.members(), blobs, work.roots());
@@ -45,6 +49,7 @@ public final class Peer {
   /** Joins the grid through the contacts, and through any peers that the disk remembers. */
   public void start(Member.Presence presence, List<Member> contacts, int slots) {
     blobs.start();
+    payloads.start();
     membership.start(presence, contacts);
     work.start(stealing, slots);
     stealing.start();
@@ -63,6 +68,7 @@ public final class Peer {
         case WORK -> work.receive(from, message.getWork());
         case KEEPERS -> keepers.receive(from, message.getKeepers());
         case BLOBS -> blobs.receive(from, message.getBlobs());
+        case PAYLOADS -> payloads.receive(from, message.getPayloads());
         case CONCERN_NOT_SET -> env.monitor().count("peer_messages_unknown", 1);
       }
     } catch (Malformed e) {
@@ -74,6 +80,7 @@ public final class Peer {
   public void unreachable(PeerId peer) {
     membership.unreachable(peer);
     blobs.unreachable(peer);
+    payloads.unreachable(peer);
     stealing.unreachable(peer);
     work.unreachable(peer);
     keepers.unreachable(peer);
@@ -99,6 +106,10 @@ public final class Peer {
 
   public Membership membership() {
     return membership;
+  }
+
+  public Payloads payloads() {
+    return payloads;
   }
 
   public Work work() {

@@ -71,7 +71,8 @@ final class IdleCost implements Receiver {
     rosters.enrol(profile.signer(), presence);
     SqliteDisk disk = new SqliteDisk(profile.folder(), 1 << 30, loop, metrics);
     SplittableRandom random = new SplittableRandom(1);
-    Env env = new Env(host.signer(), host.trust(), loop, network, disk, null, random, metrics);
+    Env env =
+        new Env(host.signer(), host.trust(), loop, network, disk, null, null, random, metrics);
     membership = new Membership(env, rosters);
     loop.execute(() -> {
       membership.start(presence, List.of());

@@ -63,12 +63,16 @@ public final class Hasher {
   }
 
   /** The same as adding the bytes and then hashing, without a copy of them. */
-  public Hash hashWith(ByteBuffer last) {
+  Hash hashWith(ByteBuffer last, MessageDigest digest) {
     add(last.remaining());
-    MessageDigest digest = DIGEST.get();
     digest.update(fields, 0, size);
     digest.update(last.duplicate());
     return Hash.from(digest.digest());
+  }
+
+  /** This thread's own. */
+  public static MessageDigest digest() {
+    return DIGEST.get();
   }
 
   /** Gives the place of so many more bytes. */

@@ -2,6 +2,8 @@ package quarry.model;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.function.IntFunction;
 import quarry.wire.Payload;
 
 /**
@@ -13,8 +15,15 @@ public final class PayloadHash {
   public static final int CHUNK_BYTES = 256 << 10;
   public static final long MAX_BYTES = 256L << 20;
 
+  private static volatile IntFunction<MessageDigest> digests = _ -> Hasher.digest();
+
   private ByteString index = ByteString.EMPTY;
   private long size;
+
+  /** For a process whose own SHA-256 is slow: gives a quicker one for so many bytes. */
+  public static void hashChunksWith(IntFunction<MessageDigest> sha256) {
+    digests = sha256;
+  }
 
   /** Leaves the buffer's position as it was. */
   public static Payload of(ByteBuffer bytes) {
@@ -35,8 +44,12 @@ public final class PayloadHash {
   }
 
   public Payload payload() {
+    return named(index, size);
+  }
+
+  public static Payload named(ByteString index, long sizeBytes) {
     ByteString hash = index.size() == Hash.BYTES ? index : ofIndex(index).bytes();
-    return Payload.newBuilder().setHash(hash).setSize(size).build();
+    return Payload.newBuilder().setHash(hash).setSize(sizeBytes).build();
   }
 
   public ByteString index() {
@@ -45,7 +58,11 @@ public final class PayloadHash {
 
   /** Also names the chunks of a job's code and inputs. */
   public static Hash ofChunk(ByteBuffer chunk) {
-    return Hasher.of("chunk 1").hashWith(chunk);
+    return Hasher.of("chunk 1").hashWith(chunk, digests.apply(chunk.remaining()));
+  }
+
+  public static Hash ofChunk(ByteString chunk) {
+    return ofChunk(chunk.asReadOnlyByteBuffer());
   }
 
   public static Hash ofIndex(ByteString index) {

@@ -15,7 +15,9 @@ import quarry.core.Peer;
 import quarry.core.blobs.Chunks;
 import quarry.core.kernel.Workers;
 import quarry.model.Hash;
+import quarry.peer.disk.FilePayloadDisk;
 import quarry.peer.disk.FolderLock;
+import quarry.peer.disk.NativeSha256;
 import quarry.peer.disk.PayloadFiles;
 import quarry.peer.disk.SqliteDisk;
 import quarry.peer.keys.Address;
@@ -42,6 +44,7 @@ public final class Daemon implements AutoCloseable {
   private final Volunteer volunteer;
   private final SqliteDisk disk;
   private final PayloadFiles payloadFiles;
+  private final FilePayloadDisk payloadDisk;
   private final ProcessWorkers workers;
   private final Hosted hosted;
   private final Peer peer;
@@ -72,7 +75,11 @@ public final class Daemon implements AutoCloseable {
     SqliteDisk disk = new SqliteDisk(profile.folder(), offer.diskBytes(), loop, metrics);
     this.disk = disk;
     parts.push(disk);
+    NativeSha256.install();
     payloadFiles = new PayloadFiles(profile.folder());
+    payloadDisk = new FilePayloadDisk(payloadFiles, loop, metrics);
+    payloadDisk.setQuotaBytes(disk.spareBytes());
+    parts.push(payloadDisk);
     workers =
         new ProcessWorkers(
             loop,
@@ -84,7 +91,7 @@ public final class Daemon implements AutoCloseable {
     parts.push(workers);
     Host host = new Host(profile.signer(), profile.trust(), loop, metrics, Limits.DEFAULT);
     Workers metered = volunteer.ledger().metering(workers);
-    hosted = new Hosted(host, profile, options, disk, metered, offer);
+    hosted = new Hosted(host, profile, options, disk, payloadDisk, metered, offer);
     peer = loop.call(hosted::start);
     if (options.alwaysWilling() && offer.slots() > 0 && hosted.workers().equals(metered)) {
       workers.warm();
@@ -211,6 +218,7 @@ public final class Daemon implements AutoCloseable {
       disk.setQuotaBytes(next.diskBytes());
       loop.execute(() -> hosted.apply(next));
     }
+    payloadDisk.setQuotaBytes(disk.spareBytes());
     metrics.gauge("peer_slots", next.slots());
     for (String warning : status.getWarningsList()) {
       if (!warnings.contains(warning)) {

@@ -21,6 +21,11 @@ public interface Hooks {
     peer.accept(reply);
   }
 
+  /** Whether traffic inside this machine counts towards the daily limit. */
+  default boolean countsOwnMachine() {
+    return false;
+  }
+
   /** Further options for the workers' JVMs. */
   default List<String> workerFlags() {
     return List.of();

@@ -10,6 +10,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Disk;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.PayloadDisk;
 import quarry.core.kernel.Workers;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
@@ -53,6 +54,7 @@ final class Hosted implements Receiver {
       Profile profile,
       DaemonOptions options,
       Disk disk,
+      PayloadDisk payloadDisk,
       Workers workers,
       Volunteer.Offer offer)
       throws IOException {
@@ -62,6 +64,9 @@ final class Hosted implements Receiver {
     charter = host.trust().charter();
     network = new TlsNetwork(host, profile.tlsKey(), this);
     network.trafficCap().setCeilingBytes(offer.trafficCeilingBytes());
+    if (hooks.countsOwnMachine()) {
+      network.trafficCap().countOwnMachine();
+    }
     // Checkers are drawn with this, so what it has drawn must not betray what it will.
     SecureRandom random = new SecureRandom();
     Env env =
@@ -71,6 +76,7 @@ final class Hosted implements Receiver {
             host.loop(),
             network,
             disk,
+            payloadDisk,
             workers,
             random,
             host.monitor());

@@ -236,8 +236,19 @@ class DaemonTest {
 
   @Test
   void aPeerThatIsSentTooMuchStopsAtItsTrafficLimitAndRejoinsWhenThatRises() throws IOException {
-    startGrid(3);
-    Daemon capped = daemons.getLast();
+    startGrid(2);
+    Hooks remote =
+        new Hooks() {
+          @Override
+          public boolean countsOwnMachine() {
+            return true;
+          }
+        };
+    Daemon capped =
+        Daemon.start(
+            cooperative.join("capped").folder(), DaemonOptions.dedicated(ANY_PORT, 0).with(remote));
+    daemons.add(capped);
+    eventually("it joins", () -> daemons.stream().allMatch(daemon -> alive(daemon) == 3));
     Path data = capped.profile().folder();
     Preferences.change(data, List.of("traffic_mb_per_day=1", "cores=1"));
     eventually("it reads the limit", () -> capped.volunteer().status().getSlots() == 1);

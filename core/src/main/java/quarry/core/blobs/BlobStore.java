@@ -15,11 +15,18 @@ import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Disk;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.PayloadDisk.Written;
+import quarry.core.transfer.Download;
+import quarry.core.transfer.Store;
+import quarry.core.transfer.Terms;
+import quarry.core.transfer.Transfers;
 import quarry.model.Hash;
 import quarry.model.Incoming;
 import quarry.model.Malformed;
-import quarry.wire.BlobsMessage;
 import quarry.wire.KeptBlobs;
+import quarry.wire.Message;
+import quarry.wire.Part;
+import quarry.wire.TransferMessage;
 
 /**
  * Stores blobs and moves them between peers. Every method that takes a job throws {@link Malformed}
@@ -35,7 +42,7 @@ public final class BlobStore implements Blobs {
 
   private final Env env;
   private final Shelf shelf;
-  private final Uploads uploads;
+  private final Transfers transfers;
 
   /** The least recently used come first. */
   private final Map<Hash, Holding> holdings = new LinkedHashMap<>();
@@ -43,7 +50,12 @@ public final class BlobStore implements Blobs {
   public BlobStore(Env env) {
     this.env = env;
     shelf = new Shelf(env.disk());
-    uploads = new Uploads(env, shelf);
+    transfers =
+        new Transfers(
+            env,
+            Terms.BLOBS,
+            new ShelvedParts(),
+            message -> Message.newBuilder().setBlobs(message).build());
   }
 
   /** Takes up the keeper's holds that the disk records, and frees every other chunk. */
@@ -94,8 +106,6 @@ public final class BlobStore implements Blobs {
         written -> {
           if (!written) {
             emptyCache();
-          } else if (holding.download != null) {
-            holding.download.advance();
           }
           done.accept(written ? Result.STORED : Result.DISK_FULL);
         });
@@ -118,7 +128,8 @@ public final class BlobStore implements Blobs {
     }
     holding.waiters.add(new Holding.Waiter(use, done));
     if (holding.download == null) {
-      holding.download = new Download(env, shelf, holding, result -> fetched(holding, result));
+      holding.download =
+          transfers.download(holding.whole(), holding.parts(), end -> fetched(holding, end));
     }
     holding.download.addSources(sources);
   }
@@ -131,30 +142,20 @@ public final class BlobStore implements Blobs {
     }
   }
 
-  public void receive(Identity from, BlobsMessage message) {
-    switch (message.getKindCase()) {
-      case WANT ->
-          uploads.serve(
-              from, message.getWant(), holdings.get(Hash.from(message.getWant().getJob())));
-      case ANSWER -> {
-        Holding holding = holdings.get(Hash.from(message.getAnswer().getJob()));
-        if (holding != null && holding.download != null) {
-          holding.download.receive(from.peer(), message.getAnswer());
-        }
-      }
-      case KIND_NOT_SET -> env.monitor().count("blobs_messages_unknown", 1);
-    }
+  public void receive(Identity from, TransferMessage message) {
+    transfers.receive(from, message);
   }
 
   public void unreachable(PeerId peer) {
-    for (Holding holding : List.copyOf(holdings.values())) {
-      if (holding.download != null) {
-        holding.download.unreachable(peer);
-      }
-    }
+    transfers.unreachable(peer);
   }
 
-  private void fetched(Holding holding, Result result) {
+  private void fetched(Holding holding, Download.End end) {
+    // A client may have brought what no peer served.
+    Result result =
+        missing(holding).isEmpty()
+            ? Result.STORED
+            : end == Download.End.FULL ? Result.DISK_FULL : Result.UNAVAILABLE;
     holding.download = null;
     List<Holding.Waiter> waiters = List.copyOf(holding.waiters);
     holding.waiters.clear();
@@ -252,6 +253,40 @@ public final class BlobStore implements Blobs {
           shelf.drop(holding.chunks.keySet());
         }
       }
+    }
+  }
+
+  /** The shelf as transfers see it. */
+  private final class ShelvedParts implements Store {
+    @Override
+    public boolean has(Part part) {
+      return belongs(part) && shelf.has(Hash.from(part.getChunk()));
+    }
+
+    @Override
+    public void read(Part part, Consumer<@Nullable ByteString> done) {
+      done.accept(chunk(Hash.from(part.getChunk())));
+    }
+
+    @Override
+    public void write(Part part, ByteString bytes, Consumer<Written> done) {
+      env.payloadDisk()
+          .hash(
+              bytes,
+              hash -> {
+                if (bytes.size() != part.getSize() || !hash.bytes().equals(part.getChunk())) {
+                  done.accept(Written.FALSE);
+                } else if (belongs(part)) {
+                  shelf.put(hash, bytes, put -> done.accept(put ? Written.STORED : Written.FULL));
+                } else {
+                  done.accept(Written.FULL);
+                }
+              });
+    }
+
+    private boolean belongs(Part part) {
+      Holding holding = holdings.get(Hash.from(part.getWhole().getHash()));
+      return holding != null && holding.isPart(Hash.from(part.getChunk()), part.getSize());
     }
   }
 }

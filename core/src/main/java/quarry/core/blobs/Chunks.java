@@ -10,8 +10,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.kernel.Disk;
 import quarry.model.Hash;
-import quarry.model.Hasher;
 import quarry.model.Malformed;
+import quarry.model.PayloadHash;
 import quarry.wire.Blob;
 import quarry.wire.Submission;
 
@@ -47,7 +47,7 @@ public final class Chunks {
   }
 
   public static Hash hash(ByteString chunk) {
-    return Hasher.of("chunk 1").add(chunk).hash();
+    return PayloadHash.ofChunk(chunk);
   }
 
   /** A chunk as a {@link BlobStore} left it on the disk, or null if it is not there. */

@@ -2,21 +2,20 @@ package quarry.core.blobs;
 
 import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quarry.core.identity.PeerId;
+import quarry.core.transfer.Download;
 import quarry.model.Hash;
 import quarry.wire.Blob;
+import quarry.wire.Part;
+import quarry.wire.Payload;
 
 /** One job's chunks on this peer: which they are, why they are held, and who waits for them. */
 final class Holding {
-  private static final int MAX_FETCHERS = 16;
-
   record Waiter(Blobs.Use use, Consumer<Blobs.Result> done) {}
 
   final Hash job;
@@ -28,12 +27,6 @@ final class Holding {
   final long bytes;
   final Set<Blobs.Use> uses = EnumSet.noneOf(Blobs.Use.class);
   final List<Waiter> waiters = new ArrayList<>();
-
-  /** The last peers that were given a chunk, and so may serve the next ones to ask. */
-  final List<PeerId> fetchers = new ArrayList<>();
-
-  /** When each peer that has a turn last asked for a chunk. */
-  final Map<PeerId, Long> servedMs = new HashMap<>();
 
   @Nullable Download download;
 
@@ -59,12 +52,15 @@ final class Holding {
     return chunks.getOrDefault(chunk, -1) == sizeBytes;
   }
 
-  void noteFetcher(PeerId peer) {
-    if (!fetchers.contains(peer)) {
-      fetchers.add(peer);
-      if (fetchers.size() > MAX_FETCHERS) {
-        fetchers.removeFirst();
-      }
-    }
+  /** Its name in transfers. */
+  Payload whole() {
+    return Payload.newBuilder().setHash(job.bytes()).setSize(bytes).build();
+  }
+
+  List<Part> parts() {
+    Part.Builder part = Part.newBuilder().setWhole(whole());
+    return chunks.entrySet().stream()
+        .map(chunk -> part.setChunk(chunk.getKey().bytes()).setSize(chunk.getValue()).build())
+        .toList();
   }
 }

@@ -12,6 +12,7 @@ public record Env(
     Clock clock,
     Network network,
     Disk disk,
+    PayloadDisk payloadDisk,
     Workers workers,
     RandomGenerator random,
     Monitor monitor) {
@@ -20,10 +21,10 @@ public record Env(
   }
 
   public Env withNetwork(Network other) {
-    return new Env(signer, trust, clock, other, disk, workers, random, monitor);
+    return new Env(signer, trust, clock, other, disk, payloadDisk, workers, random, monitor);
   }
 
   public Env withWorkers(Workers other) {
-    return new Env(signer, trust, clock, network, disk, other, random, monitor);
+    return new Env(signer, trust, clock, network, disk, payloadDisk, other, random, monitor);
   }
 }

@@ -8,6 +8,9 @@ public interface Network {
   /** The largest message, which holds a task, its input and a value of the largest size. */
   int MAX_MESSAGE_BYTES = 64 << 20;
 
+  /** Larger messages wait behind all others. */
+  int BULK_BYTES = 128 << 10;
+
   /** Never blocks and never delivers inside this call. A peer may send to itself. */
   void send(PeerId to, Message message);
 }

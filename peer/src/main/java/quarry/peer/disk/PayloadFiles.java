@@ -17,9 +17,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quarry.core.kernel.PayloadDisk.Found;
 import quarry.model.Hash;
 import quarry.model.PayloadHash;
 import quarry.wire.Payload;
@@ -33,12 +36,19 @@ public final class PayloadFiles {
 
   private static final Pattern LASTING_NAME = Pattern.compile("([0-9a-f]{64})-([0-9]{1,9})\\.1");
 
+  /** Left free on the drive: the code and inputs of a largest job, and the database's reserve. */
+  private static final long RESERVED_DRIVE_BYTES = 384 << 20;
+
   /** A whole payload. {@code checked} says that this process has seen its bytes match its name. */
   private record Stored(Path file, boolean checked) {}
 
   private final Path folder;
   private final Map<Payload, Stored> stored = new ConcurrentHashMap<>();
   private final AtomicLong drafts = new AtomicLong();
+  private final AtomicLong usedBytes = new AtomicLong();
+  private volatile long limitBytes = Long.MAX_VALUE;
+  private volatile Consumer<Payload> onMade = _ -> {};
+  private volatile Consumer<Payload> onLost = _ -> {};
 
   public PayloadFiles(Path dataFolder) throws IOException {
     folder = Files.createDirectories(dataFolder.toAbsolutePath().resolve(FOLDER_NAME));
@@ -52,6 +62,7 @@ public final class PayloadFiles {
                   .setSize(Long.parseLong(name.group(2)))
                   .build();
           stored.put(payload, new Stored(file, false));
+          usedBytes.addAndGet(payload.getSize());
         } else {
           Files.delete(file);
         }
@@ -68,11 +79,14 @@ public final class PayloadFiles {
   }
 
   /**
-   * Stores the next {@code sizeBytes} of the channel, and gives their name. If the disk fails, part
-   * of them is left unread.
+   * Stores the next {@code sizeBytes} of the channel, and gives their name. If the disk fails or is
+   * full, part of them is left unread.
    */
   public Payload write(ReadableByteChannel in, long sizeBytes) throws IOException {
-    Path draft = folder.resolve(drafts.incrementAndGet() + ".draft");
+    if (usedBytes.get() + sizeBytes > limitBytes) {
+      throw new IOException("this machine's disk limit leaves no room for a large value");
+    }
+    Path draft = newDraft();
     try {
       PayloadHash hash;
       try (FileChannel out = FileChannel.open(draft, CREATE_NEW, WRITE)) {
@@ -80,9 +94,10 @@ public final class PayloadFiles {
         writeAll(out, hash.index().asReadOnlyByteBuffer());
       }
       Payload payload = hash.payload();
-      if (stored.putIfAbsent(payload, new Stored(draft, true)) != null) {
+      if (!adopt(payload, draft)) {
         Files.delete(draft);
       }
+      onMade.accept(payload);
       return payload;
     } catch (IOException e) {
       Files.deleteIfExists(draft);
@@ -109,13 +124,16 @@ public final class PayloadFiles {
       if (found == null) {
         throw new NoSuchFileException(lastingName(payload));
       }
-      file = FileChannel.open(found.file());
+      try {
+        file = FileChannel.open(found.file());
+      } catch (NoSuchFileException e) {
+        throw lose(payload);
+      }
     }
     if (!found.checked()) {
       if (!isWhole(file, payload)) {
         file.close();
-        delete(payload);
-        throw new NoSuchFileException(lastingName(payload), null, "it was damaged");
+        throw lose(payload);
       }
       stored.replace(payload, found, new Stored(found.file(), true));
     }
@@ -135,16 +153,66 @@ public final class PayloadFiles {
     synchronized (this) {
       if (found.equals(stored.get(payload))) {
         Files.move(found.file(), lasting, StandardCopyOption.ATOMIC_MOVE);
-        stored.put(payload, new Stored(lasting, true));
+        if (!stored.replace(payload, found, new Stored(lasting, true))) {
+          Files.delete(lasting);
+        }
       }
     }
   }
 
-  public synchronized void delete(Payload payload) throws IOException {
+  public long usedBytes() {
+    return usedBytes.get();
+  }
+
+  long limitBytes() {
+    return limitBytes;
+  }
+
+  void setQuotaBytes(long quotaBytes) {
+    long driveBytes = usedBytes.get() + folder.toFile().getUsableSpace() - RESERVED_DRIVE_BYTES;
+    limitBytes = Math.max(0, Math.min(quotaBytes, driveBytes));
+  }
+
+  /** Both are called on the thread that wrote or read. */
+  void watch(Consumer<Payload> made, Consumer<Payload> lost) {
+    onMade = made;
+    onLost = lost;
+  }
+
+  List<Found> found() {
+    return stored.entrySet().stream()
+        .map(one -> new Found(one.getKey(), one.getValue().file().toFile().lastModified()))
+        .toList();
+  }
+
+  Path newDraft() {
+    return folder.resolve(drafts.incrementAndGet() + ".draft");
+  }
+
+  /** Takes a checked draft as the payload's file, unless it has one. Never waits. */
+  boolean adopt(Payload payload, Path draft) {
+    boolean first = stored.putIfAbsent(payload, new Stored(draft, true)) == null;
+    usedBytes.addAndGet(first ? payload.getSize() : 0);
+    return first;
+  }
+
+  /** Forgets the payload, and gives its file for the caller to delete. Never waits. */
+  @Nullable Path remove(Payload payload) {
     Stored found = stored.remove(payload);
-    if (found != null) {
-      Files.deleteIfExists(found.file());
+    if (found == null) {
+      return null;
     }
+    usedBytes.addAndGet(-payload.getSize());
+    return found.file();
+  }
+
+  private NoSuchFileException lose(Payload payload) throws IOException {
+    Path file = remove(payload);
+    if (file != null) {
+      Files.deleteIfExists(file);
+      onLost.accept(payload);
+    }
+    return new NoSuchFileException(lastingName(payload), null, "it was damaged");
   }
 
   private static boolean isWhole(FileChannel file, Payload payload) {
@@ -175,7 +243,7 @@ public final class PayloadFiles {
     return hash;
   }
 
-  private static void fill(ReadableByteChannel in, ByteBuffer into) throws IOException {
+  static void fill(ReadableByteChannel in, ByteBuffer into) throws IOException {
     while (into.hasRemaining()) {
       if (in.read(into) < 0) {
         throw new EOFException("a payload ends early");
@@ -183,7 +251,7 @@ public final class PayloadFiles {
     }
   }
 
-  private static void writeAll(FileChannel out, ByteBuffer bytes) throws IOException {
+  static void writeAll(FileChannel out, ByteBuffer bytes) throws IOException {
     while (bytes.hasRemaining()) {
       out.write(bytes);
     }

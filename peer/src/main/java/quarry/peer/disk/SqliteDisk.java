@@ -49,6 +49,7 @@ public final class SqliteDisk implements Disk, AutoCloseable {
   private volatile long quotaBytes;
   private volatile boolean hasRoom = true;
   private volatile boolean damaged;
+  private volatile long usedBytes;
   private long queuedBytes;
 
   public SqliteDisk(Path folder, long quotaBytes, Executor loop, Monitor monitor)
@@ -64,7 +65,8 @@ public final class SqliteDisk implements Disk, AutoCloseable {
       writer = new Database(file);
       writer.prepareToWrite();
       reader = new Database(file);
-      monitor.gauge("disk_bytes", writer.usedBytes());
+      usedBytes = writer.usedBytes();
+      monitor.gauge("disk_bytes", usedBytes);
     } catch (SQLException e) {
       throw new IOException("cannot open " + file + ": " + e.getMessage(), e);
     }
@@ -106,6 +108,11 @@ public final class SqliteDisk implements Disk, AutoCloseable {
   /** Writes that would take the data beyond this fail. Deleting always works. */
   public void setQuotaBytes(long quotaBytes) {
     this.quotaBytes = quotaBytes;
+  }
+
+  /** What a cache may take of the quota. It shrinks as jobs are saved, and leaves the reserve. */
+  public long spareBytes() {
+    return quotaBytes / 100 * (100 - RESERVED_PERCENT) - usedBytes;
   }
 
   @Override
@@ -218,7 +225,8 @@ public final class SqliteDisk implements Disk, AutoCloseable {
         writer.emptyLog();
       }
       writer.giveSpaceBack();
-      monitor.gauge("disk_bytes", writer.usedBytes());
+      usedBytes = writer.usedBytes();
+      monitor.gauge("disk_bytes", usedBytes);
     } catch (SQLException e) {
       note(e);
       monitor.count("disk_tidying_failed", 1);

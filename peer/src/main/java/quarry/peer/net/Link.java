@@ -31,6 +31,9 @@ final class Link implements Wire.Reader {
   private static final int BROKEN_AFTER_TICKS = 8;
   private static final int STALLED_AFTER_TICKS = 30;
 
+  /** A part of a large frame is only copied, and holding it up would hold up heartbeats too. */
+  private static final double PART_COST = 0.1;
+
   private final Wire wire;
   private final Identity other;
   private final Hello hello;
@@ -158,7 +161,7 @@ final class Link implements Wire.Reader {
     awaitingSign = !isClient() && wire.hasUnsent();
     silentTicks = 0;
     idleTicks = 0;
-    long delayMs = rate.delayMs(clock.nowMs());
+    long delayMs = rate.delayMs(clock.nowMs(), frame == null ? PART_COST : 1);
     if (delayMs > 0) {
       wire.hold(delayMs);
     }

@@ -2,11 +2,15 @@ package quarry.peer.net;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
+import quarry.core.kernel.Network;
 import quarry.wire.Frame;
 
-/** What waits to go out on one link. Small frames have their own room, and go first. */
+/**
+ * What waits to go out on one link. Small frames have their own room, and go first. Bulk goes last.
+ */
 final class Outbox {
   /** The room that all of a peer's outboxes share. */
   record Room(Budget small, Budget large) {
@@ -35,6 +39,7 @@ final class Outbox {
   private final Glossary glossary = new Glossary();
   private final Queue<Packets> small = new ArrayDeque<>();
   private final Queue<Packets> large = new ArrayDeque<>(1);
+  private final Queue<Packets> bulk = new ArrayDeque<>(1);
 
   Outbox(Room shared) {
     room = shared.share();
@@ -43,34 +48,47 @@ final class Outbox {
   /** False if there is no room. */
   boolean add(Frame frame) {
     int bytes = frame.getSerializedSize();
-    return room.take(bytes) && (Packets.isSmall(bytes) ? small : large).add(new Packets(frame));
+    return room.take(bytes)
+        && (bytes > Network.BULK_BYTES
+            ? bulk.add(Packets.offHeap(frame))
+            : (Packets.isSmall(bytes) ? small : large).add(new Packets(frame)));
   }
 
   @Nullable ByteBuffer nextPacket() {
-    Queue<Packets> queue = small.isEmpty() ? large : small;
+    Queue<Packets> queue = small.isEmpty() ? nextLarge() : small;
     Packets frame = queue.peek();
     if (frame == null) {
       return null;
     }
     ByteBuffer packet = frame.next();
     if (!frame.hasNext()) {
-      room.giveBack(queue.remove().frameBytes());
+      free(queue.remove());
     }
     return Packets.isSmall(frame.frameBytes()) ? glossary.abridge(packet) : packet;
   }
 
   boolean hasLarge() {
-    return !large.isEmpty();
+    return !large.isEmpty() || !bulk.isEmpty();
   }
 
   boolean isEmpty() {
-    return small.isEmpty() && large.isEmpty();
+    return small.isEmpty() && !hasLarge();
   }
 
   void clear() {
-    small.forEach(frame -> room.giveBack(frame.frameBytes()));
-    large.forEach(frame -> room.giveBack(frame.frameBytes()));
-    small.clear();
-    large.clear();
+    for (Queue<Packets> queue : List.of(small, large, bulk)) {
+      queue.forEach(this::free);
+      queue.clear();
+    }
+  }
+
+  /** A large frame cannot begin inside another. */
+  private Queue<Packets> nextLarge() {
+    return large.isEmpty() || (!bulk.isEmpty() && bulk.element().isStarted()) ? bulk : large;
+  }
+
+  private void free(Packets frame) {
+    room.giveBack(frame.frameBytes());
+    frame.release();
   }
 }

@@ -1,7 +1,11 @@
 package quarry.peer.net;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
@@ -31,11 +35,37 @@ final class Packets implements Iterator<ByteBuffer> {
   static final int MAX_FRAME_BYTES = Network.MAX_MESSAGE_BYTES + 4096;
 
   private final ByteString bytes;
+  private final Runnable release;
   private boolean started;
   private int sent;
 
   Packets(Frame frame) {
-    bytes = UnsafeByteOperations.unsafeWrap(frame.toByteArray());
+    this(UnsafeByteOperations.unsafeWrap(frame.toByteArray()), () -> {});
+  }
+
+  private Packets(ByteString bytes, Runnable release) {
+    this.bytes = bytes;
+    this.release = release;
+  }
+
+  /** For bulk, which would be promoted if it waited in the heap. It must be released. */
+  static Packets offHeap(Frame frame) {
+    int size = frame.getSerializedSize();
+    ByteBuf pooled = ByteBufAllocator.DEFAULT.directBuffer(size);
+    try {
+      frame.writeTo(CodedOutputStream.newInstance(pooled.nioBuffer(0, size)));
+    } catch (IOException e) {
+      throw new AssertionError("a frame has the size that it states", e);
+    }
+    return new Packets(UnsafeByteOperations.unsafeWrap(pooled.nioBuffer(0, size)), pooled::release);
+  }
+
+  void release() {
+    release.run();
+  }
+
+  boolean isStarted() {
+    return started;
   }
 
   static boolean isSmall(int frameBytes) {

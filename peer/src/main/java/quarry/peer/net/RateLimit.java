@@ -13,7 +13,11 @@ final class RateLimit {
 
   /** Books one action, and says how long it must wait. */
   long delayMs(long nowMs) {
-    paidUntilMs = Math.max(paidUntilMs, (double) nowMs) + msEach;
+    return delayMs(nowMs, 1);
+  }
+
+  long delayMs(long nowMs, double actions) {
+    paidUntilMs = Math.max(paidUntilMs, (double) nowMs) + actions * msEach;
     return Math.max(0, (long) paidUntilMs - nowMs - BURST_MS);
   }
 }

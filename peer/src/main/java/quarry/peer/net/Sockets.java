@@ -144,7 +144,7 @@ final class Sockets {
     SslHandler tls = context.newHandler(channel.alloc());
     // Handshake has the one timeout for TLS and hellos together.
     tls.setHandshakeTimeoutMillis(0);
-    channel.pipeline().addLast(cap);
+    cap.applyTo(channel);
     return new Wire(channel, tls, loop, monitor, room);
   }
 

@@ -1,22 +1,26 @@
 package quarry.peer.net;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Counts the bytes on all of a peer's sockets, TLS included, and lets none pass beyond a ceiling.
- * To the protocols that is an outage of the network, which they already survive.
+ * Counts the bytes between a peer and other machines, TLS included, and lets none pass beyond a
+ * ceiling. To the protocols that is an outage of the network, which they already survive.
  */
 @ChannelHandler.Sharable
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in channelInactive.
 public final class TrafficCap extends ChannelDuplexHandler {
   private final AtomicLong usedBytes = new AtomicLong();
   private volatile long ceilingBytes = Long.MAX_VALUE;
+  private volatile boolean countsOwnMachine;
 
   /** In and out, since the start. For any thread. */
   public long usedBytes() {
@@ -30,6 +34,20 @@ public final class TrafficCap extends ChannelDuplexHandler {
 
   public boolean isReached() {
     return usedBytes.get() >= ceilingBytes;
+  }
+
+  /** For tests, whose other machines are this one. */
+  public void countOwnMachine() {
+    countsOwnMachine = true;
+  }
+
+  /** What stays inside this machine costs its volunteer nothing. */
+  void applyTo(Channel channel) {
+    InetAddress other = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+    InetAddress own = ((InetSocketAddress) channel.localAddress()).getAddress();
+    if (countsOwnMachine || !(other.isLoopbackAddress() || other.equals(own))) {
+      channel.pipeline().addLast(this);
+    }
   }
 
   static IOException refusal() {

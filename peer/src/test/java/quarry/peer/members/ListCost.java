@@ -136,6 +136,7 @@ final class ListCost {
         },
         still,
         null,
+        null,
         new SplittableRandom(1),
         still);
   }

@@ -1,5 +1,6 @@
 package quarry.sim.world;
 
+import java.util.List;
 import quarry.core.job.Job;
 import quarry.model.Cuts;
 import quarry.wire.StepReport;
@@ -21,6 +22,11 @@ public interface Engine {
 
   /** What the step does with unlimited fuel. The caller fills in the CPU time. */
   StepReport step(Job job, Task task);
+
+  /** The payloads that the step makes. They are on the machine's disk before its report comes. */
+  default List<SimPayloads.Content> made(Job job, Task task, StepReport report) {
+    return List.of();
+  }
 
   /**
    * A core has stopped working on a step.

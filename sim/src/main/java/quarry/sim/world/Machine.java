@@ -260,6 +260,7 @@ public final class Machine {
         process,
         (to, message) -> world.network().send(sender, to, message),
         disk,
+        disk.payloads(),
         process.workers,
         random.split(),
         monitor);

@@ -34,11 +34,17 @@ public final class SimDisk implements Disk {
   private final RandomGenerator random;
   private final ArrayDeque<Write> unsynced = new ArrayDeque<>(1);
   private Map<String, SortedMap<ByteString, ByteString>> tables = new TreeMap<>();
+  private final SimPayloads payloads;
   private boolean full;
 
   SimDisk(Machine machine, RandomGenerator random) {
     this.machine = machine;
     this.random = random;
+    payloads = new SimPayloads(machine);
+  }
+
+  public SimPayloads payloads() {
+    return payloads;
   }
 
   @Override
@@ -69,6 +75,7 @@ public final class SimDisk implements Disk {
   /** While it is full, only writes that just delete succeed. */
   public void setFull(boolean full) {
     this.full = full;
+    payloads.setFull(full);
   }
 
   public Snapshot snapshot() {
@@ -81,6 +88,7 @@ public final class SimDisk implements Disk {
       throw new IllegalStateException(machine + " is running");
     }
     tables = copy(snapshot.tables);
+    payloads.loseAll();
   }
 
   /** Of the writes that were not yet reported, some first ones made it and the rest are lost. */
@@ -89,6 +97,7 @@ public final class SimDisk implements Disk {
       apply(unsynced.remove().changes());
     }
     unsynced.clear();
+    payloads.loseUnsynced();
   }
 
   /** Writes that queue up behind a sync share the next one, as in a group commit. */

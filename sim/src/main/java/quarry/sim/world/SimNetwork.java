@@ -6,7 +6,9 @@ import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Network;
+import quarry.model.PayloadHash;
 import quarry.wire.Message;
+import quarry.wire.TransferMessage;
 
 /**
  * Carries messages by reference and charges for them by size. The first message to a peer pays for
@@ -118,7 +120,7 @@ public final class SimNetwork {
   void send(SimProcess sender, PeerId peer, Message message) {
     Machine from = sender.machine;
     Machine to = world.find(peer);
-    int size = message.getSerializedSize() + FRAME_BYTES;
+    int size = message.getSerializedSize() + FRAME_BYTES + bytesLeftOut(message);
     if (size > Network.MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException("a message takes " + size + " bytes");
     }
@@ -132,7 +134,7 @@ public final class SimNetwork {
       return;
     }
     from.port.meter(from.lane.nowUs, size);
-    long leavesUs = leave(from.port, sender.spend(MESSAGE_CPU_US), size, message.hasBlobs());
+    long leavesUs = leave(from.port, sender.spend(MESSAGE_CPU_US), size, isBulk(message));
     for (Machine other : from.port.closeSpareLinks(from.lane.nowUs)) {
       from.lane.tell(other.lane, () -> other.port.links.remove(from));
     }
@@ -141,7 +143,7 @@ public final class SimNetwork {
       return;
     }
     long arrivesUs = Math.max(leavesUs, link.readyUs) + tripUs(from, to);
-    if (!message.hasBlobs()) {
+    if (!isBulk(message)) {
       arrivesUs = Math.max(arrivesUs, link.lastArrivalUs);
       link.lastArrivalUs = arrivesUs;
     }
@@ -155,6 +157,20 @@ public final class SimNetwork {
   public Runnable redial(Machine machine) {
     List<Machine> others = List.copyOf(machine.port.links.keySet());
     return () -> others.forEach(other -> connections.connect(machine, other));
+  }
+
+  /** A small payload travels with the other messages, as on a real link. */
+  private static boolean isBulk(Message message) {
+    return message.hasBlobs()
+        || (message.hasPayloads()
+            && message.getSerializedSize() + bytesLeftOut(message) > Network.BULK_BYTES);
+  }
+
+  /** What a real chunk has beyond the token that stands for it. See {@link SimPayloads}. */
+  private static int bytesLeftOut(Message message) {
+    TransferMessage.Answer answer = message.getPayloads().getAnswer();
+    int chunkBytes = Math.clamp(answer.getPart().getSize(), 0, PayloadHash.CHUNK_BYTES);
+    return answer.getData().isEmpty() ? 0 : Math.max(0, chunkBytes - answer.getData().size());
   }
 
   private static long leave(Port port, long readyUs, int size, boolean bulk) {
@@ -213,8 +229,7 @@ public final class SimNetwork {
       if (link != null) {
         link.lastUsedUs = lane.nowUs;
       }
-      process.spend(
-          MESSAGE_CPU_US + (message.hasBlobs() ? 0 : (long) (size * DOWNLINK_US_PER_BYTE)));
+      process.spend(MESSAGE_CPU_US + (isBulk(message) ? 0 : (long) (size * DOWNLINK_US_PER_BYTE)));
       lane.trace((long) from.index() << 32 | size);
       process.program.receive(from.identity(), message);
     }

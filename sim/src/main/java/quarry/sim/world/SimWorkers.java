@@ -117,6 +117,9 @@ final class SimWorkers implements Workers {
       runs.remove(this);
       book(fuel, !report.hasOutOfFuel());
       begun = report.hasBegun() ? report.getGraph().getVertices(report.getBegun()).getTask() : null;
+      if (!report.hasOutOfFuel()) {
+        machine.world().engine().made(job, task, report).forEach(machine.disk().payloads()::make);
+      }
       done.accept(report.toBuilder().setCpuMicros(cpuUs).build());
       begun = null;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import quarry.core.payloads.Payloads;
 import quarry.sim.faults.Faults;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
@@ -13,6 +14,8 @@ import quarry.sim.grid.Order;
 import quarry.sim.grid.Researcher;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
+import quarry.sim.world.SimPayloads.Content;
+import quarry.wire.Payload;
 
 class ForgettingTest {
   private static final long RETENTION_MS = 600_000;
@@ -30,7 +33,9 @@ class ForgettingTest {
           "blobs.Holding",
           "blobs.BlobStore.holdings",
           "blobs.Shelf",
-          "blobs.Uploads.sentBytesByOwner",
+          "transfer.Transfers.standings",
+          "transfer.Standing",
+          "transfer.Window",
           "keepers.Index.rowsByOwner",
           "keepers.Exchange$Pull",
           "keepers.Chain",
@@ -57,6 +62,7 @@ class ForgettingTest {
       if (i % 5 == 0) {
         order.whenSaved(() -> grid.world().after(1500, order::cancel));
       }
+      passAPayload(grid, order, i);
       grid.world().runFor(2000);
     }
     assertThat(census(grid)).containsKeys("work.Node", "keepers.Store.entries");
@@ -66,6 +72,19 @@ class ForgettingTest {
     grid.world().runFor(3 * RETENTION_MS);
 
     assertThat(census(grid)).containsExactlyInAnyOrderEntriesOf(before);
+  }
+
+  /** A fetch that is released after a while, whether it has ended or not. */
+  private static void passAPayload(Grid grid, Order order, int seed) {
+    order.whenSaved(() -> {
+      List<Host> two = grid.pick(2, host -> host.machine().isAwake());
+      Content content = Content.synthetic(seed, 5000L << (seed % 12));
+      List<Payload> made = List.of(two.getLast().machine().disk().payloads().make(content));
+      Payloads store = two.getFirst().peer().payloads();
+      store.heldBy(order.chain().job(), made, two.getLast().machine().id());
+      Payloads.Hold hold = store.fetch(order.chain().job(), made, _ -> {});
+      two.getFirst().machine().env().clock().after(500, hold::release);
+    });
   }
 
   private static Map<String, Integer> census(Grid grid) throws IllegalAccessException {

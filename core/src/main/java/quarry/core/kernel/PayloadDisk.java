@@ -1,0 +1,62 @@
+package quarry.core.kernel;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.model.Hash;
+import quarry.wire.Part;
+import quarry.wire.Payload;
+
+/**
+ * The bytes of payloads, which workers read and write too. All hashing, reading and writing is done
+ * away from the peer's thread. Callbacks run once, later, on that thread.
+ */
+public interface PayloadDisk {
+  /** A payload that an earlier process synced, and when it was written, in Unix time. */
+  record Found(Payload payload, long writtenMs) {}
+
+  /** What happens to the disk unasked. */
+  interface Listener {
+    /** A worker has written it. This comes before the step's report. */
+    void made(Payload payload);
+
+    /** Its file turned out to be damaged, and is gone. */
+    void lost(Payload payload);
+
+    void roomShrank();
+  }
+
+  /** How a write ended. */
+  enum Written {
+    STORED,
+    /** The bytes do not match their name. */
+    FALSE,
+    FULL
+  }
+
+  List<Found> start(Listener listener);
+
+  /** What all payloads together may take, beside what saved jobs need. */
+  long roomBytes();
+
+  /** Gives a part that has been written, or null. */
+  void read(Part part, Consumer<@Nullable ByteString> done);
+
+  /**
+   * Checks a part and stores it. A payload's index comes before its chunks. With its last part, a
+   * payload is there for workers.
+   */
+  void write(Part part, ByteString bytes, Consumer<Written> done);
+
+  /** Soon makes a whole payload outlive the process and a power cut. */
+  void sync(Payload payload);
+
+  /** Deletes the parts that have come of a payload. Writes that are under way leave nothing. */
+  void abandon(Payload payload);
+
+  void delete(Payload payload);
+
+  /** Names a chunk that is stored elsewhere. */
+  void hash(ByteString chunk, Consumer<Hash> done);
+}

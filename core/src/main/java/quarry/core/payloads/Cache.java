@@ -1,0 +1,261 @@
+package quarry.core.payloads;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+import quarry.core.job.Job;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.PayloadDisk;
+import quarry.model.Hash;
+import quarry.wire.Payload;
+
+/** Which payloads this peer remembers and keeps, and for how long. */
+final class Cache implements PayloadDisk.Listener {
+  /** Most payloads are spent sooner, and never cost a sync. */
+  private static final long SYNC_AFTER_MS = 5000;
+
+  private static final long SYNC_EVERY_MS = 1000;
+
+  /** A job that has not been heard of for this long has probably ended. */
+  private static final long QUIET_MS = 600_000;
+
+  private static final long SWEEP_MS = 60_000;
+
+  /** The payloads of quiet jobs may fill a quarter of the room, in case one is resumed. */
+  private static final int QUIET_SHARE = 4;
+
+  /** Of payloads that nothing holds: the files, and those only heard of. It bounds the memory. */
+  private static final int MAX_UNHELD = 32_768;
+
+  private record Fresh(Entry entry, long dueMs) {}
+
+  private final Env env;
+  private final PayloadDisk disk;
+  private final Map<Payload, Entry> entries = new HashMap<>();
+  private final Map<Hash, Interest> interests = new HashMap<>();
+
+  // The entries that nothing holds, the least recently used first.
+  private final SequencedSet<Entry> spare = new LinkedHashSet<>();
+  private final SequencedSet<Entry> heardOf = new LinkedHashSet<>();
+
+  private final Queue<Fresh> unsynced = new ArrayDeque<>();
+  private long diskBytes;
+
+  /** The whole sizes of what is held, and is here or on its way. */
+  private long claimedBytes;
+
+  private long startedMs;
+  private boolean sweeping;
+
+  Cache(Env env) {
+    this.env = env;
+    disk = env.payloadDisk();
+  }
+
+  void start() {
+    startedMs = env.clock().nowMs();
+    List<PayloadDisk.Found> all = new ArrayList<>(disk.start(this));
+    all.sort(Comparator.comparingLong(PayloadDisk.Found::writtenMs));
+    for (PayloadDisk.Found found : all) {
+      Entry entry = entry(found.payload());
+      setHere(entry);
+      entry.usedMs -= Math.max(0, env.clock().wallMs() - found.writtenMs());
+    }
+    trim();
+  }
+
+  @Nullable Entry find(Payload payload) {
+    return entries.get(payload);
+  }
+
+  Interest interestOf(Job job) {
+    sweepLater();
+    Interest interest = interests.computeIfAbsent(job.id(), _ -> new Interest());
+    interest.heardMs = env.clock().nowMs();
+    return interest;
+  }
+
+  Entry named(Payload payload, Interest by) {
+    Entry entry = entry(payload);
+    entry.interest = by;
+    touch(entry);
+    while (heardOf.size() > MAX_UNHELD) {
+      remove(heardOf.getFirst());
+    }
+    return entry;
+  }
+
+  void touch(Entry entry) {
+    change(entry, () -> {});
+  }
+
+  /** Makes a change to whether an entry is held, here or on its way, and keeps the books. */
+  void change(Entry entry, Runnable change) {
+    claimedBytes -= claimOf(entry);
+    spare.remove(entry);
+    heardOf.remove(entry);
+    change.run();
+    claimedBytes += claimOf(entry);
+    entry.usedMs = env.clock().nowMs();
+    if (entry.holds == 0) {
+      (entry.here ? spare : heardOf).add(entry);
+    }
+  }
+
+  boolean hasRoomFor(Payload payload) {
+    return claimedBytes + payload.getSize() <= disk.roomBytes();
+  }
+
+  /** Room is made as bytes come, so that a false name costs the cache nothing. */
+  void grow(Entry entry, long bytes) {
+    setDiskBytes(entry, Math.min(entry.payload.getSize(), entry.diskBytes + bytes));
+    trim();
+  }
+
+  void arrived(Entry entry) {
+    if (entry.here) {
+      touch(entry);
+      return;
+    }
+    setHere(entry);
+    unsynced.add(new Fresh(entry, env.clock().nowMs() + SYNC_AFTER_MS));
+    if (unsynced.size() == 1) {
+      env.clock().after(SYNC_AFTER_MS, this::sync);
+    }
+  }
+
+  /** Deletes its bytes, and remembers who else has them. */
+  void discard(Entry entry) {
+    if (entry.here) {
+      disk.delete(entry.payload);
+    } else {
+      disk.abandon(entry.payload);
+    }
+    change(entry, () -> entry.here = false);
+    setDiskBytes(entry, 0);
+  }
+
+  @Override
+  public void made(Payload payload) {
+    Entry entry = entry(payload);
+    arrived(entry);
+    // Its hold comes with the step's report.
+    trimAllBut(entry);
+  }
+
+  @Override
+  public void lost(Payload payload) {
+    Entry entry = entries.get(payload);
+    if (entry != null && entry.here) {
+      env.monitor().event("payloads_damaged", Hash.from(payload.getHash()).toString());
+      discard(entry);
+    }
+  }
+
+  @Override
+  public void roomShrank() {
+    trim();
+  }
+
+  void trim() {
+    trimAllBut(null);
+  }
+
+  private void trimAllBut(@Nullable Entry newest) {
+    while (!spare.isEmpty()
+        && !spare.getFirst().equals(newest)
+        && (diskBytes > disk.roomBytes() || spare.size() > MAX_UNHELD)) {
+      env.monitor().count("payloads_evicted", 1);
+      discard(spare.getFirst());
+    }
+  }
+
+  private Entry entry(Payload payload) {
+    sweepLater();
+    return entries.computeIfAbsent(payload, Entry::new);
+  }
+
+  private static long claimOf(Entry entry) {
+    return entry.holds > 0 && (entry.here || entry.arrival != null) ? entry.payload.getSize() : 0;
+  }
+
+  private void setHere(Entry entry) {
+    change(entry, () -> entry.here = true);
+    setDiskBytes(entry, entry.payload.getSize());
+  }
+
+  private void setDiskBytes(Entry entry, long bytes) {
+    diskBytes += bytes - entry.diskBytes;
+    entry.diskBytes = bytes;
+    env.monitor().gauge("payloads_disk_bytes", diskBytes);
+  }
+
+  private void remove(Entry entry) {
+    if (entry.here) {
+      discard(entry);
+    }
+    heardOf.remove(entry);
+    entries.remove(entry.payload);
+  }
+
+  private void sync() {
+    while (!unsynced.isEmpty() && unsynced.element().dueMs <= env.clock().nowMs()) {
+      Entry entry = unsynced.remove().entry;
+      if (entry.here) {
+        disk.sync(entry.payload);
+      }
+    }
+    if (!unsynced.isEmpty()) {
+      env.clock().after(SYNC_EVERY_MS, this::sync);
+    }
+  }
+
+  private void sweepLater() {
+    if (!sweeping) {
+      sweeping = true;
+      env.clock().after(SWEEP_MS, this::sweep);
+    }
+  }
+
+  private void sweep() {
+    long nowMs = env.clock().nowMs();
+    interests.values().removeIf(interest -> isQuiet(interest, nowMs));
+    long retentionMs = env.trust().charter().getBody().getRetentionMs();
+    long leftBytes = disk.roomBytes() / QUIET_SHARE;
+    for (Entry entry : List.copyOf(spare.reversed())) {
+      if (isQuiet(entry, nowMs)) {
+        entry.interest = null;
+        entry.holders.clear();
+        entry.teller = null;
+        if (entry.diskBytes > leftBytes || nowMs - entry.usedMs > retentionMs) {
+          remove(entry);
+        } else {
+          leftBytes -= entry.diskBytes;
+        }
+      }
+    }
+    heardOf.stream().filter(entry -> isQuiet(entry, nowMs)).toList().forEach(this::remove);
+    sweeping = false;
+    if (!entries.isEmpty() || !interests.isEmpty()) {
+      sweepLater();
+    }
+  }
+
+  private boolean isQuiet(Entry entry, long nowMs) {
+    // Without a job it is from before a restart, or its step's report is on its way.
+    return entry.interest == null
+        ? nowMs - Math.max(startedMs, entry.usedMs) > QUIET_MS
+        : isQuiet(entry.interest, nowMs) && nowMs - entry.usedMs > QUIET_MS;
+  }
+
+  private static boolean isQuiet(Interest interest, long nowMs) {
+    return interest.holds == 0 && nowMs - interest.heardMs > QUIET_MS;
+  }
+}

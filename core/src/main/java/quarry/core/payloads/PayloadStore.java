@@ -1,0 +1,290 @@
+package quarry.core.payloads;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.core.identity.Identity;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.Parts;
+import quarry.core.members.Member;
+import quarry.core.members.Members;
+import quarry.core.transfer.Download;
+import quarry.core.transfer.Terms;
+import quarry.core.transfer.Transfers;
+import quarry.model.Hash;
+import quarry.model.PayloadHash;
+import quarry.wire.Message;
+import quarry.wire.Payload;
+import quarry.wire.Stock;
+import quarry.wire.TransferMessage;
+
+/** Holds payloads, fetches them from those said to have them, and serves them. */
+public final class PayloadStore implements Payloads {
+  /** How many holders of one payload a stock names. */
+  private static final int STOCK_HOLDERS = 3;
+
+  private final Env env;
+  private final Members members;
+  private final Cache cache;
+  private final Transfers transfers;
+
+  public PayloadStore(Env env, Members members) {
+    this.env = env;
+    this.members = members;
+    cache = new Cache(env);
+    transfers =
+        new Transfers(
+            env,
+            Terms.PAYLOADS,
+            new CachedParts(cache, env.payloadDisk()),
+            message -> Message.newBuilder().setPayloads(message).build());
+  }
+
+  /** Takes up what an earlier process left on the disk. */
+  public void start() {
+    cache.start();
+  }
+
+  public void receive(Identity from, TransferMessage message) {
+    transfers.receive(from, message);
+  }
+
+  public void unreachable(PeerId peer) {
+    transfers.unreachable(peer);
+  }
+
+  @Override
+  public long missingBytes(List<Payload> payloads) {
+    return payloads.stream()
+        .distinct()
+        .filter(payload -> !isHere(payload))
+        .mapToLong(payload -> Math.clamp(payload.getSize(), 1, PayloadHash.MAX_BYTES))
+        .sum();
+  }
+
+  @Override
+  public Hold fetch(Job job, List<Payload> payloads, Consumer<Fetched> done) {
+    Claim claim = new Claim(job, payloads);
+    claim.fetch(payloads, done);
+    return claim;
+  }
+
+  @Override
+  public Hold hold(Job job, List<Payload> payloads) {
+    return new Claim(job, payloads);
+  }
+
+  @Override
+  public void heard(Job job, List<Payload> payloads, PeerId teller, List<Stock> stock) {
+    if (payloads.isEmpty()) {
+      return;
+    }
+    Map<Long, List<PeerId>> named = new HashMap<>();
+    for (Stock one : stock) {
+      if (one.getPeer().size() == Hash.BYTES) {
+        PeerId holder = PeerId.from(one.getPeer());
+        for (long prefix : one.getPayloadsList()) {
+          List<PeerId> holders = named.computeIfAbsent(prefix, _ -> new ArrayList<>(2));
+          if (holders.size() < STOCK_HOLDERS) {
+            holders.add(holder);
+          }
+        }
+      }
+    }
+    forEachNamed(
+        job,
+        payloads,
+        entry -> {
+          entry.teller = isSelf(teller) ? entry.teller : teller;
+          for (PeerId holder : named.getOrDefault(prefixOf(entry.payload), List.of())) {
+            if (!isSelf(holder) && holder.equals(teller)) {
+              entry.heldBy(holder);
+            } else if (!isSelf(holder)) {
+              entry.saidToBeHeldBy(holder);
+            }
+          }
+          offerSources(entry);
+        });
+  }
+
+  @Override
+  public void heldBy(Job job, List<Payload> payloads, PeerId holder) {
+    if (!payloads.isEmpty() && !isSelf(holder)) {
+      forEachNamed(
+          job,
+          payloads,
+          entry -> {
+            entry.heldBy(holder);
+            offerSources(entry);
+          });
+    }
+  }
+
+  @Override
+  public List<Stock> stock(List<Payload> payloads) {
+    Map<PeerId, Stock.Builder> stock = new LinkedHashMap<>();
+    for (Payload payload : payloads.stream().distinct().toList()) {
+      Entry entry = cache.find(payload);
+      if (entry != null) {
+        List<PeerId> holders = new ArrayList<>(entry.holders);
+        holders.sort(Comparator.comparing(holder -> !members.isAlive(holder)));
+        if (entry.here) {
+          holders.addFirst(env.self().peer());
+        }
+        for (PeerId holder : holders.subList(0, Math.min(STOCK_HOLDERS, holders.size()))) {
+          stock
+              .computeIfAbsent(holder, _ -> Stock.newBuilder().setPeer(holder.bytes()))
+              .addPayloads(prefixOf(payload));
+        }
+      }
+    }
+    return stock.values().stream().map(Stock.Builder::build).toList();
+  }
+
+  private void forEachNamed(Job job, List<Payload> payloads, Consumer<Entry> action) {
+    Interest interest = cache.interestOf(job);
+    payloads.stream()
+        .filter(PayloadHash::isSound)
+        .distinct()
+        .forEach(payload -> action.accept(cache.named(payload, interest)));
+  }
+
+  private boolean isSelf(PeerId peer) {
+    return peer.equals(env.self().peer());
+  }
+
+  private boolean isHere(Payload payload) {
+    Entry entry = cache.find(payload);
+    return entry != null && entry.here;
+  }
+
+  private static long prefixOf(Payload payload) {
+    return Hash.from(payload.getHash()).a();
+  }
+
+  private void offerSources(Entry entry) {
+    if (entry.arrival != null && entry.arrival.download != null) {
+      List<PeerId> sources = entry.sources();
+      sources.sort(Comparator.comparingInt(this::distanceTo));
+      entry.arrival.download.addSources(sources);
+    }
+  }
+
+  /** Its own campus, another, or perhaps gone. */
+  private int distanceTo(PeerId peer) {
+    Member member = members.find(peer);
+    if (member == null || !members.isAlive(peer)) {
+      return 2;
+    }
+    return member.identity().campus().equals(env.self().campus()) ? 0 : 1;
+  }
+
+  private void await(Entry entry, Runnable waiter) {
+    if (entry.arrival != null) {
+      entry.arrival.waiters.add(waiter);
+    } else if (!cache.hasRoomFor(entry.payload)) {
+      env.monitor().count("payloads_without_room", 1);
+      waiter.run();
+    } else {
+      Entry.Arrival arrival = new Entry.Arrival();
+      arrival.waiters.add(waiter);
+      cache.change(entry, () -> entry.arrival = arrival);
+      arrival.download =
+          transfers.download(
+              entry.payload,
+              Parts.of(entry.payload),
+              end -> settle(entry, arrival, end == Download.End.STORED));
+      offerSources(entry);
+    }
+  }
+
+  private void settle(Entry entry, Entry.Arrival arrival, boolean stored) {
+    // A worker may have made it meanwhile, and then the download passed over the rest.
+    boolean whole = stored && arrival.parts.cardinality() == Parts.count(entry.payload);
+    cache.change(entry, () -> entry.arrival = null);
+    if (whole) {
+      cache.arrived(entry);
+    } else if (!entry.here) {
+      cache.discard(entry);
+    }
+    arrival.waiters.forEach(Runnable::run);
+  }
+
+  /** One caller's hold, and its fetch if it asked for one. */
+  private final class Claim implements Hold, Runnable {
+    private final List<Entry> entries = new ArrayList<>();
+    private final @Nullable Interest interest;
+    private Runnable report = () -> {};
+    private int awaited;
+    private boolean released;
+
+    Claim(Job job, List<Payload> payloads) {
+      interest = payloads.isEmpty() ? null : cache.interestOf(job);
+      if (interest != null) {
+        interest.holds++;
+        forEachNamed(
+            job,
+            payloads,
+            entry -> {
+              cache.change(entry, () -> entry.holds++);
+              entries.add(entry);
+            });
+      }
+    }
+
+    void fetch(List<Payload> payloads, Consumer<Fetched> done) {
+      List<Entry> wanted = entries.stream().filter(entry -> !entry.here).toList();
+      report =
+          () -> {
+            List<Payload> missing =
+                payloads.stream().distinct().filter(payload -> !isHere(payload)).toList();
+            if (!missing.isEmpty()) {
+              env.monitor().count("payloads_missing", missing.size());
+            }
+            long bytes =
+                wanted.stream().mapToLong(entry -> entry.here ? entry.payload.getSize() : 0).sum();
+            done.accept(new Fetched(missing, bytes));
+          };
+      awaited = wanted.size() + 1;
+      wanted.forEach(entry -> await(entry, this));
+      run();
+    }
+
+    /** One of its payloads has come, or will not. */
+    @Override
+    public void run() {
+      if (--awaited == 0) {
+        env.clock().after(0, () -> report.run());
+      }
+    }
+
+    @Override
+    public void release() {
+      report = () -> {};
+      if (released || interest == null) {
+        return;
+      }
+      released = true;
+      interest.holds--;
+      interest.heardMs = env.clock().nowMs();
+      for (Entry entry : entries) {
+        Entry.Arrival arrival = entry.arrival;
+        if (arrival != null && arrival.waiters.remove(this) && arrival.waiters.isEmpty()) {
+          if (arrival.download != null) {
+            arrival.download.cancel();
+          }
+          settle(entry, arrival, false);
+        }
+        cache.change(entry, () -> entry.holds--);
+      }
+      cache.trim();
+    }
+  }
+}

@@ -1,0 +1,280 @@
+package quarry.peer.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import quarry.core.kernel.Monitor;
+import quarry.core.kernel.Network;
+import quarry.core.kernel.Parts;
+import quarry.core.kernel.PayloadDisk;
+import quarry.model.Hash;
+import quarry.model.PayloadHash;
+import quarry.wire.Part;
+import quarry.wire.Payload;
+
+/**
+ * {@link PayloadFiles} as the protocols see them. The queues of its threads are bounded by the
+ * transfers' windows and the cache's size.
+ */
+public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
+  private static final long LAST_SYNC_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Workers write before the cache can evict, so it leaves them room for two largest values. */
+  private static final long WORKERS_BYTES = 2 * PayloadHash.MAX_BYTES;
+
+  /** A payload that is being fetched. */
+  private static final class Draft {
+    final Path file;
+    final BitSet parts = new BitSet();
+    volatile ByteString index = ByteString.EMPTY;
+    volatile boolean abandoned;
+    volatile boolean whole;
+
+    Draft(Path file) {
+      this.file = file;
+    }
+  }
+
+  private final PayloadFiles files;
+  private final Executor loop;
+  private final Monitor monitor;
+  private final ExecutorService small = threads("quarry-payloads-small", 1);
+  private final ExecutorService large = threads("quarry-payloads", 3);
+  private final ExecutorService chores = threads("quarry-payloads-chores", 1);
+  private final ExecutorService syncs = threads("quarry-payloads-sync", 1);
+
+  // For the peer's thread.
+  private final Map<Payload, Draft> drafts = new HashMap<>();
+  private @Nullable Listener listener;
+
+  public FilePayloadDisk(PayloadFiles files, Executor loop, Monitor monitor) {
+    this.files = files;
+    this.loop = loop;
+    this.monitor = monitor;
+  }
+
+  /** What the volunteer's limit leaves for payloads. For any thread. */
+  public void setQuotaBytes(long quotaBytes) {
+    long before = roomBytes();
+    files.setQuotaBytes(quotaBytes);
+    if (roomBytes() < before && files.usedBytes() > roomBytes()) {
+      tell(Listener::roomShrank);
+    }
+  }
+
+  @Override
+  public List<Found> start(Listener listener) {
+    this.listener = listener;
+    files.watch(
+        made ->
+            tell(cache -> {
+              abandon(made);
+              if (files.has(made)) {
+                cache.made(made);
+              }
+            }),
+        lost ->
+            tell(cache -> {
+              if (!files.has(lost)) {
+                cache.lost(lost);
+              }
+            }));
+    return files.found();
+  }
+
+  @Override
+  public long roomBytes() {
+    return files.limitBytes() - Math.min(WORKERS_BYTES, files.limitBytes() / 4);
+  }
+
+  @Override
+  public void read(Part part, Consumer<@Nullable ByteString> done) {
+    Draft draft = drafts.get(part.getWhole());
+    ByteBuf bytes = pooled(part.getSize());
+    run(
+        part.getSize(),
+        () -> read(part, draft, bytes.nioBuffer()),
+        found -> {
+          ByteString copy = found ? ByteString.copyFrom(bytes.nioBuffer()) : null;
+          bytes.release();
+          done.accept(copy);
+        });
+  }
+
+  @Override
+  public void write(Part part, ByteString bytes, Consumer<Written> done) {
+    Payload payload = part.getWhole();
+    if (files.has(payload)) {
+      // A worker was quicker.
+      loop.execute(() -> done.accept(Written.STORED));
+      return;
+    }
+    Draft draft = drafts.computeIfAbsent(payload, _ -> new Draft(files.newDraft()));
+    ByteBuf copy = pooled(bytes.size());
+    bytes.copyTo(copy.nioBuffer());
+    run(
+        bytes.size(),
+        () -> store(part, copy.nioBuffer(), draft),
+        written -> {
+          copy.release();
+          if (draft.whole && drafts.remove(payload, draft) && !files.adopt(payload, draft.file)) {
+            chore(chores, () -> Files.delete(draft.file));
+          }
+          done.accept(written);
+        });
+  }
+
+  @Override
+  public void sync(Payload payload) {
+    chore(syncs, () -> files.sync(payload));
+  }
+
+  @Override
+  public void abandon(Payload payload) {
+    Draft draft = drafts.remove(payload);
+    if (draft != null) {
+      draft.abandoned = true;
+      chore(
+          chores,
+          () -> {
+            synchronized (draft) {
+              Files.deleteIfExists(draft.file);
+            }
+          });
+    }
+  }
+
+  @Override
+  public void delete(Payload payload) {
+    Path file = files.remove(payload);
+    if (file != null) {
+      chore(chores, () -> Files.deleteIfExists(file));
+    }
+  }
+
+  @Override
+  public void hash(ByteString chunk, Consumer<Hash> done) {
+    run(chunk.size(), () -> PayloadHash.ofChunk(chunk), done);
+  }
+
+  /** Syncs what it can in a few seconds. The peer's thread must have stopped. */
+  @Override
+  public void close() throws IOException {
+    syncs.shutdownNow();
+    List.of(small, large, chores, syncs).forEach(ExecutorService::close);
+    long startNanos = System.nanoTime();
+    for (Payload payload : files.list()) {
+      if (System.nanoTime() - startNanos < LAST_SYNC_NANOS) {
+        files.sync(payload);
+      }
+    }
+  }
+
+  /**
+   * Bytes wait outside the heap. Its young generation is so small that all that waited there would
+   * be promoted, and the heap would grow as fast as bytes move.
+   */
+  private static ByteBuf pooled(int bytes) {
+    return ByteBufAllocator.DEFAULT.directBuffer(bytes).writerIndex(bytes);
+  }
+
+  private boolean read(Part part, @Nullable Draft draft, ByteBuffer bytes) {
+    try (FileChannel file =
+        draft == null || files.has(part.getWhole())
+            ? files.open(part.getWhole())
+            : FileChannel.open(draft.file)) {
+      PayloadFiles.fill(file.position(Parts.offset(part)), bytes);
+      return true;
+    } catch (IOException gone) {
+      return false;
+    }
+  }
+
+  private Written store(Part part, ByteBuffer bytes, Draft draft) {
+    if (bytes.remaining() != part.getSize() || !Parts.matches(part, bytes, draft.index)) {
+      return Written.FALSE;
+    }
+    synchronized (draft) {
+      if (draft.abandoned) {
+        return Written.FULL;
+      }
+      try (FileChannel file = FileChannel.open(draft.file, CREATE, WRITE)) {
+        PayloadFiles.writeAll(file.position(Parts.offset(part)), bytes.duplicate());
+      } catch (IOException e) {
+        monitor.event("disk_writes_failed", e.toString());
+        return Written.FULL;
+      }
+      if (part.getNumber() == Parts.INDEX) {
+        draft.index = ByteString.copyFrom(bytes);
+      }
+      draft.parts.set(part.getNumber() + 1);
+      draft.whole = draft.parts.cardinality() == Parts.count(part.getWhole());
+    }
+    return Written.STORED;
+  }
+
+  private <T> void run(int bytes, Supplier<T> work, Consumer<T> done) {
+    (bytes <= Network.BULK_BYTES ? small : large)
+        .execute(() -> {
+          T result = work.get();
+          loop.execute(() -> done.accept(result));
+        });
+  }
+
+  private interface Chore {
+    void run() throws IOException;
+  }
+
+  private void chore(Executor thread, Chore chore) {
+    thread.execute(() -> {
+      try {
+        chore.run();
+      } catch (IOException e) {
+        // A file that stays behind goes at the next start.
+        monitor.count("disk_tidying_failed", 1);
+      }
+    });
+  }
+
+  private void tell(Consumer<Listener> news) {
+    loop.execute(() -> {
+      if (listener != null) {
+        news.accept(listener);
+      }
+    });
+  }
+
+  /** An idle peer has none of them. */
+  private static ExecutorService threads(String name, int count) {
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            count,
+            count,
+            30,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().daemon().name(name).factory());
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
+  }
+}

@@ -1,0 +1,208 @@
+package quarry.sim.world;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.core.kernel.Parts;
+import quarry.core.kernel.PayloadDisk;
+import quarry.model.Hash;
+import quarry.model.PayloadHash;
+import quarry.wire.Part;
+import quarry.wire.Payload;
+
+/**
+ * A machine's payloads. A chunk here may be a few bytes that stand for a whole one: it is checked
+ * by its hash as a real one is, and the network and the disk charge for its stated size.
+ */
+public final class SimPayloads implements PayloadDisk {
+  private static final long ROOM_BYTES = 3L << 30;
+  private static final long ACCESS_US = 100;
+  private static final long BYTES_PER_US = 1000;
+  private static final long SYNC_BYTES_PER_US = 200;
+
+  /** A payload with its chunks. */
+  public record Content(Payload payload, List<ByteString> chunks) {
+    /** One of any size that takes next to no memory. Equal arguments give the same payload. */
+    public static Content synthetic(long seed, long sizeBytes) {
+      List<ByteString> chunks = new ArrayList<>();
+      for (int i = 0; i < PayloadHash.chunks(sizeBytes); i++) {
+        ByteBuffer token = ByteBuffer.allocate(16).putLong(seed).putInt((int) sizeBytes).putInt(i);
+        long leftBytes = sizeBytes - (long) i * PayloadHash.CHUNK_BYTES;
+        chunks.add(ByteString.copyFrom(token.array(), 0, (int) Math.min(leftBytes, token.limit())));
+      }
+      return of(chunks, sizeBytes);
+    }
+
+    /** With the name that a real peer gives these bytes. */
+    public static Content real(ByteString bytes) {
+      List<ByteString> chunks = new ArrayList<>();
+      for (int at = 0; at < bytes.size(); at += PayloadHash.CHUNK_BYTES) {
+        chunks.add(bytes.substring(at, Math.min(bytes.size(), at + PayloadHash.CHUNK_BYTES)));
+      }
+      return of(chunks, bytes.size());
+    }
+
+    private static Content of(List<ByteString> chunks, long sizeBytes) {
+      return new Content(PayloadHash.named(indexOf(chunks), sizeBytes), chunks);
+    }
+
+    private static ByteString indexOf(List<ByteString> chunks) {
+      return ByteString.copyFrom(
+          chunks.stream().map(chunk -> PayloadHash.ofChunk(chunk).bytes()).toList());
+    }
+  }
+
+  private static final class File {
+    final Map<Integer, ByteString> parts = new HashMap<>(2);
+    long writtenMs;
+    boolean synced;
+  }
+
+  private final Machine machine;
+  private final Map<Payload, File> files = new LinkedHashMap<>();
+  private final Map<Payload, File> drafts = new HashMap<>();
+  private @Nullable Listener listener;
+  private long roomBytes = ROOM_BYTES;
+  private boolean full;
+
+  SimPayloads(Machine machine) {
+    this.machine = machine;
+  }
+
+  /** Stores it as a worker does before it reports its step. */
+  public Payload make(Content content) {
+    Payload payload = content.payload();
+    if (!files.containsKey(payload)) {
+      File file = new File();
+      file.parts.put(Parts.INDEX, Content.indexOf(content.chunks()));
+      for (int i = 0; i < content.chunks().size(); i++) {
+        file.parts.put(i, content.chunks().get(i));
+      }
+      keep(payload, file);
+    }
+    if (listener != null) {
+      listener.made(payload);
+    }
+    return payload;
+  }
+
+  /** Whether a worker here could read it. */
+  public boolean has(Payload payload) {
+    return files.containsKey(payload);
+  }
+
+  /** Of whole payloads and of those that are coming. */
+  public int fileCount() {
+    return files.size() + drafts.size();
+  }
+
+  public void setRoomBytes(long roomBytes) {
+    this.roomBytes = roomBytes;
+    if (listener != null) {
+      listener.roomShrank();
+    }
+  }
+
+  void setFull(boolean full) {
+    this.full = full;
+  }
+
+  void loseUnsynced() {
+    listener = null;
+    drafts.clear();
+    files.values().removeIf(file -> !file.synced);
+  }
+
+  void loseAll() {
+    files.clear();
+  }
+
+  @Override
+  public List<Found> start(Listener listener) {
+    this.listener = listener;
+    return files.entrySet().stream()
+        .map(file -> new Found(file.getKey(), file.getValue().writtenMs))
+        .toList();
+  }
+
+  @Override
+  public long roomBytes() {
+    return roomBytes;
+  }
+
+  @Override
+  public void read(Part part, Consumer<@Nullable ByteString> done) {
+    later(
+        part.getSize(),
+        () -> {
+          File file = files.getOrDefault(part.getWhole(), drafts.get(part.getWhole()));
+          done.accept(file == null ? null : file.parts.get(part.getNumber()));
+        });
+  }
+
+  @Override
+  public void write(Part part, ByteString bytes, Consumer<Written> done) {
+    Payload payload = part.getWhole();
+    if (has(payload)) {
+      later(0, () -> done.accept(Written.STORED));
+      return;
+    }
+    File draft = drafts.computeIfAbsent(payload, _ -> new File());
+    later(part.getSize(), () -> done.accept(store(part, bytes, draft)));
+  }
+
+  private Written store(Part part, ByteString bytes, File draft) {
+    Payload payload = part.getWhole();
+    ByteString index = draft.parts.getOrDefault(Parts.INDEX, ByteString.EMPTY);
+    if (!Parts.matches(part, bytes.asReadOnlyByteBuffer(), index)) {
+      return Written.FALSE;
+    } else if (full) {
+      return Written.FULL;
+    }
+    draft.parts.put(part.getNumber(), bytes);
+    if (draft.parts.size() == Parts.count(payload) && draft.equals(drafts.get(payload))) {
+      keep(payload, draft);
+    }
+    return Written.STORED;
+  }
+
+  @Override
+  public void sync(Payload payload) {
+    File file = files.get(payload);
+    if (file != null) {
+      long delayUs = ACCESS_US + payload.getSize() / SYNC_BYTES_PER_US;
+      machine.process().afterUs(delayUs, () -> file.synced = true);
+    }
+  }
+
+  @Override
+  public void abandon(Payload payload) {
+    drafts.remove(payload);
+  }
+
+  @Override
+  public void delete(Payload payload) {
+    files.remove(payload);
+  }
+
+  @Override
+  public void hash(ByteString chunk, Consumer<Hash> done) {
+    later(chunk.size(), () -> done.accept(PayloadHash.ofChunk(chunk)));
+  }
+
+  private void keep(Payload payload, File file) {
+    drafts.remove(payload);
+    file.writtenMs = machine.clocks.wallMs();
+    files.put(payload, file);
+  }
+
+  private void later(long bytes, Runnable action) {
+    machine.process().afterUs(ACCESS_US + bytes / BYTES_PER_US, action);
+  }
+}
