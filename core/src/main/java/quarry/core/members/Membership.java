@@ -195,8 +195,9 @@ public final class Membership {
    */
   public void leave(Runnable done) {
     if (running) {
-      gossip.announce(gossip.self().member().presence(), true);
+      // First, since a list with one live peer has nobody to draw.
       contacts.save();
+      gossip.announce(gossip.self().member().presence(), true);
       saveList();
       running = false;
     }
