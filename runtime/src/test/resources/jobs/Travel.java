@@ -119,6 +119,17 @@ public record Travel(String name) implements Task<String> {
         return after(orders.stream().map(order -> with(new TreeSet<>(order), words)).toList(),
             sets -> sets.stream().map(set -> set.add("APPLE") + attempt(() -> set.add(null)) + set).toList());
       }
+      case "comparator class": {
+        int pivot = words.size();
+        return after(with(new TreeSet<>(new Comparator<Integer>() {
+          public int compare(Integer a, Integer b) { return Math.abs(a - pivot) - Math.abs(b - pivot); }
+        }.reversed()), List.of(1, 5, 9)), set -> set.add(3) + " " + set.add(4) + set);
+      }
+      case "views that are only read": {
+        List<String> list = new ArrayList<>(words);
+        return after(List.of(list, list.subList(1, 3), list.reversed(), Collections.unmodifiableList(list)), l -> l);
+      }
+      case "view without its original": return after(new ArrayList<>(words).subList(1, 3), l -> l.add("x") + " " + l);
       case "entry comparators": return after(List.<Comparator<Map.Entry<Integer, String>>>of(Map.Entry.comparingByKey(), Map.Entry.comparingByValue(),
           Map.Entry.comparingByKey(Comparator.reverseOrder()), Map.Entry.comparingByValue(Comparator.reverseOrder())),
           l -> l.stream().map(order -> order.compare(Map.entry(1, "b"), Map.entry(2, "a"))).toList());
@@ -130,6 +141,8 @@ public record Travel(String name) implements Task<String> {
       case "declared classes": return after(new Typed(new TreeMap<>(Map.of("b", 1)), new ArrayDeque<>(List.of(2, 1)),
           with(new PriorityQueue<>(Comparator.reverseOrder()), List.of(1, 5, 3, 4, 2)), EnumSet.of(Suit.SPADES), new HashMap<>()),
           t -> "" + t + t.heap.poll() + t.deque.pollLast() + t.suits.add(Suit.CLUBS) + EnumSet.complementOf(t.suits) + t);
+      case "empty collections": return after(List.of(new TreeMap<>(), new TreeSet<>(), new TreeMap<>().keySet(), new LinkedList<>(), new ArrayDeque<>(), new PriorityQueue<>(),
+          new HashMap<>().values(), Set.of(), Map.of(), Collections.emptySet(), Collections.emptyMap(), Arrays.asList(), new Stack<>()), l -> l);
       case "empty enum collections": return after(Map.entry(EnumSet.noneOf(Suit.class), new EnumMap<Suit, Integer>(Suit.class)), e -> {
         e.getValue().put(Suit.SPADES, 1);
         e.getValue().put(Suit.CLUBS, 2);
@@ -179,6 +192,23 @@ public record Travel(String name) implements Task<String> {
     }
   }
 
+  /** Each holds a collection and a view of it, and changes the collection. */
+  static Step<String> withView(int which) {
+    List<Integer> list = new ArrayList<>(List.of(1, 2)), linked = new LinkedList<>(list);
+    Map<Integer, Integer> map = new HashMap<>(Map.of(1, 2));
+    TreeMap<Integer, Integer> tree = new TreeMap<>(map);
+    TreeSet<Integer> set = new TreeSet<>(list);
+    List<Object> views = List.of(list.subList(0, 2).subList(0, 1), list.reversed(), Collections.unmodifiableList(list), linked.subList(0, 1), linked.reversed(),
+        map.keySet(), map.values(), map.entrySet(), Collections.unmodifiableMap(map), tree.headMap(5), tree.descendingKeySet(), tree.values(), set.headSet(2));
+    Integer[] array = {1};
+    return after(List.of(list, linked, map, tree, set, array, which < views.size() ? views.get(which) : Arrays.asList(array)), all -> {
+      for (Object each : all.subList(0, 6)) {
+        if (each instanceof Collection<?> c) c.clear(); else if (each instanceof Map<?, ?> m) m.clear(); else ((Integer[]) each)[0] = 5;
+      }
+      return all;
+    });
+  }
+
   /** These have no plain value on a grid. */
   private Step<String> failing() {
     Item five = new Item(5);
@@ -199,13 +229,17 @@ public record Travel(String name) implements Task<String> {
         List<Integer> found = new ArrayList<>();
         yield Step.forward(new Give<>(1)).then(v -> Step.done(found.add(v))).then(v -> Step.done("" + found));
       }
+      case "sorted in place" -> {
+        List<Integer> list = new ArrayList<>(List.of(2, 1, 0));
+        yield Step.forward(new Use<>(list.subList(0, 2), half -> half.set(0, 7))).then(v -> Step.done("" + list));
+      }
       case "late maker" -> text(Step.all(1000, i -> new Give<>(i > 500 ? calls[0]++ : 0)));
       case "maker throws left of true" -> text(Step.any(100, i -> new Try(i, 2)));
       case "maker throws" -> text(Step.all(100, i -> new Try(i, 42)));
       case "evicting map" -> after(new LinkedHashMap<Integer, Integer>() {
         protected boolean removeEldestEntry(Map.Entry<Integer, Integer> eldest) { return true; }
       }, m -> m);
-      default -> throw new IllegalArgumentException(name);
+      default -> withView(Integer.parseInt(name));
     };
   }
 }

@@ -50,10 +50,9 @@ class Decoder extends Reader {
   }
 
   @Override
-  @Nullable Object watched(@Nullable Object object) {
-    Malformed.unless(style == Style.TASK, WRONG_TYPE);
+  @Nullable Object watched(byte mark, @Nullable Object object) {
     if (object != null) {
-      baggage.watch.arrived(object, baggage.mayWrite(object), holder, component);
+      baggage.watch.arrived(mark, object, baggage.mayWrite(object), holder, component);
     }
     return object;
   }

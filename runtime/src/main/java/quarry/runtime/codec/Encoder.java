@@ -7,7 +7,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +34,12 @@ final class Encoder {
   private final Numbering written = new Numbering();
   private int depth;
 
+  /** What the views so far show, and how many show each. */
+  private @Nullable IdentityHashMap<Object, Integer> originals;
+
+  /** Set when a value is written a second time, since a mark precedes its object. */
+  private @Nullable Set<Object> tied;
+
   /** The innermost record and component, to tell the author where a bad value is. */
   private @Nullable JobType holder;
 
@@ -48,7 +56,31 @@ final class Encoder {
 
   Parcel encode(@Nullable Object value) {
     write(value, Object.class);
+    Set<Object> sharedOriginals = tied == null ? sharedOriginals() : Set.of();
+    if (!sharedOriginals.isEmpty()) {
+      Encoder again = new Encoder(codec, style, baggage);
+      again.tied = sharedOriginals;
+      return again.encode(value);
+    }
     return out.toParcel(value == null ? null : value.getClass());
+  }
+
+  /** The originals that the value holds beside a view of them. A tree set counts as a view. */
+  private Set<Object> sharedOriginals() {
+    if (originals == null) {
+      return Set.of();
+    }
+    Set<Object> shared = Collections.newSetFromMap(new IdentityHashMap<>());
+    originals.forEach((original, views) -> {
+      if ((views > 1 && original instanceof Map) || written.find(original) >= 0) {
+        shared.add(original);
+      }
+    });
+    return shared;
+  }
+
+  private boolean isTied(Object value) {
+    return tied != null && tied.contains(Views.original(value));
   }
 
   private void write(@Nullable Object value, Class<?> declared) {
@@ -99,8 +131,11 @@ final class Encoder {
     }
     if (constant >= 0) {
       out.tag(Tag.NAMED_CONSTANT, 4).putInt(constant);
-    } else if (style == Style.TASK && baggage.watch.covers(value)) {
-      out.tag(Tag.WATCHED, 0);
+    } else {
+      byte mark = isTied(value) ? Tag.TIED : baggage.watch.markOf(value, style);
+      if (mark != 0) {
+        out.tag(mark, 0);
+      }
     }
     contents(value, declared);
     written.add(value);
@@ -148,13 +183,18 @@ final class Encoder {
     }
   }
 
-  @SuppressWarnings("EnumOrdinal") // Kinds are only ever added at the end.
+  @SuppressWarnings({"EnumOrdinal", "ReferenceEquality"}) // Kinds are only ever added at the end.
   private void parts(Object value, Class<?> declared) {
     Kind kind = Kind.of(value);
     if (kind == null || codec.changesWhatItExtends(value.getClass())) {
       throw cannotTravel(value.getClass());
     }
     mustFit(value, declared);
+    Object original = Views.original(value);
+    if (original != value) {
+      originals = originals == null ? new IdentityHashMap<>() : originals;
+      originals.merge(original, 1, Integer::sum);
+    }
     List<@Nullable Object> parts = kind.parts(value);
     out.tag(Tag.PARTS, 5).put((byte) kind.ordinal()).putInt(parts.size());
     for (Object part : parts) {

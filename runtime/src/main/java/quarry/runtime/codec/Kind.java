@@ -38,6 +38,7 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.HashTables;
+import quarry.runtime.sandbox.JobObject;
 
 /**
  * The JDK's objects that travel as a list of parts, and are built again from those. A collection's
@@ -95,7 +96,9 @@ enum Kind {
   ATOMIC_REFERENCE(AtomicReference.class, parts -> new AtomicReference<>(parts.getFirst())),
   PRECISION(
       MathContext.class, parts -> new MathContext((int) parts.get(0), (RoundingMode) parts.get(1))),
-  COMPARATOR(Comparator.class, Orders::build);
+  COMPARATOR(Comparator.class, Orders::build),
+  /** A class of the job's, as for {@code new Comparator<>() {...}}: the class, then its fields. */
+  OWN_COMPARATOR(Comparator.class, Orders::buildOwn);
 
   static final List<Kind> ALL = List.of(values());
 
@@ -172,9 +175,12 @@ enum Kind {
     } else if (Map.Entry.class.isAssignableFrom(type)) {
       return readOnly ? READ_ONLY_ENTRY : ENTRY;
     }
-    return Comparator.class.isAssignableFrom(type) && type.getClassLoader() == null
+    if (!Comparator.class.isAssignableFrom(type) || Record.class.isAssignableFrom(type)) {
+      return null;
+    }
+    return type.getClassLoader() == null
         ? COMPARATOR
-        : null;
+        : type.getSuperclass() == Object.class ? OWN_COMPARATOR : null;
   }
 
   boolean isMap() {
@@ -188,7 +194,7 @@ enum Kind {
   boolean canChange() {
     return switch (this) {
       case READ_ONLY_LIST, READ_ONLY_SET, READ_ONLY_TREE_SET, READ_ONLY_MAP -> false;
-      case READ_ONLY_TREE_MAP, READ_ONLY_ENTRY, PRECISION, COMPARATOR -> false;
+      case READ_ONLY_TREE_MAP, READ_ONLY_ENTRY, PRECISION, COMPARATOR, OWN_COMPARATOR -> false;
       default -> true;
     };
   }
@@ -239,6 +245,7 @@ enum Kind {
       case AtomicLong number -> List.of(number.get());
       case AtomicReference<?> reference -> Collections.singletonList(reference.get());
       case MathContext context -> List.of(context.getPrecision(), context.getRoundingMode());
+      case JobObject own -> Orders.partsOfOwn(own);
       default -> Orders.parts((Comparator<?>) object);
     };
   }

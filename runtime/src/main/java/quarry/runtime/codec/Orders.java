@@ -1,6 +1,7 @@
 package quarry.runtime.codec;
 
 import java.lang.invoke.SerializedLambda;
+import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -12,8 +13,10 @@ import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import quarry.runtime.sandbox.JobFields;
+import quarry.runtime.sandbox.JobObject;
 
-/** Takes a comparator that the JDK made apart, into its factory's name and arguments. */
+/** Takes a comparator apart. One that the JDK made becomes its factory's name and arguments. */
 @SuppressWarnings({"unchecked", "rawtypes", "NullAway"}) // An order may be null.
 final class Orders {
   private static final Class<?> REVERSED = String.CASE_INSENSITIVE_ORDER.reversed().getClass();
@@ -49,6 +52,17 @@ final class Orders {
     return order.equals(Comparator.naturalOrder())
         ? "naturalOrder"
         : order.equals(Collections.reverseOrder()) ? "reverseOrder" : "ignoringCase";
+  }
+
+  static List<@Nullable Object> partsOfOwn(JobObject order) {
+    List<Object> parts = new ArrayList<>(JobFields.fieldValues(order));
+    parts.addFirst(Array.newInstance(order.getClass(), 0));
+    return parts;
+  }
+
+  static Object buildOwn(List<@Nullable Object> parts) {
+    Class<?> type = ((Comparator[]) parts.getFirst()).getClass().getComponentType();
+    return JobFields.comparatorOf(type, parts.subList(1, parts.size()));
   }
 
   static Object build(List<@Nullable Object> parts) {

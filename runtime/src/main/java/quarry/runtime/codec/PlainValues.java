@@ -3,6 +3,7 @@ package quarry.runtime.codec;
 import com.google.protobuf.ByteString;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,9 +96,25 @@ public final class PlainValues extends Reader {
     List<@Nullable Object> rest = parts.subList(kind.header(), parts.size());
     if (kind.isMap()) {
       Malformed.unless(rest.size() % 2 == 0, "a value is cut short");
-      return map(rest);
+      return map(kind == Kind.HASH_MAP ? inOrder(rest, 2) : rest);
+    } else if (kind == Kind.HASH_SET) {
+      return inOrder(rest, 1);
     }
     return !kind.isCollection() && rest.size() == 1 ? rest.getFirst() : rest;
+  }
+
+  /** A hash table has no order of its own, so numbers and strings are shown in theirs. */
+  @SuppressWarnings({"unchecked", "NullAway"}) // The keys are not null, and are of one class.
+  private static List<@Nullable Object> inOrder(List<@Nullable Object> parts, int each) {
+    List<List<@Nullable Object>> entries = new ArrayList<>();
+    for (int i = 0; i < parts.size(); i += each) {
+      if (!(parts.get(i) instanceof Comparable<?> key && key.getClass().isInstance(parts.get(0)))) {
+        return parts;
+      }
+      entries.add(parts.subList(i, i + each));
+    }
+    entries.sort(Comparator.comparing(entry -> (Comparable<Object>) entry.getFirst()));
+    return entries.stream().flatMap(List::stream).toList();
   }
 
   @Override

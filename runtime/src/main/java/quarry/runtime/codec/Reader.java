@@ -72,7 +72,7 @@ abstract class Reader {
 
   abstract @Nullable Object namedConstant(int number, @Nullable Object contents);
 
-  @Nullable Object watched(@Nullable Object object) {
+  @Nullable Object watched(byte mark, @Nullable Object object) {
     return object;
   }
 
@@ -154,9 +154,9 @@ abstract class Reader {
         Malformed.unless(kind >= 0 && kind < Kind.ALL.size(), "a value has an unknown tag");
         yield parts(Kind.ALL.get(kind), elements(false));
       }
-      case Tag.WATCHED -> {
+      case Tag.AWAITED, Tag.TIED -> {
         Malformed.unless(Tag.startsObject(nextTag()), NOT_CANONICAL);
-        yield watched(read(in.get()));
+        yield watched(tag, read(in.get()));
       }
       case Tag.EARLIER -> earlier(in.getInt());
       case Tag.COMPACT_CONSTANT -> compactConstant(in.getInt());

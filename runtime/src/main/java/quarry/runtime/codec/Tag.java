@@ -78,8 +78,11 @@ final class Tag {
   /** The same, then the object's contents, for a reader without the job. */
   static final byte NAMED_CONSTANT = 30;
 
-  /** Precedes an object in a task that is under a {@link Watch}. */
-  static final byte WATCHED = 31;
+  /** Precedes an object in a task that a waiting task reads too. See {@link Watch}. */
+  static final byte AWAITED = 31;
+
+  /** Precedes a view that travels with what it shows, and precedes that too. */
+  static final byte TIED = 32;
 
   static final List<Class<?>> PRIMITIVES =
       List.of(

@@ -16,12 +16,14 @@ import quarry.runtime.sandbox.Shape;
 
 /**
  * Finds writes that would be lost. In plain Java a waiting task sees what the tasks before it did
- * to an object that they share; here each has a copy. So such an object is marked in their bytes,
- * and in those of the tasks that they pass it to, and a task that leaves it changed fails.
+ * to an object that they share, and a view shows what is done to its original; here each is a copy.
+ * So such an object is marked in the bytes of each task that it is passed to, and a task that
+ * leaves it changed fails.
  */
 final class Watch {
   /** A marked object as it arrived. */
-  private record Given(Object object, Object state, @Nullable JobType holder, int component) {}
+  private record Given(
+      byte mark, Object object, Object state, @Nullable JobType holder, int component) {}
 
   /** A waiting task that the tasks being packed come before. */
   private static final class Waiter {
@@ -36,15 +38,15 @@ final class Watch {
   private final Codec codec;
   private final List<Waiter> waiters = new ArrayList<>();
   private final List<Given> given = new ArrayList<>();
-  private @Nullable Set<Object> marked;
+  private @Nullable IdentityHashMap<Object, Byte> marks;
 
   Watch(Codec codec) {
     this.codec = codec;
   }
 
   void clear() {
-    if (marked != null || !waiters.isEmpty()) {
-      marked = null;
+    if (marks != null || !waiters.isEmpty()) {
+      marks = null;
       waiters.clear();
       given.clear();
     }
@@ -58,41 +60,56 @@ final class Watch {
     waiters.removeLast();
   }
 
-  /** Whether the object needs the mark in a task that is being packed. */
-  boolean covers(Object object) {
-    if ((waiters.isEmpty() && marked == null) || !canChange(object)) {
+  /** The tag that must precede the object in what is being packed, or 0. */
+  byte markOf(Object object, Style style) {
+    byte mark = marks == null ? 0 : marks.getOrDefault(object, (byte) 0);
+    if (mark == Tag.TIED) {
+      return mark;
+    }
+    return style == Style.TASK && isAwaited(object) ? Tag.AWAITED : 0;
+  }
+
+  private boolean isAwaited(Object object) {
+    if ((waiters.isEmpty() && marks == null) || !canChange(object)) {
       return false;
     }
+    Object original = Views.original(object);
     for (Waiter waiter : waiters) {
       if (waiter.reads == null) {
         waiter.reads = readBy(waiter.code);
       }
-      if (waiter.reads.contains(object)) {
+      if (waiter.reads.contains(original)) {
         return true;
       }
     }
-    return marked != null && marked.contains(object);
+    return marks != null && marks.containsKey(original);
   }
 
   /** A marked object has arrived. It needs no check if the running code cannot write to it. */
-  void arrived(Object object, boolean mayBeWritten, @Nullable JobType holder, int component) {
-    if (marked == null) {
-      marked = identitySet();
+  void arrived(
+      byte mark, Object object, boolean mayBeWritten, @Nullable JobType holder, int component) {
+    if (marks == null) {
+      marks = new IdentityHashMap<>();
     }
-    marked.add(object);
+    marks.put(Views.original(object), mark);
+    marks.put(object, mark);
     if (mayBeWritten && canChange(object)) {
-      given.add(new Given(object, stateOf(object), holder, component));
+      given.add(new Given(mark, object, stateOf(object), holder, component));
     }
   }
 
   void failIfChanged() {
     for (int i = 0; i < given.size(); i++) {
-      if (!isUnchanged(given.get(i))) {
+      Given one = given.get(i);
+      if (!isUnchanged(one)) {
         throw TaskFailure.mistake(
             "a task changes an array or collection"
-                + Names.ofComponent(given.get(i).holder, given.get(i).component)
-                + " that a waiting task also reads, and that task has its own copy:"
-                + " return the data as the task's value, or give the task a copy");
+                + Names.ofComponent(one.holder, one.component)
+                + (one.mark == Tag.TIED
+                    ? " that travelled with a view of the same elements, and the two are now"
+                        + " apart: make the view in the task that uses it"
+                    : " that a waiting task also reads, and that task has its own copy: return"
+                        + " the data as the task's value, or give the task a copy"));
       }
     }
   }
@@ -160,6 +177,7 @@ final class Watch {
         default -> {
           Kind kind = Kind.of(next);
           open.addAll(kind == null ? List.of() : kind.parts(next));
+          open.add(Views.original(next));
         }
       }
     }

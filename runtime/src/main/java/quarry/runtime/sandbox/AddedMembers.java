@@ -22,6 +22,7 @@ import java.util.AbstractMap;
 import java.util.AbstractQueue;
 import java.util.AbstractSequentialList;
 import java.util.AbstractSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -76,6 +77,15 @@ final class AddedMembers {
       writeRecordCopy(out, components());
     } else if (isRoot && platformSuperclass != Enum.class) {
       writeHashAndText(out);
+    }
+    if (isRoot
+        && platformSuperclass == Object.class
+        && classes.ancestry(type).platform().contains(Comparator.class)) {
+      out.withMethodBody(
+          INIT_NAME,
+          MethodTypeDesc.of(CD_void, Platform.describe(Shape.class)),
+          ClassFile.ACC_PRIVATE | ClassFile.ACC_SYNTHETIC,
+          code -> code.aload(0).invokespecial(CD_Object, INIT_NAME, MTD_void).return_());
     }
     if (isCopiable()) {
       MethodTypeDesc toObject = MethodTypeDesc.of(CD_Object);

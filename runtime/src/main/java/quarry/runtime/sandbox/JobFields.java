@@ -1,5 +1,6 @@
 package quarry.runtime.sandbox;
 
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -9,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the fields of a job's objects and classes, by reflection. */
-final class JobFields {
+public final class JobFields {
   private static final ClassValue<List<Field>> INSTANCE_FIELDS =
       new ClassValue<>() {
         @Override
@@ -37,7 +38,27 @@ final class JobFields {
     return INSTANCE_FIELDS.get(object.getClass());
   }
 
-  static List<@Nullable Object> fieldValues(Object object) {
+  /**
+   * An object of a job's comparator class with these fields, made without its author's code.
+   *
+   * @throws IllegalArgumentException if it is no such class, or they do not fit
+   */
+  public static Object comparatorOf(Class<?> type, List<@Nullable Object> values) {
+    try {
+      Constructor<?> blank = type.getDeclaredConstructor(Shape.class);
+      blank.setAccessible(true);
+      Object comparator = blank.newInstance((Object) null);
+      List<Field> fields = instanceFields(comparator);
+      for (int i = 0; i < fields.size(); i++) {
+        fields.get(i).set(comparator, values.get(i));
+      }
+      return comparator;
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalArgumentException(type.getName() + " is not a job's comparator", e);
+    }
+  }
+
+  public static List<@Nullable Object> fieldValues(Object object) {
     List<@Nullable Object> values = new ArrayList<>();
     instanceFields(object).forEach(field -> values.add(read(field, object)));
     return values;

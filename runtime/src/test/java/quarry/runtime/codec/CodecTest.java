@@ -48,7 +48,15 @@ class CodecTest {
             public record Job() implements Task<Object> {
               enum Colour { RED, GREEN { } }
               record Box(Object content, Colour colour, double weight, boolean open) {}
+              record Reads(long[] a) implements Task<Long> {
+                public Step<Long> run() { return Step.forward(new Writes(a)); }
+              }
+              record Writes(long[] a) implements Task<Long> {
+                public Step<Long> run() { return Step.done(a[0]++); }
+              }
+              static Task<Long> reached() { return new Reads(null); }
               public Step<Object> run() {
+                reached();
                 return Step.done(new Box(
                     Map.of("b", new char[] {'x'}, "a", Map.of(List.of(1), Optional.empty())),
                     Colour.GREEN, 0.5, true));
@@ -171,7 +179,7 @@ class CodecTest {
     Object value = real(sample);
     for (int i = 0; i < 10; i++) {
       byte[] bytes = codec.encode(value, style).toByteArray();
-      bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(random.nextBoolean() ? 256 : 31);
+      bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(random.nextBoolean() ? 256 : 33);
       ByteString changed = ByteString.copyFrom(bytes);
       Object decoded;
       try {
@@ -217,6 +225,31 @@ class CodecTest {
     assertThatThrownBy(() -> PlainValues.decode(ByteString.copyFrom(bomb.array())))
         .isInstanceOf(Malformed.class)
         .hasMessageContaining("cut short");
+  }
+
+  @Example
+  void aValueThatRepeatsItsPartsWithoutEndIsNotWrittenOut() {
+    Object tower = "x";
+    for (int i = 0; i < 60; i++) {
+      tower = List.of(tower, tower);
+    }
+    ByteString bytes = codec.encode(tower, Style.VALUE);
+    assertThat(bytes.size()).isLessThan(1000);
+    assertThatThrownBy(() -> PlainValues.decode(bytes))
+        .isInstanceOf(Malformed.class)
+        .hasMessageContaining("repeats more than");
+  }
+
+  @Example
+  void aLargeArrayIsCopiedOnlyForCodeThatMayWriteToIt() {
+    Baggage baggage = new Baggage(codec);
+    for (String task : List.of("Job$Reads", "Job$Writes")) {
+      Shape shape = Shape.of(type(task));
+      Parcel parcel = baggage.pack(shape.build(new Object[] {new long[1000]}), Style.TASK);
+      Object first = shape.read(baggage.begin(parcel, false))[0];
+      Object second = shape.read(baggage.begin(parcel, false))[0];
+      assertThat(first.equals(second)).isEqualTo(task.equals("Job$Reads"));
+    }
   }
 
   @Example

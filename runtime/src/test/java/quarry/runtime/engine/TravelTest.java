@@ -73,10 +73,20 @@ class TravelTest {
           evicting map  | Travel.\\d+ .in Give.value at Travel.java:\\d+. cannot travel
           tally         | changes .* .in Use.value at Travel.java:\\d+.* return the data
           filled below  | changes .* .in Fill.out at Travel.java:\\d+.* return the data
+          sorted in place | changes .* .in Use.value at Travel.java:\\d+.* return the data
           gathered      | changes .* .captured by the lambda at Travel.java:\\d+.* return the data
           """)
   void whatHasNoPlainValueFailsAndSaysWhatToWrite(String name, String message) throws Exception {
     assertThat(run(name).getFailure().getMessage()).containsPattern(message);
+  }
+
+  @Test
+  void aViewThatNoLongerFollowsItsOriginalFailsTheTaskThatCouldTell() throws Exception {
+    for (int view = 0; view < 14; view++) {
+      assertThat(run("" + view).getFailure().getMessage())
+          .as("view %d", view)
+          .contains("make the view in the task that uses it");
+    }
   }
 
   @Test

@@ -1,0 +1,43 @@
+package quarry.runtime.sandbox;
+
+import static java.lang.invoke.MethodType.methodType;
+
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Field;
+
+/** Reaches the few private fields of the JDK that the runtime cannot do without. */
+public final class JdkFields {
+  private JdkFields() {}
+
+  /** From {@code Object} to {@code Object}. */
+  public static MethodHandle getter(Field field) {
+    return access(field, "getObject", methodType(Object.class, Object.class, long.class));
+  }
+
+  static MethodHandle intSetter(Class<?> owner, String name) {
+    try {
+      return access(
+          owner.getDeclaredField(name),
+          "putInt",
+          methodType(void.class, Object.class, long.class, int.class));
+    } catch (NoSuchFieldException e) {
+      throw new InternalError("this JVM's " + owner.getName() + " has no field " + name, e);
+    }
+  }
+
+  private static MethodHandle access(Field field, String method, MethodType type) {
+    try {
+      Class<?> holder = Class.forName("sun.misc.Unsafe");
+      Field instance = holder.getDeclaredField("theUnsafe");
+      instance.setAccessible(true);
+      Object unsafe = instance.get(null);
+      Object offset = holder.getMethod("objectFieldOffset", Field.class).invoke(unsafe, field);
+      return MethodHandles.insertArguments(
+          MethodHandles.lookup().bind(unsafe, method, type), 1, offset);
+    } catch (ReflectiveOperationException e) {
+      throw new InternalError("this JVM needs --sun-misc-unsafe-memory-access=allow", e);
+    }
+  }
+}
