@@ -1,12 +1,8 @@
 package quarry.runtime.sandbox;
 
 import java.lang.classfile.Opcode;
-import java.lang.classfile.TypeKind;
-import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.constant.ClassDesc;
-import java.nio.Buffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,24 +10,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import quarry.api.Step;
 
 /**
  * Works out each class's {@link Handover.Footprint}, over the graph of the calls that may happen.
  */
 final class Footprints {
-  private static final Set<Class<?>> ALL =
-      Set.of(
-          boolean[].class,
-          byte[].class,
-          short[].class,
-          char[].class,
-          int[].class,
-          long[].class,
-          float[].class,
-          double[].class);
-
   private static final Set<String> OBJECT_METHODS =
       Set.of("equals(Ljava/lang/Object;)Z", "hashCode()I", "toString()Ljava/lang/String;");
 
@@ -56,6 +40,7 @@ final class Footprints {
             .filter(reach::isReached)
             .toList();
     methods.forEach(this::visit);
+    ArrayWrites.find(reach, methods, (method, array) -> by(method).add(array));
     ArrayDeque<Object> changed = new ArrayDeque<>(touched.keySet());
     while (!changed.isEmpty()) {
       Object callee = changed.remove();
@@ -67,7 +52,7 @@ final class Footprints {
     }
     for (JobClass.Method method : methods) {
       if (reach.isCalledFromOutside(method) && !isForTheEngine(method)) {
-        ALL.stream().filter(by(method)::contains).forEach(writtenByCallbacks::add);
+        ArrayWrites.ALL.stream().filter(by(method)::contains).forEach(writtenByCallbacks::add);
       }
     }
   }
@@ -107,14 +92,10 @@ final class Footprints {
     if (method.isVirtual()) {
       calls(method.signature(), method);
     }
-    for (int at = 0; at < method.code().size(); at++) {
-      if (method.code().get(at) instanceof ArrayStoreInstruction store) {
-        if (!method.operands().storesToNewArray(at)) {
-          by(method).addAll(withElements(store.typeKind()));
-        }
-      } else if (method.code().get(at) instanceof InvokeInstruction call) {
+    for (Object element : method.code()) {
+      if (element instanceof InvokeInstruction call) {
         visit(method, call);
-      } else if (method.code().get(at) instanceof FieldInstruction access) {
+      } else if (element instanceof FieldInstruction access) {
         visit(method, access);
       }
     }
@@ -137,28 +118,8 @@ final class Footprints {
         && !OBJECT_METHODS.contains(name + call.type().stringValue())) {
       calls(method, name + call.type().stringValue());
     }
-    Checker.Use use = reach.checker.check(call);
-    if (use instanceof Checker.OwnCall(JobClass.Method callee)) {
+    if (reach.checker.check(call) instanceof Checker.OwnCall(JobClass.Method callee)) {
       calls(method, callee);
-    } else if (use instanceof Checker.Call(Class<?> owner, Rule rule, var _)) {
-      if (rule.has("writes")) {
-        ClassDesc target = call.typeSymbol().parameterType(rule.number("writes"));
-        by(method)
-            .addAll(target.isArray() ? withElements(TypeKind.from(target.componentType())) : ALL);
-      }
-      // A buffer may wrap any array.
-      if (Buffer.class.isAssignableFrom(owner) && name.matches("put.*|compact")) {
-        by(method).addAll(ALL);
-      }
     }
-  }
-
-  /** One instruction stores to both byte and boolean arrays. */
-  private static Set<Class<?>> withElements(TypeKind element) {
-    return element == TypeKind.BYTE
-        ? Set.of(byte[].class, boolean[].class)
-        : ALL.stream()
-            .filter(array -> TypeKind.from(array.getComponentType()) == element)
-            .collect(Collectors.toSet());
   }
 }

@@ -21,7 +21,7 @@ public final class Handover {
    * What a task, continuation or maker of one class may do while the engine runs it.
    *
    * @param arraysWritten the classes of primitive array that it may write to, other than arrays
-   *     that the writing method has just made. It needs no copy of the rest, and no guard.
+   *     that it has just made. It needs no copy of the rest, and no guard.
    * @param fieldsRead the components of the author's records that it reads by its own calls
    */
   public record Footprint(Set<Class<?>> arraysWritten, Set<String> fieldsRead) {}
