@@ -43,7 +43,7 @@ public final class Peer {
     payloads = new PayloadStore(joined, membership.members());
     work = new Work(joined, membership.members(), membership.bulletins(), blobs, defences);
     stealing = new Stealing(joined, membership.members(), work.workload());
-    keepers = new Keepers(joined, membership.members(), blobs, work.roots());
+    keepers = new Keepers(joined, membership.members(), blobs, payloads, work.roots());
   }
 
   /** Joins the grid through the contacts, and through any peers that the disk remembers. */

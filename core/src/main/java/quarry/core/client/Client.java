@@ -17,6 +17,7 @@ import quarry.core.keepers.Chain;
 import quarry.core.keepers.Committee;
 import quarry.core.keepers.Statements;
 import quarry.core.kernel.Clock;
+import quarry.core.kernel.Parts;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.ClientReply;
@@ -24,6 +25,7 @@ import quarry.wire.ClientRequest;
 import quarry.wire.JobCard;
 import quarry.wire.JobListing;
 import quarry.wire.JobRecord;
+import quarry.wire.Part;
 import quarry.wire.PeerListing;
 import quarry.wire.Seating;
 import quarry.wire.Submission;
@@ -243,6 +245,28 @@ public final class Client {
         reply -> {
           Errand.expect(reply, reply.hasChunk());
           Malformed.unless(Chunks.hash(reply.getChunk()).equals(hash), "a peer sent other bytes");
+          return reply.getChunk();
+        },
+        done);
+  }
+
+  /**
+   * A verified part of a payload that a job's value names. It can take a minute.
+   *
+   * @param index the payload's, which is itself a part; empty if it has only one chunk
+   */
+  public void part(Hash id, Part part, ByteString index, Consumer<Answer<ByteString>> done) {
+    ask(
+        ClientRequest.newBuilder()
+            .setGetPart(ClientRequest.GetPart.newBuilder().setJobId(id.bytes()).setPart(part))
+            .build(),
+        60_000,
+        2 * Errand.PATIENCE_MS,
+        reply -> {
+          Errand.expect(reply, reply.hasChunk());
+          Malformed.unless(
+              Parts.matches(part, reply.getChunk().asReadOnlyByteBuffer(), index),
+              "a peer sent other bytes");
           return reply.getChunk();
         },
         done);

@@ -1,6 +1,9 @@
 package quarry.core.keepers;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import quarry.core.blobs.BlobStore;
 import quarry.core.identity.OwnerId;
@@ -9,6 +12,7 @@ import quarry.core.identity.Signatures;
 import quarry.core.kernel.Env;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
+import quarry.core.payloads.PayloadStore;
 import quarry.core.work.Roots;
 import quarry.model.Hash;
 import quarry.model.Hasher;
@@ -17,7 +21,7 @@ import quarry.wire.KeepersMessage;
 import quarry.wire.Message;
 
 /** What the parts of a keeper share, and where things belong in the grid. */
-record Context(Env env, Members members, BlobStore blobs, Roots roots) {
+record Context(Env env, Members members, BlobStore blobs, PayloadStore payloads, Roots roots) {
   PeerId self() {
     return env.self().peer();
   }
@@ -56,6 +60,14 @@ record Context(Env env, Members members, BlobStore blobs, Roots roots) {
   List<PeerId> listHolders(OwnerId researcher) {
     return peers(
         members.closest(Hasher.of("list 1").add(researcher.key()).hash(), survivors(), _ -> true));
+  }
+
+  /** Whom to ask for bytes: one peer first, and the rest in a new order each time. */
+  List<PeerId> sources(PeerId first, Collection<PeerId> others) {
+    List<PeerId> sources = new ArrayList<>(others);
+    Collections.shuffle(sources, env.random());
+    sources.addFirst(first);
+    return sources.stream().distinct().filter(peer -> !peer.equals(self())).toList();
   }
 
   /** Of this many peers, one is alive and honest. */

@@ -23,6 +23,7 @@ import quarry.wire.Decision;
 import quarry.wire.Fact;
 import quarry.wire.JobRecord;
 import quarry.wire.Motion;
+import quarry.wire.Payload;
 import quarry.wire.Votes;
 
 /** Acts on each job's latest record: takes a seat, gives one up, or just stores the record. */
@@ -43,6 +44,7 @@ final class Custody implements Tenure.Holder {
 
   private final Context context;
   private final Store store;
+  private final Vault vault;
   private final Tokens tokens;
   private final Door door;
   private final Consumer<Hash> changed;
@@ -61,9 +63,11 @@ final class Custody implements Tenure.Holder {
   private boolean ticking;
 
   /** Tells {@code changed} of each job about which there is something new to say. */
-  Custody(Context context, Store store, Tokens tokens, Door door, Consumer<Hash> changed) {
+  Custody(
+      Context context, Store store, Vault vault, Tokens tokens, Door door, Consumer<Hash> changed) {
     this.context = context;
     this.store = store;
+    this.vault = vault;
     this.tokens = tokens;
     this.door = door;
     this.changed = changed;
@@ -71,6 +75,7 @@ final class Custody implements Tenure.Holder {
 
   void start() {
     store.load();
+    vault.start();
     context.blobs().keepOnly(this::needsBlobs);
     for (Entry entry : List.copyOf(store.entries().values())) {
       if (entry.chain != null && seatIn(entry.chain) >= 0) {
@@ -142,7 +147,7 @@ final class Custody implements Tenure.Holder {
     }
     Past past = unseated.get(entry.id);
     if (past == null) {
-      store.write(entry, null, written -> saved(entry, chain, written));
+      writeWithValue(entry, chain, source);
       if (entry.keepsBlobs) {
         // An ended job's blobs serve only to replay or resume it, so nothing waits for them.
         fetch(chain, source, _ -> {});
@@ -167,6 +172,35 @@ final class Custody implements Tenure.Holder {
         });
   }
 
+  /** The value comes first, so a peer that confirms a record can also serve what it names. */
+  private void writeWithValue(Entry entry, Chain chain, PeerId source) {
+    List<Payload> payloads = Vault.payloadsOf(chain.record().getEnd().getMotion());
+    Consumer<Boolean> write =
+        stored -> {
+          if (stored && store.isLatest(entry)) {
+            store.write(entry, null, written -> saved(entry, chain, written));
+          } else {
+            saved(entry, chain, false);
+          }
+        };
+    if (vault.has(entry.id, payloads)) {
+      write.accept(true);
+      return;
+    }
+    List<PeerId> holders = new ArrayList<>(chain.committee().peers());
+    holders.addAll(Context.peers(context.closest(entry.id.a(), entry.copies)));
+    holders.removeIf(peer -> !context.members().isAlive(peer));
+    vault.put(chain.job(), payloads, context.sources(source, holders), write);
+  }
+
+  /** A result whose value has lost a file counts as not yet saved, and so is fetched again. */
+  void checkValue(Entry entry) {
+    if (entry.hasEnded() && entry.durable && vault.hasLost(entry.id)) {
+      entry.chain = Chain.verify(store.record(entry), context.signatures());
+      entry.durable = false;
+    }
+  }
+
   void forget(Entry entry) {
     forget(entry, entry.rank);
   }
@@ -175,6 +209,7 @@ final class Custody implements Tenure.Holder {
     endTenure(entry.id);
     stopRoot(entry.id);
     store.remove(entry.id, reached);
+    vault.tidy(entry.id);
     context.blobs().keepOnly(this::needsBlobs);
   }
 
@@ -276,6 +311,7 @@ final class Custody implements Tenure.Holder {
     Past past = unseated.get(entry.id);
     if (written) {
       releaseBlobs(chain.job());
+      vault.tidy(entry.id);
       if (past != null) {
         unseated.remove(entry.id);
         seat(chain, past == Past.UNKNOWN ? null : NO_VOTES_YET, past == Past.FRESH);
@@ -291,7 +327,7 @@ final class Custody implements Tenure.Holder {
   }
 
   private void seat(Chain chain, @Nullable Votes stored, boolean fresh) {
-    Tenure tenure = new Tenure(context, store, this, chain, stored, fresh);
+    Tenure tenure = new Tenure(context, store, vault, this, chain, stored, fresh);
     tenures.put(chain.id(), tenure);
     context.env().monitor().gauge("keepers_seats", tenures.size());
     if (!ticking) {

@@ -22,15 +22,17 @@ final class Door {
 
   private final Context context;
   private final Store store;
+  private final Vault vault;
   private final Tokens tokens;
   private final Limits limits;
   private final List<Consumer<Boolean>> waitingForDisk = new ArrayList<>(0);
 
   private boolean leaving;
 
-  Door(Context context, Store store, Tokens tokens, Limits limits) {
+  Door(Context context, Store store, Vault vault, Tokens tokens, Limits limits) {
     this.context = context;
     this.store = store;
+    this.vault = vault;
     this.tokens = tokens;
     this.limits = limits;
   }
@@ -96,13 +98,17 @@ final class Door {
     }
     Load mine = store.loadOf(researcher);
     Load all = store.total();
+    // Values share their room with running jobs' data. One researcher gets half, and all 3/4.
+    long eighthBytes = context.env().payloadDisk().roomBytes() / 8;
     if (mine.runningJobs() >= times * limits.perResearcher().runningJobs()) {
       return busy(Busy.Cause.OVERLOAD, "you have too many unfinished jobs");
     } else if (all.runningJobs() >= times * limits.perKeeper().runningJobs()) {
       return busy(Busy.Cause.OVERLOAD, "the grid has too many unfinished jobs");
-    } else if (isFull(mine, limits.perResearcher(), times)) {
+    } else if (isFull(mine, limits.perResearcher(), times)
+        || vault.bytesFor(researcher) > 4L * times * eighthBytes) {
       return busy(Busy.Cause.DISK_FULL, "your jobs and results fill your share of the disks");
-    } else if (isFull(all, limits.perKeeper(), times)) {
+    } else if (isFull(all, limits.perKeeper(), times)
+        || vault.bytes() > (5L + times) * eighthBytes) {
       return busy(Busy.Cause.DISK_FULL, "the keepers have no room for more results");
     }
     return null;

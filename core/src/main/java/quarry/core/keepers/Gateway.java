@@ -35,6 +35,7 @@ final class Gateway {
   private final Store store;
   private final Door door;
   private final Custody custody;
+  private final Courier courier;
   private final Map<OwnerId, Integer> callsByOwner = new HashMap<>();
   private final Map<Long, Canvass> canvasses = new HashMap<>();
   private final Map<Long, ListInquiry> lists = new HashMap<>();
@@ -50,6 +51,7 @@ final class Gateway {
     this.store = store;
     this.door = door;
     this.custody = custody;
+    courier = new Courier(context);
   }
 
   void serve(Identity client, ClientRequest request, Consumer<ClientReply> reply) {
@@ -75,6 +77,7 @@ final class Gateway {
         case FIND -> find(request.getFind(), call);
         case LIST_JOBS -> listJobs(owner, call);
         case LIST_PEERS -> listPeers(client, call);
+        case GET_PART -> courier.serve(request.getGetPart(), call);
         case GET_CHUNK -> getChunk(request.getGetChunk(), call);
         case LIST_LIES, KIND_NOT_SET ->
             throw new Malformed("this peer does not know that kind of request");

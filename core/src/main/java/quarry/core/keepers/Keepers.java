@@ -10,6 +10,7 @@ import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.core.members.Members;
+import quarry.core.payloads.PayloadStore;
 import quarry.core.work.Roots;
 import quarry.model.Hash;
 import quarry.wire.ClientReply;
@@ -37,17 +38,24 @@ public final class Keepers {
   private final Repair repair;
   private final Gateway gateway;
 
-  public Keepers(Env env, Members members, BlobStore blobs, Roots roots) {
-    this(env, members, blobs, roots, Limits.DEFAULT);
+  public Keepers(Env env, Members members, BlobStore blobs, PayloadStore payloads, Roots roots) {
+    this(env, members, blobs, payloads, roots, Limits.DEFAULT);
   }
 
-  public Keepers(Env env, Members members, BlobStore blobs, Roots roots, Limits limits) {
-    context = new Context(env, members, blobs, roots);
+  public Keepers(
+      Env env,
+      Members members,
+      BlobStore blobs,
+      PayloadStore payloads,
+      Roots roots,
+      Limits limits) {
+    context = new Context(env, members, blobs, payloads, roots);
     Tokens tokens = new Tokens(context);
     store = new Store(context, tokens);
     index = new Index(context);
-    door = new Door(context, store, tokens, limits);
-    custody = new Custody(context, store, tokens, door, this::changed);
+    Vault vault = new Vault(context, store);
+    door = new Door(context, store, vault, tokens, limits);
+    custody = new Custody(context, store, vault, tokens, door, this::changed);
     heir = new Heir(context, store, tokens, door, custody);
     desk = new Desk(context, store, custody);
     gateway = new Gateway(context, store, door, custody);

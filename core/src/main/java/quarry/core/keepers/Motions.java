@@ -13,6 +13,9 @@ final class Motions implements Agreement.Agenda {
   private static final int MAX_ENDING_BYTES = 24 << 20;
   private static final int MAX_SUCCESSOR_BYTES = 128 << 10;
 
+  /** Payloads come from many peers at once. A slower grid is met by each view lasting longer. */
+  private static final int PAYLOAD_SPEED_UP = 16;
+
   /** A keeper may have to send three: the one it votes for, its lock's, and its view's. */
   private static final int PER_SENDER = 3;
 
@@ -43,24 +46,33 @@ final class Motions implements Agreement.Agenda {
     if (known != null && known.saved()) {
       return false;
     }
-    Malformed.unless(
-        proposal.getSerializedSize()
-            <= (motion.hasOutcome() ? MAX_ENDING_BYTES : MAX_SUCCESSOR_BYTES),
-        "a motion is too large");
     Committee successor = null;
     boolean saved = true;
     if (motion.hasSuccessor()) {
+      requireSize(proposal);
       successor = chain.successor(motion);
       Malformed.unless(
           successor.shape().equals(chain.committee().shape()), "a successor has another shape");
       saved = successor.hasSaved(chain.id(), chain.epoch() + 1, proposal.getReceiptsList());
       succession.changedSeats(successor).stream().forEach(attendance::doubt);
     } else {
-      chain.requireEnding(motion);
+      requireEnding(chain, proposal);
     }
     entries.put(hash, new Tabled(proposal, successor, saved, sender, added++));
     trim(sender);
     return true;
+  }
+
+  static void requireEnding(Chain chain, Proposal proposal) {
+    requireSize(proposal);
+    chain.requireEnding(proposal.getMotion());
+  }
+
+  private static void requireSize(Proposal proposal) {
+    Malformed.unless(
+        proposal.getSerializedSize()
+            <= (proposal.getMotion().hasOutcome() ? MAX_ENDING_BYTES : MAX_SUCCESSOR_BYTES),
+        "a motion is too large");
   }
 
   /** The motion with its receipts, if it has any. */
@@ -69,9 +81,13 @@ final class Motions implements Agreement.Agenda {
     return entry == null ? null : entry.proposal();
   }
 
-  int largestBytes() {
+  /** How long the others may need to get the largest, as the bytes that one link carries then. */
+  long carryingBytes() {
     return entries.values().stream()
-        .mapToInt(entry -> entry.proposal().getSerializedSize())
+        .map(Tabled::proposal)
+        .mapToLong(proposal ->
+            proposal.getSerializedSize()
+                + Vault.bytesOf(Vault.payloadsOf(proposal.getMotion())) / PAYLOAD_SPEED_UP)
         .max()
         .orElse(0);
   }

@@ -140,6 +140,7 @@ final class Repair {
       custody.forget(entry);
       return;
     }
+    custody.checkValue(entry);
     if (!entry.durable) {
       unsettled.add(entry.id);
       if (!custody.isSaving(entry) && mayRetry(entry)) {

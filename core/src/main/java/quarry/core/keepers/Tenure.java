@@ -48,6 +48,7 @@ final class Tenure {
   private final Attendance attendance;
   private final Succession succession;
   private final Motions motions;
+  private final Anteroom anteroom;
   private final Agreement agreement;
   private final ViewTimer viewTimer = new ViewTimer();
 
@@ -77,6 +78,7 @@ final class Tenure {
   Tenure(
       Context context,
       Store store,
+      Vault vault,
       Holder holder,
       Chain chain,
       @Nullable Votes stored,
@@ -90,6 +92,7 @@ final class Tenure {
     attendance = new Attendance(context, chain.committee(), self);
     succession = new Succession(context, chain, self, attendance);
     motions = new Motions(chain, succession, attendance);
+    anteroom = new Anteroom(context, vault, chain, this::consider);
     CatchUp catchUp = fresh ? null : new CatchUp(question, context.env().random().nextLong() | 1);
     agreement = new Agreement(question, self, context.env().signer(), motions, stored, catchUp);
     challenges = new long[question.size()];
@@ -106,6 +109,7 @@ final class Tenure {
 
   void stop() {
     stopped = true;
+    anteroom.close();
   }
 
   Chain chain() {
@@ -175,11 +179,12 @@ final class Tenure {
       // Other peers wrote it, and must not be able to hold up the end with it.
       account.clearProgress();
     }
-    consider(self, Proposal.newBuilder().setMotion(motion.toBuilder().setAccount(account)).build());
+    anteroom.receive(
+        self, Proposal.newBuilder().setMotion(motion.toBuilder().setAccount(account)).build());
   }
 
   void receive(Identity from, Proposal proposal) {
-    consider(seatOf(from.peer()), proposal);
+    anteroom.receive(seatOf(from.peer()), proposal);
   }
 
   void receive(Identity from, KeepersMessage.Acceptance acceptance) {
@@ -232,7 +237,7 @@ final class Tenure {
     if (started) {
       // Not at the start itself, where the write would delay a short job.
       agreement.noteQuorum();
-      int carryingTicks = motions.largestBytes() / SENT_BYTES_PER_TICK;
+      int carryingTicks = (int) (motions.carryingBytes() / SENT_BYTES_PER_TICK);
       if (viewTimer.tick(agreement.view(), pending, carryingTicks)) {
         agreement.close();
       }

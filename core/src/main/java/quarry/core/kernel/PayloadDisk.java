@@ -52,6 +52,9 @@ public interface PayloadDisk {
   /** Soon makes a whole payload outlive the process and a power cut. */
   void sync(Payload payload);
 
+  /** Does that now, and says whether all of them are whole and synced. */
+  void syncNow(List<Payload> payloads, Consumer<Boolean> done);
+
   /** Deletes the parts that have come of a payload. Writes that are under way leave nothing. */
   void abandon(Payload payload);
 

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
-import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.PayloadDisk;
 import quarry.model.Hash;
@@ -68,16 +67,17 @@ final class Cache implements PayloadDisk.Listener {
       setHere(entry);
       entry.usedMs -= Math.max(0, env.clock().wallMs() - found.writtenMs());
     }
-    trim();
+    // Not before the keepers have taken up their holds.
+    env.clock().after(0, this::trim);
   }
 
   @Nullable Entry find(Payload payload) {
     return entries.get(payload);
   }
 
-  Interest interestOf(Job job) {
+  Interest interestOf(Hash job) {
     sweepLater();
-    Interest interest = interests.computeIfAbsent(job.id(), _ -> new Interest());
+    Interest interest = interests.computeIfAbsent(job, _ -> new Interest());
     interest.heardMs = env.clock().nowMs();
     return interest;
   }

@@ -21,6 +21,7 @@ import quarry.core.transfer.Transfers;
 import quarry.model.Hash;
 import quarry.model.PayloadHash;
 import quarry.wire.Message;
+import quarry.wire.Part;
 import quarry.wire.Payload;
 import quarry.wire.Stock;
 import quarry.wire.TransferMessage;
@@ -33,17 +34,19 @@ public final class PayloadStore implements Payloads {
   private final Env env;
   private final Members members;
   private final Cache cache;
+  private final CachedParts parts;
   private final Transfers transfers;
 
   public PayloadStore(Env env, Members members) {
     this.env = env;
     this.members = members;
     cache = new Cache(env);
+    parts = new CachedParts(cache, env.payloadDisk());
     transfers =
         new Transfers(
             env,
             Terms.PAYLOADS,
-            new CachedParts(cache, env.payloadDisk()),
+            parts,
             message -> Message.newBuilder().setPayloads(message).build());
   }
 
@@ -71,13 +74,32 @@ public final class PayloadStore implements Payloads {
 
   @Override
   public Hold fetch(Job job, List<Payload> payloads, Consumer<Fetched> done) {
+    return fetch(job.id(), payloads, List.of(), done);
+  }
+
+  /** For a caller that knows who should have them, the likeliest first. */
+  public Hold fetch(
+      Hash job, List<Payload> payloads, List<PeerId> sources, Consumer<Fetched> done) {
     Claim claim = new Claim(job, payloads);
+    for (Entry entry : claim.entries) {
+      sources.reversed().forEach(entry::heldBy);
+      offerSources(entry);
+    }
     claim.fetch(payloads, done);
     return claim;
   }
 
+  /** Whether the disk can give this part now. */
+  public boolean has(Part part) {
+    return parts.has(part);
+  }
+
   @Override
   public Hold hold(Job job, List<Payload> payloads) {
+    return hold(job.id(), payloads);
+  }
+
+  public Hold hold(Hash job, List<Payload> payloads) {
     return new Claim(job, payloads);
   }
 
@@ -99,7 +121,7 @@ public final class PayloadStore implements Payloads {
       }
     }
     forEachNamed(
-        job,
+        job.id(),
         payloads,
         entry -> {
           entry.teller = isSelf(teller) ? entry.teller : teller;
@@ -118,7 +140,7 @@ public final class PayloadStore implements Payloads {
   public void heldBy(Job job, List<Payload> payloads, PeerId holder) {
     if (!payloads.isEmpty() && !isSelf(holder)) {
       forEachNamed(
-          job,
+          job.id(),
           payloads,
           entry -> {
             entry.heldBy(holder);
@@ -148,7 +170,7 @@ public final class PayloadStore implements Payloads {
     return stock.values().stream().map(Stock.Builder::build).toList();
   }
 
-  private void forEachNamed(Job job, List<Payload> payloads, Consumer<Entry> action) {
+  private void forEachNamed(Hash job, List<Payload> payloads, Consumer<Entry> action) {
     Interest interest = cache.interestOf(job);
     payloads.stream()
         .filter(PayloadHash::isSound)
@@ -225,7 +247,7 @@ public final class PayloadStore implements Payloads {
     private int awaited;
     private boolean released;
 
-    Claim(Job job, List<Payload> payloads) {
+    Claim(Hash job, List<Payload> payloads) {
       interest = payloads.isEmpty() ? null : cache.interestOf(job);
       if (interest != null) {
         interest.holds++;

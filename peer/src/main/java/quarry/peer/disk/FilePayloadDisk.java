@@ -62,6 +62,7 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
   private final ExecutorService large = threads("quarry-payloads", 3);
   private final ExecutorService chores = threads("quarry-payloads-chores", 1);
   private final ExecutorService syncs = threads("quarry-payloads-sync", 1);
+  private final ExecutorService urgentSyncs = threads("quarry-payloads-keep", 4);
 
   // For the peer's thread.
   private final Map<Payload, Draft> drafts = new HashMap<>();
@@ -150,6 +151,24 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
   }
 
   @Override
+  public void syncNow(List<Payload> payloads, Consumer<Boolean> done) {
+    urgentSyncs.execute(() -> {
+      boolean synced = syncs(payloads);
+      loop.execute(() -> done.accept(synced));
+    });
+  }
+
+  private boolean syncs(List<Payload> payloads) {
+    try {
+      files.syncAll(payloads);
+      return true;
+    } catch (IOException e) {
+      monitor.event("disk_writes_failed", e.toString());
+      return false;
+    }
+  }
+
+  @Override
   public void abandon(Payload payload) {
     Draft draft = drafts.remove(payload);
     if (draft != null) {
@@ -181,7 +200,7 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
   @Override
   public void close() throws IOException {
     syncs.shutdownNow();
-    List.of(small, large, chores, syncs).forEach(ExecutorService::close);
+    List.of(small, large, chores, syncs, urgentSyncs).forEach(ExecutorService::close);
     long startNanos = System.nanoTime();
     for (Payload payload : files.list()) {
       if (System.nanoTime() - startNanos < LAST_SYNC_NANOS) {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.kernel.PayloadDisk.Found;
 import quarry.model.Hash;
 import quarry.model.PayloadHash;
+import quarry.peer.keys.PrivateFiles;
 import quarry.wire.Payload;
 
 /**
@@ -138,6 +139,16 @@ public final class PayloadFiles {
       stored.replace(payload, found, new Stored(found.file(), true));
     }
     return file.position(0);
+  }
+
+  /** Throws unless all of them are whole, and would be found after a power cut. */
+  public void syncAll(List<Payload> payloads) throws IOException {
+    for (Payload payload : payloads) {
+      open(payload).close();
+      sync(payload);
+    }
+    PrivateFiles.syncName(folder.resolve(lastingName(payloads.getFirst())));
+    PrivateFiles.syncName(folder);
   }
 
   /** Makes the payload outlive a power cut, if it is here. */

@@ -72,7 +72,7 @@ public final class PrivateFiles {
   }
 
   /** Makes the last {@link #write} of the file outlast a power cut. Windows has no such call. */
-  static void syncName(Path file) throws IOException {
+  public static void syncName(Path file) throws IOException {
     if (isPosix(file)) {
       try (FileChannel folder = FileChannel.open(file.toAbsolutePath().resolveSibling(""))) {
         folder.force(true);

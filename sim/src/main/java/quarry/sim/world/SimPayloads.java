@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.kernel.Parts;
@@ -179,6 +180,23 @@ public final class SimPayloads implements PayloadDisk {
       long delayUs = ACCESS_US + payload.getSize() / SYNC_BYTES_PER_US;
       machine.process().afterUs(delayUs, () -> file.synced = true);
     }
+  }
+
+  @Override
+  public void syncNow(List<Payload> payloads, Consumer<Boolean> done) {
+    long delayUs =
+        ACCESS_US + payloads.stream().mapToLong(Payload::getSize).sum() / SYNC_BYTES_PER_US;
+    machine
+        .process()
+        .afterUs(
+            delayUs,
+            () -> {
+              payloads.stream()
+                  .map(files::get)
+                  .filter(Objects::nonNull)
+                  .forEach(file -> file.synced = true);
+              done.accept(payloads.stream().allMatch(this::has));
+            });
   }
 
   @Override

@@ -21,6 +21,7 @@ import quarry.core.kernel.Disk;
 import quarry.core.kernel.Env;
 import quarry.core.members.Member;
 import quarry.core.members.Membership;
+import quarry.core.payloads.PayloadStore;
 import quarry.core.work.Roots;
 import quarry.model.Hash;
 import quarry.model.Malformed;
@@ -51,6 +52,7 @@ final class Station implements Program, Roots {
 
   private final Bench bench;
   private BlobStore blobs;
+  private PayloadStore payloads;
 
   Station(Bench bench, Machine machine) {
     this.bench = bench;
@@ -134,7 +136,8 @@ final class Station implements Program, Roots {
     roots.clear();
     membership = new Membership(env, bench.world.rosters());
     blobs = new BlobStore(env);
-    keepers = new Keepers(env, membership.members(), blobs, this, bench.limits);
+    payloads = new PayloadStore(env, membership.members());
+    keepers = new Keepers(env, membership.members(), blobs, payloads, this, bench.limits);
     List<Member> contacts = new ArrayList<>();
     for (Station other : bench.up().reversed()) {
       if (!other.equals(this) && contacts.size() < 3) {
@@ -142,6 +145,7 @@ final class Station implements Program, Roots {
       }
     }
     blobs.start();
+    payloads.start();
     membership.start(machine.member().presence(), contacts);
     keepers.start();
     return this;
@@ -154,6 +158,7 @@ final class Station implements Program, Roots {
       switch (message.getConcernCase()) {
         case MEMBERS -> membership.receive(from, message.getMembers());
         case BLOBS -> blobs.receive(from, message.getBlobs());
+        case PAYLOADS -> payloads.receive(from, message.getPayloads());
         default -> keepers.receive(from, message.getKeepers());
       }
     } catch (Malformed e) {
@@ -165,6 +170,7 @@ final class Station implements Program, Roots {
   public void unreachable(PeerId peer) {
     membership.unreachable(peer);
     blobs.unreachable(peer);
+    payloads.unreachable(peer);
     keepers.unreachable(peer);
   }
 

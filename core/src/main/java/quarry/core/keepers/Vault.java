@@ -1,0 +1,202 @@
+package quarry.core.keepers;
+
+import com.google.protobuf.ByteString;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import quarry.core.identity.OwnerId;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+import quarry.core.kernel.Disk;
+import quarry.core.payloads.Payloads;
+import quarry.model.Hash;
+import quarry.wire.KeptValue;
+import quarry.wire.Motion;
+import quarry.wire.Payload;
+
+/**
+ * Keeps the payloads of jobs' values, which a record only names. To everyone else they are a cache.
+ * Here they are synced, and held again after a restart, for as long as the record is kept.
+ */
+final class Vault {
+  private static final String TABLE = "keeper_values_1";
+
+  /** While a job runs, this may be several outcomes' payloads, since any could be decided. */
+  private record Kept(OwnerId owner, Set<Payload> payloads, Payloads.Hold hold) {}
+
+  private final Context context;
+  private final Store store;
+  private final Map<Hash, Kept> kept = new HashMap<>();
+  private final Map<OwnerId, Long> bytesByOwner = new HashMap<>();
+  private long bytes;
+
+  Vault(Context context, Store store) {
+    this.context = context;
+    this.store = store;
+  }
+
+  static List<Payload> payloadsOf(Motion motion) {
+    return motion.getOutcome().getOutcome().getPayloadsList();
+  }
+
+  static long bytesOf(Collection<Payload> payloads) {
+    return payloads.stream().mapToLong(Payload::getSize).sum();
+  }
+
+  /** After the store has loaded. */
+  void start() {
+    for (ByteString key : context.env().disk().keys(TABLE)) {
+      KeptValue row = Store.read(context.env(), TABLE, key, KeptValue.parser());
+      Entry entry = store.find(Hash.from(key));
+      if (row == null || entry == null) {
+        write(Hash.from(key), List.of(), _ -> {});
+      } else {
+        hold(entry.id, entry.owner, row.getPayloadsList());
+      }
+    }
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  long bytesFor(OwnerId researcher) {
+    return bytesByOwner.getOrDefault(researcher, 0L);
+  }
+
+  /** Whether these would outlast a power cut. */
+  boolean has(Hash id, List<Payload> payloads) {
+    Kept held = kept.get(id);
+    return payloads.isEmpty()
+        || (held != null
+            && held.payloads().containsAll(payloads)
+            && context.payloads().missingBytes(payloads) == 0);
+  }
+
+  /** Whether a file that was kept for the job has gone, or was damaged. */
+  boolean hasLost(Hash id) {
+    Kept held = kept.get(id);
+    return held != null && !has(id, List.copyOf(held.payloads()));
+  }
+
+  /** Fetches and keeps them. The callback runs once, and at once if they are kept already. */
+  void put(Job job, List<Payload> payloads, List<PeerId> sources, Consumer<Boolean> done) {
+    if (has(job.id(), payloads)) {
+      done.accept(true);
+    } else {
+      new Deposit(job, payloads, sources, done);
+    }
+  }
+
+  /** Lets go of what the job's record does not need: all, if that is gone. */
+  void tidy(Hash id) {
+    Entry entry = store.find(id);
+    Kept held = kept.get(id);
+    if (held == null || (entry != null && !(entry.hasEnded() && entry.durable))) {
+      return;
+    }
+    List<Payload> needed =
+        entry == null ? List.of() : payloadsOf(store.record(entry).getEnd().getMotion());
+    if (!held.payloads().equals(new HashSet<>(needed))) {
+      hold(id, held.owner(), needed);
+      write(id, needed, _ -> {});
+    }
+  }
+
+  private void hold(Hash id, OwnerId owner, List<Payload> payloads) {
+    Kept before;
+    if (payloads.isEmpty()) {
+      before = kept.remove(id);
+    } else {
+      Kept now =
+          new Kept(owner, new LinkedHashSet<>(payloads), context.payloads().hold(id, payloads));
+      before = kept.put(id, now);
+      account(now, 1);
+    }
+    if (before != null) {
+      account(before, -1);
+      before.hold().release();
+    }
+  }
+
+  private void account(Kept held, int times) {
+    long change = times * bytesOf(held.payloads());
+    bytes += change;
+    bytesByOwner.merge(held.owner(), change, (a, b) -> a + b == 0 ? null : a + b);
+    context.env().monitor().gauge("keepers_value_bytes", bytes);
+  }
+
+  private void write(Hash id, List<Payload> payloads, Consumer<Boolean> done) {
+    ByteString row =
+        payloads.isEmpty()
+            ? null
+            : KeptValue.newBuilder().addAllPayloads(payloads).build().toByteString();
+    context.env().disk().write(List.of(new Disk.Change(TABLE, id.bytes(), row)), done);
+  }
+
+  /** One value on its way in: fetched, then synced, then written down. */
+  private final class Deposit {
+    private final Job job;
+    private final List<Payload> payloads;
+    private final Consumer<Boolean> done;
+    private final Payloads.Hold hold;
+
+    Deposit(Job job, List<Payload> payloads, List<PeerId> sources, Consumer<Boolean> done) {
+      this.job = job;
+      this.payloads = payloads;
+      this.done = done;
+      hold = context.payloads().fetch(job.id(), payloads, sources, this::fetched);
+    }
+
+    private void fetched(Payloads.Fetched fetched) {
+      if (fetched.missing().isEmpty()) {
+        context.env().payloadDisk().syncNow(payloads, this::synced);
+      } else {
+        end(false);
+      }
+    }
+
+    private void synced(boolean synced) {
+      if (!synced || has(job.id(), payloads)) {
+        end(synced);
+        return;
+      }
+      Kept before = kept.get(job.id());
+      List<Payload> all =
+          Stream.concat(
+                  before == null ? Stream.empty() : before.payloads().stream(), payloads.stream())
+              .distinct()
+              .toList();
+      write(
+          job.id(),
+          all,
+          written -> {
+            if (written && !Objects.equals(kept.get(job.id()), before)) {
+              // Another change has overtaken this row.
+              synced(true);
+            } else {
+              if (written) {
+                hold(job.id(), job.owner(), all);
+                tidy(job.id());
+              }
+              end(written);
+            }
+          });
+    }
+
+    private void end(boolean stored) {
+      hold.release();
+      if (!stored) {
+        context.env().monitor().count("keepers_values_not_stored", 1);
+      }
+      done.accept(stored);
+    }
+  }
+}
