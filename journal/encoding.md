@@ -1,5 +1,7 @@
 # One encoding for tasks and values
 
+[Identity and order in travel](identity.md) later replaced the first two decisions, except for checked values.
+
 ## The problem
 
 Votes compare bytes, so equal values need equal bytes. A cheap check makes that a matter of safety:

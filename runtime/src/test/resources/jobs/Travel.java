@@ -153,7 +153,7 @@ public record Travel(String name) implements Task<String> {
           lists -> lists.stream().map(l -> (l instanceof Deque) + " " + (l instanceof Stack) + attempt(() -> l.set(0, "s")) + attempt(() -> l.add("a")) + l).toList());
       case "read-only": return after(List.of(Set.of(1), Map.of(1, 2).keySet(), Collections.unmodifiableSortedSet(new TreeSet<>(words))),
           sets -> sets.stream().map(set -> attempt(set::clear) + (set instanceof SortedSet)).toList());
-      case "small holders": return after(List.of(BitSet.valueOf(new long[] {5, 9}), new StringBuilder("ab"), new AtomicInteger(3), new AtomicLong(4),
+      case "small holders": return after(List.of(BitSet.valueOf(new long[] {5, 9}), new StringBuilder("ab"), new AtomicBoolean(true), new AtomicInteger(3), new AtomicLong(4),
           new AtomicReference<>(five), new MathContext(7), new AbstractMap.SimpleEntry<>(1, null)), l -> l);
       case "counting maker": {
         long[] seed = {1};

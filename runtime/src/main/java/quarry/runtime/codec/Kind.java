@@ -31,6 +31,7 @@ import java.util.Stack;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.Vector;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -98,7 +99,8 @@ enum Kind {
       MathContext.class, parts -> new MathContext((int) parts.get(0), (RoundingMode) parts.get(1))),
   COMPARATOR(Comparator.class, Orders::build),
   /** A class of the job's, as for {@code new Comparator<>() {...}}: the class, then its fields. */
-  OWN_COMPARATOR(Comparator.class, Orders::buildOwn);
+  OWN_COMPARATOR(Comparator.class, Orders::buildOwn),
+  ATOMIC_BOOLEAN(AtomicBoolean.class, parts -> new AtomicBoolean((boolean) parts.getFirst()));
 
   static final List<Kind> ALL = List.of(values());
 
@@ -119,6 +121,7 @@ enum Kind {
           ENUM_MAP,
           BITS,
           TEXT,
+          ATOMIC_BOOLEAN,
           ATOMIC_INT,
           ATOMIC_LONG,
           ATOMIC_REFERENCE,
@@ -241,6 +244,7 @@ enum Kind {
       case Map.Entry<?, ?> entry -> Arrays.asList(entry.getKey(), entry.getValue());
       case BitSet bits -> List.of((Object) bits.toLongArray());
       case StringBuilder text -> List.of(text.toString());
+      case AtomicBoolean flag -> List.of(flag.get());
       case AtomicInteger number -> List.of(number.get());
       case AtomicLong number -> List.of(number.get());
       case AtomicReference<?> reference -> Collections.singletonList(reference.get());
