@@ -153,12 +153,18 @@ public final class PayloadFiles {
 
   /** Makes the payload outlive a power cut, if it is here. */
   public void sync(Payload payload) throws IOException {
-    Stored found = stored.get(payload);
     Path lasting = folder.resolve(lastingName(payload));
-    if (found == null || found.file().equals(lasting)) {
-      return;
+    Stored found;
+    FileChannel file;
+    // Another thread may be syncing it too, and about to rename it.
+    synchronized (this) {
+      found = stored.get(payload);
+      if (found == null || found.file().equals(lasting)) {
+        return;
+      }
+      file = FileChannel.open(found.file(), WRITE);
     }
-    try (FileChannel file = FileChannel.open(found.file(), WRITE)) {
+    try (file) {
       file.force(false);
     }
     synchronized (this) {
