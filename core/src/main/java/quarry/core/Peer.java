@@ -6,6 +6,7 @@ import quarry.core.blobs.BlobStore;
 import quarry.core.facts.Defences;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
+import quarry.core.keepers.Chain;
 import quarry.core.keepers.Keepers;
 import quarry.core.kernel.Env;
 import quarry.core.members.Member;
@@ -101,7 +102,27 @@ public final class Peer {
    * Hands over loans and jobs before a shutdown. Calls back when done, or when it has tried enough.
    */
   public void leave(Runnable done) {
+    membership.setGoing(true);
     work.leave(() -> keepers.leave(() -> membership.leave(done)));
+  }
+
+  /** Hands over as for a shutdown, but stays a member: the machine is about to sleep. */
+  public void doze(Runnable done) {
+    membership.setGoing(true);
+    work.leave(() -> {});
+    keepers.leave(done);
+  }
+
+  /** Ends a {@link #doze}, whether the machine slept or not. */
+  public void wake(int slots) {
+    membership.setGoing(false);
+    keepers.stay();
+    work.setSlots(slots);
+  }
+
+  /** The running jobs in whose committees this peer sits. */
+  public List<Chain> seats() {
+    return keepers.seats();
   }
 
   public Membership membership() {

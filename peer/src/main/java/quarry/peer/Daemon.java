@@ -27,6 +27,7 @@ import quarry.peer.net.Limits;
 import quarry.peer.net.Loop;
 import quarry.peer.volunteer.Drive;
 import quarry.peer.volunteer.Preferences;
+import quarry.peer.volunteer.Suspends;
 import quarry.peer.volunteer.Volunteer;
 import quarry.peer.workers.ProcessWorkers;
 import quarry.wire.VolunteerStatus;
@@ -95,6 +96,9 @@ public final class Daemon implements AutoCloseable {
     peer = loop.call(hosted::start);
     if (options.alwaysWilling() && offer.slots() > 0 && hosted.workers().equals(metered)) {
       workers.warm();
+    }
+    if (!options.alwaysWilling()) {
+      Suspends.watch(hosted).ifPresent(parts::push);
     }
   }
 

@@ -23,6 +23,7 @@ import quarry.peer.net.Host;
 import quarry.peer.net.Reachability;
 import quarry.peer.net.Receiver;
 import quarry.peer.net.TlsNetwork;
+import quarry.peer.volunteer.Suspends;
 import quarry.peer.volunteer.Volunteer;
 import quarry.wire.Charter;
 import quarry.wire.ClientReply;
@@ -31,7 +32,7 @@ import quarry.wire.Message;
 import quarry.wire.VolunteerStatus;
 
 /** The protocols joined to the real network. All of it runs on the peer's thread. */
-final class Hosted implements Receiver {
+final class Hosted implements Receiver, Suspends.Sleeper {
   private final Host host;
   private final Hooks hooks;
   private final TlsNetwork network;
@@ -44,6 +45,7 @@ final class Hosted implements Receiver {
   private Volunteer.Offer offer;
   private Member.Presence presence;
   private boolean leaving;
+  private boolean dozing;
   private volatile VolunteerStatus.Connection connection =
       VolunteerStatus.Connection.getDefaultInstance();
   private volatile Charter charter;
@@ -141,7 +143,7 @@ final class Hosted implements Receiver {
   }
 
   void apply(Volunteer.Offer next) {
-    if (next.slots() != offer.slots() && !leaving) {
+    if (next.slots() != offer.slots() && !leaving && !dozing) {
       peer.work().setSlots(next.slots());
     }
     network.trafficCap().setCeilingBytes(next.trafficCeilingBytes());
@@ -151,6 +153,29 @@ final class Hosted implements Receiver {
   void leave(Runnable done) {
     leaving = true;
     peer.leave(done);
+  }
+
+  /** For any thread. */
+  @Override
+  public void doze(Runnable handedOver) {
+    host.loop()
+        .execute(() -> {
+          dozing = true;
+          host.monitor().event("peer_suspends", "the machine is about to sleep");
+          peer.doze(handedOver);
+        });
+  }
+
+  /** For any thread. */
+  @Override
+  public void wake() {
+    host.loop()
+        .execute(() -> {
+          dozing = false;
+          if (!leaving) {
+            peer.wake(offer.slots());
+          }
+        });
   }
 
   private void tick() {

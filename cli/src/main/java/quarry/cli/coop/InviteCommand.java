@@ -32,6 +32,11 @@ public final class InviteCommand implements Callable<Integer> {
   @Option(names = "--researcher", description = "They may submit jobs.")
   private boolean researcher;
 
+  @Option(
+      names = "--always-on",
+      description = "You know that they run a machine that stays on. Such machines keep the jobs.")
+  private boolean alwaysOn;
+
   @Option(names = "--valid", paramLabel = "TIME", description = "For how long (default: 400d).")
   private Duration valid = Duration.ofDays(400);
 
@@ -60,7 +65,7 @@ public final class InviteCommand implements Callable<Integer> {
     if (!contacts.isEmpty()) {
       cooperative.setContacts(contacts);
     }
-    cooperative.invite(name, campus, researcher, Instant.now().plus(valid)).write(file);
+    cooperative.invite(name, campus, researcher, alwaysOn, Instant.now().plus(valid)).write(file);
     if (cooperative.contacts().isEmpty()) {
       output.note("The invitation names no peer to dial first; --contact HOST:PORT adds one.");
     }

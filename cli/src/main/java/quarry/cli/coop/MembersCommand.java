@@ -34,12 +34,14 @@ public final class MembersCommand implements Callable<Integer> {
       table.row(
           member.getName(),
           member.getCampus(),
-          member.getMaySubmit() ? "researcher" : "volunteer",
+          (member.getMaySubmit() ? "researcher" : "volunteer")
+              + (member.getAlwaysOn() ? ", always on" : ""),
           revoked ? "revoked" : Units.date(member.getExpiresMs()));
       Map<String, Object> row = new LinkedHashMap<>();
       row.put("name", member.getName());
       row.put("campus", member.getCampus());
       row.put("researcher", member.getMaySubmit());
+      row.put("always_on", member.getAlwaysOn());
       row.put("expires_ms", member.getExpiresMs());
       row.put("revoked", revoked);
       rows.add(row);

@@ -39,12 +39,19 @@ public final class PeersCommand implements Callable<Integer> {
             peer.getOwnerName(),
             peer.getCampus(),
             peer.getAddress().isEmpty() ? "dials out only" : peer.getAddress(),
-            peer.getShunned() ? "shunned" : peer.getSteady() ? "steady" : "");
+            standing(peer));
       }
       output.answer(
           Map.of("peers", peers.stream().map(JobJson::peer).toList()),
           table + "\n" + Units.count(peers.size(), "peer"));
       return Exit.OK;
     }
+  }
+
+  private static String standing(PeerListing peer) {
+    if (peer.getShunned()) {
+      return "shunned";
+    }
+    return peer.getAlwaysOn() ? "always on" : peer.getSteady() ? "steady" : "";
   }
 }

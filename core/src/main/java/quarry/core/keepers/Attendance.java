@@ -60,6 +60,11 @@ final class Attendance {
     return leaving.get(seat) || !context.env().trust().reliesOn(keeper(seat)) || isAway(seat);
   }
 
+  /** Whether it is lost only by its own warning, and can still take part. */
+  boolean isGoing(int seat) {
+    return leaving.get(seat) && context.env().trust().reliesOn(keeper(seat)) && !isAway(seat);
+  }
+
   boolean isAway(int seat) {
     return unanswered[seat] >= (isListed(seat) ? SILENT_AFTER_ASKS : ABSENT_AFTER_ASKS);
   }

@@ -53,7 +53,7 @@ record Context(Env env, Members members, BlobStore blobs, PayloadStore payloads,
 
   /** The peers that should keep jobs at this place, the best first. */
   List<Member> closest(long place, int count) {
-    return members.closestAcrossCampuses(Committee.key(place), count, _ -> true);
+    return members.surest(Committee.key(place), count);
   }
 
   /** The peers that hold the list of a researcher's jobs. */

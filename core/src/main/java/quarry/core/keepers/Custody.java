@@ -335,7 +335,7 @@ final class Custody implements Tenure.Holder {
       context.env().clock().after(Tenure.TICK_MS, this::tick);
     }
     if (door.isLeaving()) {
-      tenure.leave();
+      tenure.setLeaving(true);
     }
     tenure.begin();
   }

@@ -50,8 +50,8 @@ final class Door {
     return leaving;
   }
 
-  void leave() {
-    leaving = true;
+  void setLeaving(boolean leaving) {
+    this.leaving = leaving;
   }
 
   void receive(PeerId from, KeepersMessage.Probe probe) {

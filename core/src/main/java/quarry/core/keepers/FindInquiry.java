@@ -120,7 +120,7 @@ final class FindInquiry extends Inquiry {
       Shape shape = known.committee().shape();
       if (serving.size() < shape.quorum()) {
         progress.setWaitReason(
-            "only "
+            "it is stranded, and `quarry submit --resume ID` would finish it: only "
                 + serving.size()
                 + " of the job's "
                 + shape.size()

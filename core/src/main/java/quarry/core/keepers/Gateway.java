@@ -243,6 +243,7 @@ final class Gateway {
               .setCampus(member.identity().campus())
               .setAddress(member.presence().address())
               .setSteady(member.presence().steady())
+              .setAlwaysOn(member.isAlwaysOn())
               .setShunned(context.env().trust().shuns(member.owner(), client.person())));
     }
     call.answer(ClientReply.newBuilder().setPeers(peers));

@@ -33,7 +33,8 @@ final class Heir {
     }
     boolean able =
         entry.keepsBlobs ? custody.tenure(id) != null : door.overload(entry.owner, 1) == null;
-    if (able && !entry.accepting && !door.isLeaving()) {
+    // One that is going takes no new seat, but may have to keep its own.
+    if (able && !entry.accepting && (!door.isLeaving() || custody.tenure(id) != null)) {
       entry.onTrial = false;
       entry.accepting = true;
       custody.fetch(chain, proposer, result -> fetched(proposer, entry, chain, result));

@@ -111,9 +111,18 @@ public final class Keepers {
 
   /** Has its seats handed over. Calls back when they are, or after about three seconds. */
   public void leave(Runnable done) {
-    door.leave();
-    custody.tenures().forEach(Tenure::leave);
+    setLeaving(true);
     awaitHandOver(LEAVE_POLLS, done);
+  }
+
+  /** Takes seats again after {@link #leave}, and keeps those that it still has. */
+  public void stay() {
+    setLeaving(false);
+  }
+
+  private void setLeaving(boolean leaving) {
+    door.setLeaving(leaving);
+    custody.tenures().forEach(tenure -> tenure.setLeaving(leaving));
   }
 
   /** The running jobs in whose committees this peer sits. */

@@ -2,9 +2,11 @@ package quarry.core.keepers;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
@@ -24,6 +26,7 @@ final class Succession {
   /** How far down the order a proposal may reach at once: member lists differ a little. */
   private static final int SLACK = 2;
 
+  private static final int NEVER = Integer.MAX_VALUE / TICKS_PER_TURN;
   private static final int MAX_SKIPPED = 16;
   private static final long COPIED_BYTES_PER_TICK = 1 << 20;
 
@@ -52,12 +55,12 @@ final class Succession {
   @Nullable Proposal tick(boolean hasMotion) {
     BitSet lost = attendance.lost();
     if (lost.isEmpty()) {
+      invited.clear();
       lossTicks = 0;
       proposingTicks = 0;
       return null;
     }
-    int turn = self - lost.get(0, self).cardinality();
-    if (lossTicks++ < turn * TICKS_PER_TURN || hasMotion || lost.get(self)) {
+    if (lossTicks++ < turn(lost) * TICKS_PER_TURN || hasMotion) {
       return null;
     }
     Proposal proposal = propose(lost, false);
@@ -65,6 +68,29 @@ final class Succession {
       invite(lost);
     }
     return proposal;
+  }
+
+  /**
+   * A keeper has warned that it goes, and may have only seconds. The first in turn acts at once.
+   */
+  void hurry() {
+    BitSet lost = attendance.lost();
+    if (turn(lost) == 0 && invited.isEmpty()) {
+      invite(lost);
+    }
+  }
+
+  /** Those that stay come first, and then those that have warned, since all may be going. */
+  private int turn(BitSet lost) {
+    int size = committee.shape().size();
+    if (!lost.get(self)) {
+      return self - lost.get(0, self).cardinality();
+    }
+    return attendance.isGoing(self)
+        ? size
+            - lost.cardinality()
+            + (int) IntStream.range(0, self).filter(attendance::isGoing).count()
+        : NEVER;
   }
 
   /** Returns a proposal if this acceptance was the last that one needed. */
@@ -107,18 +133,19 @@ final class Succession {
 
   private void invite(BitSet lost) {
     List<PeerId> guests = new ArrayList<>(Context.peers(candidates(lost, reach(lost))));
-    int staying = committee.shape().size() - lost.cardinality();
+    // With too few heirs, one that is going keeps its seat, and more seats are filled than were.
+    List<PeerId> present =
+        IntStream.range(0, committee.shape().size())
+            .filter(seat -> !lost.get(seat) || attendance.isGoing(seat))
+            .mapToObj(seat -> committee.keepers().get(seat).peer())
+            .toList();
     if (guests.isEmpty()
-        || staying + guests.size() < committee.shape().receipts()
+        || present.size() + guests.size() < committee.shape().receipts()
         || committee.shape().size() - lost.stream().filter(attendance::isAway).count()
             < committee.shape().quorum()) {
       return;
     }
-    for (int seat = 0; seat < committee.shape().size(); seat++) {
-      if (!lost.get(seat)) {
-        guests.add(committee.keepers().get(seat).peer());
-      }
-    }
+    guests.addAll(present);
     // An invitation may hold the whole record, so it is repeated ever more rarely.
     boolean repeat = Integer.bitCount(proposingTicks) == 1 || proposingTicks % 32 == 0;
     proposingTicks++;
@@ -141,14 +168,18 @@ final class Succession {
   /** With {@code whole}, only a successor in which every keeper has given its receipt. */
   private @Nullable Proposal propose(BitSet lost, boolean whole) {
     List<Member> heirs = new ArrayList<>(candidates(lost, reach(lost)));
-    heirs.removeIf(heir -> !accepted.containsKey(heir.peer()));
-    if (heirs.isEmpty() || lost.isEmpty()) {
+    boolean awaited = heirs.removeIf(heir -> !accepted.containsKey(heir.peer()));
+    if (heirs.isEmpty()
+        || lost.isEmpty()
+        || (whole && awaited && heirs.size() < lost.cardinality())) {
       return null;
     }
     Seating.Builder seating = committee.seating().toBuilder();
     List<Ballot> receipts = new ArrayList<>();
     List<Identity> keepers = new ArrayList<>(committee.keepers());
-    for (int seat : lost.stream().toArray()) {
+    // The silent ones first, as they can give no receipt.
+    for (int seat :
+        lost.stream().boxed().sorted(Comparator.comparing(attendance::isGoing)).toList()) {
       // The same person may come back with another machine, but only into their own seat.
       Identity old = keepers.get(seat);
       heirs.stream()

@@ -22,6 +22,7 @@ import quarry.wire.Votes;
 final class Tenure {
   static final long TICK_MS = 500;
 
+  private static final long HURRY_MS = 50;
   private static final int SENT_BYTES_PER_TICK = 512 << 10;
   private static final int EAGER_TICKS = 20;
   private static final int MAX_WANTED = 4;
@@ -68,6 +69,7 @@ final class Tenure {
   private boolean stopped;
   private boolean writing;
   private boolean leaving;
+  private boolean warned;
   private long ticks;
   private long retryWriteAtTick;
 
@@ -133,9 +135,9 @@ final class Tenure {
     return receipt;
   }
 
-  void leave() {
-    leaving = true;
-    attendance.heard(self, true);
+  void setLeaving(boolean leaving) {
+    this.leaving = leaving;
+    attendance.heard(self, leaving);
     advance();
   }
 
@@ -206,6 +208,11 @@ final class Tenure {
       return;
     }
     attendance.heard(seat, stand.getLeaving());
+    if (stand.getLeaving() && !warned && started && motions.favourite() == null) {
+      // After the stands that are on their way, since keepers often go together.
+      warned = true;
+      context.env().clock().after(HURRY_MS, this::hurry);
+    }
     if (stand.getStatus() == Stand.Status.SAVING) {
       return;
     }
@@ -247,6 +254,12 @@ final class Tenure {
       }
     }
     advance();
+  }
+
+  private void hurry() {
+    if (!stopped) {
+      succession.hurry();
+    }
   }
 
   private int seatOf(PeerId peer) {

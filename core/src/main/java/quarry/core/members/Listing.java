@@ -47,7 +47,7 @@ final class Listing {
 
   final int witnesses;
   final boolean alive;
-  final boolean steady;
+  final Tier tier;
   final long fingerprint;
   final long campusBit;
 
@@ -74,7 +74,7 @@ final class Listing {
     tag = tagOf(peer);
     version = 2 * entry.getAnnouncement().getIncarnation() + (witnesses > 0 ? 1 : 0);
     alive = witnesses == 0 && !entry.getAnnouncement().getLeft();
-    steady = member.presence().steady();
+    tier = Tier.of(member);
     // Leaves out who testified, so that two verdicts on one death make equal lists.
     fingerprint =
         Hasher.of("listing 1").add(entry.getSignature().getBytes()).add(version).hash().a();
@@ -109,6 +109,7 @@ final class Listing {
             .addAllRelays(presence.relays().stream().limit(MAX_RELAYS).map(PeerId::bytes).toList())
             .setSteady(presence.steady())
             .setLeft(left)
+            .setCertificate(certificateOf(signer.identity()))
             .build();
     Signature signature = signer.sign(digest(announcement));
     Entry entry = Entry.newBuilder().setAnnouncement(announcement).setSignature(signature).build();
@@ -127,6 +128,9 @@ final class Listing {
         said.getIncarnation() > 0 && said.getIncarnation() < MAX_INCARNATION,
         "an incarnation is out of range");
     Identity who = signatures.signer(digest(said), entry.getSignature());
+    Malformed.unless(
+        said.getCertificate() == 0 || said.getCertificate() == certificateOf(who),
+        "an announcement was made under another certificate");
     Set<OwnerId> owners = new HashSet<>();
     for (Signature witness : witnessesOf(entry)) {
       Identity signer = signatures.signer(silence(who.peer(), said.getIncarnation()), witness);
@@ -176,6 +180,13 @@ final class Listing {
   /** Two campuses may share a bit, which only makes a search look at more entries. */
   static long campusBit(String campus) {
     return 1L << campus.hashCode();
+  }
+
+  private static long certificateOf(Identity who) {
+    return Hasher.of("certificate 1")
+        .add(who.credential().getMember().getRootSignature())
+        .hash()
+        .a();
   }
 
   private static Hash digest(Announcement announcement) {

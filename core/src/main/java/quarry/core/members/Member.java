@@ -18,6 +18,11 @@ public record Member(Identity identity, Presence presence) {
    */
   public record Presence(String address, List<PeerId> relays, boolean steady) {}
 
+  /** Whether the operator vouches that it stays on, and it does not itself say otherwise. */
+  public boolean isAlwaysOn() {
+    return presence.steady() && identity.credential().getMember().getBody().getAlwaysOn();
+  }
+
   public PeerId peer() {
     return identity.peer();
   }

@@ -43,6 +43,12 @@ public interface Members {
   /** As {@link #closest}, but spread over as many campuses as can be had. */
   List<Member> closestAcrossCampuses(Hash key, int count, Predicate<Member> wanted);
 
+  /**
+   * As {@link #closestAcrossCampuses}, but those that the operator vouches for come before those
+   * that only call themselves steady. They may be few, so it is for light roles that liars want.
+   */
+  List<Member> surest(Hash key, int count);
+
   /** How many live peers a campus has. */
   int sizeOf(String campus);
 

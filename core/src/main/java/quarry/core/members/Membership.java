@@ -3,6 +3,7 @@ package quarry.core.members;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
@@ -48,6 +49,8 @@ public final class Membership {
   private final SavedList saved;
   private final Lookups lookups;
   private final View view;
+  private Member.@Nullable Presence offered;
+  private boolean going;
   private boolean running;
   private boolean newsDue;
   private boolean calling;
@@ -96,6 +99,7 @@ public final class Membership {
   }
 
   public void start(Member.Presence presence, List<Member> firstContacts) {
+    offered = presence;
     list.open();
     boolean enrolled = list.roster().size > 0;
     gossip.start(presence);
@@ -133,8 +137,19 @@ public final class Membership {
 
   /** Tells the grid of a new address, new relays or a change in steadiness. */
   public void announce(Member.Presence presence) {
-    if (running && !presence.equals(gossip.self().member().presence())) {
-      gossip.announce(presence, false);
+    offered = presence;
+    Member.Presence told =
+        new Member.Presence(presence.address(), presence.relays(), presence.steady() && !going);
+    if (running && !told.equals(gossip.self().member().presence())) {
+      gossip.announce(told, false);
+    }
+  }
+
+  /** A peer that is about to sleep or stop is not steady, so that no role is handed to it. */
+  public void setGoing(boolean going) {
+    this.going = going;
+    if (offered != null) {
+      announce(offered);
     }
   }
 

@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 import quarry.core.identity.Person;
 import quarry.model.Hash;
 
-/** Picks the peers closest to a key, one for each person, the steady ones first. */
+/** Picks the peers closest to a key, one for each person, tier by tier. */
 final class Picker implements Roster.Search {
   private static final long EVERY_CAMPUS = -1;
 
@@ -23,7 +23,7 @@ final class Picker implements Roster.Search {
   /** The campuses that may give a peer in this round; none if campuses take no turns. */
   private final Set<String> due = new HashSet<>();
 
-  private boolean steady;
+  private Tier tier = Tier.STEADY;
   private long campuses;
 
   Picker(Roster roster, Hash key, int count, Predicate<Member> wanted) {
@@ -35,32 +35,32 @@ final class Picker implements Roster.Search {
 
   List<Member> anywhere() {
     campuses = EVERY_CAMPUS;
-    search(true);
-    search(false);
+    search(Tier.STEADY);
+    search(Tier.CASUAL);
     return picked;
   }
 
   /** Every campus gives its closest peer before any gives a second. */
-  List<Member> across(Collection<String> all) {
-    for (boolean steadyOnes : List.of(true, false)) {
+  List<Member> across(Collection<String> all, List<Tier> tiers) {
+    for (Tier next : tiers) {
       int before;
       do {
         before = picked.size();
         due.addAll(all);
-        if (!steadyOnes && before < all.size()) {
+        if (next != tiers.getFirst() && before < all.size()) {
           picked.forEach(member -> due.remove(member.identity().campus()));
-          round(false);
+          round(next);
           due.addAll(all);
         }
-        round(steadyOnes);
+        round(next);
       } while (picked.size() > before && picked.size() < count);
     }
     return picked;
   }
 
-  private void round(boolean steadyOnes) {
+  private void round(Tier next) {
     campuses = dueBits();
-    search(steadyOnes);
+    search(next);
   }
 
   private long dueBits() {
@@ -71,14 +71,14 @@ final class Picker implements Roster.Search {
     return bits;
   }
 
-  private void search(boolean steadyOnes) {
-    steady = steadyOnes;
+  private void search(Tier next) {
+    tier = next;
     roster.search(0, key.a(), (int) key.b(), this);
   }
 
   @Override
-  public boolean steady() {
-    return steady;
+  public Tier tier() {
+    return tier;
   }
 
   @Override

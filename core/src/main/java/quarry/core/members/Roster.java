@@ -24,7 +24,7 @@ final class Roster {
 
   /** Is shown live listings in order of distance, and may narrow its search as it goes. */
   interface Search {
-    boolean steady();
+    Tier tier();
 
     /** The bits of the campuses that still matter, or 0 to stop. */
     long campuses();
@@ -40,6 +40,7 @@ final class Roster {
   /** Campus bits of live peers. In a branch they may include those of peers that have gone. */
   private final long steadyCampuses;
 
+  private final long alwaysOnCampuses;
   private final long casualCampuses;
   private final Roster @Nullable [] children;
   private final Listing[] listings;
@@ -49,6 +50,7 @@ final class Roster {
 
   private Roster(Listing[] sorted) {
     long sum = 0;
+    long alwaysOn = 0;
     long steady = 0;
     long casual = 0;
     int alive = 0;
@@ -60,14 +62,16 @@ final class Roster {
         alive++;
         owners += last == null || last.position != listing.position ? 1 : 0;
         last = listing;
-        steady |= listing.steady ? listing.campusBit : 0;
-        casual |= listing.steady ? 0 : listing.campusBit;
+        alwaysOn |= listing.tier == Tier.ALWAYS_ON ? listing.campusBit : 0;
+        steady |= Tier.STEADY.includes(listing.tier) ? listing.campusBit : 0;
+        casual |= listing.tier == Tier.CASUAL ? listing.campusBit : 0;
       }
     }
     digest = sum;
     size = sorted.length;
     live = alive;
     liveOwners = owners;
+    alwaysOnCampuses = alwaysOn;
     steadyCampuses = steady;
     casualCampuses = casual;
     children = null;
@@ -82,6 +86,7 @@ final class Roster {
     size = base.size - removed.size + added.size;
     live = base.live - removed.live + added.live;
     liveOwners = base.liveOwners - removed.liveOwners + added.liveOwners;
+    alwaysOnCampuses = base.alwaysOnCampuses | added.alwaysOnCampuses;
     steadyCampuses = base.steadyCampuses | added.steadyCampuses;
     casualCampuses = base.casualCampuses | added.casualCampuses;
     this.children = children;
@@ -259,10 +264,17 @@ final class Roster {
     return count;
   }
 
+  private long campusesOf(Tier tier) {
+    return switch (tier) {
+      case ALWAYS_ON -> alwaysOnCampuses;
+      case STEADY -> steadyCampuses;
+      case CASUAL -> casualCampuses;
+    };
+  }
+
   /** Distance is exclusive-or: of positions, and within one owner of tags. */
   void search(int depth, long position, int tag, Search search) {
-    if (live == 0
-        || ((search.steady() ? steadyCampuses : casualCampuses) & search.campuses()) == 0) {
+    if (live == 0 || (campusesOf(search.tier()) & search.campuses()) == 0) {
       return;
     }
     if (children != null) {
@@ -281,7 +293,7 @@ final class Roster {
     for (Listing listing : byDistance) {
       if (listing.alive
           && (listing.campusBit & search.campuses()) != 0
-          && listing.steady == search.steady()) {
+          && search.tier().includes(listing.tier)) {
         search.offer(listing);
       }
     }

@@ -59,7 +59,14 @@ record View(MemberList list, Contacts contacts, Links links, Repair repair) impl
 
   @Override
   public List<Member> closestAcrossCampuses(Hash key, int count, Predicate<Member> wanted) {
-    return list.picker(key, count, wanted).across(list.liveByCampus().keySet());
+    return list.picker(key, count, wanted)
+        .across(list.liveByCampus().keySet(), List.of(Tier.STEADY, Tier.CASUAL));
+  }
+
+  @Override
+  public List<Member> surest(Hash key, int count) {
+    return list.picker(key, count, _ -> true)
+        .across(list.liveByCampus().keySet(), List.of(Tier.values()));
   }
 
   @Override

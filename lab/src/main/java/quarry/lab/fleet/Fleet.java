@@ -130,7 +130,7 @@ public final class Fleet implements AutoCloseable {
   private void admitClones() throws IOException {
     if (setup.oneOwner() && !liars().isEmpty()) {
       int first = liars().getFirst().index;
-      Invitation invitation = roll.invite(Roll.ownerName(first, 0), setup.campusOf(first));
+      Invitation invitation = roll.invite(Roll.ownerName(first, 0), setup.campusOf(first), false);
       for (Machine clone : liars()) {
         invitation.join(clone.folder);
       }

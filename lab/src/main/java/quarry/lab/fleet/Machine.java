@@ -54,7 +54,11 @@ final class Machine {
       return;
     }
     if (!Profile.exists(folder)) {
-      fleet.roll.admit(Roll.ownerName(index, owners++), fleet.setup.campusOf(index), folder);
+      boolean alwaysOn = fleet.script.alwaysOn().contains(index);
+      fleet
+          .roll
+          .invite(Roll.ownerName(index, owners++), fleet.setup.campusOf(index), alwaysOn)
+          .join(folder);
     }
     LabPeer.Options options =
         new LabPeer.Options(

@@ -24,11 +24,12 @@ public final class Roll {
   }
 
   public Profile admit(String name, int campus, Path folder) throws IOException {
-    return invite(name, campus).join(folder);
+    return invite(name, campus, false).join(folder);
   }
 
-  synchronized Invitation invite(String name, int campus) throws IOException {
-    return cooperative.invite(name, campusName(campus), true, Instant.now().plus(MEMBERSHIP));
+  synchronized Invitation invite(String name, int campus, boolean alwaysOn) throws IOException {
+    return cooperative.invite(
+        name, campusName(campus), true, alwaysOn, Instant.now().plus(MEMBERSHIP));
   }
 
   /** The place in the fleet of this owner's machine, or -1 for a member who has none. */

@@ -32,6 +32,7 @@ public enum RealScenario {
   WIDE_JOIN("a wide join's holder and its lender vanish at 90%", 45, RealScenario::probe),
   SLEEPERS(
       "40% of the peers sleep for the whole duration, under load", 600, RealScenario::sleepers),
+  NIGHT("laptops close between lectures, and then 70% sleep", 120, Night::write),
   PAIRS(
       "a job's keepers vanish pair after pair, until no first one is left",
       100,

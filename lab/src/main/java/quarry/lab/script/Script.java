@@ -2,8 +2,10 @@ package quarry.lab.script;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * All that is to happen in a run. It depends on the {@link Setup} alone, so each machine of a fleet
@@ -11,6 +13,7 @@ import java.util.TreeMap;
  *
  * @param conducts of the peers that are not plainly honest
  * @param workerFlags sets of JVM options, which the peers give their workers in turn
+ * @param alwaysOn the peers that the operator vouches for
  * @param notes what a reader of the figures has to know
  */
 public record Script(
@@ -18,6 +21,7 @@ public record Script(
     List<Fault> faults,
     SortedMap<Integer, Conduct> conducts,
     List<List<String>> workerFlags,
+    Set<Integer> alwaysOn,
     List<String> notes) {
 
   /** A researcher submits a job, and follows it. */
@@ -32,6 +36,7 @@ public record Script(
         new ArrayList<>(),
         new TreeMap<>(),
         new ArrayList<>(),
+        new TreeSet<>(),
         new ArrayList<>());
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -35,6 +36,7 @@ class DrillsTest {
             List.of(new Fault(500, Fault.Kind.PAUSE, 9, 4000)),
             new TreeMap<>(),
             List.of(),
+            Set.of(),
             List.of());
     Report report = LocalRun.play(SETUP, script, DrillsTest::playEach, null, System.out::println);
     assertThat(report.violations()).isEmpty();

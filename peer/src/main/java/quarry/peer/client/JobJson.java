@@ -126,6 +126,7 @@ public final class JobJson {
     object.put("campus", peer.getCampus());
     object.put("address", peer.getAddress());
     object.put("steady", peer.getSteady());
+    object.put("always_on", peer.getAlwaysOn());
     object.put("shunned", peer.getShunned());
     return object;
   }

@@ -97,6 +97,7 @@ record GridRoutes(Daemon daemon, Function<Peer, Members> members, Campuses campu
       Map<String, Object> object = describe(member.identity());
       object.put("address", member.presence().address());
       object.put("steady", member.presence().steady());
+      object.put("always_on", member.isAlwaysOn());
       object.put("shunned", shunned.contains(member.owner()));
       page.add(object);
     }

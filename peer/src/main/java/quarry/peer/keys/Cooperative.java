@@ -93,6 +93,13 @@ public final class Cooperative {
    */
   public Invitation invite(String name, String campus, boolean maySubmit, Instant expires)
       throws IOException {
+    return invite(name, campus, maySubmit, false, expires);
+  }
+
+  /** With {@code alwaysOn}, the member's steady machines are the first to keep jobs. */
+  public Invitation invite(
+      String name, String campus, boolean maySubmit, boolean alwaysOn, Instant expires)
+      throws IOException {
     String member = plain(name, "name");
     requireUnmistakable(member);
     Ed25519Key owner = currentKeyOf(member);
@@ -104,6 +111,7 @@ public final class Cooperative {
                 .setName(member)
                 .setCampus(plain(campus, "campus"))
                 .setMaySubmit(maySubmit)
+                .setAlwaysOn(alwaysOn)
                 .setExpiresMs(expires.toEpochMilli())
                 .addAllSuccessions(charter().getBody().getSuccessionsList())
                 .build());

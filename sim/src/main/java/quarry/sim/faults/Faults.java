@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import quarry.core.Peer;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
 import quarry.sim.world.Machine;
@@ -19,6 +20,8 @@ import quarry.sim.world.World;
  */
 public final class Faults {
   private static final double HOUR_MS = 3_600_000;
+
+  private static final long SUSPEND_DELAY_MS = 5000;
 
   private final Grid grid;
   private final World world;
@@ -102,6 +105,32 @@ public final class Faults {
     note(host, "pauses for " + forMs + " ms with a clock that " + clock);
     host.machine().pause(clock);
     repairAfter(forMs, host.machine()::resume);
+  }
+
+  /** A closed lid, of which the peer is warned. The system waits for it, but not for long. */
+  public void suspend(Host host, long forMs) {
+    note(host, "is warned of a suspend");
+    Machine machine = host.machine();
+    Peer peer = host.peer();
+    boolean[] slept = {false};
+    Runnable sleep =
+        () -> {
+          if (!slept[0] && machine.isAwake() && peer.equals(host.peer())) {
+            machine.pause(SleepClock.STANDS_STILL);
+          }
+          slept[0] = true;
+        };
+    peer.doze(() -> machine.alone(() -> world.after(100, sleep)));
+    world.after(SUSPEND_DELAY_MS, sleep);
+    repairAfter(
+        SUSPEND_DELAY_MS + forMs,
+        () -> {
+          slept[0] = true;
+          machine.resume();
+          if (machine.isUp() && peer.equals(host.peer())) {
+            peer.wake(host.slots());
+          }
+        });
   }
 
   public void roam(Host host) {

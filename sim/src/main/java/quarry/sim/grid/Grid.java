@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Defences;
@@ -46,6 +47,10 @@ public final class Grid {
 
   /** The world must be new. */
   public Grid(World world, Fleet fleet) {
+    this(world, fleet, _ -> false);
+  }
+
+  private Grid(World world, Fleet fleet, IntPredicate alwaysOn) {
     this.fleet = fleet;
     this.world = world;
     world.setEngine(engine);
@@ -56,13 +61,20 @@ public final class Grid {
         .cooperative()
         .amend(body -> body.setLyingKeepers(shape.lying()).setCrashedKeepers(shape.crashed()));
     for (int i = 0; i < fleet.peers(); i++) {
-      addHost(i % fleet.campuses());
+      int campus = i % fleet.campuses();
+      addHost(campus, world.cooperative().newOwner(campus, alwaysOn.test(i)));
     }
   }
 
   /** A grid that runs on many threads if it is large: see {@link World#parallel}. */
   public static Grid fast(long seed, Fleet fleet) {
-    return new Grid(fleet.peers() < PARALLEL_PEERS ? new World(seed) : World.parallel(seed), fleet);
+    return fast(seed, fleet, _ -> false);
+  }
+
+  /** The operator vouches for the machines whose indexes pass the test. */
+  public static Grid fast(long seed, Fleet fleet, IntPredicate alwaysOn) {
+    return new Grid(
+        fleet.peers() < PARALLEL_PEERS ? new World(seed) : World.parallel(seed), fleet, alwaysOn);
   }
 
   /** Starts every host with the list of them all, and lets them open their links. */

@@ -44,12 +44,18 @@ public final class Researcher {
   }
 
   /**
-   * A client that knows the given hosts, and a few more that were members lately. It has no way to
-   * know which of them are asleep, down or cut off.
+   * A client that knows the given hosts, and a few more that were steady members lately. It has no
+   * way to know which of them are asleep, down or cut off.
    */
   public Client client(List<Host> via) {
     List<Host> known = new ArrayList<>(via);
-    known.addAll(grid.pick(GATEWAYS - via.size(), host -> !host.isGone() && !via.contains(host)));
+    known.addAll(
+        grid.pick(
+            GATEWAYS - via.size(),
+            host ->
+                !host.isGone()
+                    && host.machine().member().presence().steady()
+                    && !via.contains(host)));
     Gateways gateways =
         new Gateways() {
           @Override

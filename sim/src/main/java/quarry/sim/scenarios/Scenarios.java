@@ -43,6 +43,12 @@ public final class Scenarios {
         new Scenario(
             "pairs", "every pair of machines vanishes, at three moments of a job", Pairs::run),
         new Scenario("sleepers", "40% of the peers sleep for ten minutes", Outages::sleepers),
+        new Scenario(
+            "night", "laptops close between lectures, and 70% sleep at night", Night::attested),
+        new Scenario(
+            "night-unattested",
+            "the control: night, and the operator vouches for nobody",
+            Night::unattested),
         new Scenario("overload", "jobs come in at three times the grid's capacity", Overload::run),
         new Scenario(
             "stragglers", "5% of the peers are 20 times slower, or never finish", Stragglers::run),

@@ -114,6 +114,11 @@ final class Directory {
     }
 
     @Override
+    public List<Member> surest(Hash key, int count) {
+      throw new UnsupportedOperationException("the search for work has no keepers");
+    }
+
+    @Override
     public int sizeOf(String campus) {
       return (int) all.stream().filter(member -> member.identity().campus().equals(campus)).count();
     }

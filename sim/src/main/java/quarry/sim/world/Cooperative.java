@@ -63,11 +63,16 @@ public final class Cooperative {
 
   /** A member who may submit jobs. */
   public Owner newOwner(int campus) {
+    return newOwner(campus, false);
+  }
+
+  public Owner newOwner(int campus, boolean alwaysOn) {
     return invite(
         MemberCertificate.Body.newBuilder()
             .setName("owner" + owners++)
             .setCampus(campusName(campus))
             .setMaySubmit(true)
+            .setAlwaysOn(alwaysOn)
             .setExpiresMs(World.START_WALL_MS + MEMBERSHIP_MS));
   }
 
@@ -75,7 +80,11 @@ public final class Cooperative {
   public Owner invite(MemberCertificate.Body.Builder member) {
     SigningKey key = newKey();
     member.setOwnerKey(key.publicKey().bytes());
-    return new Owner(key, Certificates.member(root, member.build()));
+    return new Owner(key, certify(member));
+  }
+
+  public MemberCertificate certify(MemberCertificate.Body.Builder member) {
+    return Certificates.member(root, member.build());
   }
 
   public static String campusName(int campus) {

@@ -14,6 +14,7 @@ import quarry.core.members.Member;
 import quarry.core.members.Members;
 import quarry.core.members.Rosters;
 import quarry.model.Hash;
+import quarry.wire.MemberCertificate;
 
 /** A simulated computer, with its key, disk and clocks, and the things that can happen to it. */
 public final class Machine {
@@ -36,14 +37,16 @@ public final class Machine {
   private final int campus;
   private final Cooperative.Owner owner;
   private final SplittableRandom random;
-  private final Signer signer;
+  private final SigningKey key;
   private final SimDisk disk;
   private final SimMonitor monitor = new SimMonitor(this);
   private Function<Env, ? extends Program> launcher = _ -> (_, _) -> {};
   private Function<Env, Env> wrappers = env -> env;
+  private Signer signer;
   private SimProcess process;
   private Env env;
   private boolean powered = true;
+  private boolean steady = true;
   private double speed = 1;
   private int moves;
   private String address;
@@ -57,7 +60,8 @@ public final class Machine {
     this.owner = owner;
     random = world.newRandom();
     address = "m" + index + ":1";
-    signer = world.cooperative().signer(owner, charging(world.cooperative().newKey()));
+    key = charging(world.cooperative().newKey());
+    signer = world.cooperative().signer(owner, key);
     disk = new SimDisk(this, random.split());
     process = new SimProcess(this, 0);
     process.alive = false;
@@ -98,6 +102,11 @@ public final class Machine {
     return signer.identity();
   }
 
+  /** Its member's new certificate, from the next boot on. */
+  public void renew(MemberCertificate certificate) {
+    signer = world.cooperative().signer(new Cooperative.Owner(owner.key(), certificate), key);
+  }
+
   public PeerId id() {
     return signer.identity().peer();
   }
@@ -106,9 +115,14 @@ public final class Machine {
     return address;
   }
 
-  /** This machine as a steady member at its present address, for a list of contacts. */
+  /** This machine as a member at its present address, for a list of contacts. */
   public Member member() {
-    return new Member(identity(), new Member.Presence(address, List.of(), true));
+    return new Member(identity(), new Member.Presence(address, List.of(), steady));
+  }
+
+  /** What it says of itself when it is next announced. */
+  public void setSteady(boolean steady) {
+    this.steady = steady;
   }
 
   /** Whether the list has this machine at its present address. */
@@ -266,17 +280,17 @@ public final class Machine {
         monitor);
   }
 
-  private SigningKey charging(SigningKey key) {
+  private SigningKey charging(SigningKey free) {
     return new SigningKey() {
       @Override
       public Hash publicKey() {
-        return key.publicKey();
+        return free.publicKey();
       }
 
       @Override
       public ByteString sign(Hash digest) {
         process.spend(SIGN_COST_US);
-        return key.sign(digest);
+        return free.sign(digest);
       }
     };
   }

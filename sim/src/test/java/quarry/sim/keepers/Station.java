@@ -74,6 +74,12 @@ final class Station implements Program, Roots {
     machine.boot(this::launch);
   }
 
+  /** As a peer does before a shutdown. */
+  void leave(Runnable done) {
+    membership.setGoing(true);
+    keepers.leave(() -> membership.leave(done));
+  }
+
   Signer signer() {
     return machine.env().signer();
   }

@@ -189,7 +189,7 @@ class StormTest {
       }
     }
 
-    private void later(Runnable repair) {
+    void later(Runnable repair) {
       repairs.add(repair);
       bench.world.after(delayMs(100, 8_000), () -> repair(repair));
     }

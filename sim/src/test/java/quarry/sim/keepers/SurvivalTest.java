@@ -252,7 +252,8 @@ class SurvivalTest {
     bench.world.runFor(60_000);
     JobStatus status = bench.status(job.id(), bench.keepersOf(job).getLast());
     assertThat(status.chain().hasEnded()).isFalse();
-    assertThat(status.progress().getWaitReason()).contains("only 4 of the job's 8 keepers");
+    assertThat(status.progress().getWaitReason())
+        .contains("only 4 of the job's 8 keepers", "stranded", "submit --resume");
     asleep.forEach(keeper -> keeper.machine.resume());
     bench.assertAnswer(job.id());
   }
