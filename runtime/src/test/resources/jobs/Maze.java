@@ -19,7 +19,7 @@ public record Maze(long seed, int size, long[] scratch) implements Task<Long> {
   public Step<Long> run() {
     Random random = new Random(seed * 0x9E3779B97F4A7C15L);
     scratch[0] += seed;
-    for (int spin = random.nextInt(8) == 0 ? 3000 : 0; spin > 0; spin--) {
+    for (int spin = random.nextInt(8) == 0 ? 50_000 : 0; spin > 0; spin--) {
       scratch[1] = 31 * scratch[1] + spin;
     }
     if (size <= 1) {

@@ -1,24 +1,41 @@
 package quarry.model;
 
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+
 /**
- * Where the engine cuts a subtree into steps, and the simulator's model of it too. Peers must agree
- * on these, so they belong to the runtime version. Times are for a tight loop, which burns 12
- * million fuel a millisecond.
+ * When a host cuts a subtree into steps, and how it tells a checker where. The times are the host's
+ * own affair, so peers need not agree on them. The simulator's model of a worker uses them too.
  */
 public final class Cuts {
-  /** A step starts no more tasks inline once it has used this much: about 170 ms. */
-  public static final long SLICE_FUEL = 2_000_000_000;
+  /** From this age on, a step ends just after it has finished a subtree of {@link #GRAIN_MS}. */
+  public static final int STEP_MS = 200;
 
-  /**
-   * A step ends after a subtree of a slice over this, whose siblings should be worth a step each.
-   */
-  public static final int GRAINS_PER_SLICE = 4;
+  /** What is left beside such a subtree is about as large, so each part is worth a step. */
+  public static final int GRAIN_MS = 100;
 
-  /** An inlined task that passes this becomes a step of its own: about 6 ms. */
-  public static final long INLINE_FUEL = 75_000_000;
+  /** From this age on, a step starts no other task. Only continuations still run. */
+  public static final int LAST_TASK_MS = 400;
 
-  /** An indexed range is cheap to split, and a narrow one fits in a slice more often. */
+  /** At this age a step ends even inside a task, which goes on as the next step. */
+  public static final int LONGEST_MS = 800;
+
+  /** An eager step ends once a join with tasks to spare has been open for this long. */
+  public static final int EAGER_MS = 2;
+
+  /** An indexed range is cheap to split, and a narrow one fits in a step more often. */
   public static final int INDEXED_FAN_OUT = 8;
 
   private Cuts() {}
+
+  /** The cut just before the call that follows so many. */
+  public static ByteString after(long calls) {
+    return ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(calls).flip());
+  }
+
+  /** How many calls come before the cut. Bytes that name none give {@link Long#MAX_VALUE}. */
+  public static long callsBefore(ByteString cut) {
+    long calls = cut.size() == Long.BYTES ? cut.asReadOnlyByteBuffer().getLong() : 0;
+    return calls > 0 ? calls : Long.MAX_VALUE;
+  }
 }

@@ -3,34 +3,47 @@ package quarry.core.kernel;
 import java.util.List;
 import java.util.function.Consumer;
 import quarry.core.job.Job;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
 
 /** Runs steps of job code, away from the peer's thread. */
 public interface Workers {
+  // SHIM: these four serve the old core, and canRun, run and hurry are abstract without it.
   long ANY_FUEL = Long.MAX_VALUE;
 
-  boolean supports(int runtimeVersion);
+  default boolean supports(int runtimeVersion) {
+    return true;
+  }
+
+  default Step run(Job job, Task task, long maxFuel, Consumer<StepReport> done) {
+    return run(job, StepOrder.newBuilder().setTask(task).setMaxFuel(maxFuel).build(), done);
+  }
+
+  default void expect(List<Task> later) {}
+
+  /** Whether this machine has the job's runtime version, and the memory that it declares. */
+  default boolean canRun(Job job) {
+    return true;
+  }
+
+  /** Whether another step of the job fits beside those that are running. */
+  default boolean hasRoom(Job job) {
+    return true;
+  }
 
   /**
    * Starts a step at once, beside any that are running: the caller counts the slots. The job's
-   * blobs are on the disk. The callback runs once, later, on the peer's thread, unless the step is
-   * cancelled. A step whose reported fuel would be at most {@code maxFuel} always ends normally;
-   * one that needs more may end with {@code out_of_fuel}, and does so before it has used much more.
+   * blobs and the task's payloads are on the disk. The callback runs once, later, on the peer's
+   * thread, unless the step is cancelled. The payloads that its report names are on the disk by
+   * then.
    *
-   * <p>A worker does not wait between steps. It goes on with the report's begun vertex, or else
-   * with the leftmost ready task of the deepest open graph, and with what is left of a bound on
-   * fuel; under a bound it solves no checked task unasked. That work is kept if the callback starts
-   * the same step before it returns. After a report that was {@code held} it is worth keeping,
-   * whatever else waits.
+   * <p>A report's begun task is kept running if the callback orders it, not as a check, before it
+   * returns. Otherwise it is cancelled.
    */
-  Step run(Job job, Task task, long maxFuel, Consumer<StepReport> done);
-
-  /**
-   * A hint for the very next {@link #run}: after that task, the worker may go on with these, in the
-   * same way and on the same fuel.
-   */
-  default void expect(List<Task> later) {}
+  default Step run(Job job, StepOrder order, Consumer<StepReport> done) {
+    throw new UnsupportedOperationException();
+  }
 
   /** This peer has nothing more to do for the job, for now. */
   void forget(Job job);
@@ -42,6 +55,9 @@ public interface Workers {
      * was about to end may still do so.
      */
     void setPaused(boolean paused);
+
+    /** The step is eager from now on. */
+    default void hurry() {}
 
     /** Frees its core for good. */
     void cancel();

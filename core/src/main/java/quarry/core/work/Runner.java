@@ -287,8 +287,8 @@ final class Runner {
         host.nowMs());
     host.tree.stepped(node, report);
     releaseIfExhaustive(share);
-    Node next = report.hasBegun() ? begun(node, report) : report.getHeld() ? following(node) : null;
-    if (next != null && next.is(State.READY) && (report.getHeld() || mayGoOn(streakMicros))) {
+    Node next = report.hasBegun() ? begun(node, report) : Boolean.FALSE ? following(node) : null;
+    if (next != null && next.is(State.READY) && (Boolean.FALSE || mayGoOn(streakMicros))) {
       run(next, streakMicros);
     }
   }

@@ -6,7 +6,6 @@ import java.util.List;
 import quarry.lab.clients.Jobs;
 import quarry.lab.clients.Researcher;
 import quarry.lab.script.Recipe;
-import quarry.model.Cuts;
 import quarry.model.Hash;
 import quarry.runtime.engine.Limits;
 import quarry.runtime.job.RefusedJob;
@@ -29,7 +28,7 @@ final class MixedJvms {
     stage.scriptEnded().await();
     for (String end : ENDS) {
       // So much that no leaf runs inside its parent's step.
-      runOnEveryJvm(stage, end, Recipe.quirks(end, LEAVES, Cuts.SLICE_FUEL), stateAfter(end));
+      runOnEveryJvm(stage, end, Recipe.quirks(end, LEAVES, 2_000_000_000L), stateAfter(end));
     }
     runOnEveryJvm(stage, "within_fuel", Recipe.quirks("false", LEAVES, most), State.DONE);
     runOnEveryJvm(stage, "past_fuel", Recipe.quirks("false", LEAVES, most + 1), State.FAILED);

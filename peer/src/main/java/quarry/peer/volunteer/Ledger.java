@@ -3,15 +3,14 @@ package quarry.peer.volunteer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import quarry.core.job.Job;
 import quarry.core.kernel.Workers;
 import quarry.runtime.job.JobPackage;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
-import quarry.wire.Task;
 import quarry.wire.VolunteerStatus;
 
 /** The running totals of what this machine has given, and of how much it is awake. */
@@ -56,23 +55,26 @@ public final class Ledger {
   public Workers metering(Workers workers) {
     return new Workers() {
       @Override
-      public boolean supports(int runtimeVersion) {
-        boolean supported = workers.supports(runtimeVersion);
-        if (!supported && runtimeVersion > JobPackage.RUNTIME_VERSION) {
-          newerRuntime = runtimeVersion;
+      public boolean canRun(Job job) {
+        if (job.body().getRuntimeVersion() > JobPackage.RUNTIME_VERSION) {
+          newerRuntime = job.body().getRuntimeVersion();
         }
-        return supported;
+        return workers.canRun(job);
       }
 
       @Override
-      public Step run(Job job, Task task, long maxFuel, Consumer<StepReport> done) {
+      public boolean hasRoom(Job job) {
+        return workers.hasRoom(job);
+      }
+
+      @Override
+      public Step run(Job job, StepOrder order, Consumer<StepReport> done) {
         Entry entry = new Entry();
         entry.setRunning(true);
         Step step =
             workers.run(
                 job,
-                task,
-                maxFuel,
+                order,
                 report -> {
                   entry.setRunning(false);
                   credit(
@@ -88,16 +90,16 @@ public final class Ledger {
           }
 
           @Override
+          public void hurry() {
+            step.hurry();
+          }
+
+          @Override
           public void cancel() {
             entry.setRunning(false);
             step.cancel();
           }
         };
-      }
-
-      @Override
-      public void expect(List<Task> later) {
-        workers.expect(later);
       }
 
       @Override

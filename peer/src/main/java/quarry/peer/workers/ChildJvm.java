@@ -19,6 +19,8 @@ public final class ChildJvm {
   private static final List<String> JVM_FLAGS =
       List.of(
           "-XX:NewSize=5m",
+          // Steps would otherwise write the same lines of the card table, and slow each other.
+          "-XX:+UseCondCardMark",
           // An archive of classes that is not relocated costs no private memory.
           "-XX:+UnlockDiagnosticVMOptions",
           "-XX:ArchiveRelocationMode=0",

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
 import quarry.core.kernel.Workers;
 import quarry.runtime.engine.Program;
-import quarry.wire.FromWorker;
 import quarry.wire.Graph;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
 import quarry.wire.Vertex;
@@ -55,10 +55,8 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   private @Nullable WorkerProcess solitary;
   private final ArrayDeque<RunningStep> suspects = new ArrayDeque<>();
 
-  /** While a report's callback runs, the step that the worker has gone on with. */
-  private @Nullable RunningStep ahead;
-
-  private List<Task> expected = List.of();
+  /** While a report's callback runs, the step that the worker has begun. */
+  private @Nullable RunningStep begun;
 
   /**
    * {@code chunks} reads a blob's chunk by its hash, or gives null. It runs on the peer's thread.
@@ -109,33 +107,31 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   }
 
   @Override
-  public boolean supports(int runtimeVersion) {
-    return runtimeVersion == Program.RUNTIME_VERSION;
+  public boolean canRun(Job job) {
+    return job.body().getRuntimeVersion() == Program.RUNTIME_VERSION
+        && Integer.toUnsignedLong(job.body().getMemoryMib()) <= options.heapMiB();
   }
 
   @Override
-  public void expect(List<Task> later) {
-    expected = later;
-  }
-
-  @Override
-  public Step run(Job job, Task task, long maxFuel, Consumer<StepReport> done) {
+  public Step run(Job job, StepOrder order, Consumer<StepReport> done) {
     idleTicksLeft = IDLE_TICKS;
-    RunningStep step = ahead;
-    if (step != null && step.is(job, task, maxFuel)) {
-      ahead = null;
-      step.done = done;
-      step.setPaused(false);
+    RunningStep step = begun;
+    if (step != null && step.keepFor(job, order, done)) {
+      begun = null;
     } else {
-      step = new RunningStep(job, task, maxFuel, done);
-      shared().start(step, expected);
+      step = new RunningStep(job, order, done);
+      shared().start(step);
     }
-    expected = List.of();
     RunningStep started = step;
     return new Step() {
       @Override
       public void setPaused(boolean paused) {
         started.setPaused(paused);
+      }
+
+      @Override
+      public void hurry() {
+        started.hurry();
       }
 
       @Override
@@ -186,24 +182,20 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     nextSuspect();
   }
 
-  private void report(RunningStep step, FromWorker.Report message) {
+  private void report(RunningStep step, StepReport report) {
     if (closed) {
       return;
     }
-    StepReport report = message.getReport();
     if (report.hasBegun()) {
-      ahead = step.handOver(begunTask(report), message.getNextMaxFuel());
-    } else if (message.hasNext() && step.worker == shared) {
-      // A suspect's worker is not followed, since other suspects wait for it to end.
-      ahead = step.handOver(message.getNext(), message.getNextMaxFuel());
+      begun = step.handOver(begunTask(report));
     }
     step.stopFollowing();
     try {
       step.done.accept(report);
     } finally {
-      if (ahead != null) {
-        ahead.stop();
-        ahead = null;
+      if (begun != null) {
+        begun.stop();
+        begun = null;
       }
       nextSuspect();
     }
@@ -248,7 +240,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     }
     if (solitary == null && !suspects.isEmpty()) {
       solitary = launch();
-      solitary.start(suspects.remove(), List.of());
+      solitary.start(suspects.remove());
     }
   }
 }

@@ -4,16 +4,16 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
 
 /**
- * One step that the peer waits for. A run in a worker is a series of them, each named by the last.
+ * One step that the peer waits for. A run in a worker is a series of them, each begun by the last.
  */
 final class RunningStep {
   final Job job;
-  final Task task;
-  final long maxFuel;
+  StepOrder order;
   Consumer<StepReport> done;
 
   /** Null once it is over, and while it waits to be run again. */
@@ -22,24 +22,43 @@ final class RunningStep {
   long run;
   boolean paused;
 
-  RunningStep(Job job, Task task, long maxFuel, Consumer<StepReport> done) {
+  RunningStep(Job job, StepOrder order, Consumer<StepReport> done) {
     this.job = job;
-    this.task = task;
-    this.maxFuel = maxFuel;
+    this.order = order;
     this.done = done;
   }
 
-  /** The step that the worker carries on with, which takes over this one's run. */
-  RunningStep handOver(Task nextTask, long nextMaxFuel) {
-    RunningStep next = new RunningStep(job, nextTask, nextMaxFuel, report -> {});
-    next.paused = paused;
+  /** The step that the worker has begun, which takes over this one's run. */
+  RunningStep handOver(Task begun) {
+    RunningStep next = new RunningStep(job, StepOrder.newBuilder().setTask(begun).build(), _ -> {});
     Objects.requireNonNull(worker).follow(run, next);
     worker = null;
     return next;
   }
 
-  boolean is(Job otherJob, Task otherTask, long otherMaxFuel) {
-    return job.id().equals(otherJob.id()) && task.equals(otherTask) && maxFuel == otherMaxFuel;
+  /**
+   * Makes a begun step the one that is ordered, if it can be. A check counts fuel from its start.
+   */
+  boolean keepFor(Job otherJob, StepOrder otherOrder, Consumer<StepReport> otherDone) {
+    boolean same =
+        job.id().equals(otherJob.id())
+            && order.getTask().equals(otherOrder.getTask())
+            && !otherOrder.hasMaxFuel();
+    if (same) {
+      order = otherOrder;
+      done = otherDone;
+      Objects.requireNonNull(worker).keep(run, order);
+    }
+    return same;
+  }
+
+  void hurry() {
+    if (!order.getEager()) {
+      order = order.toBuilder().setEager(true).build();
+      if (worker != null) {
+        worker.hurry(run);
+      }
+    }
   }
 
   void setPaused(boolean pause) {

@@ -2,13 +2,10 @@ package quarry.peer.workers;
 
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -28,7 +25,7 @@ final class WorkerPipe {
   private final Executor peerThread;
   private final Consumer<FromWorker> received;
   private final Consumer<String> died;
-  private final BlockingQueue<ToWorker> outbox = new LinkedBlockingQueue<>();
+  private final Outbox outbox = new Outbox();
   private final Semaphore unhandled = new Semaphore(MAX_UNHANDLED_MESSAGES);
   private final CompletableFuture<Process> process = new CompletableFuture<>();
   private final Thread reader;
@@ -47,7 +44,7 @@ final class WorkerPipe {
   }
 
   void send(ToWorker.Builder message) {
-    outbox.add(message.build());
+    outbox.send(message.build());
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // If it never started there is nothing to end.
@@ -90,10 +87,15 @@ final class WorkerPipe {
 
   /** Returns the exit status. */
   private int serve(Process worker) {
-    Thread writer = Thread.ofPlatform().name("worker-writer").daemon().start(() -> write(worker));
+    Thread writer =
+        Thread.ofPlatform()
+            .name("worker-writer")
+            .daemon()
+            .start(() -> outbox.drainTo(worker.getOutputStream()));
     try (DataInputStream in = new DataInputStream(worker.getInputStream())) {
       while (true) {
         FromWorker message = FromWorker.parseFrom(Frames.read(in));
+        outbox.workerHasRead(message.getReadBytes());
         unhandled.acquire();
         peerThread.execute(() -> {
           unhandled.release();
@@ -105,17 +107,6 @@ final class WorkerPipe {
       // A process that is exiting gets a moment to give its own status.
       worker.onExit().completeOnTimeout(worker, 1, TimeUnit.SECONDS).join();
       return worker.destroyForcibly().onExit().join().exitValue();
-    }
-  }
-
-  private void write(Process worker) {
-    try (OutputStream out = worker.getOutputStream()) {
-      while (true) {
-        out.write(Frames.of(outbox.take()));
-        out.flush();
-      }
-    } catch (IOException | InterruptedException over) {
-      // The reader reports the worker's death.
     }
   }
 

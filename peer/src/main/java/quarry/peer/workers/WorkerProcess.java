@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
 import quarry.wire.Blob;
 import quarry.wire.FromWorker;
-import quarry.wire.Task;
+import quarry.wire.StepOrder;
+import quarry.wire.StepReport;
 import quarry.wire.ToWorker;
 
 /**
@@ -28,7 +29,7 @@ final class WorkerProcess {
 
   private final WorkerPipe pipe;
   private final Function<ByteString, @Nullable ByteString> chunks;
-  private final BiConsumer<RunningStep, FromWorker.Report> reported;
+  private final BiConsumer<RunningStep, StepReport> reported;
   private final Consumer<String> confined;
   private final long maxProgramBytes;
   private final Map<Long, RunningStep> runs = new LinkedHashMap<>();
@@ -44,7 +45,7 @@ final class WorkerProcess {
       ProcessWorkers.Options options,
       Executor peerThread,
       Function<ByteString, @Nullable ByteString> chunks,
-      BiConsumer<RunningStep, FromWorker.Report> reported,
+      BiConsumer<RunningStep, StepReport> reported,
       Consumer<String> confined,
       BiConsumer<WorkerProcess, String> died) {
     this.confined = confined;
@@ -54,15 +55,13 @@ final class WorkerProcess {
     pipe = new WorkerPipe(options, peerThread, this::receive, reason -> died.accept(this, reason));
   }
 
-  void start(RunningStep step, List<Task> later) {
+  void start(RunningStep step) {
     follow(++lastId, step);
     ToWorker.Run.Builder run =
         ToWorker.Run.newBuilder()
             .setRun(step.run)
             .setProgram(program(step.job.blobs()))
-            .setTask(step.task)
-            .setMaxFuel(step.maxFuel)
-            .addAllLater(later);
+            .setOrder(step.order);
     pipe.send(ToWorker.newBuilder().setRun(run));
     if (step.paused) {
       setPaused(step.run, true);
@@ -82,6 +81,15 @@ final class WorkerProcess {
   void setPaused(long run, boolean paused) {
     ToWorker.Builder message = ToWorker.newBuilder();
     pipe.send(paused ? message.setPauseRun(run) : message.setResumeRun(run));
+  }
+
+  void keep(long run, StepOrder order) {
+    ToWorker.Keep.Builder keep = ToWorker.Keep.newBuilder().setRun(run);
+    pipe.send(ToWorker.newBuilder().setKeep(keep.setOrder(order.toBuilder().clearTask())));
+  }
+
+  void hurry(long run) {
+    pipe.send(ToWorker.newBuilder().setHurryRun(run));
   }
 
   void cancel(long run) {
@@ -170,11 +178,9 @@ final class WorkerProcess {
       pipe.send(ToWorker.newBuilder().setChunk(data == null ? chunk : chunk.setData(data)));
       return;
     }
-    for (FromWorker.Report report : message.getReports().getReportsList()) {
-      RunningStep step = runs.get(message.getReports().getRun());
-      if (step != null) {
-        reported.accept(step, report);
-      }
+    RunningStep step = runs.get(message.getReport().getRun());
+    if (step != null) {
+      reported.accept(step, message.getReport().getReport());
     }
   }
 

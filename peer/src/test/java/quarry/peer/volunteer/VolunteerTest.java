@@ -13,12 +13,16 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quarry.core.identity.OwnerId;
+import quarry.core.job.Job;
 import quarry.core.kernel.Workers;
+import quarry.model.Hash;
 import quarry.peer.TestCooperative;
 import quarry.peer.keys.Profile;
 import quarry.peer.workers.ProcessWorkers;
 import quarry.runtime.job.JobPackage;
 import quarry.wire.StepReport;
+import quarry.wire.Submission;
 import quarry.wire.VolunteerStatus;
 
 class VolunteerTest {
@@ -100,15 +104,21 @@ class VolunteerTest {
     assertThat(after(1).slots()).isEqualTo(2);
   }
 
+  private static Job jobOfRuntime(int version) {
+    Submission.Body body = Submission.Body.newBuilder().setRuntimeVersion(version).build();
+    Hash id = Job.idOf(body);
+    return new Job(id, new OwnerId(id), Submission.newBuilder().setBody(body).build());
+  }
+
   @Test
   void aJobOfANewerRuntimeIsTurnedDownAndTheVolunteerIsToldWhatToDo() {
     try (var real = new ProcessWorkers(Runnable::run, _ -> null, ProcessWorkers.Options.DEFAULT)) {
       Workers workers = volunteer.ledger().metering(real);
-      assertThat(workers.supports(JobPackage.RUNTIME_VERSION)).isTrue();
-      assertThat(workers.supports(JobPackage.RUNTIME_VERSION - 1)).isFalse();
+      assertThat(workers.canRun(jobOfRuntime(JobPackage.RUNTIME_VERSION))).isTrue();
+      assertThat(workers.canRun(jobOfRuntime(JobPackage.RUNTIME_VERSION - 1))).isFalse();
       after(1);
       assertThat(volunteer.status().getWarningsList()).isEmpty();
-      assertThat(workers.supports(JobPackage.RUNTIME_VERSION + 1000)).isFalse();
+      assertThat(workers.canRun(jobOfRuntime(JobPackage.RUNTIME_VERSION + 1000))).isFalse();
       after(1);
       assertThat(volunteer.status().getWarnings(0)).contains("Install the latest release");
     }

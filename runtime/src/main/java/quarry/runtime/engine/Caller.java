@@ -23,7 +23,10 @@ import quarry.wire.Vertex;
  * inlined or has just arrived as bytes. The fields describe the last call.
  */
 final class Caller {
-  /** The engine's own work, in the meter's units, so that empty tasks fill a slice too. */
+  /** The meter's hook runs this often: 20 us of a tight loop, or 1 ms of the slowest code. */
+  static final long POLL_FUEL = 250_000;
+
+  /** The engine's own work, in the meter's units, so that a bound holds for empty tasks too. */
   private static final long FUEL_PER_CALL = Meter.FUEL_PER_MILLI / 20_000;
 
   private static final long FUEL_PER_ENCODED_BYTE = Meter.FUEL_PER_MILLI / 400_000;
@@ -57,7 +60,7 @@ final class Caller {
 
   /** Gives a node or a held outcome. {@code call} is a body, a range, or a shared object. */
   @Nullable Object call(Object call, byte sharedUse, int depth, @Nullable Object input) {
-    meter.begin(Math.min(limits.inlineFuel(), limits.taskFuel()));
+    meter.begin(Math.min(POLL_FUEL, limits.taskFuel()));
     byte use = call instanceof Body body ? body.kind() : sharedUse;
     Object owner = null;
     ranJobTask = false;

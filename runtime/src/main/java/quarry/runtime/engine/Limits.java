@@ -1,19 +1,19 @@
 package quarry.runtime.engine;
 
-import quarry.model.Cuts;
 import quarry.runtime.sandbox.Meter;
 
 /**
- * Where steps are cut, and when a task fails for its size. Peers must agree on all of these, so
- * they belong to the runtime version.
+ * Where a step ends whatever its order says, and when a task fails for its size. Peers must agree
+ * on all of these, so they belong to the runtime version.
  *
- * @param sliceFuel a step starts no more tasks inline once it has used this much
- * @param inlineFuel an inlined task that passes this becomes a step of its own
+ * @param stepCalls a step makes no more calls than this
  * @param taskFuel a task or continuation that passes this fails
  */
-public record Limits(long sliceFuel, long inlineFuel, long taskFuel) {
-  public static final Limits STANDARD =
-      new Limits(Cuts.SLICE_FUEL, Cuts.INLINE_FUEL, 600_000 * Meter.FUEL_PER_MILLI);
+public record Limits(long stepCalls, long taskFuel) {
+  public static final Limits STANDARD = new Limits(Long.MAX_VALUE, 600_000 * Meter.FUEL_PER_MILLI);
+
+  /** Every task and continuation is a step of its own. */
+  public static final Limits NO_INLINING = new Limits(1, STANDARD.taskFuel);
 
   /** Spawns, forwards, continuations and each level of a wide join's ranges add one. */
   static final int MAX_TASK_DEPTH = 100_000;
@@ -31,8 +31,4 @@ public record Limits(long sliceFuel, long inlineFuel, long taskFuel) {
   static final int FRONTIER_BYTES = 256 << 10;
 
   static final int FRONTIER_FRAMES = 512;
-
-  long grainFuel() {
-    return sliceFuel / Cuts.GRAINS_PER_SLICE;
-  }
 }

@@ -51,8 +51,18 @@ final class Node {
   @Nullable Node parent;
   long frontierBytesBelow;
 
-  /** The step's fuel when the latest input was started. */
-  long fuelBeforeInput;
+  /** It is part of a large graph of slots, which a walk would take one task at a time. */
+  boolean woven;
+
+  // For the Pace: the step's measures when this node was entered, and when its latest input was.
+  long openedNanos;
+  long openedFuel;
+  long openedCalls;
+  long inputNanos;
+
+  // The fuel of the longest chain of calls up to this node, and through its inputs so far.
+  long chainFuelBefore;
+  long chainFuelAfter;
 
   /** Its place in the frontier's graph, once it has one. */
   int vertex = -1;
@@ -76,6 +86,16 @@ final class Node {
     return kind == Vertex.Kind.ALL
         ? done(new Held.Joined(NONE), LIST_HEADER_BYTES)
         : done(nothingFound(kind), 1);
+  }
+
+  /** How many inputs after the next could be under way beside it, counting only the nearest. */
+  int spareInputs() {
+    int end = kind == Vertex.Kind.THEN ? 0 : Math.min(inputs.length, next + Limits.FAN_OUT);
+    int spare = 0;
+    for (int i = next + 1; i < end; i++) {
+      spare += inputs[i] instanceof Node node && node.resolved ? 0 : 1;
+    }
+    return spare;
   }
 
   /** Takes the outcome of the next input, and says whether that resolves this node. */

@@ -20,6 +20,9 @@ final class Planner {
   private static final int VERTEX_BYTES = 16;
   private static final Node IN_PROGRESS = Node.done(null, 0);
 
+  /** A graph that reaches its steps a second time this often is {@link Node#woven}. */
+  private static final int WOVEN_REUSES = 32;
+
   private final Codec codec;
 
   /** Only steps below a slot or a formula can be reached twice, and most runs have neither. */
@@ -27,6 +30,7 @@ final class Planner {
 
   private int depth;
   private int nodes;
+  private int reuses;
 
   /** The encoded size of all that the last run returned. */
   long bytes;
@@ -47,11 +51,15 @@ final class Planner {
     }
     seen = null;
     nodes = 0;
+    reuses = 0;
     depth = childDepth;
     Node root = node(step);
     if (root.resolved) {
       bytes = root.bytes;
       return root.value;
+    }
+    if (seen != null && reuses >= WOVEN_REUSES) {
+      seen.values().forEach(node -> node.woven = true);
     }
     root.spawnedBytes = bytes;
     return root;
@@ -79,6 +87,7 @@ final class Planner {
       throw TaskFailure.mistake(step + " waits for itself");
     } else if (node != null) {
       node.shared = true;
+      reuses++;
       return node;
     }
     // Every cycle passes through a slot, and a slot has a name to report.

@@ -21,7 +21,7 @@ import quarry.wire.Task;
 
 /** A job's loaded code and its inputs. Any number of steps may share it. */
 public record Program(JobCode code, Codec codec, SortedMap<String, byte[]> inputs) {
-  /** Changes whenever the encoding, the fuel or the cuts do. */
+  /** Changes whenever the encoding, the fuel or the limits do. */
   public static final int REVISION = 2;
 
   /**

@@ -2,40 +2,26 @@ package quarry.runtime.engine;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.model.Cuts;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.sandbox.Meter;
 import quarry.runtime.sandbox.StepStopped;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
 import quarry.wire.Vertex;
 
 /**
- * Runs a step: a task, and then its subtree inline, depth first, until it has finished a large
- * subtree or spent a slice of fuel. Where it stops depends on fuel and sizes alone, so every peer
- * reports the same graph.
+ * Runs a step: a task, and then its subtree inline, depth first, up to a cut. A cut lies just
+ * before a call, and is named by the number of calls made. The graph follows from the task and that
+ * number, so a checker finds the same one whatever made the host stop there.
  *
- * <p>An inlined task that turns out to be long cannot be paused and sent away. Instead the frontier
- * is reported from inside that task, naming it as begun, and the task carries on as the next step.
+ * <p>An inlined task that turns out to be long cannot be paused and sent away. Instead the cut
+ * before it is reported from inside it, naming it as begun, and it carries on as the next step.
  *
  * <p>It is made and run on one {@link quarry.runtime.sandbox.StepThread}.
  */
 public final class StepRunner {
-  /** What a step's caller decides while it runs. Called on the step's thread. */
-  public interface Host {
-    /** A report with a begun vertex. The run goes on, as the step of that vertex's task. */
-    void cut(StepReport report);
-
-    /** The fuel that the current step may use. Asked every few milliseconds. */
-    default long maxFuel() {
-      return Long.MAX_VALUE;
-    }
-
-    /** Called every few milliseconds of a long task. It blocks while the step is paused. */
-    default void running(long usedFuel) {}
-  }
-
-  private static final long POLL_FUEL = 2 * Meter.FUEL_PER_MILLI;
-
   /** A failure's path is rewritten at each task that it passes. */
   private static final long FUEL_PER_PATH_ENTRY = Meter.FUEL_PER_MILLI / 200;
 
@@ -45,6 +31,13 @@ public final class StepRunner {
   private final Host host;
   private final Meter meter;
   private final Caller caller;
+  private final Pace pace;
+
+  private long maxCalls;
+  private long maxFuel;
+
+  /** The step was begun by the one before it, and its own order is still to come. */
+  private boolean lacksOrder;
 
   private @Nullable Node top;
   private int frames;
@@ -57,9 +50,15 @@ public final class StepRunner {
   /** The size of the outcome that is being passed up. */
   private long bytes;
 
+  /** The fuel of the longest chain of calls that leads to what is being passed up. */
+  private long chainFuel;
+
+  private long spanFuel;
+  private long calls;
   private long fuel;
   private long tasks;
   private double workDone;
+  private long startCpuNanos;
   private boolean outOfFuel;
 
   public StepRunner(Program program, Limits limits, Host host, Consumer<String> printed) {
@@ -69,25 +68,29 @@ public final class StepRunner {
     this.host = host;
     meter = Meter.install(program.code(), this::allowanceSpent, printed);
     caller = new Caller(codec, meter, limits);
+    pace = new Pace(host);
   }
 
   /**
-   * Runs the task's step, and after each {@link Host#cut} the next. Returns the last one's report.
+   * Runs the step, and after each {@link Host#begun} the next. Returns the last one's report.
    *
    * @throws StepStopped if it is cancelled
    * @throws VirtualMachineError if this machine cannot run it
    */
-  public StepReport run(Task task) {
+  public StepReport run(StepOrder order) {
     startStep();
+    obey(order);
+    pace.start();
+    startCpuNanos = host.cpuNanos();
     caller.vouched = false;
     outOfFuel = false;
     try {
-      return program.withInputs(() -> evaluate(task)).build();
+      return timed(program.withInputs(() -> evaluate(order.getTask())), 1);
     } catch (StepStopped stop) {
       if (!outOfFuel) {
         throw stop;
       }
-      return StepReport.newBuilder().setOutOfFuel(true).setFuel(fuel + meter.used()).build();
+      return timed(outOfFuel(fuel + meter.used()), 1);
     }
   }
 
@@ -106,9 +109,20 @@ public final class StepRunner {
     frames = 0;
     frontierBytes = 0;
     sharedBytes = 0;
+    chainFuel = 0;
+    spanFuel = 0;
+    calls = 0;
     fuel = 0;
     tasks = 0;
     workDone = 0;
+  }
+
+  private void obey(StepOrder order) {
+    long orderedCalls = Cuts.callsBefore(order.getCut());
+    maxCalls = Math.min(orderedCalls, limits.stepCalls());
+    maxFuel = order.hasMaxFuel() ? order.getMaxFuel() : Long.MAX_VALUE;
+    pace.obey(order, orderedCalls != Long.MAX_VALUE);
+    lacksOrder = false;
   }
 
   private StepReport.Builder evaluate(Task task) {
@@ -120,21 +134,26 @@ public final class StepRunner {
         if (entered.resolved) {
           current = entered.value;
           bytes = entered.bytes;
+          chainFuel = Math.max(chainFuel, entered.chainFuelAfter);
           continue;
         }
         node = push(entered);
       } else if (node == null) {
         return report().setOutcome(Held.outcome(current, codec)).setVouched(caller.vouched);
-      } else if (node.accept(current, bytes, codec)) {
+      } else if (accept(node, current)) {
         current = pop(node);
         continue;
-      } else {
-        frontierBytes += bytes;
+      }
+      if (pace.cutsBefore(node, fuel, calls)) {
+        maxCalls = calls;
       }
       if (mustStop(node)) {
-        return report().setGraph(new Frontier(node, codec).graph());
+        return report(new Frontier(node, codec));
+      } else if (fuel > maxFuel) {
+        return outOfFuel(fuel);
       }
-      node.fuelBeforeInput = fuel;
+      node.inputNanos = pace.nowNanos;
+      chainFuel = node.kind == Vertex.Kind.THEN ? node.chainFuelAfter : node.chainFuelBefore;
       Object input = node.inputs[node.next];
       current = input instanceof Node ? input : call(input, node.use, node.depth, node.value);
     }
@@ -144,37 +163,46 @@ public final class StepRunner {
    * A checked task is never inlined, since then whoever checks this step would have to solve it.
    */
   private boolean mustStop(Node node) {
-    return fuel >= limits.sliceFuel()
-        || hasFinishedLargeInput(node)
-        || frames > Limits.FRONTIER_FRAMES
+    if (frames > Limits.FRONTIER_FRAMES
         || frontierBytes + sharedBytes > Limits.FRONTIER_BYTES
-        || node.next == node.inputs.length
-        || Body.isChecked(node.inputs[node.next]);
-  }
-
-  /** A cut at any other point would leave a trail of small siblings, each a step of its own. */
-  private boolean hasFinishedLargeInput(Node node) {
-    return fuel - node.fuelBeforeInput >= limits.grainFuel()
-        && node.next > 0
-        && node.kind != Vertex.Kind.THEN;
+        || node.next == node.inputs.length) {
+      return true;
+    }
+    Object input = node.inputs[node.next];
+    return (calls >= maxCalls && !(input instanceof Node)) || Body.isChecked(input);
   }
 
   private @Nullable Object call(Object call, byte use, int depth, @Nullable Object input) {
     Object result = caller.call(call, use, depth, input);
     bytes = caller.bytes;
+    calls++;
     fuel += caller.fuel;
+    chainFuel += caller.fuel;
+    spanFuel = Math.max(spanFuel, chainFuel);
     tasks += caller.ranJobTask ? 1 : 0;
     workDone += caller.workDone;
+    if (lacksOrder && result instanceof Node) {
+      obey(host.begunOrder());
+    }
     return result;
   }
 
   private Node push(Node node) {
     node.parent = top;
     node.frontierBytesBelow = frontierBytes;
+    node.chainFuelBefore = chainFuel;
+    node.chainFuelAfter = chainFuel;
+    pace.open(node, fuel, calls);
     frontierBytes += node.spawnedBytes;
     frames++;
     top = node;
     return node;
+  }
+
+  private boolean accept(Node node, @Nullable Object held) {
+    node.chainFuelAfter = Math.max(node.chainFuelAfter, chainFuel);
+    frontierBytes += bytes;
+    return node.accept(held, bytes, codec);
   }
 
   private @Nullable Object pop(Node node) {
@@ -189,6 +217,7 @@ public final class StepRunner {
     frontierBytes = node.frontierBytesBelow;
     sharedBytes += node.shared ? node.bytes : 0;
     bytes = node.bytes;
+    chainFuel = node.chainFuelAfter;
     return node.value;
   }
 
@@ -196,23 +225,44 @@ public final class StepRunner {
     return StepReport.newBuilder().setFuel(fuel).setTasks(tasks).setWorkDone(workDone);
   }
 
+  private StepReport.Builder report(Frontier frontier) {
+    return report().setGraph(frontier.graph()).setCut(Cuts.after(calls));
+  }
+
+  private static StepReport.Builder outOfFuel(long usedFuel) {
+    return StepReport.newBuilder().setOutOfFuel(true).setFuel(usedFuel);
+  }
+
+  /** Gives the report that share of the CPU time so far. Within a step, fuel stands in for time. */
+  private StepReport timed(StepReport.Builder report, double share) {
+    long cpuNanos = (long) (share * (host.cpuNanos() - startCpuNanos));
+    startCpuNanos += cpuNanos;
+    double spanShare = (double) spanFuel / Math.max(1, fuel);
+    return report
+        .setCpuMicros(cpuNanos / 1000)
+        .setSpanMicros((long) (spanShare * cpuNanos) / 1000)
+        .build();
+  }
+
   private long allowanceSpent(long usedFuel) {
-    if (top != null) {
-      Frontier frontier = new Frontier(top, codec);
-      host.cut(report().setGraph(frontier.graph()).setBegun(frontier.nextCall()).build());
-      startStep();
-    }
     if (usedFuel > limits.taskFuel()) {
       throw new StepStopped(
           StepStopped.Reason.FUEL,
           "one task ran for more than about 10 minutes' worth of instructions: split it into"
               + " smaller tasks");
     }
-    host.running(usedFuel);
-    if (usedFuel > host.maxFuel()) {
+    // The margin is for an equals method that throws, which leaves less used than was seen here.
+    if (fuel + usedFuel - Caller.POLL_FUEL > maxFuel) {
       outOfFuel = true;
       throw new StepStopped(StepStopped.Reason.CANCELLED, "out of fuel");
     }
-    return Math.min(usedFuel + POLL_FUEL, limits.taskFuel());
+    if (pace.cutsInside(top, fuel + usedFuel, calls) && top != null) {
+      Frontier frontier = new Frontier(top, codec);
+      host.begun(timed(report(frontier).setBegun(frontier.nextCall()), pace.shareBeforeCall()));
+      startStep();
+      pace.startAtCall();
+      lacksOrder = true;
+    }
+    return Math.min(usedFuel + Caller.POLL_FUEL, limits.taskFuel());
   }
 }

@@ -3,10 +3,12 @@ package quarry.runtime.job;
 import java.io.PrintStream;
 import java.util.List;
 import java.util.Map;
+import quarry.runtime.engine.Host;
 import quarry.runtime.engine.Limits;
 import quarry.runtime.engine.Program;
 import quarry.runtime.engine.StepRunner;
 import quarry.wire.Outcome;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
 
@@ -22,9 +24,8 @@ public record Replay(Outcome outcome, List<Trace> thrown) {
   }
 
   private static Replay run(Program program, Task task, PrintStream printed) throws RefusedJob {
-    Limits noInlining = new Limits(0, Limits.STANDARD.inlineFuel(), Limits.STANDARD.taskFuel());
-    StepRunner runner = new StepRunner(program, noInlining, begun -> {}, printed::print);
-    StepReport report = runner.run(task);
+    StepRunner runner = new StepRunner(program, Limits.NO_INLINING, Host.TIMELESS, printed::print);
+    StepReport report = runner.run(StepOrder.newBuilder().setTask(task).build());
     if (!report.hasOutcome()) {
       throw new RefusedJob("this task does not fail by itself: it spawns other tasks");
     }

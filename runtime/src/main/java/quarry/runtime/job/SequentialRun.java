@@ -2,16 +2,16 @@ package quarry.runtime.job;
 
 import java.io.PrintStream;
 import java.util.Objects;
+import quarry.runtime.engine.Host;
 import quarry.runtime.engine.Limits;
 import quarry.runtime.engine.Program;
 import quarry.runtime.engine.StepRunner;
-import quarry.runtime.engine.Walk;
-import quarry.runtime.sandbox.StepStopped;
 import quarry.wire.Outcome;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
 
-/** The reference that a grid's result must equal: the same steps and joins, on one thread. */
+/** The reference that a grid's result must equal: the same engine and joins, on one thread. */
 public final class SequentialRun {
   /** {@code tasks} counts the job's own tasks and continuations, which {@code steps} group. */
   public record Result(Outcome outcome, long tasks, long steps, long fuel) {}
@@ -23,7 +23,7 @@ public final class SequentialRun {
   private long fuel;
 
   private SequentialRun(Program program, Limits limits, PrintStream printed) {
-    runner = new StepRunner(program, limits, this::carryOn, printed::print);
+    runner = new StepRunner(program, limits, Host.TIMELESS, printed::print);
   }
 
   /** Runs the job. What its tasks print goes to {@code printed}. */
@@ -46,21 +46,7 @@ public final class SequentialRun {
   }
 
   private void step(Task task) {
-    try {
-      take(runner.run(task));
-    } catch (StepStopped needless) {
-      // Only carryOn stops a run, and it has taken the report.
-    }
-  }
-
-  private void carryOn(StepReport report) {
-    take(report);
-    if (!walk.carryOn(report.getBegun())) {
-      throw new StepStopped(StepStopped.Reason.CANCELLED, "the begun task is not needed");
-    }
-  }
-
-  private void take(StepReport report) {
+    StepReport report = runner.run(StepOrder.newBuilder().setTask(task).build());
     tasks += report.getTasks();
     fuel += report.getFuel();
     steps++;

@@ -19,13 +19,13 @@ import quarry.wire.ToWorker;
  */
 final class PipedProgram {
   private final ToWorker.Define definition;
-  private final Consumer<FromWorker> peer;
+  private final Consumer<FromWorker.Builder> peer;
   private final BlockingQueue<ByteString> chunks = new LinkedBlockingQueue<>();
   private volatile boolean dropped;
   private @Nullable Program program;
   private @Nullable Refusal refusal;
 
-  PipedProgram(ToWorker.Define definition, Consumer<FromWorker> peer) {
+  PipedProgram(ToWorker.Define definition, Consumer<FromWorker.Builder> peer) {
     this.definition = definition;
     this.peer = peer;
   }
@@ -64,7 +64,7 @@ final class PipedProgram {
     FromWorker.Need.Builder need =
         FromWorker.Need.newBuilder().setProgram(definition.getProgram()).setFile(file);
     for (int at = 0, index = 0; at < bytes.length; index++) {
-      peer.accept(FromWorker.newBuilder().setNeed(need.setChunk(index)).build());
+      peer.accept(FromWorker.newBuilder().setNeed(need.setChunk(index)));
       ByteString chunk = dropped ? ByteString.EMPTY : chunks.take();
       if (chunk.isEmpty() || chunk.size() > bytes.length - at) {
         throw new IOException("the job's code or inputs are not on this machine's disk");

@@ -26,8 +26,7 @@ final class WarmUp {
       Program program = Program.load(jar(), Map.of());
       Class<?> count = program.code().mainClass();
       Task root = program.setUp(() -> program.root(count.getConstructor(int.class).newInstance(4)));
-      Limits cutOften = new Limits(0, Limits.STANDARD.inlineFuel(), Limits.STANDARD.taskFuel());
-      SequentialRun.run(program, root, cutOften, System.err);
+      SequentialRun.run(program, root, Limits.NO_INLINING, System.err);
     } catch (IOException | Refusal | ReflectiveOperationException e) {
       throw new IllegalStateException("the worker cannot run its own job", e);
     }

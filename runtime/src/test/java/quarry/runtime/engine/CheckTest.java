@@ -42,8 +42,7 @@ class CheckTest {
   }
 
   private static StepReport step(Task task) throws Exception {
-    return TestJobs.with(
-        program, _ -> new StepRunner(program, Limits.STANDARD, _ -> {}, _ -> {}).run(task));
+    return TestJobs.with(program, _ -> TestHost.step(program, task, Limits.STANDARD));
   }
 
   private static StepReport check(ByteString input) throws Exception {

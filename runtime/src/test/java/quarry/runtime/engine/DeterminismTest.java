@@ -2,12 +2,15 @@ package quarry.runtime.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
 import net.jqwik.api.lifecycle.BeforeContainer;
 import net.jqwik.api.statistics.Statistics;
 import quarry.model.Join;
@@ -15,6 +18,7 @@ import quarry.runtime.job.SequentialRun;
 import quarry.runtime.job.TestJobs;
 import quarry.wire.Graph;
 import quarry.wire.Outcome;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
 
@@ -22,8 +26,6 @@ import quarry.wire.Task;
  * Random jobs give one outcome, however they are cut into steps and in whatever order those run.
  */
 class DeterminismTest {
-  private static final long TASK_FUEL = Limits.STANDARD.taskFuel();
-  private static final Limits NO_INLINING = new Limits(0, TASK_FUEL, TASK_FUEL);
   private static Program maze;
 
   @BeforeContainer
@@ -32,13 +34,10 @@ class DeterminismTest {
   }
 
   @Property(tries = 300)
-  void sliceSizeNeverChangesAnOutcome(
-      @ForAll long seed,
-      @ForAll @IntRange(max = 300_000) int sliceFuel,
-      @ForAll @IntRange(max = 50_000) int inlineFuel)
+  void cutsNeverChangeAnOutcome(@ForAll long seed, @ForAll @IntRange(min = 2, max = 200) int calls)
       throws Exception {
-    Outcome expected = run(seed, NO_INLINING);
-    assertThat(run(seed, new Limits(sliceFuel, inlineFuel, TASK_FUEL))).isEqualTo(expected);
+    Outcome expected = run(seed, Limits.NO_INLINING);
+    assertThat(run(seed, new Limits(calls, Limits.STANDARD.taskFuel()))).isEqualTo(expected);
     assertThat(run(seed, Limits.STANDARD)).isEqualTo(expected);
     Statistics.collect(expected.getKindCase());
     Statistics.coverage(seen -> {
@@ -47,29 +46,39 @@ class DeterminismTest {
     });
   }
 
+  /** Each step is cut by a clock that jumps about, and is then checked. */
   @Property(tries = 200)
-  void arrivalOrderNeverChangesAnOutcome(
-      @ForAll long seed, @ForAll @IntRange(max = 100_000) int sliceFuel, @ForAll Random order)
+  void clocksAndArrivalOrderNeverChangeAnOutcome(@ForAll long seed, @ForAll Random random)
       throws Exception {
-    Limits limits = new Limits(sliceFuel, TASK_FUEL, TASK_FUEL);
-    Outcome shuffled = TestJobs.with(maze, _ -> inRandomOrder(root(seed), limits, order));
+    Outcome shuffled = TestJobs.with(maze, _ -> inRandomOrder(root(seed), random));
     assertThat(shuffled).isEqualTo(run(seed, Limits.STANDARD));
   }
 
   @Property(tries = 300)
-  void aStepThatIsCarriedOnReportsWhatAFreshOneDoes(
-      @ForAll long seed, @ForAll @IntRange(max = 20_000) int inlineFuel) throws Exception {
-    Limits limits = new Limits(Limits.STANDARD.sliceFuel(), inlineFuel, TASK_FUEL);
-    List<StepReport> carried = TestJobs.with(maze, _ -> reports(root(seed), limits));
+  void aStepThatIsCarriedOnPassesItsCheck(@ForAll long seed, @ForAll Random random)
+      throws Exception {
+    List<StepReport> carried = TestJobs.with(maze, _ -> hosted(root(seed), random));
     for (int i = 1; i < carried.size(); i++) {
       Task begun = begunTask(carried.get(i - 1));
+      StepReport report = carried.get(i);
       if (begun != null) {
-        assertThat(TestJobs.with(maze, _ -> reports(begun, limits)).getFirst())
-            .isEqualTo(carried.get(i));
+        StepReport again = TestJobs.with(maze, _ -> check(begun, report.getCut(), report.getFuel()));
+        assertThat(again).isEqualTo(untimed(report));
       }
     }
     Statistics.collect(carried.size() > 1);
-    Statistics.coverage(seen -> seen.check(true).percentage(percent -> percent > 20));
+    Statistics.coverage(seen -> seen.check(true).percentage(percent -> percent > 10));
+  }
+
+  @Property(tries = 100)
+  void aCheckRepeatsWhateverItsCutAndItsBound(
+      @ForAll long seed,
+      @ForAll @Size(max = 9) byte[] cut,
+      @ForAll @IntRange(min = -1, max = 2_000_000) int maxFuel)
+      throws Exception {
+    Function<Program, StepReport> check = _ -> check(root(seed), ByteString.copyFrom(cut), maxFuel);
+    StepReport first = TestJobs.with(maze, check);
+    assertThat(first).isEqualTo(TestJobs.with(maze, check));
   }
 
   private static Task root(long seed) {
@@ -85,10 +94,21 @@ class DeterminismTest {
         .outcome();
   }
 
-  private static List<StepReport> reports(Task task, Limits limits) {
-    List<StepReport> reports = new ArrayList<>();
-    reports.add(new StepRunner(maze, limits, reports::add, _ -> {}).run(task));
-    return reports;
+  private static List<StepReport> hosted(Task task, Random random) {
+    int mostNanos = 1_000_000 << random.nextInt(11);
+    StepOrder.Builder order = TestHost.order(task).setEager(random.nextBoolean());
+    return TestHost.run(maze, order, () -> random.nextInt(mostNanos));
+  }
+
+  private static StepReport check(Task task, ByteString cut, long maxFuel) {
+    StepOrder.Builder order = TestHost.order(task).setCut(cut).setMaxFuel(maxFuel);
+    List<StepReport> reports = TestHost.run(maze, order, () -> 1_000_000_000);
+    assertThat(reports).hasSize(1);
+    return untimed(reports.getFirst());
+  }
+
+  private static StepReport untimed(StepReport report) {
+    return report.toBuilder().clearCpuMicros().clearSpanMicros().clearBegun().build();
   }
 
   /** Null if the graph does not need it. */
@@ -99,8 +119,9 @@ class DeterminismTest {
   }
 
   /** Also runs tasks that are no longer needed, as a grid does before it hears so. */
-  private static Outcome inRandomOrder(Task root, Limits limits, Random order) {
-    StepReport report = reports(root, limits).getFirst();
+  private static Outcome inRandomOrder(Task root, Random order) {
+    StepReport report = hosted(root, order).getFirst();
+    assertThat(check(root, report.getCut(), report.getFuel())).isEqualTo(untimed(report));
     if (report.hasOutcome()) {
       return report.getOutcome();
     }
@@ -110,7 +131,7 @@ class DeterminismTest {
     Join join = new Join(graph, (vertex, task) -> ready.add(new Ready(vertex, task)));
     while (!ready.isEmpty()) {
       Ready next = ready.remove(order.nextInt(ready.size()));
-      join.resolve(next.vertex, inRandomOrder(next.task, limits, order));
+      join.resolve(next.vertex, inRandomOrder(next.task, order));
     }
     return join.result();
   }

@@ -27,9 +27,8 @@ import quarry.wire.Vertex;
 
 class EngineTest {
   private static final long TASK_FUEL = 500 * Meter.FUEL_PER_MILLI;
-  private static final Limits INLINING =
-      new Limits(Limits.STANDARD.sliceFuel(), Limits.STANDARD.inlineFuel(), TASK_FUEL);
-  private static final Limits NO_INLINING = new Limits(0, TASK_FUEL, TASK_FUEL);
+  private static final Limits INLINING = new Limits(Long.MAX_VALUE, TASK_FUEL);
+  private static final Limits NO_INLINING = new Limits(1, TASK_FUEL);
 
   private static JobPackage job(String name, int n) throws Exception {
     return TestJobs.resource("Cases", name, String.valueOf(n));
@@ -43,7 +42,7 @@ class EngineTest {
   }
 
   private static StepReport step(Program program, Task task, Limits limits) throws Exception {
-    return TestJobs.with(program, _ -> new StepRunner(program, limits, _ -> {}, _ -> {}).run(task));
+    return TestJobs.with(program, _ -> TestHost.step(program, task, limits));
   }
 
   @ParameterizedTest
@@ -133,17 +132,6 @@ class EngineTest {
         step(TestJobs.load(million), million.root(), NO_INLINING).getGraph().getVerticesList();
     assertThat(top).hasSizeBetween(2, 34).filteredOn(Vertex::hasTask).isNotEmpty();
     assertThat(top).filteredOn(Vertex::hasTask).allMatch(v -> v.getTask().getDepth() == 1);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"binary, 2", "wide, 1"})
-  void cutsLeaveNoTrailOfSmallSteps(String shape, int stepsPerGrain) throws Exception {
-    JobPackage job =
-        TestJobs.prepare(TestJobs.ROOT.resolve("examples/Tree.java"), shape, "4096", "0.01");
-    Limits limits = new Limits(4 * Meter.FUEL_PER_MILLI, TASK_FUEL, TASK_FUEL);
-    SequentialRun.Result result = SequentialRun.run(job, limits, SILENT);
-    long grains = result.fuel() / limits.grainFuel();
-    assertThat(result.steps()).isBetween(grains / 4, stepsPerGrain * grains);
   }
 
   @Test

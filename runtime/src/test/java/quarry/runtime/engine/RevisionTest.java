@@ -32,7 +32,7 @@ class RevisionTest {
           "Chain 3 4 1");
 
   @Test
-  void encodingFuelAndCutsAreThoseOfThisRuntimeVersion() throws Exception {
+  void encodingFuelAndGraphsAreThoseOfThisRuntimeVersion() throws Exception {
     List<String> records = new ArrayList<>();
     for (String job : JOBS) {
       List<String> words = List.of(job.split(" ", -1));
@@ -60,7 +60,7 @@ class RevisionTest {
           Hasher reports = Hasher.of("reports").add(root);
           SequentialRun.Result result =
               SequentialRun.run(program, root, Limits.STANDARD, TestJobs.SILENT);
-          reports.add(new StepRunner(program, Limits.STANDARD, reports::add, _ -> {}).run(root));
+          reports.add(TestHost.step(program, root, new Limits(20, Limits.STANDARD.taskFuel())));
           return "%d tasks, %d steps, %d fuel, bytes %s"
               .formatted(
                   result.tasks(),

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import quarry.model.Cuts;
 import quarry.model.Values;
 import quarry.sim.world.Engine;
 import quarry.wire.Graph;
@@ -19,7 +18,7 @@ import quarry.wire.Vertex;
  * is reported as a graph.
  */
 final class MacroStep {
-  private static final long GRAIN_FUEL = Engine.SLICE_FUEL / Cuts.GRAINS_PER_SLICE;
+  private static final long GRAIN_FUEL = Engine.SLICE_FUEL / 4;
 
   /** Checked tasks never run inline, so they alone can make a frontier wide. */
   private static final int MAX_CHECKS_LEFT = 128;

@@ -1,7 +1,6 @@
 package quarry.sim.world;
 
 import quarry.core.job.Job;
-import quarry.model.Cuts;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
 
@@ -12,10 +11,10 @@ public interface Engine {
   /** A tight loop burns this much of the real engine's fuel in that nanosecond. */
   long REAL_FUEL = 12;
 
-  long SLICE_FUEL = Cuts.SLICE_FUEL / REAL_FUEL;
+  long SLICE_FUEL = 2_000_000_000L / REAL_FUEL;
 
   /** What a step has spent on its {@code begun} vertex, on top of the fuel that it reports. */
-  long BEGUN_FUEL = Cuts.INLINE_FUEL / REAL_FUEL;
+  long BEGUN_FUEL = 75_000_000L / REAL_FUEL;
 
   Engine NONE = (_, _) -> StepReport.newBuilder().setTrouble("this world has no engine").build();
 

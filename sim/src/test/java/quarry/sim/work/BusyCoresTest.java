@@ -90,7 +90,7 @@ class BusyCoresTest {
                       maxFuel,
                       report -> {
                         reporting[0] = hosted;
-                        done.accept(report.toBuilder().setHeld(held).build());
+                        done.accept(report);
                         reporting[0] = false;
                       });
             });

@@ -1,4 +1,4 @@
-package quarry.runtime.engine;
+package quarry.runtime.job;
 
 import java.util.ArrayDeque;
 import java.util.Map;
@@ -11,13 +11,12 @@ import quarry.wire.StepReport;
 import quarry.wire.Task;
 
 /** Follows the steps of one task's subtree, depth first and from left to right. */
-public final class Walk {
+final class Walk {
   /** A graph that is being resolved. */
   private static final class Level implements Join.Listener {
     final TreeMap<Integer, Task> ready = new TreeMap<>();
     final Join join;
     int running;
-    long bytes;
 
     Level(Graph graph) {
       join = new Join(graph, this);
@@ -36,37 +35,18 @@ public final class Walk {
 
   private final ArrayDeque<Level> levels = new ArrayDeque<>();
   private @Nullable Outcome outcome;
-  private long heldBytes;
-
-  /** Whether it is the costly half of a {@link quarry.api.CheckedTask}. */
-  public static boolean solves(Task task) {
-    return new Body(task.getBody()).kind() == Body.SOLVE;
-  }
-
-  /** Whether it is the other half, which spawns nothing and is never lent. */
-  public static boolean checks(Task task) {
-    return new Body(task.getBody()).kind() == Body.CHECK;
-  }
 
   /** Takes the outcome or graph of the running step. */
-  public void take(StepReport report) {
+  void take(StepReport report) {
     if (report.hasGraph()) {
       levels.addLast(new Level(report.getGraph()));
-      hold(report.getGraph().getSerializedSize());
     } else {
       deliver(report.getOutcome());
     }
   }
 
-  /** Makes this vertex of the latest graph the running step, and says whether it is needed. */
-  public boolean carryOn(int begun) {
-    Level level = levels.getLast();
-    level.running = begun;
-    return level.ready.remove(begun) != null;
-  }
-
   /** Makes the leftmost ready task the running step. Null once there is an {@link #outcome}. */
-  public @Nullable Task next() {
+  @Nullable Task next() {
     while (!levels.isEmpty()) {
       Level level = levels.getLast();
       Outcome result = level.join.result();
@@ -75,23 +55,14 @@ public final class Walk {
         level.running = next.getKey();
         return next.getValue();
       }
-      heldBytes -= levels.removeLast().bytes;
+      levels.removeLast();
       deliver(result);
     }
     return null;
   }
 
-  public @Nullable Outcome outcome() {
+  @Nullable Outcome outcome() {
     return outcome;
-  }
-
-  public int openGraphs() {
-    return levels.size();
-  }
-
-  /** The encoded size of the open graphs and the outcomes in them. */
-  public long heldBytes() {
-    return heldBytes;
   }
 
   private void deliver(Outcome result) {
@@ -99,12 +70,6 @@ public final class Walk {
       outcome = result;
     } else {
       levels.getLast().join.resolve(levels.getLast().running, result);
-      hold(result.getSerializedSize());
     }
-  }
-
-  private void hold(int bytes) {
-    levels.getLast().bytes += bytes;
-    heldBytes += bytes;
   }
 }

@@ -1,0 +1,176 @@
+package quarry.peer.workers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import quarry.core.blobs.Chunks;
+import quarry.core.identity.OwnerId;
+import quarry.core.job.Job;
+import quarry.core.kernel.Workers;
+import quarry.model.Hash;
+import quarry.model.Join;
+import quarry.runtime.job.JobPackage;
+import quarry.wire.Blob;
+import quarry.wire.Outcome;
+import quarry.wire.StepOrder;
+import quarry.wire.StepReport;
+import quarry.wire.Submission;
+import quarry.wire.Task;
+
+/** The least that drives real workers as a peer does. The calling thread plays the peer's. */
+final class LonePeer implements AutoCloseable {
+  record Ran(Task task, StepReport report) {}
+
+  private record Ready(Job job, Task task, Consumer<StepReport> done) {}
+
+  final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
+  final Map<ByteString, ByteString> chunks = new HashMap<>();
+  final ProcessWorkers workers;
+  final List<Ran> log = new ArrayList<>();
+  int slots = 2;
+
+  private final ArrayDeque<Ready> ready = new ArrayDeque<>();
+  private final Set<Workers.Step> running = new LinkedHashSet<>();
+
+  LonePeer(int heapMiB, String... flags) {
+    workers =
+        new ProcessWorkers(
+            events::add, chunks::get, new ProcessWorkers.Options(heapMiB, List.of(flags)));
+  }
+
+  Job job(JobPackage job) {
+    return job(job, 0);
+  }
+
+  Job job(JobPackage job, int memoryMiB) {
+    Submission.Body.Builder body =
+        Submission.Body.newBuilder()
+            .setCode(blob("code", job.jar()))
+            .setRoot(job.root())
+            .setRuntimeVersion(JobPackage.RUNTIME_VERSION)
+            .setMemoryMib(memoryMiB);
+    job.inputs().forEach((name, bytes) -> body.addInputs(blob(name, bytes)));
+    Hash id = Job.idOf(body.build());
+    return new Job(id, new OwnerId(id), Submission.newBuilder().setBody(body).build());
+  }
+
+  private Blob blob(String name, byte[] bytes) {
+    Chunks.Split split = Chunks.split(name, ByteString.copyFrom(bytes));
+    split.chunks().forEach(chunk -> chunks.put(Chunks.hash(chunk).bytes(), chunk));
+    return split.blob();
+  }
+
+  static StepOrder root(Job job) {
+    return StepOrder.newBuilder().setTask(job.body().getRoot()).build();
+  }
+
+  /** One step, outside the slots. */
+  CompletableFuture<StepReport> start(Job job, StepOrder order) {
+    CompletableFuture<StepReport> report = new CompletableFuture<>();
+    workers.run(job, order, report::complete);
+    return report;
+  }
+
+  <T> T await(CompletableFuture<T> future) throws InterruptedException {
+    while (!future.isDone()) {
+      events.take().run();
+    }
+    return future.join();
+  }
+
+  /** Runs the whole job. The report holds its outcome, or the first trouble. */
+  CompletableFuture<StepReport> solve(Job job) {
+    CompletableFuture<StepReport> end = new CompletableFuture<>();
+    ready.addFirst(new Ready(job, job.body().getRoot(), end::complete));
+    fill();
+    return end;
+  }
+
+  /** Runs the logged step again as a checker would, and compares. */
+  void check(Job job, Ran ran) throws InterruptedException {
+    StepOrder.Builder order = StepOrder.newBuilder().setTask(ran.task).setCut(ran.report.getCut());
+    StepReport again = await(start(job, order.setMaxFuel(ran.report.getFuel()).build()));
+    assertThat(again.toBuilder().clearCpuMicros().clearSpanMicros().build())
+        .isEqualTo(ran.report.toBuilder().clearCpuMicros().clearSpanMicros().clearBegun().build());
+  }
+
+  private void fill() {
+    for (Ready next : List.copyOf(ready).subList(0, Math.min(ready.size(), 4 * slots))) {
+      if (running.size() < slots && workers.hasRoom(next.job)) {
+        ready.removeIf(it -> it == next);
+        run(next);
+      }
+    }
+    if (running.size() < slots && ready.isEmpty()) {
+      running.forEach(Workers.Step::hurry);
+    }
+  }
+
+  private void run(Ready next) {
+    Workers.Step[] step = new Workers.Step[1];
+    step[0] =
+        workers.run(
+            next.job,
+            StepOrder.newBuilder().setTask(next.task).build(),
+            report -> {
+              running.remove(step[0]);
+              log.add(new Ran(next.task, report));
+              if (report.hasGraph()) {
+                open(next, report);
+              } else {
+                next.done.accept(report);
+              }
+              fill();
+            });
+    running.add(step[0]);
+  }
+
+  private void open(Ready parent, StepReport report) {
+    Join[] join = new Join[1];
+    List<Ready> fired = new ArrayList<>();
+    boolean[] ended = {false};
+    Runnable advance =
+        () -> {
+          fired.reversed().forEach(ready::addFirst);
+          fired.clear();
+          Outcome result = join[0].result();
+          if (result != null && !ended[0]) {
+            ended[0] = true;
+            parent.done.accept(StepReport.newBuilder().setOutcome(result).build());
+          }
+        };
+    join[0] =
+        new Join(
+            report.getGraph(),
+            (vertex, task) -> {
+              Consumer<StepReport> done =
+                  end -> {
+                    if (end.hasTrouble()) {
+                      parent.done.accept(end);
+                    } else {
+                      join[0].resolve(vertex, end.getOutcome());
+                      advance.run();
+                    }
+                  };
+              boolean begun = join[0] == null && report.hasBegun() && vertex == report.getBegun();
+              fired.add(begun ? 0 : fired.size(), new Ready(parent.job, task, done));
+            });
+    advance.run();
+  }
+
+  @Override
+  public void close() {
+    workers.close();
+  }
+}

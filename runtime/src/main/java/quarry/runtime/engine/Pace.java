@@ -1,0 +1,156 @@
+package quarry.runtime.engine;
+
+import org.jspecify.annotations.Nullable;
+import quarry.model.Cuts;
+import quarry.wire.StepOrder;
+import quarry.wire.Vertex;
+
+/**
+ * Says when a host's step should end, by the clock and by demand: see {@link Cuts}. Nothing here
+ * bears on a result, since the report tells a checker where the step did end.
+ */
+final class Pace {
+  private static final long MS = 1_000_000;
+  private static final long EAGER_NANOS = Cuts.EAGER_MS * MS;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** Reading the clock costs as much as a tiny task, so it waits for some 10 us of work. */
+  private static final long READ_FUEL = 50_000;
+
+  /** How often the stack is searched for a task to spare. */
+  private static final long SEARCH_NANOS = EAGER_NANOS / 8;
+
+  /** A join that has burnt less only seems old: the thread was not running, or loaded a class. */
+  private static final long LEAST_OPEN_FUEL = 250_000;
+
+  /** Moving a smaller task takes longer than running it. */
+  private static final long LEAST_TASK_NANOS = EAGER_NANOS / 4;
+
+  /** A step that was told where to end is left alone for this long. */
+  private static final long ORDERED_NANOS = 4 * Cuts.LONGEST_MS * MS;
+
+  private final Host host;
+  private boolean eager;
+  private long leftAloneNanos;
+
+  private long startNanos;
+  private long callNanos;
+  private long nextReadFuel;
+  private long nextSearchNanos;
+
+  /** Since when there has been a task to spare that someone may want. */
+  private long sparedNanos;
+
+  /** Whether any rule could apply, so that a young step asks just this. */
+  private boolean ripe;
+
+  /** The latest reading. */
+  long nowNanos;
+
+  Pace(Host host) {
+    this.host = host;
+  }
+
+  void start() {
+    nowNanos = host.nanos();
+    callNanos = nowNanos;
+    startAtCall();
+  }
+
+  /** The running call is the first of a new step. */
+  void startAtCall() {
+    startNanos = callNanos;
+    nextReadFuel = 0;
+    nextSearchNanos = startNanos + EAGER_NANOS;
+    sparedNanos = NEVER;
+    ripe = false;
+  }
+
+  void obey(StepOrder order, boolean namesCut) {
+    eager = order.getEager();
+    leftAloneNanos = order.hasMaxFuel() ? NEVER : namesCut ? ORDERED_NANOS : 0;
+  }
+
+  /** The node has become the top of the stack. */
+  void open(Node node, long fuel, long calls) {
+    readIfDue(fuel);
+    node.openedNanos = nowNanos;
+    node.openedFuel = fuel;
+    node.openedCalls = calls;
+  }
+
+  /** The share of the step's time so far that came before the running call. */
+  double shareBeforeCall() {
+    return (double) (callNanos - startNanos) / Math.max(1, nowNanos - startNanos);
+  }
+
+  /** Whether to end the step rather than start the top node's next input. */
+  boolean cutsBefore(Node top, long fuel, long calls) {
+    readIfDue(fuel);
+    lookIfDue(top, fuel, calls);
+    callNanos = nowNanos;
+    return ripe && isGoodPoint(top);
+  }
+
+  /** Whether to end the step before the running call. With no top, that call is the step's task. */
+  boolean cutsInside(@Nullable Node top, long fuel, long calls) {
+    nowNanos = host.nanos();
+    lookIfDue(top, fuel, calls);
+    return top != null
+        && ripe
+        && nowNanos - callNanos >= EAGER_NANOS / 2
+        && (sparedNanos != NEVER || nowNanos - startNanos >= Cuts.LONGEST_MS * MS);
+  }
+
+  /** A cut at any other point would leave a trail of small siblings, each a step of its own. */
+  private boolean isGoodPoint(Node top) {
+    long ageNanos = nowNanos - startNanos;
+    if (top.kind == Vertex.Kind.THEN) {
+      return ageNanos >= Cuts.LONGEST_MS * MS;
+    }
+    long finishedNanos = top.next == 0 ? 0 : nowNanos - top.inputNanos;
+    boolean spares = sparedNanos != NEVER;
+    return finishedNanos >= (spares ? EAGER_NANOS / 2 : Cuts.GRAIN_MS * MS)
+        || (spares && nowNanos - sparedNanos >= EAGER_NANOS)
+        || ageNanos >= Cuts.LAST_TASK_MS * MS;
+  }
+
+  private void readIfDue(long fuel) {
+    if (fuel >= nextReadFuel) {
+      nextReadFuel = fuel + READ_FUEL;
+      nowNanos = host.nanos();
+    }
+  }
+
+  private void lookIfDue(@Nullable Node top, long fuel, long calls) {
+    if (nowNanos >= nextSearchNanos && nowNanos - startNanos >= leftAloneNanos) {
+      nextSearchNanos = nowNanos + SEARCH_NANOS;
+      sparedNanos = canSpare(top, fuel, calls) ? Math.min(sparedNanos, nowNanos) : NEVER;
+      ripe = sparedNanos != NEVER || nowNanos - startNanos >= Cuts.STEP_MS * MS;
+    }
+  }
+
+  private boolean canSpare(@Nullable Node top, long fuel, long calls) {
+    boolean wanted = eager || host.isHurried();
+    for (Node node = top; node != null; node = node.parent) {
+      long openNanos = nowNanos - node.openedNanos;
+      if ((wanted || node.woven)
+          && openNanos >= EAGER_NANOS
+          && fuel - node.openedFuel >= LEAST_OPEN_FUEL
+          && isWorthMoving(node, openNanos, calls)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Takes the inputs that are left to be like those so far. */
+  private static boolean isWorthMoving(Node node, long openNanos, long calls) {
+    int spare = node.spareInputs();
+    // The first input of a woven node leads through most of the graph, and says nothing of a part.
+    long eachNanos = openNanos / (1 + (node.woven ? calls - node.openedCalls : node.next));
+    return spare > 0
+        && eachNanos >= LEAST_TASK_NANOS
+        && (node.woven || spare * eachNanos >= EAGER_NANOS);
+  }
+}
