@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Cuts;
 import quarry.runtime.codec.Codec;
+import quarry.runtime.codec.Parcel;
 import quarry.runtime.sandbox.Meter;
 import quarry.runtime.sandbox.StepStopped;
 import quarry.wire.StepOrder;
@@ -127,7 +128,7 @@ public final class StepRunner {
 
   private StepReport.Builder evaluate(Task task) {
     Object current =
-        call(new Body(task.getBody()), Body.RUN, task.getDepth(), new Held.Packed(task.getInput()));
+        call(Body.parse(task.getBody()), Body.RUN, task.getDepth(), Parcel.of(task.getInput()));
     while (true) {
       Node node = top;
       if (current instanceof Node entered) {

@@ -62,7 +62,8 @@ class DeterminismTest {
       Task begun = begunTask(carried.get(i - 1));
       StepReport report = carried.get(i);
       if (begun != null) {
-        StepReport again = TestJobs.with(maze, _ -> check(begun, report.getCut(), report.getFuel()));
+        StepReport again =
+            TestJobs.with(maze, _ -> check(begun, report.getCut(), report.getFuel()));
         assertThat(again).isEqualTo(untimed(report));
       }
     }
