@@ -287,8 +287,9 @@ final class Runner {
         host.nowMs());
     host.tree.stepped(node, report);
     releaseIfExhaustive(share);
-    Node next = report.hasBegun() ? begun(node, report) : report.getVouched() && report.hasTrouble() ? following(node) : null;
-    if (next != null && next.is(State.READY) && (report.getVouched() && report.hasTrouble() || mayGoOn(streakMicros))) {
+    Node next =
+        report.hasBegun() ? begun(node, report) : report.hasTrouble() ? following(node) : null;
+    if (next != null && next.is(State.READY) && (report.hasTrouble() || mayGoOn(streakMicros))) {
       run(next, streakMicros);
     }
   }

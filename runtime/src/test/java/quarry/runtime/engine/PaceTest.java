@@ -42,8 +42,6 @@ class PaceTest {
         }
       }
       """;
-  private static final UnaryOperator<StepOrder.Builder> LAZY = order -> order;
-  private static final UnaryOperator<StepOrder.Builder> EAGER = order -> order.setEager(true);
 
   private static List<StepReport> run(
       String shape, int n, int taskMs, UnaryOperator<StepOrder.Builder> kind) throws Exception {
@@ -51,6 +49,14 @@ class PaceTest {
     return TestJobs.with(
         TestJobs.load(job),
         program -> TestHost.run(program, kind.apply(TestHost.order(job.root())), () -> 250_000));
+  }
+
+  private static StepOrder.Builder lazy(StepOrder.Builder order) {
+    return order;
+  }
+
+  private static StepOrder.Builder eager(StepOrder.Builder order) {
+    return order.setEager(true);
   }
 
   private static long ms(StepReport report) {
@@ -63,7 +69,7 @@ class PaceTest {
 
   @Test
   void aLazyStepEndsAfterAWholeSubtreeAndLeavesNoSmallSiblings() throws Exception {
-    StepReport report = run("tree", 1024, 4, LAZY).getFirst();
+    StepReport report = run("tree", 1024, 4, PaceTest::lazy).getFirst();
     assertThat(ms(report)).isBetween(200L, 400L);
     assertThat(count(report, Vertex.Kind.DONE)).isEqualTo(1);
     assertThat(count(report, Vertex.Kind.SPAWN)).isEqualTo(4);
@@ -71,7 +77,7 @@ class PaceTest {
 
   @Test
   void aLongTaskIsBegunAndItsTimeGoesToItsOwnStep() throws Exception {
-    List<StepReport> reports = run("tree", 4, 1000, LAZY);
+    List<StepReport> reports = run("tree", 4, 1000, PaceTest::lazy);
     assertThat(reports).hasSize(2);
     assertThat(reports.getFirst().hasBegun()).isTrue();
     assertThat(ms(reports.getFirst())).isLessThan(5);
@@ -80,7 +86,7 @@ class PaceTest {
 
   @Test
   void anEagerStepFreesTheSiblingsOfItsFirstLeaf() throws Exception {
-    List<StepReport> reports = run("tree", 64, 50, EAGER);
+    List<StepReport> reports = run("tree", 64, 50, PaceTest::eager);
     assertThat(count(reports.getFirst(), Vertex.Kind.SPAWN)).isEqualTo(7);
     assertThat(reports.getFirst().hasBegun()).isTrue();
     assertThat(reports.getLast().hasOutcome()).isTrue();
@@ -88,17 +94,19 @@ class PaceTest {
 
   @Test
   void anEagerStepWithNothingWorthMovingIsLazy() throws Exception {
-    assertThat(ms(run("chain", 1000, 10, EAGER).getFirst())).isBetween(200L, 420L);
-    assertThat(run("rounds", 400, 0, EAGER)).singleElement().matches(StepReport::hasOutcome);
-    assertThat(ms(run("rounds", 400, 5, EAGER).getFirst())).isLessThan(5);
+    assertThat(ms(run("chain", 1000, 10, PaceTest::eager).getFirst())).isBetween(200L, 420L);
+    assertThat(run("rounds", 400, 0, PaceTest::eager))
+        .singleElement()
+        .matches(StepReport::hasOutcome);
+    assertThat(ms(run("rounds", 400, 5, PaceTest::eager).getFirst())).isLessThan(5);
   }
 
   @Test
   void aLargeGraphOfSlotsIsReportedAtOnceUnlessItsTasksAreTiny() throws Exception {
-    StepReport report = run("wave", 12, 20, LAZY).getFirst();
+    StepReport report = run("wave", 12, 20, PaceTest::lazy).getFirst();
     assertThat(ms(report)).isLessThan(5);
     assertThat(count(report, Vertex.Kind.THEN)).isEqualTo(143);
-    assertThat(run("wave", 12, 0, EAGER)).singleElement().matches(StepReport::hasOutcome);
+    assertThat(run("wave", 12, 0, PaceTest::eager)).singleElement().matches(StepReport::hasOutcome);
   }
 
   @Test
@@ -124,9 +132,9 @@ class PaceTest {
 
   @Test
   void theSpanIsTheLongestChain() throws Exception {
-    StepReport tree = run("tree", 8, 10, LAZY).getFirst();
+    StepReport tree = run("tree", 8, 10, PaceTest::lazy).getFirst();
     assertThat(tree.getSpanMicros()).isBetween(10_000L, 12_000L);
-    StepReport chain = run("chain", 8, 10, LAZY).getFirst();
+    StepReport chain = run("chain", 8, 10, PaceTest::lazy).getFirst();
     assertThat(chain.getSpanMicros()).isEqualTo(chain.getCpuMicros());
   }
 }

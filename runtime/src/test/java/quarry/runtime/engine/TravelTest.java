@@ -25,8 +25,6 @@ import quarry.wire.Task;
 
 /** What passes between tasks means what it means in plain Java, or the task fails and says why. */
 class TravelTest {
-  private static final long TASK_FUEL = Limits.STANDARD.taskFuel();
-  private static final Limits NO_INLINING = new Limits(0, TASK_FUEL, TASK_FUEL);
   private static JobPackage job;
   private static Program program;
 
@@ -49,7 +47,7 @@ class TravelTest {
         _ -> {
           Task task = program.root(root);
           Outcome inline = SequentialRun.run(program, task, Limits.STANDARD, SILENT).outcome();
-          assertThat(SequentialRun.run(program, task, NO_INLINING, SILENT).outcome())
+          assertThat(SequentialRun.run(program, task, Limits.NO_INLINING, SILENT).outcome())
               .isEqualTo(inline);
           return inline;
         });
