@@ -66,6 +66,9 @@ final class Caller {
   @Nullable Object call(Object call, byte sharedUse, int depth, @Nullable Object input) {
     meter.begin(Math.min(POLL_FUEL, limits.taskFuel()));
     byte use = call instanceof Body body ? body.kind() : sharedUse;
+    if (depth == 0 && use == Body.RUN) {
+      meter.markFirstTask();
+    }
     Object owner = null;
     ranJobTask = false;
     workDone = 0;
@@ -84,6 +87,7 @@ final class Caller {
         result = ranJobTask ? run(code, use, depth, input, owner) : check(code, input);
       }
       if (use != Body.CHECK) {
+        meter.endTask(result instanceof Node);
         meter.throwIfStopped();
       }
       bytes = planner.bytes;
@@ -121,6 +125,7 @@ final class Caller {
       throw new Malformed("a task that waits for two values got something else");
     }
     Object result = planner.plan(step, depth + 1);
+    baggage.end();
     if (result instanceof Node node) {
       node.owner = owner;
     } else if (owner instanceof Measured measured) {

@@ -19,8 +19,11 @@ import java.lang.reflect.AccessFlag;
 import java.util.AbstractCollection;
 import java.util.AbstractList;
 import java.util.AbstractMap;
+import java.util.AbstractQueue;
+import java.util.AbstractSequentialList;
 import java.util.AbstractSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import quarry.runtime.sandbox.RecordMethods.Component;
 
@@ -38,7 +41,10 @@ final class AddedMembers {
           AbstractCollection.class,
           AbstractList.class,
           AbstractSet.class,
-          AbstractMap.class);
+          AbstractQueue.class,
+          AbstractSequentialList.class,
+          AbstractMap.class,
+          AbstractMap.SimpleImmutableEntry.class);
 
   private final JobClass type;
   private final ClassDesc self;
@@ -67,6 +73,7 @@ final class AddedMembers {
   void write(ClassBuilder out) {
     if (type.isRecord()) {
       writeRecordMembers(out, components());
+      writeRecordCopy(out, components());
     } else if (isRoot && platformSuperclass != Enum.class) {
       writeHashAndText(out);
     }
@@ -100,7 +107,8 @@ final class AddedMembers {
     boolean byContent =
         List.class.isAssignableFrom(platformSuperclass)
             || Set.class.isAssignableFrom(platformSuperclass)
-            || AbstractMap.class.isAssignableFrom(platformSuperclass);
+            || AbstractMap.class.isAssignableFrom(platformSuperclass)
+            || Map.Entry.class.isAssignableFrom(platformSuperclass);
     if (!byContent) {
       out.withField(HASH_FIELD, CD_int, ClassFile.ACC_PRIVATE | ClassFile.ACC_SYNTHETIC);
     }
@@ -166,6 +174,40 @@ final class AddedMembers {
       throw new IllegalArgumentException(type.displayName() + " is not a proper record");
     }
     return declared;
+  }
+
+  private void writeRecordCopy(ClassBuilder out, List<Component> components) {
+    ClassDesc copier = Platform.describe(JobRecord.Copier.class);
+    MethodTypeDesc constructor = MethodTypeDesc.of(CD_void, self, copier);
+    out.withMethodBody(
+        INIT_NAME,
+        constructor,
+        ClassFile.ACC_PRIVATE | ClassFile.ACC_SYNTHETIC,
+        code -> {
+          code.aload(0).invokespecial(Platform.describe(Record.class), INIT_NAME, MTD_void);
+          for (Component component : components) {
+            code.aload(0).aload(1).getfield(self, component.name(), component.type());
+            if (!component.type().isPrimitive()) {
+              code.aload(2)
+                  .swap()
+                  .invokeinterface(copier, "copy", MethodTypeDesc.of(CD_Object, CD_Object))
+                  .checkcast(component.type());
+            }
+            code.putfield(self, component.name(), component.type());
+          }
+          code.return_();
+        });
+    out.withMethodBody(
+        JobClass.RESERVED + "copy",
+        MethodTypeDesc.of(Platform.describe(JobRecord.class), copier),
+        ACCESS,
+        code ->
+            code.new_(self)
+                .dup()
+                .aload(0)
+                .aload(1)
+                .invokespecial(self, INIT_NAME, constructor)
+                .areturn());
   }
 
   private void writeRecordMembers(ClassBuilder out, List<Component> components) {
