@@ -1,4 +1,5 @@
 import java.util.AbstractList;
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -43,10 +44,8 @@ public record Cases(String name, int n) implements Task<Object> {
         List<Object> self = new ArrayList<>();
         self.add(self);
         return Step.done(self);
-      case "hugeValue":
-        return Step.done(new byte[18 << 20]);
       case "hugeJoin":
-        return Step.all(20, i -> new Bytes(1 << 20));
+        return Step.allOf(Collections.nCopies(521, Step.forward(new Bytes(1 << 20))));
       case "noInput":
         return Step.done(Inputs.text("data.csv"));
       case "endless":

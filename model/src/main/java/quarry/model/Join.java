@@ -4,11 +4,15 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.wire.Failure;
 import quarry.wire.Graph;
 import quarry.wire.Outcome;
+import quarry.wire.Payload;
+import quarry.wire.StepReport;
 import quarry.wire.Task;
 import quarry.wire.Vertex;
 
@@ -195,19 +199,36 @@ public final class Join {
       if (isOpen(v)) {
         started.set(v);
         Task task = vertex(v).getTask();
-        if (vertex(v).getKind() != Vertex.Kind.SPAWN) {
-          task = task.toBuilder().setInput(input(vertex(v), 0).getValue()).build();
-        }
-        listener.ready(v, task);
+        boolean waited = vertex(v).getKind() != Vertex.Kind.SPAWN;
+        listener.ready(v, waited ? fired(task, input(vertex(v), 0)) : task);
       }
     }
+  }
+
+  /** The task that a report has begun, as it will be started. A waiting one has its input. */
+  public static Task begunTask(StepReport report) {
+    Vertex vertex = report.getGraph().getVertices(report.getBegun());
+    return vertex.getInputsCount() == 0
+        ? vertex.getTask()
+        : fired(vertex.getTask(), report.getGraph().getVertices(vertex.getInputs(0)).getOutcome());
+  }
+
+  private static Task fired(Task waiting, Outcome input) {
+    Set<Payload> payloads = new LinkedHashSet<>(waiting.getPayloadsList());
+    payloads.addAll(input.getPayloadsList());
+    Task.Builder task = waiting.toBuilder().setInput(input.getValue());
+    return task.clearPayloads().addAllPayloads(payloads).build();
   }
 
   /** The outcome of {@code v} now that {@code arrived} is resolved, if that decides it. */
   private @Nullable Outcome decide(int v, int arrived) {
     Vertex gate = vertex(v);
     if (hasTask(gate)) {
-      return input(gate, 0).hasFailure() ? input(gate, 0) : null;
+      Outcome input = input(gate, 0);
+      boolean passes =
+          input.hasFailure()
+              || (gate.getPacks() && !Values.isLooseList(Rope.parse(input.getValue())));
+      return passes ? input : null;
     }
     Outcome news = outcomes[arrived];
     if (gate.getKind() == Vertex.Kind.ANY && news != null && is(news, Values.TRUE)) {
@@ -232,27 +253,32 @@ public final class Join {
   }
 
   private Outcome whenAllPassed(Vertex gate) {
-    List<ByteString> values = new ArrayList<>();
+    List<Rope> values = new ArrayList<>();
+    Set<Payload> payloads = new LinkedHashSet<>();
     long bytes = 0;
     for (int i = 0; i < gate.getInputsCount(); i++) {
       Outcome input = input(gate, i);
       if (input.hasFailure()) {
         return input;
       }
-      values.add(input.getValue());
-      bytes += input.getValue().size();
+      values.add(Rope.parse(input.getValue()));
+      payloads.addAll(input.getPayloadsList());
+      bytes += values.getLast().size();
     }
-    if (bytes > Values.MAX_BYTES) {
-      return failure("limit", "the values of one join take more than 16 MiB together");
+    if (bytes > Values.MAX_JOIN_BYTES) {
+      return failure(
+          "limit",
+          "the values of one join take more than 512 MiB together: combine them in a tree of"
+              + " smaller joins");
     }
     return switch (gate.getKind()) {
-      case ANY -> value(Values.FALSE);
-      case FIRST -> value(Values.EMPTY_OPTIONAL);
+      case ANY -> value(Values.FALSE, Set.of());
+      case FIRST -> value(Values.EMPTY_OPTIONAL, Set.of());
       case CONCAT ->
           values.stream().allMatch(Values::isList)
-              ? value(Values.concat(values))
+              ? value(Values.concatOf(values).wire(), payloads)
               : failure("mistake", "a range of a wide join did not give a list");
-      default -> value(Values.list(values));
+      default -> value(Values.listOf(values).wire(), payloads);
     };
   }
 
@@ -271,7 +297,7 @@ public final class Join {
     List<String> path = new ArrayList<>(vertex.getPathList());
     path.addAll(outcome.getFailure().getPathList());
     List<String> kept = path.subList(Math.max(0, path.size() - MAX_PATH), path.size());
-    return Outcome.newBuilder()
+    return outcome.toBuilder()
         .setFailure(outcome.getFailure().toBuilder().clearPath().addAllPath(kept))
         .build();
   }
@@ -280,8 +306,8 @@ public final class Join {
     return outcome.hasValue() && outcome.getValue().equals(value);
   }
 
-  private static Outcome value(ByteString value) {
-    return Outcome.newBuilder().setValue(value).build();
+  private static Outcome value(ByteString value, Set<Payload> payloads) {
+    return Outcome.newBuilder().setValue(value).addAllPayloads(payloads).build();
   }
 
   private static Outcome failure(String kind, String message) {

@@ -19,8 +19,11 @@ public final class Values {
 
   public static final byte FIRST_RUNTIME_TAG = 5;
 
-  /** The most that one value or one task may take when encoded: 16 MiB of data and its framing. */
-  public static final int MAX_BYTES = 17 << 20;
+  /** The most that one value or one task may take when encoded: 256 MiB and its framing. */
+  public static final int MAX_BYTES = 257 << 20;
+
+  /** The same for the values of one join together: 512 MiB. */
+  public static final int MAX_JOIN_BYTES = 520 << 20;
 
   public static final ByteString FALSE = ByteString.copyFrom(new byte[] {FALSE_TAG});
   public static final ByteString TRUE = ByteString.copyFrom(new byte[] {TRUE_TAG});
@@ -31,22 +34,48 @@ public final class Values {
 
   private Values() {}
 
+  /** For values that name no payloads. */
   public static ByteString list(List<ByteString> elements) {
-    return listHeader(elements.size()).concat(ByteString.copyFrom(elements));
+    return listOf(elements.stream().map(Rope::of).toList()).wire();
   }
 
-  public static boolean isList(ByteString value) {
-    return value.size() >= LIST_HEADER_BYTES && value.byteAt(0) == LIST_TAG;
-  }
-
+  /** For lists that name no payloads. */
   public static ByteString concat(List<ByteString> lists) {
+    return concatOf(lists.stream().map(Rope::of).toList()).wire();
+  }
+
+  public static Rope listOf(List<Rope> elements) {
+    Rope.Builder list = new Rope.Builder().add(listHeader(elements.size()));
+    elements.forEach(list::add);
+    return list.build();
+  }
+
+  public static boolean isList(Rope value) {
+    return value.head().size() >= LIST_HEADER_BYTES && value.head().byteAt(0) == LIST_TAG;
+  }
+
+  public static Rope concatOf(List<Rope> lists) {
     int count = 0;
-    ByteString elements = ByteString.EMPTY;
-    for (ByteString list : lists) {
-      count += list.substring(1, LIST_HEADER_BYTES).asReadOnlyByteBuffer().getInt();
-      elements = elements.concat(list.substring(LIST_HEADER_BYTES));
+    for (Rope list : lists) {
+      count += list.head().substring(1, LIST_HEADER_BYTES).asReadOnlyByteBuffer().getInt();
     }
-    return listHeader(count).concat(elements);
+    Rope.Builder whole = new Rope.Builder().add(listHeader(count));
+    lists.forEach(list -> whole.add(list.from(LIST_HEADER_BYTES)));
+    return whole.build();
+  }
+
+  /** Whether it is a list that {@link #packed} would change. */
+  public static boolean isLooseList(Rope value) {
+    return isList(value) && Packing.isLoose(value.from(LIST_HEADER_BYTES));
+  }
+
+  /** A list with its elements {@linkplain Packing packed}. It can still be joined to others. */
+  public static Rope packed(Rope value) {
+    if (!isLooseList(value)) {
+      return value;
+    }
+    Rope elements = Packing.of(value.from(LIST_HEADER_BYTES));
+    return new Rope.Builder().add(value.slice(0, LIST_HEADER_BYTES)).add(elements).build();
   }
 
   private static ByteString listHeader(int count) {

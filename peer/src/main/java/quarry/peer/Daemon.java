@@ -77,6 +77,7 @@ public final class Daemon implements AutoCloseable {
         new ProcessWorkers(
             loop,
             chunk -> Chunks.read(disk, Hash.from(chunk)),
+            payloadFiles,
             new ProcessWorkers.Options(
                 volunteer.preferences().memoryMb(), options.hooks().workerFlags()));
     // The loop uses the disk, so it must stop before that closes.

@@ -15,30 +15,41 @@ final class Outbox {
   /** The smallest pipe of any system that a peer runs on. */
   private static final int PIPE_BYTES = 4096;
 
-  /** The first is being written. */
-  private final ArrayDeque<byte[]> frames = new ArrayDeque<>();
+  /** Something to write. */
+  interface Writing {
+    void to(OutputStream out) throws IOException;
+  }
+
+  /** The first is under way. */
+  private final ArrayDeque<Writing> queue = new ArrayDeque<>();
 
   private @Nullable OutputStream pipe;
   private long sentBytes;
   private volatile long readBytes;
 
-  void send(ToWorker message) {
+  synchronized void send(ToWorker message) {
     try {
-      send(Frames.of(message));
+      byte[] frame = Frames.of(message);
+      sentBytes += frame.length;
+      long unreadBytes = sentBytes - readBytes;
+      if (pipe != null && queue.isEmpty() && unreadBytes > 0 && unreadBytes <= PIPE_BYTES) {
+        pipe.write(frame);
+        pipe.flush();
+      } else {
+        queue.add(out -> out.write(frame));
+        notifyAll();
+      }
     } catch (IOException dead) {
       // Whoever reads from the worker reports that.
     }
   }
 
-  private synchronized void send(byte[] frame) throws IOException {
-    sentBytes += frame.length;
-    long unreadBytes = sentBytes - readBytes;
-    if (pipe != null && frames.isEmpty() && unreadBytes > 0 && unreadBytes <= PIPE_BYTES) {
-      write(pipe, frame);
-    } else {
-      frames.add(frame);
-      notifyAll();
-    }
+  /** Sends the message, and right after it so many more bytes. */
+  synchronized void send(ToWorker message, int size, Writing following) {
+    send(message);
+    sentBytes += size;
+    queue.add(following);
+    notifyAll();
   }
 
   void workerHasRead(long bytes) {
@@ -52,9 +63,10 @@ final class Outbox {
         pipe = out;
       }
       while (true) {
-        write(out, awaitFirst());
+        awaitFirst().to(out);
+        out.flush();
         synchronized (this) {
-          frames.remove();
+          queue.remove();
         }
       }
     } catch (IOException | InterruptedException over) {
@@ -62,15 +74,10 @@ final class Outbox {
     }
   }
 
-  private synchronized byte[] awaitFirst() throws InterruptedException {
-    while (frames.isEmpty()) {
+  private synchronized Writing awaitFirst() throws InterruptedException {
+    while (queue.isEmpty()) {
       wait();
     }
-    return frames.element();
-  }
-
-  private static void write(OutputStream out, byte[] frame) throws IOException {
-    out.write(frame);
-    out.flush();
+    return queue.element();
   }
 }

@@ -1,7 +1,7 @@
 package quarry.peer.workers;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,19 +11,20 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
 import quarry.core.kernel.Workers;
+import quarry.model.Join;
+import quarry.peer.disk.PayloadFiles;
+import quarry.runtime.codec.Names;
 import quarry.runtime.engine.Program;
-import quarry.wire.Graph;
+import quarry.runtime.worker.Worker;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
-import quarry.wire.Task;
-import quarry.wire.Vertex;
 
 /**
  * Runs a peer's steps in one worker process, which starts with the first of them.
  *
- * <p>When the worker dies, nothing says which of its steps was to blame. Each of them is run again
- * alone, in a process of its own, and only one that kills that too reports trouble. New steps go to
- * a fresh shared worker meanwhile.
+ * <p>When it runs out of memory, the jobs whose tasks held the most go on trial: their steps run
+ * alone in the {@link Annex} until one has shown what it needs, and then with as many neighbours as
+ * fit. All other steps start again at once. Only a step that kills a worker alone reports trouble.
  *
  * <p>Only {@link #warm}, {@link #tick}, {@link #confinement}, {@link #breakdown}, {@link
  * #busyCores} and {@link #close} may be called from outside the peer's thread.
@@ -36,10 +37,17 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
 
   static final int IDLE_TICKS = 300;
   private static final int MAX_RESTART_TICKS = 10;
+  private static final int MAX_NAME_CHARS = 130;
+
+  /** One death may be a stray signal, or another step's doing. */
+  private static final int DEATHS_BEFORE_TRIAL = 2;
 
   private final Executor peerThread;
   private final Function<ByteString, @Nullable ByteString> chunks;
+  private final PayloadFiles payloads;
   private final Options options;
+  private final Appetites appetites;
+  private final Annex annex;
   private final Set<WorkerProcess> alive = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
   private volatile String confinement = "";
@@ -52,8 +60,6 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   private @Nullable WorkerProcess shared;
   private boolean keptWarm;
   private int idleTicksLeft;
-  private @Nullable WorkerProcess solitary;
-  private final ArrayDeque<RunningStep> suspects = new ArrayDeque<>();
 
   /** While a report's callback runs, the step that the worker has begun. */
   private @Nullable RunningStep begun;
@@ -62,10 +68,16 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
    * {@code chunks} reads a blob's chunk by its hash, or gives null. It runs on the peer's thread.
    */
   public ProcessWorkers(
-      Executor peerThread, Function<ByteString, @Nullable ByteString> chunks, Options options) {
+      Executor peerThread,
+      Function<ByteString, @Nullable ByteString> chunks,
+      PayloadFiles payloads,
+      Options options) {
     this.peerThread = peerThread;
     this.chunks = chunks;
+    this.payloads = payloads;
     this.options = options;
+    appetites = new Appetites(options.heapMiB());
+    annex = new Annex(appetites, this::launch);
   }
 
   /** Starts the worker now, so that the first step does not wait for a JVM. */
@@ -82,6 +94,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
    */
   public void tick() {
     peerThread.execute(() -> {
+      annex.tick();
       if (shared != null && shared.isIdle() && idleTicksLeft > 0 && --idleTicksLeft == 0) {
         shared.kill();
         shared = keptWarm ? launch() : null;
@@ -109,7 +122,12 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   @Override
   public boolean canRun(Job job) {
     return job.body().getRuntimeVersion() == Program.RUNTIME_VERSION
-        && Integer.toUnsignedLong(job.body().getMemoryMib()) <= options.heapMiB();
+        && Appetites.declaredMiB(job) <= options.heapMiB();
+  }
+
+  @Override
+  public boolean hasRoom(Job job) {
+    return fitsShared(job) || annex.hasRoom(job);
   }
 
   @Override
@@ -120,13 +138,15 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
       begun = null;
     } else {
       step = new RunningStep(job, order, done);
-      shared().start(step);
+      place(step);
+      annex.advance();
     }
     RunningStep started = step;
     return new Step() {
       @Override
       public void setPaused(boolean paused) {
         started.setPaused(paused);
+        annex.advance();
       }
 
       @Override
@@ -163,7 +183,8 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
 
   private WorkerProcess launch() {
     WorkerProcess worker =
-        new WorkerProcess(options, peerThread, chunks, this::report, this::started, this::died);
+        new WorkerProcess(
+            options, peerThread, chunks, payloads, this::report, this::started, this::died);
     alive.add(worker);
     if (closed) {
       worker.kill();
@@ -176,20 +197,40 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     failedStarts = 0;
   }
 
+  private boolean fitsShared(Job job) {
+    return appetites.needMiB(job) == 0
+        || (!appetites.isLarge(job)
+            && (shared == null || appetites.fits(job, shared.needMiB(appetites))));
+  }
+
+  private void place(RunningStep step) {
+    if (fitsShared(step.job) && step.deaths < DEATHS_BEFORE_TRIAL) {
+      shared().start(step);
+    } else {
+      annex.add(step);
+    }
+  }
+
   private void cancel(RunningStep step) {
-    suspects.remove(step);
+    annex.remove(step);
     step.stop();
-    nextSuspect();
+    annex.advance();
   }
 
   private void report(RunningStep step, StepReport report) {
     if (closed) {
       return;
     }
+    boolean endsTrial =
+        appetites.isOnTrial(step.job) && step.worker != shared && !report.hasBegun() && !report.hasTrouble();
     if (report.hasBegun()) {
-      begun = step.handOver(begunTask(report));
+      begun = step.handOver(Join.begunTask(report));
     }
     step.stopFollowing();
+    if (endsTrial) {
+      appetites.measured(step.job, step.hungerMiB);
+      annex.takeWaiting().forEach(this::place);
+    }
     try {
       step.done.accept(report);
     } finally {
@@ -197,50 +238,66 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
         begun.stop();
         begun = null;
       }
-      nextSuspect();
+      annex.advance();
     }
   }
 
-  /** The task as the join will start it. A begun waiting task's input is always resolved. */
-  private static Task begunTask(StepReport report) {
-    Graph graph = report.getGraph();
-    Vertex vertex = graph.getVertices(report.getBegun());
-    if (vertex.getInputsCount() == 0) {
-      return vertex.getTask();
-    }
-    ByteString input = graph.getVertices(vertex.getInputs(0)).getOutcome().getValue();
-    return vertex.getTask().toBuilder().setInput(input).build();
-  }
-
-  private void died(WorkerProcess worker, String reason) {
+  private void died(WorkerProcess worker, WorkerPipe.Death death) {
     alive.remove(worker);
     List<RunningStep> steps = worker.takeSteps();
     if (closed) {
       return;
     }
-    if (worker == shared) {
+    boolean alone = annex.is(worker) && steps.size() == 1;
+    if (annex.is(worker)) {
+      annex.close();
+    } else if (worker == shared) {
       shared = null;
-      suspects.addAll(steps);
       if (!worker.hasStarted()) {
-        startFailure = reason;
+        startFailure = death.reason();
         restartTicks = Math.min(failedStarts + 1, MAX_RESTART_TICKS);
         failedStarts = restartTicks;
       }
-    } else if (worker == solitary) {
-      solitary = null;
-      steps.forEach(step -> step.done.accept(StepReport.newBuilder().setTrouble(reason).build()));
     }
-    nextSuspect();
+    // A cancelled step was to blame for that one.
+    boolean innocent = death.exitStatus() == Worker.STUCK;
+    if (alone && !innocent) {
+      convict(steps.getFirst(), death);
+    } else {
+      steps.sort(Comparator.comparingInt(step -> -step.hungerMiB));
+      steps.forEach(step -> step.deaths += innocent ? 0 : 1);
+      suspect(steps, death);
+      steps.forEach(this::place);
+    }
+    if (keptWarm && worker.hasStarted() && death.exitStatus() == ChildJvm.OUT_OF_MEMORY) {
+      shared();
+    }
+    annex.advance();
   }
 
-  private void nextSuspect() {
-    if (solitary != null && solitary.isIdle()) {
-      solitary.kill();
-      solitary = null;
+  /** The hungriest step is first. */
+  private void suspect(List<RunningStep> steps, WorkerPipe.Death death) {
+    for (RunningStep step : steps) {
+      boolean hungry =
+          death.exitStatus() == ChildJvm.OUT_OF_MEMORY
+              && step.hungerMiB >= steps.getFirst().hungerMiB / 4;
+      if (hungry || step.deaths >= DEATHS_BEFORE_TRIAL) {
+        appetites.suspect(step.job);
+      }
     }
-    if (solitary == null && !suspects.isEmpty()) {
-      solitary = launch();
-      solitary.start(suspects.remove());
+  }
+
+  private void convict(RunningStep step, WorkerPipe.Death death) {
+    String trouble = death.reason();
+    if (death.exitStatus() == ChildJvm.OUT_OF_MEMORY) {
+      appetites.measured(step.job, options.heapMiB());
+      trouble =
+          (step.hungryTask.isEmpty() ? "a task" : Names.clip(step.hungryTask, MAX_NAME_CHARS))
+              + " needs more than the "
+              + options.heapMiB()
+              + " MiB of memory that this machine gives to jobs: make it smaller, or submit with"
+              + " --memory so that it goes only where it fits";
     }
+    step.done.accept(StepReport.newBuilder().setTrouble(trouble).build());
   }
 }

@@ -4,6 +4,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
+import quarry.wire.FromWorker;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
@@ -20,7 +21,18 @@ final class RunningStep {
   @Nullable WorkerProcess worker;
 
   long run;
-  boolean paused;
+
+  /** How many workers have died under it. */
+  int deaths;
+
+  /** The most that a task of this run may have held, and the latest task that held much. */
+  int hungerMiB;
+
+  String hungryTask = "";
+
+  private boolean paused;
+  private boolean inTheWay;
+  private boolean workerHasPaused;
 
   RunningStep(Job job, StepOrder order, Consumer<StepReport> done) {
     this.job = job;
@@ -31,6 +43,8 @@ final class RunningStep {
   /** The step that the worker has begun, which takes over this one's run. */
   RunningStep handOver(Task begun) {
     RunningStep next = new RunningStep(job, StepOrder.newBuilder().setTask(begun).build(), _ -> {});
+    next.hungerMiB = hungerMiB;
+    next.hungryTask = hungryTask;
     Objects.requireNonNull(worker).follow(run, next);
     worker = null;
     return next;
@@ -61,11 +75,40 @@ final class RunningStep {
     }
   }
 
+  /** A worker has been given it. */
+  void started() {
+    hungerMiB = 0;
+    inTheWay = false;
+    workerHasPaused = false;
+    tellWorker();
+  }
+
+  void hungers(FromWorker.Hunger hunger) {
+    hungerMiB = Math.max(hungerMiB, hunger.getMib());
+    hungryTask = hunger.getTask();
+  }
+
+  boolean isPaused() {
+    return paused;
+  }
+
   void setPaused(boolean pause) {
-    if (pause != paused && worker != null) {
+    paused = pause;
+    tellWorker();
+  }
+
+  /** While another step waits for its memory, it runs on that one's core. */
+  void setInTheWay(boolean blocks) {
+    inTheWay = blocks;
+    tellWorker();
+  }
+
+  private void tellWorker() {
+    boolean pause = paused && !inTheWay;
+    if (worker != null && pause != workerHasPaused) {
+      workerHasPaused = pause;
       worker.setPaused(run, pause);
     }
-    paused = pause;
   }
 
   /** Its last report has come. */

@@ -10,6 +10,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import quarry.peer.disk.PayloadFiles;
 import quarry.peer.volunteer.Windows;
 import quarry.runtime.worker.Frames;
 import quarry.runtime.worker.Worker;
@@ -18,13 +19,17 @@ import quarry.wire.ToWorker;
 
 /** A worker's process and the two threads on its pipes, so that the peer never waits for it. */
 final class WorkerPipe {
+  /** How a worker ended. One that could not start has the status -1. */
+  record Death(int exitStatus, String reason) {}
+
   private static final int MAX_UNHANDLED_MESSAGES = 64;
 
   private final ProcessWorkers.Options options;
   private final Executor peerThread;
   private final Consumer<FromWorker> received;
-  private final Consumer<String> died;
+  private final Consumer<Death> died;
   private final Outbox outbox = new Outbox();
+  private final PayloadPipe payloads;
   private final Semaphore unhandled = new Semaphore(MAX_UNHANDLED_MESSAGES);
   private final CompletableFuture<Process> process = new CompletableFuture<>();
   private final Thread reader;
@@ -33,12 +38,14 @@ final class WorkerPipe {
   WorkerPipe(
       ProcessWorkers.Options options,
       Executor peerThread,
+      PayloadFiles files,
       Consumer<FromWorker> received,
-      Consumer<String> died) {
+      Consumer<Death> died) {
     this.options = options;
     this.peerThread = peerThread;
     this.received = received;
     this.died = died;
+    payloads = new PayloadPipe(files, outbox);
     reader = Thread.ofPlatform().name("worker-reader").daemon().start(this::live);
   }
 
@@ -53,17 +60,18 @@ final class WorkerPipe {
   }
 
   private void live() {
-    String reason;
+    Death death;
     try {
       Process started = launch();
       process.complete(started);
-      reason = explain(serve(started));
+      int status = serve(started);
+      death = new Death(status, explain(status));
     } catch (IOException e) {
-      reason = "the worker process could not start: " + e.getMessage();
+      death = new Death(-1, "the worker process could not start: " + e.getMessage());
     }
-    String finalReason = reason;
+    Death told = death;
     try {
-      peerThread.execute(() -> died.accept(finalReason));
+      peerThread.execute(() -> died.accept(told));
     } catch (RejectedExecutionException peerHasStopped) {
       // Nobody is left to tell.
     }
@@ -94,11 +102,16 @@ final class WorkerPipe {
       while (true) {
         FromWorker message = FromWorker.parseFrom(Frames.read(in));
         outbox.workerHasRead(message.getReadBytes());
-        unhandled.acquire();
-        peerThread.execute(() -> {
-          unhandled.release();
-          received.accept(message);
-        });
+        switch (message.getKindCase()) {
+          case MADE -> payloads.store(message.getMade(), in);
+          case FETCH -> payloads.serve(message.getFetch());
+          case REPORT -> {
+            FromWorker.Report.Builder report = message.getReport().toBuilder();
+            report.setReport(payloads.backed(report.getReport()));
+            pass(FromWorker.newBuilder().setReport(report).build());
+          }
+          default -> pass(message);
+        }
       }
     } catch (IOException | InterruptedException | RejectedExecutionException over) {
       writer.interrupt();
@@ -108,10 +121,18 @@ final class WorkerPipe {
     }
   }
 
+  private void pass(FromWorker message) throws InterruptedException {
+    unhandled.acquire();
+    peerThread.execute(() -> {
+      unhandled.release();
+      received.accept(message);
+    });
+  }
+
   private String explain(int exitStatus) {
     return switch (exitStatus) {
       case ChildJvm.OUT_OF_MEMORY ->
-          "the step needs more than the worker's " + options.heapMiB() + " MiB of memory";
+          "the worker ran out of its " + options.heapMiB() + " MiB of memory";
       case Worker.STUCK -> "the worker was stopped because a cancelled step would not end";
       default -> "the worker process ended with status " + exitStatus;
     };

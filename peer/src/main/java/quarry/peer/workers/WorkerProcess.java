@@ -2,6 +2,7 @@ package quarry.peer.workers;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
+import quarry.peer.disk.PayloadFiles;
 import quarry.wire.Blob;
 import quarry.wire.FromWorker;
 import quarry.wire.StepOrder;
@@ -45,14 +47,17 @@ final class WorkerProcess {
       ProcessWorkers.Options options,
       Executor peerThread,
       Function<ByteString, @Nullable ByteString> chunks,
+      PayloadFiles files,
       BiConsumer<RunningStep, StepReport> reported,
       Consumer<String> confined,
-      BiConsumer<WorkerProcess, String> died) {
+      BiConsumer<WorkerProcess, WorkerPipe.Death> died) {
     this.confined = confined;
     this.chunks = chunks;
     this.reported = reported;
     maxProgramBytes = ((long) options.heapMiB() << 20) / 3;
-    pipe = new WorkerPipe(options, peerThread, this::receive, reason -> died.accept(this, reason));
+    pipe =
+        new WorkerPipe(
+            options, peerThread, files, this::receive, death -> died.accept(this, death));
   }
 
   void start(RunningStep step) {
@@ -63,9 +68,7 @@ final class WorkerProcess {
             .setProgram(program(step.job.blobs()))
             .setOrder(step.order);
     pipe.send(ToWorker.newBuilder().setRun(run));
-    if (step.paused) {
-      setPaused(step.run, true);
-    }
+    step.started();
   }
 
   void follow(long run, RunningStep step) {
@@ -113,6 +116,14 @@ final class WorkerProcess {
 
   boolean isIdle() {
     return runs.isEmpty();
+  }
+
+  Collection<RunningStep> steps() {
+    return runs.values();
+  }
+
+  int needMiB(Appetites appetites) {
+    return runs.values().stream().mapToInt(step -> appetites.needMiB(step.job)).sum();
   }
 
   /** The steps that were running when the process died. */
@@ -169,6 +180,13 @@ final class WorkerProcess {
     }
     if (message.hasBusyCores()) {
       busyCores = message.getBusyCores();
+      return;
+    }
+    if (message.hasHunger()) {
+      RunningStep step = runs.get(message.getHunger().getRun());
+      if (step != null) {
+        step.hungers(message.getHunger());
+      }
       return;
     }
     if (message.hasNeed()) {

@@ -19,6 +19,7 @@ import quarry.core.job.Job;
 import quarry.core.kernel.Workers;
 import quarry.model.Hash;
 import quarry.peer.TestCooperative;
+import quarry.peer.disk.PayloadFiles;
 import quarry.peer.keys.Profile;
 import quarry.peer.workers.ProcessWorkers;
 import quarry.runtime.job.JobPackage;
@@ -114,8 +115,10 @@ class VolunteerTest {
   }
 
   @Test
-  void aJobOfANewerRuntimeIsTurnedDownAndTheVolunteerIsToldWhatToDo() {
-    try (var real = new ProcessWorkers(Runnable::run, _ -> null, ProcessWorkers.Options.DEFAULT)) {
+  void aJobOfANewerRuntimeIsTurnedDownAndTheVolunteerIsToldWhatToDo() throws Exception {
+    try (var real =
+        new ProcessWorkers(
+            Runnable::run, _ -> null, new PayloadFiles(folder), ProcessWorkers.Options.DEFAULT)) {
       Workers workers = volunteer.ledger().metering(real);
       assertThat(workers.canRun(jobOfRuntime(JobPackage.RUNTIME_VERSION))).isTrue();
       assertThat(workers.canRun(jobOfRuntime(JobPackage.RUNTIME_VERSION - 1))).isFalse();

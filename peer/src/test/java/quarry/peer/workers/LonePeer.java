@@ -3,6 +3,10 @@ package quarry.peer.workers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,9 +24,13 @@ import quarry.core.job.Job;
 import quarry.core.kernel.Workers;
 import quarry.model.Hash;
 import quarry.model.Join;
+import quarry.model.Named;
+import quarry.peer.disk.PayloadFiles;
+import quarry.runtime.codec.PlainValues;
 import quarry.runtime.job.JobPackage;
 import quarry.wire.Blob;
 import quarry.wire.Outcome;
+import quarry.wire.Payload;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Submission;
@@ -36,6 +44,7 @@ final class LonePeer implements AutoCloseable {
 
   final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
   final Map<ByteString, ByteString> chunks = new HashMap<>();
+  final PayloadFiles payloads;
   final ProcessWorkers workers;
   final List<Ran> log = new ArrayList<>();
   int slots = 2;
@@ -43,10 +52,14 @@ final class LonePeer implements AutoCloseable {
   private final ArrayDeque<Ready> ready = new ArrayDeque<>();
   private final Set<Workers.Step> running = new LinkedHashSet<>();
 
-  LonePeer(int heapMiB, String... flags) {
+  LonePeer(Path folder, int heapMiB, String... flags) throws IOException {
+    payloads = new PayloadFiles(folder);
     workers =
         new ProcessWorkers(
-            events::add, chunks::get, new ProcessWorkers.Options(heapMiB, List.of(flags)));
+            events::add,
+            chunks::get,
+            payloads,
+            new ProcessWorkers.Options(heapMiB, List.of(flags)));
   }
 
   Job job(JobPackage job) {
@@ -97,6 +110,21 @@ final class LonePeer implements AutoCloseable {
     return end;
   }
 
+  Object valueOf(StepReport report) {
+    assertThat(report.getOutcome().hasValue()).as("%s", report).isTrue();
+    return PlainValues.decode(Named.readInto(report.getOutcome(), this::read).getValue());
+  }
+
+  ByteString read(Payload payload) {
+    ByteBuffer bytes = ByteBuffer.allocate((int) payload.getSize());
+    try {
+      payloads.read(payload, 0, bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return ByteString.copyFrom(bytes.flip());
+  }
+
   /** Runs the logged step again as a checker would, and compares. */
   void check(Job job, Ran ran) throws InterruptedException {
     StepOrder.Builder order = StepOrder.newBuilder().setTask(ran.task).setCut(ran.report.getCut());
@@ -106,11 +134,8 @@ final class LonePeer implements AutoCloseable {
   }
 
   private void fill() {
-    for (Ready next : List.copyOf(ready).subList(0, Math.min(ready.size(), 4 * slots))) {
-      if (running.size() < slots && workers.hasRoom(next.job)) {
-        ready.removeIf(it -> it == next);
-        run(next);
-      }
+    while (running.size() < slots && !ready.isEmpty() && workers.hasRoom(ready.getFirst().job)) {
+      run(ready.removeFirst());
     }
     if (running.size() < slots && ready.isEmpty()) {
       running.forEach(Workers.Step::hurry);

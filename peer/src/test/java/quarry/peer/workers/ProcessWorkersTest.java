@@ -16,12 +16,12 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.core.job.Job;
 import quarry.core.kernel.Workers;
-import quarry.runtime.codec.PlainValues;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.SequentialRun;
 import quarry.wire.StepOrder;
@@ -78,10 +78,15 @@ class ProcessWorkersTest {
       """;
   private static final long FOR_EVER = Long.MAX_VALUE;
 
-  private static final LonePeer peer = new LonePeer(96);
-  private static final ProcessWorkers workers = peer.workers;
-
   @TempDir static Path folder;
+  private static LonePeer peer;
+  private static ProcessWorkers workers;
+
+  @BeforeAll
+  static void open() throws Exception {
+    peer = new LonePeer(folder, 96);
+    workers = peer.workers;
+  }
 
   @AfterAll
   static void close() {
@@ -111,8 +116,7 @@ class ProcessWorkersTest {
   }
 
   private static Object valueOf(StepReport report) {
-    assertThat(report.getOutcome().hasValue()).as("%s", report).isTrue();
-    return PlainValues.decode(report.getOutcome().getValue());
+    return peer.valueOf(report);
   }
 
   /** Solves the job, checks each of its steps, and gives their reports. */
@@ -167,7 +171,7 @@ class ProcessWorkersTest {
     Workers.Step step = workers.run(endless, root(endless), heard::add);
     assertThat(await(start(job("spawn", FOR_EVER))).hasBegun()).isTrue();
     step.cancel();
-    // Suspects run one at a time, so an endless one ahead of this would block it.
+    // An endless step that was run again would go on trial too, and block this one.
     CompletableFuture<StepReport> hog = start(job("hog", 0));
     assertThat(await(hog).hasTrouble()).isTrue();
     assertThat(heard).isEmpty();

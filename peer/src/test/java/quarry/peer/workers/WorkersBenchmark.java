@@ -6,8 +6,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import quarry.core.job.Job;
-import quarry.runtime.codec.PlainValues;
 import quarry.runtime.job.JobPackage;
+import quarry.wire.Payload;
 import quarry.wire.StepReport;
 
 /**
@@ -23,7 +23,7 @@ public final class WorkersBenchmark {
   public static void main(String[] args) throws Exception {
     Path folder = Files.createTempDirectory("workers-benchmark");
     String[] flags = System.getProperty("worker.flags", "-Xshare:auto").split(",", -1);
-    try (LonePeer peer = new LonePeer(ProcessWorkers.Options.DEFAULT.heapMiB(), flags)) {
+    try (LonePeer peer = new LonePeer(folder, ProcessWorkers.Options.DEFAULT.heapMiB(), flags)) {
       peer.slots = Integer.parseInt(args[0]);
       Job[] jobs = new Job[args.length];
       for (int i = 1; i < args.length; i++) {
@@ -61,7 +61,7 @@ public final class WorkersBenchmark {
         first, micros[100], micros[TRIPS * 3 / 4]);
   }
 
-  private static void whole(LonePeer peer, Job job, Job beside) throws InterruptedException {
+  private static void whole(LonePeer peer, Job job, Job beside) throws Exception {
     peer.log.clear();
     long start = System.nanoTime();
     CompletableFuture<StepReport> end = peer.solve(job);
@@ -69,18 +69,21 @@ public final class WorkersBenchmark {
       long from = System.nanoTime();
       peer.await(peer.start(beside, LonePeer.root(beside)));
       long ms = (System.nanoTime() - from) / 1_000_000;
-      System.out.printf("  beside it: %d ms%n", ms);
+      System.out.printf(" %d ms", ms);
     }
     StepReport report = peer.await(end);
     System.out.printf(
-        "  %.3f s, CPU %.3f s, %d steps, reports %d KB, the largest %d KB: %.300s%n",
+        "  %.3f s, CPU %.3f s, %d steps, reports %d KB, the largest %d KB, %d payloads of %d MB: %.300s%n",
         (System.nanoTime() - start) / 1e9,
         peer.log.stream().mapToLong(ran -> ran.report().getCpuMicros()).sum() / 1e6,
         peer.log.size(),
         peer.log.stream().mapToLong(ran -> ran.report().getSerializedSize()).sum() >> 10,
         peer.log.stream().mapToLong(ran -> ran.report().getSerializedSize()).max().orElse(0) >> 10,
-        report.getOutcome().hasValue()
-            ? PlainValues.decode(report.getOutcome().getValue())
-            : report);
+        peer.payloads.list().size(),
+        peer.payloads.list().stream().mapToLong(Payload::getSize).sum() >> 20,
+        report.getOutcome().hasValue() ? peer.valueOf(report) : report);
+    for (Payload payload : peer.payloads.list()) {
+      peer.payloads.delete(payload);
+    }
   }
 }

@@ -1,9 +1,12 @@
 package quarry.runtime.codec;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.Identity;
 import quarry.runtime.sandbox.JobRecord;
@@ -18,6 +21,9 @@ import quarry.runtime.sandbox.Meter;
  * <p>One thread uses it, for one run after another.
  */
 public final class Baggage implements Identity.Origins, JobRecord.Copier {
+  /** Keeping a larger array beside its copy would cost more memory than hashing it costs time. */
+  private static final int MAX_TWIN_BYTES = 32 << 20;
+
   final Watch watch;
 
   private final Codec codec;
@@ -25,8 +31,14 @@ public final class Baggage implements Identity.Origins, JobRecord.Copier {
   /** The class of the running code, once that is known. */
   private @Nullable Class<?> running;
 
-  /** The large arrays that were unpacked or packed, and cannot have changed since. */
-  private @Nullable IdentityHashMap<Object, Bulk> unchanged;
+  /** The large arrays that were unpacked or packed, with what each held then. */
+  private @Nullable IdentityHashMap<Object, Bulk> bulks;
+
+  /** Those that this run has packed, and that cannot have changed since. */
+  private @Nullable Set<Object> packed;
+
+  /** How much of the latest parcel is arrays that were {@link #packed} already. */
+  private long repeatedBytes;
 
   /** What a waiting task was given, with a null after the objects from each sender. */
   private final List<@Nullable Object> arrived = new ArrayList<>();
@@ -47,7 +59,8 @@ public final class Baggage implements Identity.Origins, JobRecord.Copier {
    */
   public @Nullable Object begin(Object held, boolean waited) {
     this.waited = waited;
-    unchanged = null;
+    bulks = null;
+    packed = null;
     senders = null;
     watch.clear();
     if (!arrived.isEmpty()) {
@@ -112,13 +125,19 @@ public final class Baggage implements Identity.Origins, JobRecord.Copier {
 
   /** Throws {@link TaskFailure} if the value cannot travel or is too large. */
   public Parcel pack(@Nullable Object value, Style style) {
+    repeatedBytes = 0;
     return new Encoder(codec, style, this).encode(value);
+  }
+
+  /** How much of the latest parcel it shares with earlier ones of this run. */
+  public long repeatedBytes() {
+    return repeatedBytes;
   }
 
   /** This code of the job has run, and may have changed arrays that were packed before. */
   public void ran(Object code) {
-    if (unchanged != null) {
-      unchanged.keySet().removeIf(array -> codec.mayWrite(code.getClass(), array));
+    if (packed != null) {
+      packed.removeIf(array -> codec.mayWrite(code.getClass(), array));
     }
   }
 
@@ -126,22 +145,38 @@ public final class Baggage implements Identity.Origins, JobRecord.Copier {
     return codec.mayWrite(running, object);
   }
 
+  /** An array that is as it was keeps its bulk, and with that its hash. */
   Bulk bulkOf(Object array) {
-    return unchanged().computeIfAbsent(array, Bulk::new);
+    if (packed == null) {
+      packed = Collections.newSetFromMap(new IdentityHashMap<>());
+    }
+    boolean repeated = !packed.add(array);
+    repeatedBytes += repeated ? Bulk.bytesOf(array) : 0;
+    Bulk bulk = bulks().get(array);
+    if (bulk == null || !(repeated || Objects.deepEquals(array, bulk.array))) {
+      bulk = Bulk.of(array);
+      bulks().put(array, bulk);
+    }
+    return bulk;
   }
 
   /** Two parcels may hold one array, and a run that is given both must still see two. */
   Object arrayOf(Bulk bulk) {
-    return !mayWrite(bulk.array) && unchanged().putIfAbsent(bulk.array, bulk) == null
-        ? bulk.array
-        : Bulk.copyOf(bulk.array);
+    if (!mayWrite(bulk.array) && bulks().putIfAbsent(bulk.array, bulk) == null) {
+      return bulk.array;
+    }
+    Object copy = Bulk.copyOf(bulk.array);
+    if (Bulk.bytesOf(copy) <= MAX_TWIN_BYTES) {
+      bulks().put(copy, bulk);
+    }
+    return copy;
   }
 
-  private IdentityHashMap<Object, Bulk> unchanged() {
-    if (unchanged == null) {
-      unchanged = new IdentityHashMap<>();
+  private IdentityHashMap<Object, Bulk> bulks() {
+    if (bulks == null) {
+      bulks = new IdentityHashMap<>();
     }
-    return unchanged;
+    return bulks;
   }
 
   void arrived(Object object) {

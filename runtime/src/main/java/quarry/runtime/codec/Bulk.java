@@ -4,7 +4,13 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.lang.reflect.Array;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import quarry.model.Malformed;
+import quarry.model.Piece;
+import quarry.wire.Payload;
 
 /**
  * A large array of primitives as it was when it was packed. Nothing ever writes to it, so any
@@ -14,11 +20,66 @@ final class Bulk {
   /** Copying a smaller array costs about as much as keeping track of it. */
   static final int MIN_BYTES = 1024;
 
-  final Object array;
-  private @Nullable ByteString bytes;
+  /** Some of the elements, encoded anew each time that they are read. */
+  static final class Share extends Piece {
+    private final Bulk bulk;
 
-  Bulk(Object original) {
-    array = copyOf(original);
+    private Share(Bulk bulk, Role role, int at, int size, @Nullable Payload name) {
+      super(role, size, () -> bulk.encode(at, size), name);
+      this.bulk = bulk;
+    }
+
+    Bulk bulk() {
+      return bulk;
+    }
+  }
+
+  final Object array;
+  private final List<Piece> pieces = new ArrayList<>();
+
+  /** {@code arrivedAs} lends its names, if it is split as this array would be. */
+  private Bulk(Object array, List<Piece> arrivedAs) {
+    this.array = array;
+    int bytes = (int) bytesOf(array);
+    int share = Piece.shareOf(bytes);
+    Piece.Role role = bytes > Piece.LOOSE_BYTES ? Piece.Role.ELEMENTS : Piece.Role.LITERAL;
+    boolean alike = true;
+    for (int at = 0, i = 0; at < bytes; at += share, i++) {
+      int size = Math.min(share, bytes - at);
+      alike &= i < arrivedAs.size() && arrivedAs.get(i).size == size;
+      boolean named = alike && arrivedAs.get(i) instanceof Shelf.Arrived;
+      pieces.add(new Share(this, role, at, size, named ? arrivedAs.get(i).name() : null));
+    }
+  }
+
+  static Bulk of(Object original) {
+    return new Bulk(copyOf(original), List.of());
+  }
+
+  /** The array whose elements are in those pieces. Throws {@link Malformed}. */
+  static Bulk in(List<Piece> pieces, Class<?> element, int length) {
+    int width = Tag.width(element);
+    Malformed.unless(
+        pieces.stream().mapToLong(it -> it.size).sum() == (long) length * width
+            && pieces.stream().allMatch(it -> it.size % width == 0),
+        "an array has other elements than it says");
+    return switch (pieces.getFirst()) {
+      case Share share -> share.bulk;
+      case Shelf.Arrived arrived -> arrived.bulk(pieces, element, length);
+      default -> decode(pieces, element, length, Piece::bytes);
+    };
+  }
+
+  static Bulk decode(
+      List<Piece> pieces, Class<?> element, int length, Function<Piece, ByteString> read) {
+    Object array = Array.newInstance(element, length);
+    int from = 0;
+    for (Piece piece : pieces) {
+      int count = piece.size / Tag.width(element);
+      Elements.read(read.apply(piece).asReadOnlyByteBuffer(), array, from, count);
+      from += count;
+    }
+    return new Bulk(array, pieces);
   }
 
   static long bytesOf(Object array) {
@@ -33,13 +94,18 @@ final class Bulk {
     return copy;
   }
 
-  /** The elements, encoded. */
-  ByteString bytes() {
-    if (bytes == null) {
-      ByteBuffer buffer = ByteBuffer.allocate((int) bytesOf(array));
-      Output.elements(array, buffer);
-      bytes = UnsafeByteOperations.unsafeWrap(buffer.array());
-    }
-    return bytes;
+  Class<?> element() {
+    return array.getClass().getComponentType();
+  }
+
+  List<Piece> pieces() {
+    return pieces;
+  }
+
+  private ByteString encode(int at, int size) {
+    ByteBuffer buffer = ByteBuffer.allocate(size);
+    int width = Tag.width(element());
+    Elements.write(array, at / width, size / width, buffer);
+    return UnsafeByteOperations.unsafeWrap(buffer.array());
   }
 }

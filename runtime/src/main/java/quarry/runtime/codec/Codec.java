@@ -112,7 +112,12 @@ public final class Codec {
 
   /** Throws {@link TaskFailure} if the value cannot travel or is too large. */
   public ByteString encode(@Nullable Object value, Style style) {
-    return new Baggage(this).pack(value, style).bytes();
+    return pack(value, style).rope().bytes();
+  }
+
+  /** The same, with its large parts still apart. */
+  public Parcel pack(@Nullable Object value, Style style) {
+    return new Baggage(this).pack(value, style);
   }
 
   /** Throws {@link Malformed}. */

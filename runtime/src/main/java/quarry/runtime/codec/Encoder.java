@@ -102,7 +102,10 @@ final class Encoder {
     } else if (style == Style.TASK && baggage.watch.covers(value)) {
       out.tag(Tag.WATCHED, 0);
     }
+    int from = out.size();
+    long wholeFrom = out.wholeSize();
     contents(value, declared);
+    out.ended(from, wholeFrom);
     written.add(value);
   }
 

@@ -8,17 +8,19 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quarry.model.Piece;
 import quarry.model.Values;
 
 /** Writes the scalar parts of the encoding into a growing, bounded buffer. */
 final class Output {
   private ByteBuffer buffer = ByteBuffer.allocate(64);
   private List<Parcel.Gap> gaps = List.of();
+  private List<Parcel.Span> spans = List.of();
   private long gapBytes;
 
   static void mustFit(long bytes) {
     if (bytes > Values.MAX_BYTES) {
-      throw TaskFailure.limit("a task or a value takes more than 16 MiB");
+      throw TaskFailure.limit("a task or a value takes more than 256 MiB");
     }
   }
 
@@ -53,6 +55,21 @@ final class Output {
     return buffer.position();
   }
 
+  /** The size of the whole encoding so far. */
+  long wholeSize() {
+    return size() + gapBytes;
+  }
+
+  /** A value has ended that began at those two sizes. */
+  void ended(int from, long wholeFrom) {
+    if (wholeSize() - wholeFrom > Piece.LOOSE_BYTES) {
+      if (spans.isEmpty()) {
+        spans = new ArrayList<>();
+      }
+      spans.add(new Parcel.Span(from, size()));
+    }
+  }
+
   void text(String text) {
     ByteBuffer out = room(text.length() > Values.MAX_BYTES ? text.length() : textBytes(text));
     for (int i = 0; i < text.length(); i++) {
@@ -84,47 +101,20 @@ final class Output {
         .put((byte) Tag.PRIMITIVES.indexOf(array.getClass().getComponentType()))
         .putInt(Array.getLength(array));
     if (bulks == null || bytes < Bulk.MIN_BYTES) {
-      elements(array, room(bytes));
+      Elements.write(array, 0, Array.getLength(array), room(bytes));
       return;
     }
     gapBytes += bytes;
-    mustFit(size() + gapBytes);
+    mustFit(wholeSize());
     if (gaps.isEmpty()) {
       gaps = new ArrayList<>();
     }
-    gaps.add(new Parcel.Gap(size(), bulks.bulkOf(array)));
-  }
-
-  static void elements(Object array, ByteBuffer out) {
-    int end = out.position() + (int) Bulk.bytesOf(array);
-    switch (array) {
-      case byte[] values -> out.put(values);
-      case short[] values -> out.asShortBuffer().put(values);
-      case char[] values -> out.asCharBuffer().put(values);
-      case int[] values -> out.asIntBuffer().put(values);
-      case long[] values -> out.asLongBuffer().put(values);
-      case float[] values -> {
-        for (float value : values) {
-          out.putInt(Float.floatToIntBits(value));
-        }
-      }
-      case double[] values -> {
-        for (double value : values) {
-          out.putLong(Double.doubleToLongBits(value));
-        }
-      }
-      default -> {
-        for (boolean value : (boolean[]) array) {
-          out.put((byte) (value ? 1 : 0));
-        }
-      }
-    }
-    out.position(end);
+    gaps.add(new Parcel.Gap(size(), bulks.bulkOf(array).pieces()));
   }
 
   Parcel toParcel(@Nullable Class<?> type) {
-    mustFit(size() + gapBytes);
+    mustFit(wholeSize());
     ByteString frame = UnsafeByteOperations.unsafeWrap(buffer.array(), 0, size());
-    return new Parcel(frame, gaps, (int) (size() + gapBytes), type);
+    return new Parcel(new Parcel.Frame(frame, gaps), spans, (int) wholeSize(), type);
   }
 }

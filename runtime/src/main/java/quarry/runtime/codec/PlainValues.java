@@ -2,6 +2,7 @@ package quarry.runtime.codec;
 
 import com.google.protobuf.ByteString;
 import java.lang.reflect.Array;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,7 +33,8 @@ public final class PlainValues extends Reader {
 
   /**
    * Null, a boolean, a number, a string, a list, or a map with string keys. A record becomes a map,
-   * an enum its name, and an optional its contents or null. Throws {@link Malformed}.
+   * an enum its name, and an optional its contents or null. Its payloads must have been {@linkplain
+   * quarry.model.Named#readInto read in}. Throws {@link Malformed}.
    */
   public static @Nullable Object decode(ByteString value) {
     return decode(value, Integer.MAX_VALUE);
@@ -137,17 +139,18 @@ public final class PlainValues extends Reader {
 
   @Override
   Object primitives(Object array) {
-    int length = Array.getLength(array);
-    List<Object> elements = new ArrayList<>(length);
-    for (int i = 0; i < length; i++) {
-      elements.add(
-          switch (array) {
-            case char[] chars -> character(chars[i]);
-            case byte[] bytes -> Byte.valueOf(bytes[i]);
-            default -> Array.get(array, i);
-          });
-    }
-    return elements;
+    // Boxed only as they are read, since there may be hundreds of millions.
+    return new AbstractList<>() {
+      @Override
+      public Object get(int index) {
+        return array instanceof char[] chars ? character(chars[index]) : Array.get(array, index);
+      }
+
+      @Override
+      public int size() {
+        return Array.getLength(array);
+      }
+    };
   }
 
   @Override

@@ -16,7 +16,7 @@ import quarry.model.Malformed;
  * text, and allocates in proportion to its input. A subclass says which objects to build.
  */
 abstract class Reader {
-  private static final String NOT_CANONICAL = "a value is not in its canonical form";
+  static final String NOT_CANONICAL = "a value is not in its canonical form";
 
   static final String NO_SUCH_OBJECT = "a value refers to an object that it does not hold";
 
@@ -31,9 +31,9 @@ abstract class Reader {
   private int gapsPassed;
 
   Reader(Parcel parcel, int depth) {
-    in = ByteBuffer.wrap(parcel.frame.toByteArray());
-    gaps = parcel.gaps;
-    elementsLeft = parcel.frame.size();
+    in = ByteBuffer.wrap(parcel.frame().bytes().toByteArray());
+    gaps = parcel.frame().gaps();
+    elementsLeft = in.remaining();
     this.depth = depth;
   }
 
@@ -90,7 +90,7 @@ abstract class Reader {
   final @Nullable Object readWhole() {
     try {
       Object value = read();
-      Malformed.unless(!in.hasRemaining(), "bytes follow a value");
+      Malformed.unless(!in.hasRemaining() && gapsPassed == gaps.size(), "bytes follow a value");
       return value;
     } catch (BufferUnderflowException e) {
       throw new Malformed("a value is cut short");
@@ -247,46 +247,21 @@ abstract class Reader {
     Class<?> element = Tag.PRIMITIVES.get(kind);
     int length = in.getInt();
     if (gapsPassed < gaps.size() && gaps.get(gapsPassed).at() == in.position()) {
-      return bulk(gaps.get(gapsPassed++).bulk());
+      return bulk(Bulk.in(gaps.get(gapsPassed++).pieces(), element, length));
     }
     count(length, Tag.width(element));
-    int end = in.position() + length * Tag.width(element);
     Object array = Array.newInstance(element, length);
-    switch (array) {
-      case byte[] values -> in.get(values);
-      case short[] values -> in.asShortBuffer().get(values);
-      case char[] values -> in.asCharBuffer().get(values);
-      case int[] values -> in.asIntBuffer().get(values);
-      case long[] values -> in.asLongBuffer().get(values);
-      case float[] values -> {
-        for (int i = 0; i < length; i++) {
-          values[i] = canonicalFloat(in.getInt());
-        }
-      }
-      case double[] values -> {
-        for (int i = 0; i < length; i++) {
-          values[i] = canonicalDouble(in.getLong());
-        }
-      }
-      default -> {
-        for (int i = 0; i < length; i++) {
-          byte bit = in.get();
-          Malformed.unless(bit == 0 || bit == 1, NOT_CANONICAL);
-          ((boolean[]) array)[i] = bit == 1;
-        }
-      }
-    }
-    in.position(end);
+    Elements.read(in, array, 0, length);
     return array;
   }
 
-  private static float canonicalFloat(int bits) {
+  static float canonicalFloat(int bits) {
     float value = Float.intBitsToFloat(bits);
     Malformed.unless(Float.floatToIntBits(value) == bits, NOT_CANONICAL);
     return value;
   }
 
-  private static double canonicalDouble(long bits) {
+  static double canonicalDouble(long bits) {
     double value = Double.longBitsToDouble(bits);
     Malformed.unless(Double.doubleToLongBits(value) == bits, NOT_CANONICAL);
     return value;

@@ -2,6 +2,7 @@ package quarry.runtime.engine;
 
 import com.google.protobuf.ByteString;
 import quarry.api.CheckedTask;
+import quarry.model.Rope;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Parcel;
 import quarry.runtime.codec.Style;
@@ -30,28 +31,36 @@ record Body(byte kind, Parcel parcel) {
   /** Stands for a task that could not be made, and holds the failure. */
   static final byte UNMADE = 9;
 
-  static Body parse(ByteString bytes) {
-    return bytes.isEmpty()
-        ? new Body((byte) 0, Parcel.of(bytes))
-        : new Body(bytes.byteAt(0), Parcel.of(bytes.substring(1)));
+  /** The continuation of a vertex that {@linkplain quarry.wire.Vertex#getPacks packs}. */
+  static final byte PACK = 10;
+
+  static final Rope PACKING = Rope.of(ByteString.copyFrom(new byte[] {PACK}));
+
+  static Body parse(Rope rope) {
+    return rope.head().isEmpty()
+        ? new Body((byte) 0, Parcel.of(rope))
+        : new Body(rope.head().byteAt(0), Parcel.of(rope.from(1)));
   }
 
-  /** The bytes of a body, a range, or an object that is held for the use {@code kind}. */
-  static ByteString bytes(Object call, byte kind, Codec codec) {
+  /** A body, a range, or an object that is held for the use {@code kind}. */
+  static Rope rope(Object call, byte kind, Codec codec) {
     if (call instanceof Range range) {
       return range.encode(codec);
     }
     return call instanceof Body body
-        ? body.bytes()
-        : new Body(kind, Parcel.of(codec.encode(call, Style.TASK))).bytes();
+        ? body.rope()
+        : new Body(kind, codec.pack(call, Style.TASK)).rope();
   }
 
   static boolean isChecked(Object call) {
     return call instanceof Body body && body.kind == CHECKED;
   }
 
-  ByteString bytes() {
-    return ByteString.copyFrom(new byte[] {kind}).concat(parcel.bytes());
+  Rope rope() {
+    return new Rope.Builder()
+        .add(ByteString.copyFrom(new byte[] {kind}))
+        .add(parcel.rope())
+        .build();
   }
 
   int size() {

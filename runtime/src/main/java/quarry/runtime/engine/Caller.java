@@ -9,6 +9,9 @@ import quarry.api.Measured;
 import quarry.api.Task;
 import quarry.api.Witnessed;
 import quarry.model.Malformed;
+import quarry.model.Packing;
+import quarry.model.Rope;
+import quarry.model.Values;
 import quarry.runtime.codec.Baggage;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Conformance;
@@ -50,6 +53,11 @@ final class Caller {
   double workDone;
   boolean vouched;
 
+  /** The job's code that is running, once it is unpacked, and how many calls came before it. */
+  @Nullable Object running;
+
+  long number;
+
   /** What the latest failed call threw. */
   @Nullable Throwable thrown;
 
@@ -70,18 +78,21 @@ final class Caller {
       meter.markFirstTask();
     }
     Object owner = null;
+    running = null;
+    number++;
     ranJobTask = false;
     workDone = 0;
     try {
-      if (depth < 0 || depth > Limits.MAX_TASK_DEPTH) {
+      if (use != Body.PACK && (depth < 0 || depth > Limits.MAX_TASK_DEPTH)) {
         throw TaskFailure.limit("tasks are nested more than 100,000 deep");
       }
       Object result;
       if (call instanceof Range || use == Body.CHECKED || use > Body.CHECK) {
-        result = expand(call, use, depth + 1);
+        result = expand(call, use, depth + 1, input);
       } else {
         Malformed.unless(use > 0, "a task has an unknown kind");
         Object code = baggage.begin(call instanceof Body body ? body.parcel() : call, waits(use));
+        running = code;
         owner = use == Body.RESUME || use == Body.RESUME_TWO ? null : code;
         ranJobTask = use != Body.CHECK;
         result = ranJobTask ? run(code, use, depth, input, owner) : check(code, input);
@@ -136,25 +147,27 @@ final class Caller {
   }
 
   /**
-   * The runtime's own tasks: ranges, tasks that could not be made, and a checked task that is a
-   * job's root.
+   * The runtime's own tasks: ranges, tasks that could not be made, packing, and a checked task that
+   * is a job's root.
    */
-  private Object expand(Object call, byte use, int childDepth) {
-    planner.bytes = 0;
-    planner.encodedBytes = 0;
+  private Object expand(Object call, byte use, int childDepth, @Nullable Object input) {
+    planner.start(childDepth);
+    if (use == Body.PACK) {
+      return Parcel.of(Values.packed(Held.rope(input, codec)));
+    }
     if (use == Body.CHECKED) {
       return new Node(Vertex.Kind.SPAWN, new Object[] {call}, childDepth);
     }
     if (use == Body.UNMADE) {
       Held.Failed failed = Making.failureIn((Body) call);
-      planner.bytes = failed.outcome.getSerializedSize();
+      planner.bytes = failed.size();
       return failed;
     }
     Malformed.unless(use <= Body.INDEXED_RANGE, "a task has an unknown kind");
     Range range = call instanceof Body body ? Range.decode(body) : (Range) call;
     if (!range.isWide() && range instanceof Range.Indexed indexed) {
       Malformed.unless(indexed.maker.kind() == Body.RUN, "a range makes no tasks");
-      return planner.plan(indexed, childDepth);
+      return planner.plan(indexed);
     }
     Node node =
         range.isWide()
@@ -174,7 +187,7 @@ final class Caller {
     // The check sees what is passed on, and cannot change that.
     ByteString value = codec.encode(claim.value(), Style.CONTENTS);
     planner.bytes = value.size();
-    planner.encodedBytes = Held.bytes(input, codec).size();
+    planner.encodedBytes = Held.rope(input, codec).size();
     try {
       Object contents = codec.decode(value, Style.CONTENTS);
       boolean accepted =
@@ -186,7 +199,7 @@ final class Caller {
     } catch (Throwable rejected) {
       Failures.rethrowIfLocal(rejected);
     }
-    return Parcel.of(value);
+    return Parcel.of(Packing.of(Rope.of(value)));
   }
 
   private Held.Failed fail(
@@ -204,15 +217,14 @@ final class Caller {
     }
     Failures.rethrowIfLocal(cause);
     thrown = cause;
-    quarry.wire.Task task =
-        quarry.wire.Task.newBuilder()
-            .setBody(Body.bytes(call, use, codec))
-            .setDepth(depth)
-            .setInput(waits(use) ? Held.bytes(input, codec) : ByteString.EMPTY)
-            .build();
-    Held.Failed failed = Failures.of(cause, owner, task);
+    Held.Failed failed =
+        Failures.carrying(
+            Failures.of(cause, owner),
+            Body.rope(call, use, codec),
+            depth,
+            waits(use) ? Held.rope(input, codec) : Rope.EMPTY);
     workDone = 0;
-    bytes = failed.outcome.getSerializedSize();
+    bytes = failed.size();
     fuel = usedFuel() + FUEL_PER_FAILURE;
     return failed;
   }

@@ -1,9 +1,13 @@
 package quarry.runtime.engine;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Join;
 import quarry.model.Malformed;
+import quarry.model.Piece;
+import quarry.model.Rope;
 import quarry.runtime.codec.Names;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.sandbox.JobCode;
@@ -11,13 +15,12 @@ import quarry.runtime.sandbox.StepStopped;
 import quarry.wire.Failure;
 import quarry.wire.Graph;
 import quarry.wire.Outcome;
-import quarry.wire.Task;
 import quarry.wire.Vertex;
 
 /** Words a task's failure so that every honest peer signs the same bytes. */
 final class Failures {
   private static final int MAX_MESSAGE_CHARS = 2000;
-  private static final int MAX_CARRIED_TASK_BYTES = 256 << 10;
+  private static final int MAX_CARRIED_TASK_BYTES = 16 << 20;
 
   private Failures() {}
 
@@ -29,23 +32,30 @@ final class Failures {
     }
   }
 
-  static Held.Failed of(Throwable thrown, @Nullable Object owner, @Nullable Task task) {
+  static Failure.Builder of(Throwable thrown, @Nullable Object owner) {
     Failure.Builder failure = Failure.newBuilder().setKind(kind(thrown));
     failure.setMessage(Names.clip(message(thrown), MAX_MESSAGE_CHARS));
-    if (owner != null) {
-      failure.addPath(Names.of(owner));
+    return owner == null ? failure : failure.addPath(Names.of(owner));
+  }
+
+  /** The failure with the task that shows it again, unless that is too large. */
+  static Held.Failed carrying(Failure.Builder failure, Rope body, int depth, Rope input) {
+    Outcome.Builder outcome = Outcome.newBuilder();
+    List<Piece> pieces = new ArrayList<>();
+    if (body.size() > 0 && (long) body.size() + input.size() <= MAX_CARRIED_TASK_BYTES) {
+      failure.setTask(Cargo.name(body, depth, input));
+      outcome.addAllPayloads(failure.getTask().getPayloadsList());
+      pieces.addAll(body.stored());
+      pieces.addAll(input.stored());
     }
-    if (task != null && task.getSerializedSize() <= MAX_CARRIED_TASK_BYTES) {
-      failure.setTask(task);
-    }
-    return new Held.Failed(Outcome.newBuilder().setFailure(failure).build());
+    return new Held.Failed(outcome.setFailure(failure).build(), pieces);
   }
 
   /** The failure once it has passed through {@code owner}. Join says how long a path may grow. */
   static Held.Failed through(Object owner, Held.Failed failed) {
     Vertex.Builder vertex = Vertex.newBuilder().setOutcome(failed.outcome).addPath(Names.of(owner));
     Join join = new Join(Graph.newBuilder().addVertices(vertex).build(), (index, task) -> {});
-    return new Held.Failed(Objects.requireNonNull(join.result()));
+    return new Held.Failed(Objects.requireNonNull(join.result()), failed.pieces);
   }
 
   private static String kind(Throwable thrown) {

@@ -3,23 +3,21 @@ package quarry.runtime.engine;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Names;
 import quarry.wire.Graph;
-import quarry.wire.Task;
 import quarry.wire.Vertex;
 
 /** Writes what is left of a stack of nodes as a graph. It runs no job code. */
 final class Frontier {
   private static final int NONE = -1;
 
-  private final Codec codec;
+  private final Cargo cargo;
   private final List<Vertex.Builder> vertices = new ArrayList<>();
   private final Node top;
   private int nextCall = NONE;
 
-  Frontier(Node top, Codec codec) {
-    this.codec = codec;
+  Frontier(Node top, Cargo cargo) {
+    this.cargo = cargo;
     this.top = top;
     int inner = NONE;
     for (Node node = top; node != null; node = node.parent) {
@@ -59,6 +57,11 @@ final class Frontier {
         gate.addInputs(input(node, i, active));
       }
       node.vertex = append(gate);
+      if (node.packs()) {
+        Vertex.Builder packing = Vertex.newBuilder().setKind(Vertex.Kind.THEN).setPacks(true);
+        node.vertex =
+            append(packing.addInputs(node.vertex).setTask(cargo.task(Body.PACKING, node.depth)));
+      }
     } else if (node.next == 1 && active != NONE) {
       node.vertex = active;
     } else {
@@ -93,14 +96,12 @@ final class Frontier {
     Vertex.Builder vertex =
         Vertex.newBuilder()
             .setKind(kind)
-            .setTask(
-                Task.newBuilder().setBody(Body.bytes(call, node.use, codec)).setDepth(node.depth));
+            .setTask(cargo.task(Body.rope(call, node.use, cargo.codec), node.depth));
     return append(input == NONE ? vertex : vertex.addInputs(input));
   }
 
   private int done(@Nullable Object held) {
-    return append(
-        Vertex.newBuilder().setKind(Vertex.Kind.DONE).setOutcome(Held.outcome(held, codec)));
+    return append(Vertex.newBuilder().setKind(Vertex.Kind.DONE).setOutcome(cargo.outcome(held)));
   }
 
   private int append(Vertex.Builder vertex) {

@@ -1,9 +1,11 @@
 package quarry.runtime.engine;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quarry.model.Piece;
+import quarry.model.Rope;
 import quarry.model.Values;
 import quarry.runtime.codec.Baggage;
 import quarry.runtime.codec.Codec;
@@ -21,16 +23,40 @@ abstract sealed class Held {
   static final class Joined extends Held {
     final @Nullable Object[] parts;
 
-    Joined(@Nullable Object[] parts) {
+    /** The lists that it was put together from, if any. Its payloads follow from theirs. */
+    private final @Nullable Object @Nullable [] ranges;
+
+    private final boolean packs;
+
+    Joined(@Nullable Object[] parts, @Nullable Object @Nullable [] ranges, boolean packs) {
       this.parts = parts;
+      this.ranges = ranges;
+      this.packs = packs;
+    }
+
+    /** What {@link quarry.model.Join} would have made of the same values. */
+    private Rope rope(Codec codec) {
+      List<Rope> ropes =
+          Arrays.stream(ranges == null ? parts : ranges).map(it -> Held.rope(it, codec)).toList();
+      Rope list = ranges == null ? Values.listOf(ropes) : Values.concatOf(ropes);
+      return packs ? Values.packed(list) : list;
     }
   }
 
   static final class Failed extends Held {
     final Outcome outcome;
 
-    Failed(Outcome outcome) {
+    /** The large parts of the task that it carries. */
+    final List<Piece> pieces;
+
+    Failed(Outcome outcome, List<Piece> pieces) {
       this.outcome = outcome;
+      this.pieces = pieces;
+    }
+
+    /** What it takes in memory. */
+    long size() {
+      return outcome.getSerializedSize() + pieces.stream().mapToLong(it -> it.size).sum();
     }
   }
 
@@ -46,20 +72,10 @@ abstract sealed class Held {
     return baggage.value(held, 0);
   }
 
-  static ByteString bytes(@Nullable Object held, Codec codec) {
+  static Rope rope(@Nullable Object held, Codec codec) {
     if (held instanceof Joined joined) {
-      List<ByteString> parts = new ArrayList<>(joined.parts.length);
-      for (Object part : joined.parts) {
-        parts.add(bytes(part, codec));
-      }
-      return Values.list(parts);
+      return joined.rope(codec);
     }
-    return held instanceof Parcel parcel ? parcel.bytes() : codec.encode(held, Style.VALUE);
-  }
-
-  static Outcome outcome(@Nullable Object held, Codec codec) {
-    return held instanceof Failed failed
-        ? failed.outcome
-        : Outcome.newBuilder().setValue(bytes(held, codec)).build();
+    return (held instanceof Parcel parcel ? parcel : codec.pack(held, Style.VALUE)).rope();
   }
 }

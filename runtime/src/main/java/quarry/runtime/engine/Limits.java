@@ -1,5 +1,6 @@
 package quarry.runtime.engine;
 
+import quarry.model.Values;
 import quarry.runtime.sandbox.Meter;
 
 /**
@@ -18,8 +19,11 @@ public record Limits(long stepCalls, long taskFuel) {
   /** Spawns, forwards, continuations and each level of a wide join's ranges add one. */
   static final int MAX_TASK_DEPTH = 100_000;
 
-  /** All that one run spawns, captures and returns. */
-  static final int MAX_SPAWNED_BYTES = 17 << 20;
+  /** All that one run spawns, captures and returns. An array that tasks share counts once. */
+  static final int MAX_SPAWNED_BYTES = Values.MAX_JOIN_BYTES;
+
+  /** The same in a graph, where large parts are only named and a wide join is a few ranges. */
+  static final int MAX_GRAPH_BYTES = 17 << 20;
 
   /** Slots, formulas and waiting tasks in what one run returns. */
   static final int MAX_FORMULA_NODES = 100_000;
@@ -31,4 +35,7 @@ public record Limits(long stepCalls, long taskFuel) {
   static final int FRONTIER_BYTES = 256 << 10;
 
   static final int FRONTIER_FRAMES = 512;
+
+  /** Data counts this much less in a frontier than in memory, so a step holds 64 MiB of it. */
+  static final int DATA_PER_FRONTIER_BYTE = 256;
 }

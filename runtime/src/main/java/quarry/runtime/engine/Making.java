@@ -1,20 +1,21 @@
 package quarry.runtime.engine;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Cuts;
 import quarry.model.Malformed;
+import quarry.model.Rope;
 import quarry.runtime.codec.Names;
 import quarry.runtime.codec.Parcel;
 import quarry.runtime.codec.Style;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.sandbox.Meter;
 import quarry.wire.Failure;
-import quarry.wire.Outcome;
-import quarry.wire.Task;
 import quarry.wire.Vertex;
 
 /**
@@ -39,6 +40,7 @@ final class Making {
   private final Planner planner;
   private final int from;
   private final long bytesBefore;
+  private final long graphBytesBefore;
   private final List<Object> tasks = new ArrayList<>();
 
   /** The maker before its first call. Null if it cannot travel. */
@@ -60,6 +62,7 @@ final class Making {
     this.from = from;
     this.planner = planner;
     bytesBefore = planner.bytes;
+    graphBytesBefore = planner.graphBytes;
   }
 
   /** The gate for a join that a run returned. */
@@ -99,11 +102,14 @@ final class Making {
         : making.inBatches(range.maker, range.to);
   }
 
+  /** Such a body holds the size of the failure, the failure, and the range that shows it again. */
   static Held.Failed failureIn(Body unmade) {
+    Rope rope = unmade.parcel().rope();
     try {
-      Failure failure = Failure.parseFrom(unmade.parcel().bytes());
-      return new Held.Failed(Outcome.newBuilder().setFailure(failure).build());
-    } catch (InvalidProtocolBufferException e) {
+      CodedInputStream in = rope.head().newCodedInput();
+      Failure.Builder failure = Failure.parseFrom(in.readBytes()).toBuilder().clearTask();
+      return Failures.carrying(failure, rope.from(in.getTotalBytesRead()), 0, Rope.EMPTY);
+    } catch (IOException e) {
       throw new Malformed("a task that could not be made holds no failure");
     }
   }
@@ -122,7 +128,7 @@ final class Making {
 
   private boolean hasChanged() {
     Body now = packIfItCanTravel(maker, planner);
-    return now == null || packed == null || !now.bytes().equals(packed.bytes());
+    return now == null || packed == null || !now.rope().isSameAs(packed.rope());
   }
 
   /** Only an {@code any} can still be decided by a task to the right of a failure. */
@@ -142,6 +148,7 @@ final class Making {
   /** Drops what was made, for ranges that each make as many. */
   private Node inBatches(Body body, int to) {
     planner.bytes = bytesBefore;
+    planner.graphBytes = graphBytesBefore;
     return planner.gate(new Range.Indexed(gate, body, from, to, tasks.size()));
   }
 
@@ -166,14 +173,13 @@ final class Making {
 
   /** The exception is that one task's failure, which the gate may not need. */
   private Body unmade(Throwable thrown, int index) {
-    Task again = null;
+    ByteString failure = Failures.of(thrown, null).build().toByteString();
+    Rope.Builder body = new Rope.Builder().add(Range.varints(failure.size())).add(failure);
     if (packed != null && !failed) {
-      Range range = new Range.Indexed(gate, packed, index, index + 1, 1);
-      again = Task.newBuilder().setBody(range.encode(planner.codec)).build();
+      body.add(new Range.Indexed(gate, packed, index, index + 1, 1).encode(planner.codec));
     }
     failed = true;
-    Failure failure = Failures.of(thrown, null, again).outcome.getFailure();
-    planner.add(failure.getSerializedSize());
-    return new Body(Body.UNMADE, Parcel.of(failure.toByteString()));
+    planner.add(failure.size());
+    return new Body(Body.UNMADE, Parcel.of(body.build()));
   }
 }

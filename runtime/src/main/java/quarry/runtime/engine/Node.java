@@ -49,6 +49,9 @@ final class Node {
   /** More than one node waits for this one. */
   boolean shared;
 
+  /** A continuation waits for this one. */
+  boolean awaited;
+
   @Nullable Node parent;
   long frontierBytesBelow;
 
@@ -85,8 +88,16 @@ final class Node {
       return new Node(kind, inputs, depth);
     }
     return kind == Vertex.Kind.ALL
-        ? done(new Held.Joined(NONE), LIST_HEADER_BYTES)
+        ? done(new Held.Joined(NONE, null, false), LIST_HEADER_BYTES)
         : done(nothingFound(kind), 1);
+  }
+
+  /**
+   * Whether its list is moved into payloads if it is large. One that only goes to a continuation is
+   * not, since that would put a step before it, and the list's parts are small or packed already.
+   */
+  boolean packs() {
+    return (kind == Vertex.Kind.ALL || kind == Vertex.Kind.CONCAT) && (shared || !awaited);
   }
 
   /** How many inputs after the next could be under way beside it, counting only the nearest. */
@@ -116,7 +127,7 @@ final class Node {
     results[next++] = held;
     bytes += size;
     // A join that is too large is left open, so that Join gives its failure.
-    return next == inputs.length && bytes <= Values.MAX_BYTES && allPassed(codec);
+    return next == inputs.length && bytes <= Values.MAX_JOIN_BYTES && allPassed(codec);
   }
 
   private boolean decides(@Nullable Object held, boolean failed) {
@@ -134,22 +145,23 @@ final class Node {
     if (kind == Vertex.Kind.ALL) {
       for (int i = 0; i < results.length; i++) {
         if (results[i] instanceof Held.Joined nested) {
-          results[i] = Parcel.of(Held.bytes(nested, codec));
+          results[i] = Parcel.of(Held.rope(nested, codec));
         }
       }
-      return resolve(new Held.Joined(results), LIST_HEADER_BYTES + bytes);
+      return resolve(new Held.Joined(results, null, packs()), LIST_HEADER_BYTES + bytes);
     }
     List<@Nullable Object> parts = new ArrayList<>();
     for (Object result : results) {
       if (result instanceof Held.Failed failed) {
-        return resolve(failed, failed.outcome.getSerializedSize());
+        return resolve(failed, failed.size());
       } else if (result instanceof Held.Joined range) {
         parts.addAll(Arrays.asList(range.parts));
       }
     }
     return kind == Vertex.Kind.CONCAT
         ? resolve(
-            new Held.Joined(parts.toArray()), bytes - LIST_HEADER_BYTES * (results.length - 1L))
+            new Held.Joined(parts.toArray(), results, packs()),
+            bytes - LIST_HEADER_BYTES * (results.length - 1L))
         : resolve(nothingFound(kind), 1);
   }
 

@@ -1,11 +1,13 @@
 package quarry.runtime.engine;
 
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 import quarry.api.CheckedTask;
 import quarry.api.Form;
 import quarry.api.Slot;
 import quarry.api.Step;
+import quarry.model.Piece;
 import quarry.runtime.codec.Baggage;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Parcel;
@@ -37,7 +39,10 @@ final class Planner {
   /** The encoded size of all that the last run returned. */
   long bytes;
 
-  /** How much of that was really encoded. */
+  /** About what that takes in a graph. */
+  long graphBytes;
+
+  /** How much of it was really encoded. */
   long encodedBytes;
 
   Planner(Codec codec, Baggage baggage) {
@@ -45,17 +50,22 @@ final class Planner {
     this.codec = codec;
   }
 
+  void start(int childDepth) {
+    bytes = 0;
+    graphBytes = 0;
+    encodedBytes = 0;
+    depth = childDepth;
+  }
+
   /** A node, or else a held value whose size is {@link #bytes}. */
   @Nullable Object plan(@Nullable Object step, int childDepth) {
-    bytes = 0;
-    encodedBytes = 0;
+    start(childDepth);
     if (step instanceof Form.Done<?> done) {
       return holdValue(done.value);
     }
     seen = null;
     nodes = 0;
     reuses = 0;
-    depth = childDepth;
     Node root = node(step);
     if (root.resolved) {
       bytes = root.bytes;
@@ -64,25 +74,37 @@ final class Planner {
     if (seen != null && reuses >= WOVEN_REUSES) {
       seen.values().forEach(node -> node.woven = true);
     }
-    root.spawnedBytes = bytes;
+    if (graphBytes > Limits.MAX_GRAPH_BYTES) {
+      throw TaskFailure.limit(
+          "the slots, formulas and waiting tasks of one step take more than 16 MiB together: let"
+              + " each of several tasks make a part of them");
+    }
+    root.spawnedBytes = frontierBytes();
     return root;
   }
 
   /** The gate over the tasks of an indexed range that is not wide. */
-  Node plan(Range.Indexed range, int childDepth) {
-    bytes = 0;
-    encodedBytes = 0;
-    depth = childDepth;
+  Node plan(Range.Indexed range) {
     Node node = Making.ofRange(range, baggage.begin(range.maker.parcel(), false), this);
-    node.spawnedBytes = bytes;
+    endJoin(0);
+    node.spawnedBytes = frontierBytes();
     return node;
+  }
+
+  private long frontierBytes() {
+    return graphBytes + bytes / Limits.DATA_PER_FRONTIER_BYTE;
+  }
+
+  /** However many tasks a join has, a graph holds only a few of them or of their ranges. */
+  private void endJoin(long graphBytesBefore) {
+    graphBytes = Math.min(graphBytes, graphBytesBefore + Limits.FAN_OUT * Piece.LOOSE_BYTES);
   }
 
   /** The gate over tasks that are held. */
   Node gate(Vertex.Kind kind, Object[] tasks) {
     return tasks.length <= Limits.FAN_OUT
         ? Node.gate(kind, tasks, depth)
-        : new Range.Listed(kind, tasks, 0, tasks.length, 0).split(depth);
+        : new Range.Listed(kind, tasks, 0, tasks.length).split(depth);
   }
 
   /** The gate over tasks that are yet to be made. */
@@ -128,12 +150,16 @@ final class Planner {
       baggage.enterWaiter(then.continuation);
       Node input = node(then.input);
       baggage.leaveWaiter();
+      input.awaited = true;
       Object[] inputs = {input, hold(then.continuation, use)};
       Node node = new Node(Vertex.Kind.THEN, inputs, depth);
       node.use = use;
       return node;
     } else if (step instanceof Form.Fork<?> fork) {
-      return gate(kind(fork.gate), holdTasks(fork.tasks));
+      long before = graphBytes;
+      Object[] tasks = holdTasks(fork.tasks);
+      endJoin(before);
+      return gate(kind(fork.gate), tasks);
     } else if (step instanceof Form.Spawn<?> spawn) {
       return new Node(Vertex.Kind.SPAWN, new Object[] {holdTask(spawn.task)}, depth);
     }
@@ -154,7 +180,7 @@ final class Planner {
       for (int i = 0; i < inputs.length; i++) {
         inputs[i] = node(formula.steps[i]);
       }
-      return Node.gate(kind(formula.gate), inputs, depth);
+      return formula(kind(formula.gate), inputs);
     } else if (step instanceof Slot<?> slot) {
       Step<?> source = Form.source(slot);
       if (source == null || Form.isFilledTwice(slot)) {
@@ -166,13 +192,30 @@ final class Planner {
     throw TaskFailure.mistake("a step is null: return Step.done(value), or spawn tasks");
   }
 
+  /** A wide list is made of short ones, so that each can be packed. */
+  private Node formula(Vertex.Kind kind, Object[] inputs) {
+    if (inputs.length <= Limits.FAN_OUT || kind == Vertex.Kind.ANY || kind == Vertex.Kind.FIRST) {
+      return Node.gate(kind, inputs, depth);
+    }
+    Object[] parts = new Object[Math.ceilDiv(inputs.length, Limits.FAN_OUT)];
+    for (int i = 0; i < parts.length; i++) {
+      int from = i * Limits.FAN_OUT;
+      int to = Math.min(inputs.length, from + Limits.FAN_OUT);
+      parts[i] = new Node(kind, Arrays.copyOfRange(inputs, from, to), depth);
+    }
+    return formula(Vertex.Kind.CONCAT, parts);
+  }
+
   private Node indexed(Form.Indexed<?> step) {
     if (step.count < 0) {
       throw TaskFailure.mistake("a join cannot have " + step.count + " tasks");
     } else if (step.count == 0) {
       return Node.gate(kind(step.gate), new Object[0], depth);
     }
-    return Making.ofJoin(kind(step.gate), step.maker, step.count, this);
+    long before = graphBytes;
+    Node node = Making.ofJoin(kind(step.gate), step.maker, step.count, this);
+    endJoin(before);
+    return node;
   }
 
   private static Vertex.Kind kind(Form.Gate gate) {
@@ -193,7 +236,7 @@ final class Planner {
     if (task instanceof CheckedTask) {
       Body body = encode(task, Body.CHECKED);
       // Both its solver and its check carry it.
-      add(2L * body.size() + 2 * VERTEX_BYTES);
+      add(body.size() - baggage.repeatedBytes(), 2L * (body.parcel().namedSize() + VERTEX_BYTES));
       return body;
     }
     return hold(task, Body.RUN);
@@ -212,13 +255,13 @@ final class Planner {
       return code;
     }
     Body body = encode(code, use);
-    add(1 + body.size());
+    add(1 + body.size() - baggage.repeatedBytes(), 2 + body.parcel().namedSize());
     return body;
   }
 
   Body encode(@Nullable Object code, byte use) {
     Body body = new Body(use, baggage.pack(code, Style.TASK));
-    encodedBytes += VERTEX_BYTES + body.size();
+    encodedBytes += VERTEX_BYTES + body.size() - baggage.repeatedBytes();
     return body;
   }
 
@@ -230,15 +273,20 @@ final class Planner {
     }
     Parcel packed = baggage.pack(value, Style.VALUE);
     encodedBytes += VERTEX_BYTES + packed.size();
-    add(packed.size());
+    add(packed.size(), packed.namedSize());
     return packed;
   }
 
   void add(long more) {
+    add(more, more);
+  }
+
+  private void add(long more, long moreInGraph) {
     bytes += more;
+    graphBytes += moreInGraph;
     if (bytes > Limits.MAX_SPAWNED_BYTES) {
       throw TaskFailure.limit(
-          "the tasks that one step spawns take more than 16 MiB together: ship large data as an"
+          "the tasks that one step spawns take more than 512 MiB together: ship large data as an"
               + " input, and write a very wide join as Step.all(count, i -> task)");
     }
   }

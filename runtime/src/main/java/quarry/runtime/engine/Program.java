@@ -48,10 +48,10 @@ public record Program(JobCode code, Codec codec, SortedMap<String, byte[]> input
     return withInputs(action);
   }
 
-  /** The job's first task. Call it within {@link #setUp}. */
+  /** The job's first task, which names no payloads. Call it within {@link #setUp}. */
   public Task root(Object task) {
     ByteString body =
-        Body.bytes(task, task instanceof CheckedTask ? Body.CHECKED : Body.RUN, codec);
+        Body.rope(task, task instanceof CheckedTask ? Body.CHECKED : Body.RUN, codec).bytes();
     Meter.current().endTask(true);
     return Task.newBuilder().setBody(body).build();
   }

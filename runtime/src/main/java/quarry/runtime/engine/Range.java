@@ -5,11 +5,13 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import quarry.model.Cuts;
 import quarry.model.Malformed;
+import quarry.model.Piece;
+import quarry.model.Rope;
 import quarry.runtime.codec.Codec;
 import quarry.wire.Vertex;
 
@@ -40,17 +42,15 @@ abstract sealed class Range {
   /** What the parts add to the size of a frontier. */
   abstract long bytes();
 
-  abstract void writeRest(CodedOutputStream out, Codec codec) throws IOException;
+  abstract Rope rest(Codec codec) throws IOException;
 
   /** Holds its tasks. Each level of the tree copies them once, when it travels. */
   static final class Listed extends Range {
     private final Object[] tasks;
-    private final long bytes;
 
-    Listed(Vertex.Kind gate, Object[] tasks, int from, int to, long bytes) {
+    Listed(Vertex.Kind gate, Object[] tasks, int from, int to) {
       super(gate, from, to);
       this.tasks = tasks;
-      this.bytes = bytes;
     }
 
     Object[] tasks() {
@@ -59,7 +59,7 @@ abstract sealed class Range {
 
     @Override
     Range part(int partFrom, int partTo) {
-      return new Listed(gate, tasks, partFrom, partTo, 0);
+      return new Listed(gate, tasks, partFrom, partTo);
     }
 
     @Override
@@ -69,22 +69,18 @@ abstract sealed class Range {
 
     @Override
     long bytes() {
-      return bytes;
+      return Piece.LOOSE_BYTES;
     }
 
     @Override
-    void writeRest(CodedOutputStream out, Codec codec) throws IOException {
-      for (int i = from; i < to; i++) {
-        out.writeBytesNoTag(Body.bytes(tasks[i], Body.RUN, codec));
-      }
+    Rope rest(Codec codec) throws IOException {
+      Stream<Rope> ropes = Arrays.stream(tasks, from, to).map(it -> Body.rope(it, Body.RUN, codec));
+      return TaskList.encode(ropes.iterator());
     }
   }
 
   /** Holds the function that makes its tasks, which only the smallest ranges call. */
   static final class Indexed extends Range {
-    /** Each part carries the function, so a large one is split in two only. */
-    private static final int LARGE_MAKER_BYTES = 4096;
-
     final Body maker;
     private final int batch;
 
@@ -106,20 +102,17 @@ abstract sealed class Range {
 
     @Override
     int fanOut() {
-      return maker.size() > LARGE_MAKER_BYTES ? 2 : Cuts.INDEXED_FAN_OUT;
+      return Cuts.INDEXED_FAN_OUT;
     }
 
     @Override
     long bytes() {
-      return fanOut() * (maker.size() + 16L);
+      return fanOut() * (Math.min(maker.size(), Piece.LOOSE_BYTES) + 16L);
     }
 
     @Override
-    void writeRest(CodedOutputStream out, Codec codec) throws IOException {
-      out.writeUInt32NoTag(from);
-      out.writeUInt32NoTag(to);
-      out.writeUInt32NoTag(batch);
-      out.writeBytesNoTag(maker.bytes());
+    Rope rest(Codec codec) {
+      return new Rope.Builder().add(varints(from, to, batch)).add(maker.rope()).build();
     }
   }
 
@@ -141,22 +134,32 @@ abstract sealed class Range {
     return new Node(gate == Vertex.Kind.ALL ? Vertex.Kind.CONCAT : gate, parts, depth);
   }
 
-  ByteString encode(Codec codec) {
-    ByteString.Output bytes = ByteString.newOutput();
-    CodedOutputStream out = CodedOutputStream.newInstance(bytes, 256);
+  Rope encode(Codec codec) {
+    byte kind = this instanceof Listed ? Body.LISTED_RANGE : Body.INDEXED_RANGE;
     try {
-      out.writeRawByte(this instanceof Listed ? Body.LISTED_RANGE : Body.INDEXED_RANGE);
-      out.writeEnumNoTag(gate.getNumber());
-      writeRest(out, codec);
-      out.flush();
+      return new Rope.Builder().add(varints(kind, gate.getNumber())).add(rest(codec)).build();
     } catch (IOException e) {
       throw new UncheckedIOException("writing to memory", e);
     }
-    return bytes.toByteString();
+  }
+
+  static ByteString varints(int... numbers) {
+    byte[] bytes =
+        new byte[Arrays.stream(numbers).map(CodedOutputStream::computeUInt32SizeNoTag).sum()];
+    CodedOutputStream out = CodedOutputStream.newInstance(bytes);
+    try {
+      for (int number : numbers) {
+        out.writeUInt32NoTag(number);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("writing to memory", e);
+    }
+    return ByteString.copyFrom(bytes);
   }
 
   static Range decode(Body body) {
-    CodedInputStream in = body.parcel().bytes().newCodedInput();
+    Rope rope = body.parcel().rope();
+    CodedInputStream in = rope.head().newCodedInput();
     try {
       Vertex.Kind gate = Vertex.Kind.forNumber(in.readEnum());
       if (gate != Vertex.Kind.ALL && gate != Vertex.Kind.ANY && gate != Vertex.Kind.FIRST) {
@@ -167,15 +170,11 @@ abstract sealed class Range {
         int to = in.readUInt32();
         int batch = in.readUInt32();
         Malformed.unless(from >= 0 && from < to && batch > 0, "a range is empty");
-        return new Indexed(gate, Body.parse(in.readBytes()), from, to, batch);
+        return new Indexed(gate, Body.parse(rope.from(in.getTotalBytesRead())), from, to, batch);
       }
-      List<Body> tasks = new ArrayList<>();
-      while (!in.isAtEnd()) {
-        tasks.add(Body.parse(in.readBytes()));
-        Malformed.unless(tasks.getLast().size() >= 4, "a range holds no task");
-      }
-      Malformed.unless(!tasks.isEmpty(), "a range is empty");
-      return new Listed(gate, tasks.toArray(), 0, tasks.size(), body.size());
+      List<Rope> tasks = TaskList.decode(rope.from(in.getTotalBytesRead()));
+      Malformed.unless(tasks.stream().allMatch(it -> it.size() >= 4), "a range holds no task");
+      return new Listed(gate, tasks.stream().map(Body::parse).toArray(), 0, tasks.size());
     } catch (IOException e) {
       throw new Malformed("a range is cut short");
     }

@@ -3,7 +3,10 @@ package quarry.runtime.engine;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Cuts;
+import quarry.model.Join;
+import quarry.model.Piece;
 import quarry.runtime.codec.Codec;
+import quarry.runtime.codec.Names;
 import quarry.runtime.codec.Parcel;
 import quarry.runtime.sandbox.Meter;
 import quarry.runtime.sandbox.StepStopped;
@@ -33,6 +36,7 @@ public final class StepRunner {
   private final Meter meter;
   private final Caller caller;
   private final Pace pace;
+  private final Cargo cargo;
 
   private long maxCalls;
   private long maxFuel;
@@ -62,7 +66,8 @@ public final class StepRunner {
   private long startCpuNanos;
   private boolean outOfFuel;
 
-  public StepRunner(Program program, Limits limits, Host host, Consumer<String> printed) {
+  public StepRunner(
+      Program program, Limits limits, Host host, Depot depot, Consumer<String> printed) {
     this.program = program;
     this.codec = program.codec();
     this.limits = limits;
@@ -70,6 +75,7 @@ public final class StepRunner {
     meter = Meter.install(program.code(), this::allowanceSpent, printed);
     caller = new Caller(codec, meter, limits);
     pace = new Pace(host);
+    cargo = new Cargo(codec, depot);
   }
 
   /**
@@ -100,6 +106,16 @@ public final class StepRunner {
     meter.cancel();
   }
 
+  /** Changes with each call. */
+  public long callNumber() {
+    return caller.number;
+  }
+
+  /** The running task as text, or empty if it is none of the job's own. */
+  public String taskName() {
+    return caller.running == null ? "" : Names.of(caller.running);
+  }
+
   /** What the latest task to fail threw, with its stack trace. */
   public @Nullable Throwable thrown() {
     return caller.thrown;
@@ -127,8 +143,10 @@ public final class StepRunner {
   }
 
   private StepReport.Builder evaluate(Task task) {
+    cargo.startStep(task);
+    Body body = Body.parse(cargo.unload(task.getBody()));
     Object current =
-        call(Body.parse(task.getBody()), Body.RUN, task.getDepth(), Parcel.of(task.getInput()));
+        call(body, Body.RUN, task.getDepth(), Parcel.of(cargo.unload(task.getInput())));
     while (true) {
       Node node = top;
       if (current instanceof Node entered) {
@@ -140,7 +158,7 @@ public final class StepRunner {
         }
         node = push(entered);
       } else if (node == null) {
-        return report().setOutcome(Held.outcome(current, codec)).setVouched(caller.vouched);
+        return report().setOutcome(cargo.outcome(current)).setVouched(caller.vouched);
       } else if (accept(node, current)) {
         current = pop(node);
         continue;
@@ -149,7 +167,7 @@ public final class StepRunner {
         maxCalls = calls;
       }
       if (mustStop(node)) {
-        return report(new Frontier(node, codec));
+        return report(new Frontier(node, cargo));
       } else if (fuel > maxFuel) {
         return outOfFuel(fuel);
       }
@@ -202,24 +220,28 @@ public final class StepRunner {
 
   private boolean accept(Node node, @Nullable Object held) {
     node.chainFuelAfter = Math.max(node.chainFuelAfter, chainFuel);
-    frontierBytes += bytes;
+    frontierBytes += inFrontier(bytes);
     return node.accept(held, bytes, codec);
   }
 
   private @Nullable Object pop(Node node) {
     if (node.value instanceof Held.Failed failed && node.owner != null) {
       Held.Failed longer = Failures.through(node.owner, failed);
-      node.resolve(longer, longer.outcome.getSerializedSize());
+      node.resolve(longer, longer.size());
       node.owner = null;
       fuel += FUEL_PER_PATH_ENTRY;
     }
     top = node.parent;
     frames--;
     frontierBytes = node.frontierBytesBelow;
-    sharedBytes += node.shared ? node.bytes : 0;
+    sharedBytes += node.shared ? inFrontier(node.bytes) : 0;
     bytes = node.bytes;
     chainFuel = node.chainFuelAfter;
     return node.value;
+  }
+
+  private static long inFrontier(long valueBytes) {
+    return Math.min(valueBytes, Piece.LOOSE_BYTES) + valueBytes / Limits.DATA_PER_FRONTIER_BYTE;
   }
 
   private StepReport.Builder report() {
@@ -258,8 +280,11 @@ public final class StepRunner {
       throw new StepStopped(StepStopped.Reason.CANCELLED, "out of fuel");
     }
     if (pace.cutsInside(top, fuel + usedFuel, calls) && top != null) {
-      Frontier frontier = new Frontier(top, codec);
-      host.begun(timed(report(frontier).setBegun(frontier.nextCall()), pace.shareBeforeCall()));
+      Frontier frontier = new Frontier(top, cargo);
+      StepReport report =
+          timed(report(frontier).setBegun(frontier.nextCall()), pace.shareBeforeCall());
+      host.begun(report);
+      cargo.startStep(Join.begunTask(report));
       startStep();
       pace.startAtCall();
       lacksOrder = true;

@@ -3,6 +3,7 @@ package quarry.runtime.job;
 import java.io.PrintStream;
 import java.util.List;
 import java.util.Map;
+import quarry.model.Named;
 import quarry.runtime.engine.Host;
 import quarry.runtime.engine.Limits;
 import quarry.runtime.engine.Program;
@@ -13,7 +14,8 @@ import quarry.wire.StepReport;
 import quarry.wire.Task;
 
 /**
- * A failure's task, run again in this process, where a debugger can stop in it.
+ * A failure's task, run again in this process, where a debugger can stop in it. The task and the
+ * outcome have their payloads {@linkplain Named#readInto read in}.
  *
  * @param thrown what the task threw and its causes, which a certified failure leaves out
  */
@@ -24,11 +26,15 @@ public record Replay(Outcome outcome, List<Trace> thrown) {
   }
 
   private static Replay run(Program program, Task task, PrintStream printed) throws RefusedJob {
-    StepRunner runner = new StepRunner(program, Limits.NO_INLINING, Host.TIMELESS, printed::print);
+    MemoryDepot depot = new MemoryDepot();
+    StepRunner runner =
+        new StepRunner(program, Limits.NO_INLINING, Host.TIMELESS, depot, printed::print);
     StepReport report = runner.run(StepOrder.newBuilder().setTask(task).build());
     if (!report.hasOutcome()) {
       throw new RefusedJob("this task does not fail by itself: it spawns other tasks");
     }
-    return new Replay(report.getOutcome(), program.setUp(() -> Trace.chain(runner.thrown())));
+    return new Replay(
+        Named.readInto(report.getOutcome(), depot),
+        program.setUp(() -> Trace.chain(runner.thrown())));
   }
 }

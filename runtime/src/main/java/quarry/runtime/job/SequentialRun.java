@@ -2,6 +2,7 @@ package quarry.runtime.job;
 
 import java.io.PrintStream;
 import java.util.Objects;
+import quarry.model.Named;
 import quarry.runtime.engine.Host;
 import quarry.runtime.engine.Limits;
 import quarry.runtime.engine.Program;
@@ -13,17 +14,21 @@ import quarry.wire.Task;
 
 /** The reference that a grid's result must equal: the same engine and joins, on one thread. */
 public final class SequentialRun {
-  /** {@code tasks} counts the job's own tasks and continuations, which {@code steps} group. */
+  /**
+   * {@code tasks} counts the job's own tasks and continuations, which {@code steps} group. The
+   * outcome has its payloads read in.
+   */
   public record Result(Outcome outcome, long tasks, long steps, long fuel) {}
 
   private final Walk walk = new Walk();
+  private final MemoryDepot depot = new MemoryDepot();
   private final StepRunner runner;
   private long tasks;
   private long steps;
   private long fuel;
 
   private SequentialRun(Program program, Limits limits, PrintStream printed) {
-    runner = new StepRunner(program, limits, Host.TIMELESS, printed::print);
+    runner = new StepRunner(program, limits, Host.TIMELESS, depot, printed::print);
   }
 
   /** Runs the job. What its tasks print goes to {@code printed}. */
@@ -42,10 +47,12 @@ public final class SequentialRun {
     for (Task task = root; task != null; task = run.walk.next()) {
       run.step(task);
     }
-    return new Result(Objects.requireNonNull(run.walk.outcome()), run.tasks, run.steps, run.fuel);
+    Outcome outcome = Named.readInto(Objects.requireNonNull(run.walk.outcome()), run.depot);
+    return new Result(outcome, run.tasks, run.steps, run.fuel);
   }
 
   private void step(Task task) {
+    depot.tidy(() -> walk.payloadsFrom(task));
     StepReport report = runner.run(StepOrder.newBuilder().setTask(task).build());
     tasks += report.getTasks();
     fuel += report.getFuel();

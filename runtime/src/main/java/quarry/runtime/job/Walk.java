@@ -1,14 +1,20 @@
 package quarry.runtime.job;
 
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Join;
 import quarry.wire.Graph;
 import quarry.wire.Outcome;
+import quarry.wire.Payload;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
+import quarry.wire.Vertex;
 
 /** Follows the steps of one task's subtree, depth first and from left to right. */
 final class Walk {
@@ -59,6 +65,24 @@ final class Walk {
       deliver(result);
     }
     return null;
+  }
+
+  /** The payloads that this running step, or one after it, may still need. */
+  Set<Payload> payloadsFrom(Task running) {
+    Set<Payload> needed = new HashSet<>(running.getPayloadsList());
+    for (Level level : levels) {
+      List<Vertex> vertices = level.join.graph().getVerticesList();
+      for (int v = 0; v < vertices.size(); v++) {
+        if (level.join.outcome(v) == null && v != level.running) {
+          needed.addAll(vertices.get(v).getTask().getPayloadsList());
+          vertices.get(v).getInputsList().stream()
+              .map(level.join::outcome)
+              .filter(Objects::nonNull)
+              .forEach(input -> needed.addAll(input.getPayloadsList()));
+        }
+      }
+    }
+    return needed;
   }
 
   @Nullable Outcome outcome() {

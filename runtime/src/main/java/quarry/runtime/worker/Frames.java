@@ -8,7 +8,10 @@ import java.nio.ByteBuffer;
 
 /** Messages on a worker's pipes: four bytes of length, then the message. */
 public final class Frames {
-  /** A task and its input may each be as large as a value. */
+  /** The bytes of a payload are written this many at a time, which is what a pipe holds. */
+  public static final int BLOCK_BYTES = 64 << 10;
+
+  /** Room for the largest graph. */
   private static final int MAX_BYTES = 48 << 20;
 
   private Frames() {}

@@ -1,14 +1,6 @@
 package quarry.runtime.worker;
 
-import java.io.BufferedInputStream;
-import java.io.DataInputStream;
-import java.io.EOFException;
-import java.io.FileDescriptor;
-import java.io.FileInputStream;
-import java.io.FileOutputStream;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
+import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -16,7 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicLong;
+import quarry.runtime.codec.Shelf;
 import quarry.runtime.confine.Confinement;
 import quarry.runtime.sandbox.StepThread;
 import quarry.wire.FromWorker;
@@ -31,22 +23,12 @@ public final class Worker {
   /** The exit status after a cancelled step would not stop. */
   public static final int STUCK = 4;
 
-  private final DataInputStream in =
-      new DataInputStream(
-          new BufferedInputStream(
-              new FileInputStream(FileDescriptor.in) {
-                // The buffer asks this during a long read, and a confined process may not find out.
-                @Override
-                public int available() {
-                  return 0;
-                }
-              }));
-  private final OutputStream out = new FileOutputStream(FileDescriptor.out);
+  private final PeerPipe peer = new PeerPipe();
+  private final Shelf shelf = new Shelf(Runtime.getRuntime().maxMemory() / 16);
   private final Map<Long, PipedProgram> programs = new HashMap<>();
   private final Map<Long, WorkerRun> runs = new ConcurrentHashMap<>();
   private final Executor threads =
       Executors.newCachedThreadPool(body -> new StepThread(body, "step"));
-  private final AtomicLong readBytes = new AtomicLong();
 
   private Worker() {}
 
@@ -62,8 +44,8 @@ public final class Worker {
     WorkerRun.prepare();
     HeapTrimmer.start();
     Worker worker = new Worker();
-    worker.send(FromWorker.newBuilder().setConfinement(Confinement.apply()));
-    CpuGauge.report(cores -> worker.send(FromWorker.newBuilder().setBusyCores(cores)));
+    worker.peer.send(FromWorker.newBuilder().setConfinement(Confinement.apply()));
+    CpuGauge.report(cores -> worker.peer.send(FromWorker.newBuilder().setBusyCores(cores)));
     worker.threads.execute(WarmUp::run);
     worker.threads.execute(worker::serve);
     Thread.currentThread().join();
@@ -71,39 +53,30 @@ public final class Worker {
 
   /** The thread that reads an order runs it, so that no step waits for another to wake. */
   private void serve() {
-    ToWorker message = read();
-    for (; !message.hasRun(); message = read()) {
+    ToWorker message = peer.read();
+    for (; !message.hasRun(); message = peer.read()) {
       receive(message);
     }
     ToWorker.Run order = message.getRun();
     PipedProgram program = Objects.requireNonNull(programs.get(order.getProgram()));
-    WorkerRun run = new WorkerRun(order, program, this::send);
+    WorkerRun run = new WorkerRun(order, program, peer, shelf);
     runs.put(order.getRun(), run);
     threads.execute(this::serve);
     run.run();
     runs.remove(order.getRun());
   }
 
-  private ToWorker read() {
-    try {
-      byte[] frame = Frames.read(in);
-      readBytes.addAndGet(Integer.BYTES + frame.length);
-      return ToWorker.parseFrom(frame);
-    } catch (IOException e) {
-      if (e instanceof EOFException) {
-        Runtime.getRuntime().halt(0);
-      }
-      throw new UncheckedIOException(e);
-    }
-  }
-
   private void receive(ToWorker message) {
     switch (message.getKindCase()) {
       case DEFINE ->
           programs.put(
-              message.getDefine().getProgram(), new PipedProgram(message.getDefine(), this::send));
+              message.getDefine().getProgram(), new PipedProgram(message.getDefine(), peer::send));
       case KEEP ->
           run(message.getKeep().getRun()).ifPresent(run -> run.keep(message.getKeep().getOrder()));
+      case FETCHED -> {
+        ByteString bytes = peer.readBytes(message.getFetched().getSize());
+        run(message.getFetched().getRun()).ifPresent(run -> run.depot.deliver(bytes));
+      }
       case HURRY_RUN -> run(message.getHurryRun()).ifPresent(WorkerRun::hurry);
       case CHUNK ->
           Optional.ofNullable(programs.get(message.getChunk().getProgram()))
@@ -118,16 +91,5 @@ public final class Worker {
 
   private Optional<WorkerRun> run(long id) {
     return Optional.ofNullable(runs.get(id));
-  }
-
-  private void send(FromWorker.Builder message) {
-    try {
-      byte[] frame = Frames.of(message.setReadBytes(readBytes.get()).build());
-      synchronized (out) {
-        out.write(frame);
-      }
-    } catch (IOException peerIsGone) {
-      Runtime.getRuntime().halt(0);
-    }
   }
 }

@@ -8,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.runtime.codec.Shelf;
 import quarry.runtime.engine.Host;
 import quarry.runtime.engine.Limits;
 import quarry.runtime.engine.StepRunner;
@@ -31,34 +31,43 @@ final class WorkerRun implements Host {
   /** CPU time, not wall time: a worker at low priority may wait long for a core. */
   private static final long STUCK_AFTER_CPU_NANOS = 1_000_000_000L;
 
+  private static final long MEMORY_GAP_NANOS = 500_000;
+
+  final PipedDepot depot;
+
   private final ToWorker.Run first;
   private final PipedProgram program;
-  private final Consumer<FromWorker.Builder> peer;
+  private final PeerPipe peer;
+  private final MemoryGauge memory = new MemoryGauge();
   private final long threadId = Thread.currentThread().threadId();
 
   private volatile boolean paused;
   private volatile boolean hurried;
   private long waitedNanos;
+  private long gaugedNanos = System.nanoTime();
 
   private boolean cancelled;
   private @Nullable StepOrder begunOrder;
   private @Nullable StepRunner runner;
 
   /** Make it on the thread that will run it. */
-  WorkerRun(ToWorker.Run first, PipedProgram program, Consumer<FromWorker.Builder> peer) {
+  WorkerRun(ToWorker.Run first, PipedProgram program, PeerPipe peer, Shelf shelf) {
     this.first = first;
     this.program = program;
     this.peer = peer;
+    depot = new PipedDepot(first.getRun(), peer, shelf);
   }
 
-  /** Loads the native library behind the CPU clock, while the process still may. */
+  /** Loads the native libraries behind its gauges, while the process still may. */
   static void prepare() {
+    new MemoryGauge().newsMiB(0);
     THREADS.getCurrentThreadCpuTime();
   }
 
   void run() {
     try {
-      StepRunner started = new StepRunner(program.get(), Limits.STANDARD, this, printed -> {});
+      StepRunner started =
+          new StepRunner(program.get(), Limits.STANDARD, this, depot, printed -> {});
       if (begin(started)) {
         send(started.run(first.getOrder()));
       }
@@ -67,7 +76,7 @@ final class WorkerRun implements Host {
           Failure.newBuilder().setKind("refused").setMessage(String.valueOf(refusal.getMessage()));
       send(StepReport.newBuilder().setOutcome(Outcome.newBuilder().setFailure(failure)).build());
     } catch (StepStopped stopped) {
-      // The peer has forgotten a step that it cancelled, and ignores this.
+      // Its data is missing, or else the peer has cancelled it and ignores this.
       send(StepReport.newBuilder().setTrouble(String.valueOf(stopped.getMessage())).build());
     } catch (IOException | InterruptedException | StackOverflowError e) {
       send(StepReport.newBuilder().setTrouble(e.toString()).build());
@@ -81,7 +90,20 @@ final class WorkerRun implements Host {
     if (paused) {
       await(() -> !paused);
     }
-    return System.nanoTime() - waitedNanos;
+    long nowNanos = System.nanoTime();
+    if (nowNanos - gaugedNanos >= MEMORY_GAP_NANOS) {
+      gaugedNanos = nowNanos;
+      tellHunger(Objects.requireNonNull(runner));
+    }
+    return nowNanos - waitedNanos;
+  }
+
+  private void tellHunger(StepRunner running) {
+    int mib = memory.newsMiB(running.callNumber());
+    if (mib > 0) {
+      FromWorker.Hunger.Builder hunger = FromWorker.Hunger.newBuilder().setRun(first.getRun());
+      peer.send(FromWorker.newBuilder().setHunger(hunger.setMib(mib).setTask(running.taskName())));
+    }
   }
 
   @Override
@@ -168,7 +190,7 @@ final class WorkerRun implements Host {
   }
 
   private void send(StepReport report) {
-    peer.accept(
+    peer.send(
         FromWorker.newBuilder()
             .setReport(FromWorker.Report.newBuilder().setRun(first.getRun()).setReport(report)));
   }

@@ -59,7 +59,6 @@ class EngineTest {
           null        | mistake | a step is null
           noInput     | mistake | no input named "data.csv"
           selfHolding | limit   | holds itself
-          hugeValue   | limit   | more than 16 MiB
           hugeJoin    | limit   | the values of one join
           endless     | limit   | split it into smaller tasks
           recursion   | limit   | endless recursion

@@ -3,12 +3,15 @@ package quarry.runtime.engine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import quarry.runtime.job.MemoryDepot;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
 
 /** A host whose clock moves only when it is read, and which keeps every begun task. */
 final class TestHost implements Host {
+  static final MemoryDepot DEPOT = new MemoryDepot();
+
   private final List<StepReport> reports = new ArrayList<>();
   private final StepOrder order;
   private final LongSupplier tickNanos;
@@ -22,13 +25,14 @@ final class TestHost implements Host {
   /** The report of the step, and of each that was begun. Call it on a step thread. */
   static List<StepReport> run(Program program, StepOrder.Builder order, LongSupplier tickNanos) {
     TestHost host = new TestHost(order.build(), tickNanos);
-    host.reports.add(new StepRunner(program, Limits.STANDARD, host, _ -> {}).run(host.order));
+    host.reports.add(
+        new StepRunner(program, Limits.STANDARD, host, DEPOT, _ -> {}).run(host.order));
     return host.reports;
   }
 
   /** A step that no clock cuts. Call it on a step thread. */
   static StepReport step(Program program, Task task, Limits limits) {
-    return new StepRunner(program, limits, TIMELESS, _ -> {}).run(order(task).build());
+    return new StepRunner(program, limits, TIMELESS, DEPOT, _ -> {}).run(order(task).build());
   }
 
   static StepOrder.Builder order(Task task) {

@@ -23,8 +23,8 @@ class InliningTest {
   private static final int ROUNDS = Integer.getInteger("inlining.rounds", 1);
   private static final int CALLS_PER_JOB = 12;
   private static final long TASK_FUEL = 2 * Meter.FUEL_PER_MILLI;
-  private static final Limits INLINE = new Limits(Long.MAX_VALUE, TASK_FUEL, TASK_FUEL);
-  private static final Limits DECODED = new Limits(0, TASK_FUEL, TASK_FUEL);
+  private static final Limits INLINE = new Limits(Long.MAX_VALUE, TASK_FUEL);
+  private static final Limits DECODED = new Limits(1, TASK_FUEL);
   private static final ProbeSource SOURCE = new ProbeSource();
   private static Program program;
 
@@ -44,7 +44,7 @@ class InliningTest {
     for (int round = 0; round < ROUNDS; round++) {
       for (int first = 0; first < SOURCE.calls.size(); first += CALLS_PER_JOB) {
         Object job = TestJobs.record(program, "Job", ++seed, first, CALLS_PER_JOB);
-        Limits cut = new Limits(cuts.nextInt(500_000), cuts.nextInt(200_000), TASK_FUEL);
+        Limits cut = new Limits(2 + cuts.nextInt(8), TASK_FUEL);
         Seen inline = run(job, INLINE);
         assertThat(List.of(run(job, DECODED), run(job, cut)))
             .as("seed %d, from %s on", seed, SOURCE.calls.get(first))

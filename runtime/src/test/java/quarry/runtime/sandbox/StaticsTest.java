@@ -25,7 +25,6 @@ import quarry.wire.Outcome;
 class StaticsTest {
   private static final Pattern JOB = Pattern.compile("^  public record (\\w+)\\(\\)");
   private static final String MARK = "// stops: ";
-  private static final Limits CUT_EVERYWHERE = new Limits(1, 1, Limits.STANDARD.taskFuel());
 
   @TempDir static Path jars;
 
@@ -60,7 +59,7 @@ class StaticsTest {
     try {
       JobPackage job = TestJobs.prepare(jar);
       Outcome outcome = SequentialRun.run(job, TestJobs.SILENT).outcome();
-      assertThat(SequentialRun.run(job, CUT_EVERYWHERE, TestJobs.SILENT).outcome())
+      assertThat(SequentialRun.run(job, Limits.NO_INLINING, TestJobs.SILENT).outcome())
           .as(name)
           .isEqualTo(outcome);
       if (outcome.hasValue()) {

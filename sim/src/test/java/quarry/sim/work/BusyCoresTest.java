@@ -90,7 +90,7 @@ class BusyCoresTest {
                       maxFuel,
                       report -> {
                         reporting[0] = hosted;
-                        done.accept(report);
+                        done.accept(held ? report.toBuilder().build() : report);
                         reporting[0] = false;
                       });
             });

@@ -1,0 +1,108 @@
+package quarry.peer.workers;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import quarry.core.job.Job;
+import quarry.model.Hash;
+
+/**
+ * The second worker, for steps that need much memory or are under suspicion, and those that wait
+ * for room in it. Whatever they do to it, the steps of other jobs go on.
+ */
+final class Annex {
+  /** It holds a large heap, so it does not wait long for more work. */
+  private static final int IDLE_TICKS = 5;
+
+  private final Appetites appetites;
+  private final Supplier<WorkerProcess> launcher;
+  private final List<RunningStep> waiting = new ArrayList<>();
+  private @Nullable WorkerProcess worker;
+  private @Nullable Hash lastJob;
+  private int idleTicks;
+
+  Annex(Appetites appetites, Supplier<WorkerProcess> launcher) {
+    this.appetites = appetites;
+    this.launcher = launcher;
+  }
+
+  boolean is(WorkerProcess process) {
+    return process == worker;
+  }
+
+  boolean hasRoom(Job job) {
+    return firstAwake() == null && fits(job);
+  }
+
+  void add(RunningStep step) {
+    waiting.add(step);
+  }
+
+  void remove(RunningStep step) {
+    waiting.remove(step);
+  }
+
+  /** Takes out the waiting steps, whose jobs may have turned out to be small. */
+  List<RunningStep> takeWaiting() {
+    List<RunningStep> steps = List.copyOf(waiting);
+    waiting.clear();
+    return steps;
+  }
+
+  /** Starts all that fits. A paused step keeps its memory, so it goes on while another waits. */
+  void advance() {
+    RunningStep next = firstAwake();
+    for (; next != null && fits(next.job); next = firstAwake()) {
+      waiting.remove(next);
+      start(next);
+    }
+    if (worker != null) {
+      boolean inTheWay = next != null;
+      worker.steps().forEach(step -> step.setInTheWay(inTheWay));
+    }
+  }
+
+  void tick() {
+    idleTicks = worker != null && worker.isIdle() ? idleTicks + 1 : 0;
+    if (idleTicks >= IDLE_TICKS) {
+      close();
+    }
+  }
+
+  /** The next step gets a new process. */
+  void close() {
+    if (worker != null) {
+      worker.kill();
+      worker = null;
+    }
+  }
+
+  /** Jobs take turns, so one that was suspected wrongly is soon out again. */
+  private @Nullable RunningStep firstAwake() {
+    RunningStep first = null;
+    for (RunningStep step : waiting) {
+      if (!step.isPaused() && !step.job.id().equals(lastJob)) {
+        return step;
+      }
+      first = first == null && !step.isPaused() ? step : first;
+    }
+    return first;
+  }
+
+  private boolean fits(Job job) {
+    return worker == null || worker.isIdle() || appetites.fits(job, worker.needMiB(appetites));
+  }
+
+  private void start(RunningStep step) {
+    // A trial measures the heap, which another job would have left large.
+    if (appetites.isOnTrial(step.job) && !step.job.id().equals(lastJob)) {
+      close();
+    }
+    if (worker == null) {
+      worker = launcher.get();
+    }
+    lastJob = step.job.id();
+    worker.start(step);
+  }
+}

@@ -1,0 +1,86 @@
+package quarry.peer.workers;
+
+import java.util.LinkedHashMap;
+import quarry.core.job.Job;
+import quarry.model.Hash;
+
+/** How much heap one step of each job needs, by its own word and by what happened here. */
+final class Appetites {
+  private static final int MAX_JOBS = 1024;
+
+  /** What is known of a job that was under suspicion when a worker ran out of memory. */
+  private static final class Known {
+    int deaths;
+    int needMiB;
+    boolean onTrial;
+  }
+
+  private final int heapMiB;
+
+  /** The job that was blamed longest ago is first. */
+  private final LinkedHashMap<Hash, Known> jobs = new LinkedHashMap<>();
+
+  Appetites(int heapMiB) {
+    this.heapMiB = heapMiB;
+  }
+
+  /** 0 for most jobs, which are not counted. */
+  int needMiB(Job job) {
+    Known known = jobs.get(job.id());
+    int learnt = known == null ? 0 : known.onTrial ? heapMiB : known.needMiB;
+    return Math.clamp(Math.max(declaredMiB(job), learnt), 0, heapMiB);
+  }
+
+  static long declaredMiB(Job job) {
+    return Integer.toUnsignedLong(job.body().getMemoryMib());
+  }
+
+  /** Whether its steps stay out of the shared worker, whose collections they would make long. */
+  boolean isLarge(Job job) {
+    return needMiB(job) > smallMiB();
+  }
+
+  /**
+   * Whether a step of the job fits in a worker whose steps need so much.
+   */
+  boolean fits(Job job, int usedMiB) {
+    // A collector needs some of the heap for itself.
+    return usedMiB + needMiB(job) <= heapMiB - heapMiB / 8;
+  }
+
+  /** Its steps run alone until one has shown what it needs. */
+  void suspect(Job job) {
+    Known known = known(job);
+    known.deaths += known.onTrial ? 0 : 1;
+    known.onTrial = true;
+  }
+
+  boolean isOnTrial(Job job) {
+    Known known = jobs.get(job.id());
+    return known != null && known.onTrial;
+  }
+
+  /**
+   * A step has run alone and held at most so much. After a second death the job is large whatever
+   * that says, and its need doubles with each, so they soon end.
+   */
+  void measured(Job job, int peakMiB) {
+    Known known = known(job);
+    int leastMiB = known.deaths > 1 ? Math.max(2 * known.needMiB, smallMiB() + 1) : known.needMiB;
+    known.needMiB = Math.min(heapMiB, Math.max(peakMiB + peakMiB / 8, leastMiB));
+    known.onTrial = false;
+  }
+
+  private int smallMiB() {
+    return heapMiB / 16;
+  }
+
+  private Known known(Job job) {
+    Known known = jobs.getOrDefault(job.id(), new Known());
+    jobs.putLast(job.id(), known);
+    if (jobs.size() > MAX_JOBS) {
+      jobs.pollFirstEntry();
+    }
+    return known;
+  }
+}

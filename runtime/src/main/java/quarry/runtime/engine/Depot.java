@@ -1,0 +1,18 @@
+package quarry.runtime.engine;
+
+import com.google.protobuf.ByteString;
+import quarry.model.PayloadReader;
+import quarry.runtime.codec.Shelf;
+import quarry.wire.Payload;
+
+/**
+ * Where a step's payloads come from and go to. One that is missing says nothing about the task, so
+ * reading it throws a cancelling {@link quarry.runtime.sandbox.StepStopped}.
+ */
+public interface Depot extends PayloadReader {
+  /** Called before the report that names it. */
+  void write(Payload payload, ByteString bytes);
+
+  /** Is asked before {@link #read}. */
+  Shelf shelf();
+}

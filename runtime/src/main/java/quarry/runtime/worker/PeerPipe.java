@@ -1,0 +1,81 @@
+package quarry.runtime.worker;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import quarry.wire.FromWorker;
+import quarry.wire.ToWorker;
+
+/** The worker's standard streams. When the peer is gone, the process ends. */
+final class PeerPipe {
+  private final DataInputStream in =
+      new DataInputStream(
+          new BufferedInputStream(
+              new FileInputStream(FileDescriptor.in) {
+                // The buffer asks this during a long read, and a confined process may not find out.
+                @Override
+                public int available() {
+                  return 0;
+                }
+              }));
+  private final OutputStream out = new FileOutputStream(FileDescriptor.out);
+
+  /** Fair, so that a report waits for one payload of another step, and not for all of them. */
+  private final ReentrantLock writing = new ReentrantLock(true);
+
+  private final AtomicLong readBytes = new AtomicLong();
+
+  /** One thread at a time may read. */
+  ToWorker read() {
+    try {
+      byte[] frame = Frames.read(in);
+      readBytes.addAndGet(Integer.BYTES + frame.length);
+      return ToWorker.parseFrom(frame);
+    } catch (IOException e) {
+      throw end();
+    }
+  }
+
+  /** The bytes that follow the last message. */
+  ByteString readBytes(int size) {
+    byte[] bytes = new byte[size];
+    try {
+      in.readFully(bytes);
+    } catch (IOException e) {
+      throw end();
+    }
+    readBytes.addAndGet(size);
+    return UnsafeByteOperations.unsafeWrap(bytes);
+  }
+
+  void send(FromWorker.Builder message) {
+    send(message, ByteString.EMPTY);
+  }
+
+  void send(FromWorker.Builder message, ByteString following) {
+    writing.lock();
+    try {
+      out.write(Frames.of(message.setReadBytes(readBytes.get()).build()));
+      for (int at = 0; at < following.size(); at += Frames.BLOCK_BYTES) {
+        following.substring(at, Math.min(following.size(), at + Frames.BLOCK_BYTES)).writeTo(out);
+      }
+    } catch (IOException e) {
+      throw end();
+    } finally {
+      writing.unlock();
+    }
+  }
+
+  private static Error end() {
+    Runtime.getRuntime().halt(0);
+    return new AssertionError("the process has ended");
+  }
+}

@@ -1,0 +1,55 @@
+package quarry.runtime.worker;
+
+import com.google.protobuf.ByteString;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import quarry.runtime.codec.Shelf;
+import quarry.runtime.engine.Depot;
+import quarry.runtime.sandbox.StepStopped;
+import quarry.wire.FromWorker;
+import quarry.wire.Payload;
+
+/** One run's way to the payloads on its peer's disk. The peer answers every request. */
+final class PipedDepot implements Depot {
+  private final long run;
+  private final PeerPipe peer;
+  private final Shelf shelf;
+  private final BlockingQueue<ByteString> answers = new LinkedBlockingQueue<>();
+
+  PipedDepot(long run, PeerPipe peer, Shelf shelf) {
+    this.run = run;
+    this.peer = peer;
+    this.shelf = shelf;
+  }
+
+  void deliver(ByteString bytes) {
+    answers.add(bytes);
+  }
+
+  @Override
+  public ByteString read(Payload payload) {
+    peer.send(
+        FromWorker.newBuilder()
+            .setFetch(FromWorker.Fetch.newBuilder().setRun(run).setPayload(payload)));
+    try {
+      ByteString bytes = answers.take();
+      if (bytes.size() == payload.getSize()) {
+        return bytes;
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    throw new StepStopped(
+        StepStopped.Reason.CANCELLED, "the task's data is not on this machine's disk");
+  }
+
+  @Override
+  public void write(Payload payload, ByteString bytes) {
+    peer.send(FromWorker.newBuilder().setMade(payload), bytes);
+  }
+
+  @Override
+  public Shelf shelf() {
+    return shelf;
+  }
+}
