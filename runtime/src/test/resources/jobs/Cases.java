@@ -1,5 +1,4 @@
 import java.util.AbstractList;
-import java.util.Collections;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -45,7 +44,7 @@ public record Cases(String name, int n) implements Task<Object> {
         self.add(self);
         return Step.done(self);
       case "hugeJoin":
-        return Step.allOf(Collections.nCopies(521, Step.forward(new Bytes(1 << 20))));
+        return Step.allOf(java.util.Collections.nCopies(521, Step.forward(new Bytes(1 << 20))));
       case "noInput":
         return Step.done(Inputs.text("data.csv"));
       case "endless":

@@ -23,6 +23,12 @@ public final class Cuts {
   /** An eager step ends once a join with tasks to spare has been open for this long. */
   public static final int EAGER_MS = 2;
 
+  /**
+   * Whatever its order says, a step starts no other call once it has used this much: some 2 s of a
+   * tight loop. This one belongs to the runtime version, and bounds what a liar can ask a checker.
+   */
+  public static final long MAX_FUEL = 20_000_000_000L;
+
   /** An indexed range is cheap to split, and a narrow one fits in a step more often. */
   public static final int INDEXED_FAN_OUT = 8;
 

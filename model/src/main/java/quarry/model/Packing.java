@@ -17,7 +17,7 @@ public final class Packing {
   /**
    * Small payloads stay as they are, to be shared, until merging would save more than this many.
    */
-  private static final int MAX_SPARE_PIECES = 64;
+  private static final int MAX_SPARE_PIECES = 16;
 
   private Packing() {}
 

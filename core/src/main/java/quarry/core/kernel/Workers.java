@@ -27,6 +27,14 @@ public interface Workers {
     return true;
   }
 
+  /** The most memory that one task can have here. */
+  default int heapMib() {
+    return 0;
+  }
+
+  /** Tasks of this job will come soon, so its code is loaded now. {@link #forget} follows. */
+  default void prepare(Job job) {}
+
   /** Whether another step of the job fits beside those that are running. */
   default boolean hasRoom(Job job) {
     return true;

@@ -63,6 +63,16 @@ public final class Ledger {
       }
 
       @Override
+      public int heapMib() {
+        return workers.heapMib();
+      }
+
+      @Override
+      public void prepare(Job job) {
+        workers.prepare(job);
+      }
+
+      @Override
       public boolean hasRoom(Job job) {
         return workers.hasRoom(job);
       }

@@ -40,9 +40,7 @@ final class Appetites {
     return needMiB(job) > smallMiB();
   }
 
-  /**
-   * Whether a step of the job fits in a worker whose steps need so much.
-   */
+  /** Whether a step of the job fits in a worker whose steps need so much. */
   boolean fits(Job job, int usedMiB) {
     // A collector needs some of the heap for itself.
     return usedMiB + needMiB(job) <= heapMiB - heapMiB / 8;

@@ -33,11 +33,9 @@ final class PayloadPipe {
   void store(Payload made, DataInputStream in) throws IOException {
     Following bytes = new Following(in, sizeOf(made));
     try {
-      if (!files.has(made)) {
-        files.write(bytes, made.getSize());
-      }
+      files.write(bytes, made.getSize());
     } catch (IOException e) {
-      lastFailure = e.toString();
+      lastFailure = String.valueOf(e.getMessage());
     }
     bytes.drain();
   }

@@ -126,6 +126,19 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   }
 
   @Override
+  public int heapMib() {
+    return options.heapMiB();
+  }
+
+  @Override
+  public void prepare(Job job) {
+    if (fitsShared(job)) {
+      idleTicksLeft = IDLE_TICKS;
+      shared().prepare(job);
+    }
+  }
+
+  @Override
   public boolean hasRoom(Job job) {
     return fitsShared(job) || annex.hasRoom(job);
   }
@@ -222,7 +235,10 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
       return;
     }
     boolean endsTrial =
-        appetites.isOnTrial(step.job) && step.worker != shared && !report.hasBegun() && !report.hasTrouble();
+        appetites.isOnTrial(step.job)
+            && step.worker != shared
+            && !report.hasBegun()
+            && !report.hasTrouble();
     if (report.hasBegun()) {
       begun = step.handOver(Join.begunTask(report));
     }

@@ -71,6 +71,12 @@ final class WorkerProcess {
     step.started();
   }
 
+  void prepare(Job job) {
+    if (!programs.containsKey(job.blobs())) {
+      pipe.send(ToWorker.newBuilder().setLoadProgram(program(job.blobs())));
+    }
+  }
+
   void follow(long run, RunningStep step) {
     step.worker = this;
     step.run = run;
@@ -155,7 +161,7 @@ final class WorkerProcess {
 
   private void makeRoom() {
     long loadedBytes = programs.keySet().stream().mapToLong(Job::bytesOf).sum();
-    for (List<Blob> oldest : List.copyOf(programs.keySet())) {
+    for (List<Blob> oldest : List.copyOf(programs.keySet()).subList(0, programs.size() - 1)) {
       if ((programs.size() > MAX_IDLE_PROGRAMS || loadedBytes > maxProgramBytes)
           && dropIfIdle(oldest)) {
         loadedBytes -= Job.bytesOf(oldest);

@@ -44,6 +44,7 @@ final class LonePeer implements AutoCloseable {
 
   final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
   final Map<ByteString, ByteString> chunks = new HashMap<>();
+  final List<ByteString> asked = new ArrayList<>();
   final PayloadFiles payloads;
   final ProcessWorkers workers;
   final List<Ran> log = new ArrayList<>();
@@ -57,9 +58,14 @@ final class LonePeer implements AutoCloseable {
     workers =
         new ProcessWorkers(
             events::add,
-            chunks::get,
+            this::chunk,
             payloads,
             new ProcessWorkers.Options(heapMiB, List.of(flags)));
+  }
+
+  private ByteString chunk(ByteString hash) {
+    asked.add(hash);
+    return chunks.get(hash);
   }
 
   Job job(JobPackage job) {

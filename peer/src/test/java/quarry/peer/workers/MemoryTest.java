@@ -1,10 +1,5 @@
 package quarry.peer.workers;
 
-import quarry.model.Cuts;
-import quarry.model.Join;
-import quarry.model.Named;
-import quarry.wire.Task;
-import quarry.wire.StepOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.peer.workers.LonePeer.root;
 
@@ -18,9 +13,13 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.core.job.Job;
 import quarry.core.kernel.Workers;
+import quarry.model.Cuts;
+import quarry.model.Join;
+import quarry.model.Named;
 import quarry.runtime.job.JobPackage;
-import quarry.wire.Payload;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
+import quarry.wire.Task;
 
 /** Tasks that need much memory, and values that take much, in real worker processes. */
 @Timeout(240)
@@ -156,7 +155,8 @@ class MemoryTest {
     LonePeer.Ran last;
     try (LonePeer peer = new LonePeer(folder, 305)) {
       job = peer.job(prepare("values", 3, 5));
-      StepReport spawned = peer.await(peer.start(job, root(job).toBuilder().setCut(Cuts.after(5)).build()));
+      StepReport spawned =
+          peer.await(peer.start(job, root(job).toBuilder().setCut(Cuts.after(5)).build()));
       assertThat(Named.by(spawned)).hasSize(6);
       last = new LonePeer.Ran(job.body().getRoot(), spawned);
       peer.check(job, last);

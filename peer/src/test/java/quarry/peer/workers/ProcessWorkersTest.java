@@ -291,6 +291,18 @@ class ProcessWorkersTest {
   }
 
   @Test
+  void aJobThatWasPreparedNeedsNothingMoreFromTheDisk() throws Exception {
+    Job job = job("input", 0, Files.write(folder.resolve("data"), new byte[] {0, 0, 0, 9}));
+    peer.asked.clear();
+    workers.prepare(job);
+    while (peer.asked.size() < 2) {
+      peer.events.take().run();
+    }
+    assertThat(valueOf(await(start(job)))).isEqualTo(9);
+    assertThat(peer.asked).hasSize(2);
+  }
+
+  @Test
   void codeThatTheSandboxRefusesFailsTheTask() throws Exception {
     JobPackage junk =
         new JobPackage(new byte[100], new TreeMap<>(), Task.getDefaultInstance(), "", 0);

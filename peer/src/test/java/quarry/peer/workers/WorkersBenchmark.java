@@ -63,6 +63,8 @@ public final class WorkersBenchmark {
 
   private static void whole(LonePeer peer, Job job, Job beside) throws Exception {
     peer.log.clear();
+    int payloadsBefore = peer.payloads.list().size();
+    long bytesBefore = peer.payloads.usedBytes();
     long start = System.nanoTime();
     CompletableFuture<StepReport> end = peer.solve(job);
     while (beside != null && !end.isDone()) {
@@ -79,11 +81,8 @@ public final class WorkersBenchmark {
         peer.log.size(),
         peer.log.stream().mapToLong(ran -> ran.report().getSerializedSize()).sum() >> 10,
         peer.log.stream().mapToLong(ran -> ran.report().getSerializedSize()).max().orElse(0) >> 10,
-        peer.payloads.list().size(),
-        peer.payloads.list().stream().mapToLong(Payload::getSize).sum() >> 20,
+        peer.payloads.list().size() - payloadsBefore,
+        (peer.payloads.usedBytes() - bytesBefore) >> 20,
         report.getOutcome().hasValue() ? peer.valueOf(report) : report);
-    for (Payload payload : peer.payloads.list()) {
-      peer.payloads.delete(payload);
-    }
   }
 }

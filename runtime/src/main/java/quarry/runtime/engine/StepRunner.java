@@ -188,7 +188,8 @@ public final class StepRunner {
       return true;
     }
     Object input = node.inputs[node.next];
-    return (calls >= maxCalls && !(input instanceof Node)) || Body.isChecked(input);
+    boolean isDue = calls >= maxCalls || fuel >= Cuts.MAX_FUEL;
+    return (isDue && !(input instanceof Node)) || Body.isChecked(input);
   }
 
   private @Nullable Object call(Object call, byte use, int depth, @Nullable Object input) {

@@ -40,6 +40,15 @@ final class PipedProgram {
     chunks.add(ByteString.EMPTY);
   }
 
+  /** Call it on a step thread. */
+  void load() {
+    try {
+      get();
+    } catch (Refusal | IOException | InterruptedException | StackOverflowError e) {
+      // The first step meets the same, and reports it.
+    }
+  }
+
   synchronized Program get() throws Refusal, IOException, InterruptedException {
     if (refusal != null) {
       throw refusal;

@@ -77,6 +77,8 @@ public final class Worker {
         ByteString bytes = peer.readBytes(message.getFetched().getSize());
         run(message.getFetched().getRun()).ifPresent(run -> run.depot.deliver(bytes));
       }
+      case LOAD_PROGRAM ->
+          threads.execute(Objects.requireNonNull(programs.get(message.getLoadProgram()))::load);
       case HURRY_RUN -> run(message.getHurryRun()).ifPresent(WorkerRun::hurry);
       case CHUNK ->
           Optional.ofNullable(programs.get(message.getChunk().getProgram()))

@@ -131,6 +131,14 @@ class PaceTest {
   }
 
   @Test
+  void aCheckWithNoCutAndNoBoundStillEndsAfterAFewSeconds() throws Exception {
+    JobPackage job = TestJobs.prepare(TestJobs.ROOT.resolve("examples/Tree.java"), "binary", "1000000", "50");
+    StepReport report = TestJobs.with(TestJobs.load(job), it -> TestHost.step(it, job.root(), Limits.STANDARD));
+    assertThat(report.hasGraph()).isTrue();
+    assertThat(report.getFuel()).isBetween(Cuts.MAX_FUEL, Cuts.MAX_FUEL * 11 / 10);
+  }
+
+  @Test
   void theSpanIsTheLongestChain() throws Exception {
     StepReport tree = run("tree", 8, 10, PaceTest::lazy).getFirst();
     assertThat(tree.getSpanMicros()).isBetween(10_000L, 12_000L);

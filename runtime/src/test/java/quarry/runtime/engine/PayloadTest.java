@@ -1,17 +1,17 @@
 package quarry.runtime.engine;
 
-import java.util.Comparator;
-import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.runtime.job.TestJobs.SILENT;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -163,7 +163,8 @@ class PayloadTest {
         Run run = new Run(program, () -> 1 + random.nextInt(most), most == 4 ? 0 : 1 << 26);
         assertThat(solve(run, root)).as("seed %d", seed).isEqualTo(expected);
         run.tasks.removeAll(apart.tasks);
-        assertThat(run.tasks).as("seed %d", seed).isEmpty();
+        // A failure makes tasks needless, and which of those ran depends on the cuts.
+        assertThat(expected.hasValue() ? run.tasks.size() : 0).as("seed %d", seed).isZero();
       }
       Outcome whole =
           TestJobs.with(program, _ -> SequentialRun.run(program, root, Limits.STANDARD, SILENT))
