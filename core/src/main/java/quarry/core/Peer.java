@@ -42,7 +42,8 @@ public final class Peer {
     Env joined = env.withNetwork(membership.network());
     blobs = new BlobStore(joined);
     payloads = new PayloadStore(joined, membership.members());
-    work = new Work(joined, membership.members(), membership.bulletins(), blobs, defences);
+    work =
+        new Work(joined, membership.members(), membership.bulletins(), blobs, payloads, defences);
     stealing = new Stealing(joined, membership.members(), work.workload());
     keepers = new Keepers(joined, membership.members(), blobs, payloads, work.roots());
   }

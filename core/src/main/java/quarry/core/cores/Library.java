@@ -11,29 +11,30 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.Timings;
 import quarry.model.Hash;
 import quarry.wire.Submission;
 
 /** The jobs whose code and inputs this peer has at hand. One stays a while after its last use. */
 public final class Library {
-  private static final long LINGER_MS = 20_000;
 
   private final Env env;
   private final Blobs blobs;
-  private final Cores cores;
+  private final Runnable settle;
   private final Map<Hash, Entry> entries = new HashMap<>();
 
-  public Library(Env env, Blobs blobs, Cores cores) {
+  /** {@code settle} ends each event that begins here. */
+  public Library(Env env, Blobs blobs, Runnable settle) {
     this.env = env;
     this.blobs = blobs;
-    this.cores = cores;
+    this.settle = settle;
   }
 
   /** The job, or null if this peer may not or cannot run it. Throws on a forgery. */
   public @Nullable Job admit(Submission submission) {
     Job job = Job.verify(submission, env.trust().signatures());
     Identity submitter = env.trust().signatures().identify(submission.getSignature().getSigner());
-    boolean runnable = env.workers().supports(job.body().getRuntimeVersion());
+    boolean runnable = env.workers().canRun(job);
     return runnable && !env.trust().isRevoked(submitter) ? job : null;
   }
 
@@ -52,7 +53,7 @@ public final class Library {
         result -> {
           entry.stored |= result == Blobs.Result.STORED;
           ready.accept(entry.stored);
-          cores.fill();
+          settle.run();
         });
   }
 
@@ -70,7 +71,7 @@ public final class Library {
     long usedMs = entry.usedMs;
     env.clock()
         .after(
-            LINGER_MS,
+            Timings.LINGER_MS,
             () -> {
               entry.lingering = false;
               if (entry.users == 0 && entry.usedMs != usedMs) {

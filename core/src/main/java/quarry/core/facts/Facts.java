@@ -16,7 +16,12 @@ import quarry.wire.Basis;
 import quarry.wire.CheckItem;
 import quarry.wire.CheckMessage;
 import quarry.wire.Fact;
+import quarry.wire.Graph;
+import quarry.wire.Outcome;
+import quarry.wire.Payload;
 import quarry.wire.Signature;
+import quarry.wire.StepReport;
+import quarry.wire.Vertex;
 import quarry.wire.Vote;
 
 /**
@@ -24,10 +29,10 @@ import quarry.wire.Vote;
  * have voted for it.
  */
 public final class Facts {
-  static final int MAX_VOTES = 32;
+  public static final int MAX_VOTES = 32;
 
   /** The basis of a witness's vote. No item has it, so such a vote can never prove a lie. */
-  static final Hash SEEN = Hasher.of("seen 1").hash();
+  public static final Hash SEEN = Hasher.of("seen 1").hash();
 
   /** Signatures do not cover padding, which would swell an honest peer's messages past sending. */
   private static final int MAX_VOTE_BYTES = 2048;
@@ -49,6 +54,39 @@ public final class Facts {
   }
 
   private Facts() {}
+
+  /** The outcome or graph of a report that has one, with no votes. */
+  static Fact resultOf(Hash taskId, StepReport report) {
+    Fact.Builder fact = Fact.newBuilder().setTaskId(taskId.bytes());
+    return (report.hasGraph()
+            ? fact.setGraph(report.getGraph())
+            : fact.setOutcome(report.getOutcome()))
+        .build();
+  }
+
+  /** The payloads that the fact names. One may come more than once. */
+  public static List<Payload> payloads(Fact fact) {
+    return payloads(fact.getOutcome(), fact.getGraph());
+  }
+
+  public static List<Payload> payloads(Outcome outcome, Graph graph) {
+    List<Payload> payloads = new ArrayList<>(outcome.getPayloadsList());
+    for (Vertex vertex : graph.getVerticesList()) {
+      payloads.addAll(vertex.getTask().getPayloadsList());
+      payloads.addAll(vertex.getOutcome().getPayloadsList());
+    }
+    return payloads;
+  }
+
+  /** About its size without its sources. */
+  static int signedBytes(Fact fact) {
+    int bytes =
+        Hash.BYTES + fact.getOutcome().getSerializedSize() + fact.getGraph().getSerializedSize();
+    for (Vote vote : fact.getVotesList()) {
+      bytes += vote.getSerializedSize();
+    }
+    return bytes;
+  }
 
   /** The hash of the fact's outcome or graph. */
   public static Hash answer(Fact fact) {
@@ -81,7 +119,7 @@ public final class Facts {
   }
 
   /** What the sender of a request has signed. Throws {@link Malformed} if it has not. */
-  static Claim claimOf(
+  public static Claim claimOf(
       Identity sender, Job job, CheckMessage.Request.Entry entry, Signatures signatures) {
     CheckItem item = entry.getItem();
     Claim claim =
@@ -98,7 +136,7 @@ public final class Facts {
   }
 
   /** Checks nothing. */
-  static Identity signerOf(Vote vote) {
+  public static Identity signerOf(Vote vote) {
     return Identity.of(vote.getSignature().getSigner());
   }
 
@@ -106,7 +144,7 @@ public final class Facts {
    * Whether one person answers for a verified fact, and another has checked or witnessed it. A
    * failure must be checked: it may end its job long before an audit could find it false.
    */
-  static boolean isSeconded(Job job, Fact fact) {
+  public static boolean isSeconded(Job job, Fact fact) {
     Electorate electorate = job.electorate();
     List<Vote> votes =
         fact.getVotesList().stream().filter(vote -> electorate.admits(signerOf(vote))).toList();
@@ -149,7 +187,8 @@ public final class Facts {
     return voters(Hash.from(fact.getTaskId()), answer(fact), fact.getVotesList(), signatures);
   }
 
-  static List<Identity> voters(Hash taskId, Hash answer, List<Vote> votes, Signatures signatures) {
+  public static List<Identity> voters(
+      Hash taskId, Hash answer, List<Vote> votes, Signatures signatures) {
     Malformed.unless(votes.size() <= MAX_VOTES, "a fact has too many votes");
     List<Identity> voters = new ArrayList<>();
     for (Vote vote : votes) {
@@ -167,12 +206,6 @@ public final class Facts {
   public static void requireRoot(Job job, Electorate electorate, Fact fact, Signatures signatures) {
     requireAbout(job.rootId(), fact);
     requireVotes(job, electorate, fact, signatures);
-  }
-
-  /** Throws {@link Malformed} unless the fact is a certified outcome of this task. */
-  public static void requireOutcome(Job job, Hash taskId, Fact fact, Signatures signatures) {
-    requireAbout(taskId, fact);
-    requireCertified(job, fact, signatures);
   }
 
   /** Throws {@link Malformed} unless f + 1 people who may vote in the job have signed the fact. */

@@ -67,7 +67,7 @@ public final class LieProofs {
   }
 
   /** Whether anyone has been newly shunned for a lie that was found in the last so many ms. */
-  boolean foundWithin(long ms) {
+  public boolean foundWithin(long ms) {
     return Math.abs(env.clock().wallMs() - latestMs) < ms;
   }
 

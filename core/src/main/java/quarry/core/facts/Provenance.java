@@ -1,13 +1,14 @@
 package quarry.core.facts;
 
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import quarry.core.identity.OwnerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
+import quarry.core.members.Standing;
 import quarry.wire.Fact;
 
 /**
@@ -29,24 +30,26 @@ public final class Provenance {
 
   private final Env env;
   private final LieProofs lies;
-  private final Certifier certifier;
+  private final Standing standing;
   private final boolean redo;
 
-  public Provenance(Env env, Certifier certifier, Defences defences) {
+  public Provenance(Env env, Standing standing, LieProofs lies, Defences defences) {
     redo = defences.redo();
     this.env = env;
-    this.certifier = certifier;
-    lies = certifier.lies;
+    this.standing = standing;
+    this.lies = lies;
   }
 
   /** The fact with its own voters, and the recent sources of the facts that it was built on. */
-  public Fact stamp(Job job, Fact fact, List<Fact> builtOn, long longestStepMs) {
+  public Certified stamp(
+      Job job, Certified fact, Collection<Certified> builtOn, long longestStepMs) {
     long nowS = env.clock().wallMs() / 1000;
     long windowMs = job.collusion() == 0 ? AUDITED_WINDOW_MS : WINDOW_MS;
     long untilS = nowS + (windowMs + WINDOW_STEPS * longestStepMs) / 1000;
     Map<List<Long>, Long> sources = new LinkedHashMap<>();
-    sources.put(voters(job, fact), untilS);
-    for (Fact below : builtOn) {
+    sources.put(voters(job, fact.fact()), untilS);
+    for (Certified part : builtOn) {
+      Fact below = part.fact();
       // Sources are unsigned, so a liar can leave itself out of them, but not out of its votes.
       sources.put(voters(job, below), untilS);
       for (Fact.Source source : below.getSourcesList()) {
@@ -55,40 +58,24 @@ public final class Provenance {
         }
       }
     }
-    Fact.Builder stamped = fact.toBuilder().clearSources();
-    sources.entrySet().stream()
-        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-        .limit(MAX_SOURCES)
-        .forEach(source ->
-            stamped.addSources(
-                Fact.Source.newBuilder()
-                    .addAllOwners(source.getKey())
-                    .setUntilS(source.getValue())));
-    return stamped.build();
-  }
-
-  /**
-   * The fact without its lapsed sources, which are most of its size. The others must go wherever it
-   * goes, or a false fact comes back from a home looking clean.
-   */
-  public Fact pruned(Fact fact) {
-    long nowS = env.clock().wallMs() / 1000;
-    List<Fact.Source> recent =
-        fact.getSourcesList().stream().filter(source -> source.getUntilS() >= nowS).toList();
-    return recent.size() == fact.getSourcesCount()
-        ? fact
-        : fact.toBuilder().clearSources().addAllSources(recent).build();
+    return fact.withSources(
+        sources.entrySet().stream()
+            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+            .limit(MAX_SOURCES)
+            .map(it ->
+                Fact.Source.newBuilder().addAllOwners(it.getKey()).setUntilS(it.getValue()).build())
+            .toList());
   }
 
   /**
    * Whether a verified fact was kept from witnesses, or some part of it has no voter left who is
    * not shunned.
    */
-  public boolean isDiscredited(Job job, @Nullable Fact fact) {
-    if (fact != null && !Facts.isSeconded(job, fact) && !certifier.isAlone()) {
+  public boolean isDiscredited(Job job, Fact fact) {
+    if (!Facts.isSeconded(job, fact) && !standing.isAlone()) {
       return true;
     }
-    if (fact == null || !redo || !lies.shunsAnyone()) {
+    if (!redo || !lies.shunsAnyone()) {
       return false;
     }
     long nowS = env.clock().wallMs() / 1000;

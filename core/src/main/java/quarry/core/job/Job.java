@@ -15,10 +15,37 @@ import quarry.wire.Blob;
 import quarry.wire.Submission;
 import quarry.wire.Task;
 
-/** A submission whose signature and limits have been verified. */
-public record Job(Hash id, OwnerId owner, Submission submission) {
+/**
+ * A submission whose signature and limits have been verified.
+ *
+ * @param scope what its task IDs are made from
+ */
+public record Job(Hash id, OwnerId owner, Submission submission, Hash scope) {
   public static final int MAX_COLLUSION = 8;
   public static final int MAX_SUBMISSION_BYTES = 256 << 10;
+
+  public Job(Hash id, OwnerId owner, Submission submission) {
+    this(id, owner, submission, scopeOf(id, submission.getBody()));
+  }
+
+  /**
+   * A resumed job shares its ancestor's task IDs, and so its facts. All that a fact's truth and
+   * worth depend on is in them, so naming another's lineage gains nothing.
+   */
+  private static Hash scopeOf(Hash id, Submission.Body body) {
+    if (body.getLineage().isEmpty()) {
+      return id;
+    }
+    Hasher scope =
+        Hasher.of("scope 1")
+            .add(body.getLineage())
+            .add(body.getOwnerKey())
+            .add(body.getRuntimeVersion())
+            .add(body.getCollusion())
+            .add(body.getCode());
+    body.getInputsList().forEach(scope::add);
+    return scope.hash();
+  }
 
   public static Submission sign(Submission.Body.Builder body, Signer signer) {
     if (body.getLineage().isEmpty()) {
@@ -118,12 +145,14 @@ public record Job(Hash id, OwnerId owner, Submission submission) {
 
   /** Names no host and no attempt, so whoever spawns the task again finds the same ID. */
   public Hash taskId(Task task) {
-    return Hasher.of("task 1")
-        .add(id)
-        .add(task.getDepth())
-        .add(task.getBody())
-        .add(task.getInput())
-        .hash();
+    Hasher hasher =
+        Hasher.of("task 1")
+            .add(scope)
+            .add(task.getDepth())
+            .add(task.getBody())
+            .add(task.getInput());
+    task.getPayloadsList().forEach(hasher::add);
+    return hasher.hash();
   }
 
   public Hash rootId() {

@@ -24,6 +24,10 @@ public record Env(
     return new Env(signer, trust, clock, other, disk, payloadDisk, workers, random, monitor);
   }
 
+  public Env withClock(Clock other) {
+    return new Env(signer, trust, other, network, disk, payloadDisk, workers, random, monitor);
+  }
+
   public Env withWorkers(Workers other) {
     return new Env(signer, trust, clock, network, disk, payloadDisk, other, random, monitor);
   }

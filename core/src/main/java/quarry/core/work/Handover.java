@@ -1,123 +1,109 @@
 package quarry.core.work;
 
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import quarry.core.facts.Own;
+import quarry.core.graph.Node;
 import quarry.core.identity.PeerId;
-import quarry.core.work.Borrowing.Lease;
-import quarry.core.work.Node.State;
-import quarry.wire.Fact;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.Timings;
+import quarry.core.kernel.WorkMessages;
+import quarry.core.placement.Ledgers;
 import quarry.wire.HomeMessage;
+import quarry.wire.Ledger;
 import quarry.wire.LoanMessage;
-import quarry.wire.Snapshot;
 import quarry.wire.Vertex;
 
 /** Passes a holding on, to a backup or back to its lenders, without losing its work. */
 final class Handover {
-  private static final int LARGE_FACT_BYTES = 64 << 10;
+  private final Env env;
+  private final Holdings holdings;
 
-  private final Host host;
-
-  Handover(Host host) {
-    this.host = host;
+  Handover(Env env, Holdings holdings) {
+    this.env = env;
+    this.holdings = holdings;
   }
 
   /** Hands back all that needs a core. What only awaits its checks is seen through. */
   void giveAllBack() {
-    for (Borrowing borrowing : host.thief.all()) {
-      if (!borrowing.root().is(State.DONE)) {
-        boolean started = borrowing.root().is(State.OPEN);
-        if (started) {
-          host.recovery.deposit(borrowing.root().id, borrowing.holding, dissolve(borrowing, false));
+    for (Holding holding : holdings.all()) {
+      if (!holding.isEnded() && holding.node().outcome() == null) {
+        Set<Node> kept = cannotMove(holding, false);
+        if (holding.node().isOpen()) {
+          holding.deposit(holding.ledger(kept));
         }
-        host.thief.giveBack(
-            borrowing,
-            LoanMessage.GiveBack.newBuilder()
-                .setDeposited(started || borrowing.holding.inheritedMs > 0));
-        host.thief.end(borrowing, false);
+        holding.giveBack(LoanMessage.GiveBack.newBuilder().setDeposited(holding.hasHistory()));
+        dissolve(holding, kept);
       }
     }
   }
 
-  /** Knowing the ticket shows that the lender has sent the successor. */
-  void takenOver(PeerId successor, long ticket) {
-    Borrowing borrowing = host.thief.byTicket(ticket);
-    if (borrowing == null) {
-      borrowing =
-          host.thief.all().stream()
-              .filter(each -> each.lapsed != null && each.lapsed.ticket == ticket)
-              .findFirst()
-              .orElse(null);
-    }
-    if (borrowing == null) {
+  /** Knowing the ticket shows that its lender has sent the successor. */
+  void takeOver(PeerId successor, long ticket) {
+    Holding holding = holdings.byTicket(ticket);
+    if (holding == null) {
       return;
     }
-    Node root = borrowing.root();
-    if (borrowing.mayHandOver(ticket, successor, host.nowMs()) && root.branches != null) {
-      handOver(borrowing, successor);
-      return;
+    Node node = holding.node();
+    boolean obeys =
+        holding.claims.obeys(ticket, successor, node.id().equals(holding.share.job.rootId()));
+    boolean handsOver =
+        obeys
+            && node.isOpen()
+            && node.parent() == null
+            && !holding.root.isOneStep()
+            && !successor.equals(env.self().peer());
+    Set<Node> kept = handsOver ? cannotMove(holding, true) : Set.of();
+    Ledger ledger = holding.ledger(kept);
+    var found = HomeMessage.Found.newBuilder().setTaskId(node.id().bytes()).setFromHolder(true);
+    WorkMessages.send(env, successor, HomeMessage.newBuilder().setFound(found.addLedgers(ledger)));
+    if (handsOver) {
+      env.monitor().count("loans_handed_over", 1);
+      // The successor may be a liar, or die before it has stored anything.
+      holding.deposit(ledger);
+      holding.giveBack(LoanMessage.GiveBack.newBuilder().setSuccessor(successor.bytes()));
+      dissolve(holding, kept);
     }
-    Snapshot snapshot = Snapshots.forHomes(host, borrowing.holding);
-    answer(successor, root, snapshot);
-    if (borrowing.leases.isEmpty()) {
-      finishedElsewhere(borrowing, successor, ticket);
-    }
   }
 
-  private void handOver(Borrowing borrowing, PeerId successor) {
-    host.count("loans_handed_over");
-    Snapshot snapshot = dissolve(borrowing, true);
-    host.lender.resign(borrowing.holding);
-    answer(successor, borrowing.root(), snapshot);
-    host.thief.giveBack(
-        borrowing, LoanMessage.GiveBack.newBuilder().setSuccessor(successor.bytes()));
-    host.thief.end(borrowing, false);
-  }
-
-  private void answer(PeerId successor, Node root, Snapshot snapshot) {
-    var found = HomeMessage.Found.newBuilder().setTaskId(root.id.bytes()).setFromHolder(true);
-    host.send(
-        successor, HomeMessage.newBuilder().setFound(found.addSnapshots(snapshot.toByteString())));
-  }
-
-  /** A lender that has given this peer up still takes a result, but has no use for more work. */
-  private void finishedElsewhere(Borrowing borrowing, PeerId lender, long ticket) {
-    host.thief.sendResult(borrowing, new Lease(lender, ticket));
-    host.thief.end(borrowing, true);
-  }
-
-  /**
-   * Turns what cannot move (a running step, finished work whose checks are to come) into loans to
-   * this peer, for the next host to adopt, and describes the rest.
-   */
-  private Snapshot dissolve(Borrowing borrowing, boolean keepRunning) {
-    Node root = borrowing.root();
-    Predicate<Node> stays =
-        node ->
-            node.parent != null
-                && node.kind != Vertex.Kind.CHECK
-                && !host.thief.holds(node.id)
-                && (node.is(State.DONE)
-                    ? node.plan != null || node.branches != null || isLarge(node.certificate)
-                    : keepRunning && node.is(State.RUNNING));
-    Snapshot snapshot = Snapshots.forSuccessor(host, borrowing.holding, stays);
-    for (Node node : root.subtree(stays.negate())) {
-      if (stays.test(node)) {
-        Borrowing kept = new Borrowing(Holding.cut(node, host.nowMs()));
-        kept.lenderTaskId = root.id;
-        host.join(node.holding.job());
-        host.library.open(node.holding.job(), host.self(), _ -> {});
-        host.thief.add(kept);
-        if (node.plan != null && node.wanted) {
-          host.batcher.add(node);
-        }
+  /** The running steps, and the work that only this peer can get certified. */
+  private static Set<Node> cannotMove(Holding holding, boolean keepRunning) {
+    Share share = holding.share;
+    Set<Node> kept = new LinkedHashSet<>();
+    for (Node node :
+        holding.node().subtree(node -> node.root() == holding.root && !Ledgers.isHint(node))) {
+      boolean stays =
+          share.placement.isRunning(node)
+              ? keepRunning && !node.isOpen()
+              : Ledgers.isHint(node)
+                  ? node.isOpen() || node.evidence() instanceof Own
+                  : node.sound() instanceof Own own && own.weight() >= Timings.CRUMB_MICROS;
+      if (stays
+          && node.root() == holding.root
+          && !node.isRoot()
+          && node.kind() != Vertex.Kind.CHECK) {
+        kept.add(node);
       }
     }
-    host.batcher.hurry(borrowing.holding.share);
-    return snapshot;
+    return kept;
   }
 
-  /** Large results go one by one, as the results of loans, since a snapshot is one message. */
-  private static boolean isLarge(@Nullable Fact certificate) {
-    return certificate != null && certificate.getSerializedSize() > LARGE_FACT_BYTES;
+  /** Makes holdings of what stays, for the successor to adopt, and ends the rest. */
+  private void dissolve(Holding holding, Set<Node> kept) {
+    Share share = holding.share;
+    List<Node> steps =
+        kept.stream().filter(node -> node.isOpen() && !Ledgers.isHint(node)).toList();
+    share.graph.together(() -> {
+      for (Node node : kept) {
+        boolean oneStep = node.outcome() == null || steps.contains(node);
+        holdings
+            .open(share, node.task(), oneStep, 0)
+            .setOrigin(holding.node().id().bytes(), List.of());
+      }
+      steps.forEach(share.graph::handOnChildren);
+      holding.end(true);
+      steps.forEach(share.graph::want);
+    });
   }
 }

@@ -1,186 +1,319 @@
 package quarry.core.work;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import quarry.core.job.Job;
+import org.jspecify.annotations.Nullable;
+import quarry.core.facts.Certified;
+import quarry.core.facts.Evidence;
+import quarry.core.facts.Facts;
+import quarry.core.graph.Node;
+import quarry.core.graph.Root;
+import quarry.core.homes.Deposits;
+import quarry.core.identity.Identity;
+import quarry.core.identity.PeerId;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.Timings;
+import quarry.core.kernel.WorkMessages;
+import quarry.core.loans.Claims;
+import quarry.core.members.Standing;
+import quarry.core.placement.Ledgers;
+import quarry.core.placement.Reports;
+import quarry.model.Hash;
+import quarry.wire.Fact;
+import quarry.wire.Ledger;
+import quarry.wire.LoanMessage;
+import quarry.wire.Outcome;
+import quarry.wire.Payload;
 import quarry.wire.Progress;
 import quarry.wire.Task;
 
-/** A task that this peer has taken on, with the tree that has grown under it. */
+/** A task that this peer holds: it answers the task's lenders, and keeps its homes up to date. */
 final class Holding {
-  private static final int MAX_PARTS = 6;
-  private static final int PART_LEVELS = 2;
-
-  /** Where the outcome goes. */
-  interface Destination {
-    /** The root has an outcome, or that has been certified. */
-    void finished(Holding holding);
-
-    /** This machine cannot finish the root. */
-    void failed(Holding holding, String trouble);
-  }
+  private static final int MAX_TRAIL = 64;
 
   final Share share;
-  final Destination destination;
-  final Node root;
-
-  /** A keeper's holding, whose root is only ever lent. */
-  final boolean kept;
-
-  final Set<Loan> loans = new LinkedHashSet<>();
-  Knowledge knowledge = new Knowledge();
-
-  /** Work that is finished here or by thieves whose loans are closed. */
-  final Progress.Builder finished = Progress.newBuilder();
-
-  /** Whether its snapshot has changed since its homes last heard. */
-  boolean dirty;
+  final Root root;
+  final Claims claims;
+  private final Holdings holdings;
+  private final Env env;
+  private final Deposits deposits;
 
   /** How long others had the task before this peer, by its lender's word. */
-  long inheritedMs;
+  private final long inheritedMs;
 
-  /** The age of the snapshot that it began from. That may be a lie, so it only orders snapshots. */
-  long predecessorAgeMs;
+  /** The task that the latest lender holds. Its homes hear of this one if the lender vanishes. */
+  private @Nullable Hash lenderTaskId;
 
-  /** Nobody is waiting for it, here or further up, so its ready tasks get no core. */
-  boolean adrift;
+  private List<Ledger.Entry> trail = List.of();
 
-  /** Whether its lender will want a certificate if the outcome is true. */
-  boolean decisive;
+  /** A lender has said that the task is not needed, so nobody will come to adopt it. */
+  private boolean released;
 
-  long progressedMs;
-  String trouble = "";
-  private final int[] counts = new int[Node.State.values().length];
+  private LoanMessage.@Nullable Result lastResult;
+  private int ticks;
+  private int orphanTicks;
+  private int restingTicks;
+  private boolean wentToRest;
+  private boolean ended;
 
-  Holding(Share share, Destination destination, Task task, boolean kept, long nowMs) {
+  Holding(Holdings holdings, Share share, Task task, boolean oneStep, long inheritedMs) {
+    this.holdings = holdings;
     this.share = share;
-    this.destination = destination;
-    this.kept = kept;
-    progressedMs = nowMs;
-    root = new Node(this, null, 0, task, nowMs);
+    this.inheritedMs = inheritedMs;
+    env = share.site.services().env();
+    claims = new Claims(holdings::forget);
+    root = share.graph.hold(task, oneStep, this::changed);
+    deposits = depositsOf(root.node().id());
   }
 
-  private Holding(Node root, long nowMs) {
-    share = root.holding.share;
-    destination = root.holding.destination;
-    kept = false;
-    adrift = root.holding.adrift;
-    progressedMs = nowMs;
-    this.root = root;
+  Node node() {
+    return root.node();
   }
 
-  /** Cuts a node from its parent, and makes it a holding of its own. */
-  static Holding cut(Node node, long nowMs) {
-    Objects.requireNonNull(Objects.requireNonNull(node.parent).branches)
-        .setChild(node.vertex, null);
-    node.parent = null;
-    Holding holding = new Holding(node, nowMs);
-    for (Node each : node.subtree(_ -> true)) {
-      for (Loan loan : each.loans()) {
-        each.holding.loans.remove(loan);
-        holding.loans.add(loan);
-      }
-      each.moveTo(holding);
+  boolean isEnded() {
+    return ended;
+  }
+
+  long ageMs() {
+    return 1 + inheritedMs + env.clock().nowMs() - root.sinceMs();
+  }
+
+  /** Says under which task this one was found, and by which cuts. */
+  void setOrigin(ByteString taskId, List<Ledger.Entry> cuts) {
+    lenderTaskId = taskId.isEmpty() ? null : Hash.from(taskId);
+    trail = cuts.stream().filter(Ledger.Entry::hasCut).limit(MAX_TRAIL).toList();
+  }
+
+  /** Opens or renews a lender's claim, and says whether there was room for it. */
+  boolean renew(Identity lender, long ticket, LoanMessage.Terms terms) {
+    if (!claims.has(ticket)
+        && (lenderTaskId == null || !lenderTaskId.bytes().equals(terms.getLenderTaskId()))) {
+      setOrigin(terms.getLenderTaskId(), List.of());
     }
-    return holding;
+    released &= claims.has(ticket);
+    Claims.Claim claim = claims.renew(lender, ticket, terms);
+    if (claim == null) {
+      return false;
+    }
+    share.site.account().attained(terms.getAttainedMicros());
+    reviewRest();
+    if (terms.getCertify()) {
+      share.graph.want(node());
+    }
+    if (result() != null && claim.isDueResult()) {
+      sendResult(claim);
+    }
+    return true;
   }
 
-  long ageMs(long nowMs) {
-    return inheritedMs + nowMs - root.bornMs;
+  void release(long ticket, boolean handedOn) {
+    claims.remove(ticket);
+    released |= !handedOn;
+    if (claims.isEmpty() && !handedOn) {
+      end(false);
+    }
   }
 
-  Job job() {
-    return share.job;
+  LoanMessage.Report.Entry report(long ticket) {
+    LoanMessage.Stage stage =
+        node().outcome() != null && !node().isOpen()
+            ? LoanMessage.Stage.CHECKING
+            : !node().isOpen()
+                ? LoanMessage.Stage.FIRST_STEP
+                : root.isOneStep() ? LoanMessage.Stage.CHECKING : LoanMessage.Stage.SPAWNED;
+    return LoanMessage.Report.Entry.newBuilder()
+        .setTicket(ticket)
+        .setStage(stage)
+        .setProgress(progress())
+        .build();
   }
 
-  @SuppressWarnings("EnumOrdinal") // An array, since this runs several times for every step.
-  void count(Node.State state, int change) {
-    counts[state.ordinal()] += change;
+  /** {@code kept} are the nodes that are about to become holdings of their own. */
+  Ledger ledger(Set<Node> kept) {
+    return Ledgers.of(share.placement, root, ageMs(), kept);
   }
 
-  @SuppressWarnings("EnumOrdinal")
-  private int count(Node.State state) {
-    return counts[state.ordinal()];
+  void deposit(Ledger ledger) {
+    deposits.update(ledger);
+    node().setStored();
+    root.deposited(env.clock().nowMs());
   }
 
-  void addFinished(Progress work, long nowMs) {
-    addTotals(finished, work);
-    progressedMs = nowMs;
+  /** Whether its homes hold work that is worth reading. */
+  boolean hasHistory() {
+    return inheritedMs > 0 || node().isStored();
   }
 
-  /** Tells the share how much the job has had here and below. */
-  void updateShare() {
-    long lentMicros =
-        loans.stream()
-            .filter(loan -> !loan.backup)
-            .mapToLong(loan -> loan.progress.getCpuMicros())
-            .sum();
-    share.attainedMicros = Math.max(share.attainedMicros, finished.getCpuMicros() + lentMicros);
+  /** This machine cannot finish it. */
+  void fail(LoanMessage.GiveBack.Builder back) {
+    giveBack(back);
+    end(false);
   }
 
-  /** This holding's own figures, and the latest from each of its thieves. */
-  Progress progress(long nowMs) {
-    Progress.Builder sum = finished.clone();
-    sum.setRunning(count(Node.State.RUNNING))
-        .setReady(count(Node.State.READY))
-        .setWaiting(count(Node.State.OPEN))
-        .setPeersAtWork(Math.min(1, count(Node.State.RUNNING)))
-        .setMsSinceProgress(nowMs - progressedMs)
-        .setWaitReason(count(Node.State.HELD) > 0 ? trouble : "");
-    List<Loan> largestFirst = new ArrayList<>(loans);
-    largestFirst.sort(Comparator.comparingLong(loan -> -loan.progress.getCpuMicros()));
-    Set<Node> counted = new HashSet<>();
-    for (Loan loan : largestFirst) {
-      if (!counted.add(loan.node)) {
-        continue;
-      }
-      Progress below = loan.progress;
-      addTotals(sum, below);
-      sum.setRunning(sum.getRunning() + below.getRunning())
-          .setReady(sum.getReady() + below.getReady())
-          .setWaiting(sum.getWaiting() + below.getWaiting())
-          .setPeersAtWork(sum.getPeersAtWork() + below.getPeersAtWork());
-      if (below.getTasksDone() > 0) {
-        sum.setMsSinceProgress(Math.min(sum.getMsSinceProgress(), below.getMsSinceProgress()));
-      }
-      if (sum.getWaitReason().isEmpty()) {
-        sum.setWaitReason(below.getWaitReason());
-      }
-      if (sum.getPartsCount() < MAX_PARTS && !loan.isParked()) {
-        sum.addParts(
-            Progress.Part.newBuilder()
-                .setTaskId(loan.node.id.bytes())
-                .setHolder(loan.thief.bytes())
-                .setDepth(loan.node.task.getDepth())
-                .setProgress(trimmed(below, kept ? PART_LEVELS : PART_LEVELS - 1)));
+  void giveBack(LoanMessage.GiveBack.Builder back) {
+    for (Claims.Claim claim : claims.all()) {
+      WorkMessages.send(
+          env,
+          claim.lender(),
+          LoanMessage.newBuilder().setGiveBack(back.setTicket(claim.ticket())));
+    }
+  }
+
+  /** {@code handedOn} says that another peer will carry on, and adopt the loans below. */
+  void end(boolean handedOn) {
+    if (ended) {
+      return;
+    }
+    ended = true;
+
+    claims.clear();
+    share.graph.release(root, handedOn);
+    holdings.ended(this);
+  }
+
+  void unreachable(PeerId peer) {
+    deposits.unreachable(peer);
+    if (claims.unreachable(peer)) {
+      leaveNote();
+    }
+  }
+
+  void tick() {
+    if (ended) {
+      return;
+    }
+    Standing standing = share.site.services().standing();
+    boolean fellSilent = claims.tick(lender -> standing.isGone(share.job, lender));
+    orphanTicks = claims.isEmpty() ? orphanTicks + 1 : 0;
+    // With a parent here, it needs no lender.
+    if (claims.isEmpty() && (released || node().parent() != null)) {
+      end(false);
+      return;
+    } else if (fellSilent && !released) {
+      leaveNote();
+    }
+    // A lender that has only slept takes it back, and one that no longer needs it says so.
+    for (Claims.Claim claim : claims.isAwaited() ? List.<Claims.Claim>of() : claims.unheard()) {
+      var report = LoanMessage.Report.newBuilder().addEntries(report(claim.ticket()));
+      WorkMessages.send(env, claim.lender(), LoanMessage.newBuilder().setReport(report));
+    }
+    wentToRest = false;
+    reviewRest();
+    restingTicks = root.isResting() ? restingTicks + 1 : 0;
+    share.placement.setPaused(root, restingTicks >= Timings.PAUSE_TICKS);
+    if (!Ledgers.isParked(node())) {
+      tend();
+    }
+    if (orphanTicks > graceTicks()) {
+      env.monitor().count("loans_orphans_abandoned", 1);
+      end(true);
+    }
+  }
+
+  private void tend() {
+    List<Node> nodes = root.nodes();
+    share.placement.reviewHints(nodes);
+    share.batcher.review(nodes);
+    share.site.account().attained(progress().getCpuMicros());
+    // A short loan is cheaper to run again than to store.
+    if (++ticks > 1 && node().isOpen() && !root.isOneStep()) {
+      deposit(ledger(Set.of()));
+    }
+  }
+
+  /**
+   * An orphan may be a copy of work that has gone on elsewhere, so it rests until it is adopted. It
+   * goes to rest once a tick at most, since a lender's every change of mind reaches all below it.
+   */
+  private void reviewRest() {
+    // What has just been handed on is about to be adopted.
+    boolean awaited = claims.isEmpty() ? orphanTicks <= 1 && !root.isResting() : claims.isAwaited();
+    boolean resting = !awaited && node().parent() == null;
+    if (resting != root.isResting() && !(resting && wentToRest)) {
+      wentToRest |= resting;
+      share.graph.setResting(root, resting);
+      share.placement.setPaused(root, false);
+    }
+  }
+
+  private int graceTicks() {
+    // Nobody checks for a shunned peer, so its work is never nearly done.
+    boolean nearlyDone =
+        (share.placement.isRunning(node()) || share.batcher.isAsked(node()))
+            && share.job.reliesOn(env.self(), env.trust());
+    return nearlyDone ? Timings.BUSY_ORPHAN_TICKS : Timings.ORPHAN_TICKS;
+  }
+
+  /** The task has an outcome or a graph, or better evidence for one. */
+  private void changed() {
+    if (ended) {
+      return;
+    } else if (root.isOneStep() && node().isOpen()) {
+      share.graph.want(node());
+    }
+    LoanMessage.Result.Builder result = result();
+    if (result != null && !result.build().equals(lastResult)) {
+      lastResult = result.build();
+      claims.all().forEach(this::sendResult);
+      if (claims.isEmpty() && node().evidence() instanceof Certified) {
+        leaveNote();
       }
     }
-
-    return sum.build();
   }
 
-  private static Progress trimmed(Progress progress, int levels) {
-    Progress.Builder trimmed = progress.toBuilder().clearParts();
-    for (int i = 0; levels > 0 && i < Math.min(MAX_PARTS, progress.getPartsCount()); i++) {
-      Progress.Part part = progress.getParts(i);
-      trimmed.addParts(part.toBuilder().setProgress(trimmed(part.getProgress(), levels - 1)));
+  /** An outcome goes up at once, and its certificate after it. */
+  private LoanMessage.Result.@Nullable Builder result() {
+    Outcome outcome = node().outcome();
+    Evidence.Sound sound = node().sound();
+    var result = LoanMessage.Result.newBuilder();
+    if (sound instanceof Certified && (sound.fact().hasOutcome() || root.isOneStep())) {
+      return result.setCertified(sound.fact());
+    } else if (sound != null && sound.fact().hasGraph() && root.isOneStep()) {
+      return result
+          .setHint(sound.fact())
+          .setCut(Objects.requireNonNullElse(node().cut(), ByteString.EMPTY))
+          .setChecking(true);
     }
-    return trimmed.build();
+    // Keepers have no use for a hint.
+    return outcome == null || lenderTaskId == null
+        ? null
+        : result.setHint(Fact.newBuilder().setOutcome(outcome)).setChecking(node().isWanted());
   }
 
-  private static void addTotals(Progress.Builder sum, Progress work) {
-    sum.setTasksDone(sum.getTasksDone() + work.getTasksDone())
-        .setCpuMicros(sum.getCpuMicros() + work.getCpuMicros())
-        .setCheckCpuMicros(sum.getCheckCpuMicros() + work.getCheckCpuMicros())
-        .setReworkCpuMicros(sum.getReworkCpuMicros() + work.getReworkCpuMicros())
-        // One "not a number" from a liar would otherwise spoil the sum for the rest of the job.
-        .setWorkDone(
-            sum.getWorkDone() + (Double.isFinite(work.getWorkDone()) ? work.getWorkDone() : 0))
-        .setRecoveries(sum.getRecoveries() + work.getRecoveries());
+  private void sendResult(Claims.Claim claim) {
+    var result = Objects.requireNonNull(result());
+    List<Payload> payloads =
+        Facts.payloads(result.hasHint() ? result.getHint() : result.getCertified());
+    result
+        .setTicket(claim.ticket())
+        .setProgress(progress().clearParts())
+        .addAllSuspects(share.site.suspects().toTell())
+        .addAllStock(share.site.services().payloads().stock(payloads));
+    claim.sentResult(result.hasHint() && !result.getChecking());
+    WorkMessages.send(env, claim.lender(), LoanMessage.newBuilder().setResult(result));
+  }
+
+  private Progress.Builder progress() {
+    Progress.Builder progress = Reports.of(share.placement, root).setElapsedMs(ageMs());
+    return progress.getWaitReason().isEmpty()
+        ? progress.setWaitReason(share.waitReason(progress))
+        : progress;
+  }
+
+  /** Tells whoever takes the lender's task next that this part of it is done, or in hand. */
+  private void leaveNote() {
+    if (lenderTaskId != null) {
+      env.monitor().count("loans_orphan_notes", 1);
+      List<Ledger.Entry> entries = new ArrayList<>(trail);
+      entries.add(Ledgers.note(node(), env.self().peer()));
+      depositsOf(lenderTaskId).note(entries);
+    }
+  }
+
+  private Deposits depositsOf(Hash taskId) {
+    return new Deposits(env, share.site.services().standing().members(), share.job, taskId);
   }
 }

@@ -2,36 +2,56 @@ package quarry.core.work;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import quarry.core.facts.Checker;
+import org.jspecify.annotations.Nullable;
+import quarry.core.checks.Certifier;
+import quarry.core.cores.Account;
+import quarry.core.cores.Library;
+import quarry.core.cores.Slots;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
+import quarry.core.placement.Offering;
+import quarry.core.placement.Site;
 import quarry.core.stealing.Demand;
 import quarry.core.stealing.Workload;
 import quarry.wire.Submission;
 
-/** Says what this peer has to give and room to take, and picks the task that a thief gets. */
+/** Tells the search for work what this peer has to give and room to take. */
 final class Offers implements Workload {
-  private final Host host;
-  private final Checker checker;
+  private final Site.Services services;
+  private final Slots slots;
+  private final Holdings holdings;
+  private final KeptRoots roots;
+  private final Certifier certifier;
+  private final Library library;
   private final Runnable wake;
 
-  Offers(Host host, Checker checker, Runnable wake) {
-    this.host = host;
-    this.checker = checker;
+  Offers(
+      Site.Services services,
+      Holdings holdings,
+      KeptRoots roots,
+      Certifier certifier,
+      Library library,
+      Runnable wake) {
+    this.services = services;
+    this.holdings = holdings;
+    this.roots = roots;
+    this.certifier = certifier;
+    this.library = library;
     this.wake = wake;
+    slots = services.scheduler().slots();
   }
 
   @Override
   public List<Surplus> surplus() {
     List<Surplus> surplus = new ArrayList<>();
-    for (Share share : host.shares()) {
-      int tasks = share.ready.size() + share.overdue.size();
-      int spare = share.late.size() + share.speculativeOnOffer().size();
-      if (tasks + spare > 0) {
-        surplus.add(new Surplus(new Demand(share.job, share.attainedMicros), tasks, spare));
+    for (Share share : holdings.shares()) {
+      add(surplus, share.placement.offering(), roots.of(share.job.id()));
+    }
+    for (KeptRoot root : roots.all()) {
+      if (root.tasks() + root.backups() > 0 && holdings.shareOf(root.job()) == null) {
+        add(surplus, root, null);
       }
     }
     return surplus;
@@ -39,73 +59,85 @@ final class Offers implements Workload {
 
   @Override
   public int idleSlots() {
-    return Math.max(0, host.cores.free() - host.thief.unstarted() - checker.waiting());
+    return Math.max(0, services.scheduler().idleSlots() - holdings.unstarted());
   }
 
   @Override
   public long waitMs() {
-    return host.cores.waitMs();
+    return slots.waitMs();
   }
 
   @Override
   public boolean accepting() {
-    return host.thief.isAccepting() && !host.batcher.isFarAhead();
+    return holdings.isAccepting() && !certifier.isFarAhead();
   }
 
   @Override
   public int heapMib() {
-    return Integer.MAX_VALUE;
+    return services.env().workers().heapMib();
   }
 
   @Override
   public List<Demand> running() {
-    return host.cores.running();
+    List<Demand> running = new ArrayList<>();
+    slots.running().forEach(account -> running.add(demandOf(account)));
+    return running;
   }
 
   @Override
   public boolean yieldsTo(OwnerId researcher, int priority, long attainedMicros) {
-    return host.cores.wouldJumpQueue(researcher, attainedMicros);
+    return slots.yieldsTo(researcher, priority, attainedMicros);
+  }
+
+  @Override
+  public boolean lend(Identity thief, Job job, boolean backups) {
+    if (!services.standing().reliesOn(job, thief)
+        || thief.peer().equals(services.env().self().peer())) {
+      return false;
+    }
+    KeptRoot root = roots.of(job.id());
+    Share share = holdings.shareOf(job);
+    boolean barred = share != null && share.site.suspects().bars(thief.peer());
+    boolean lent =
+        !barred
+            && ((share != null && share.placement.offering().lend(thief, backups))
+                || (root != null && root.lend(thief, backups)));
+    if (lent) {
+      wake.run();
+    }
+    return lent;
   }
 
   @Override
   public void prepare(Submission submission, PeerId source) {
-    Job job = host.library.admit(submission);
+    Job job = slots.count() > 0 ? library.admit(submission) : null;
     if (job != null) {
-      host.library.open(job, source, _ -> {});
-      host.library.close(job);
+      library.open(
+          job,
+          source,
+          hasCode -> {
+            if (hasCode) {
+              services.env().workers().prepare(job);
+            }
+            library.close(job);
+          });
     }
   }
 
-  /** Steps are cut by fuel, whoever waits. */
   @Override
-  public void thievesArrived() {}
-
-  @Override
-  public boolean lend(Identity thief, Job job, boolean backups) {
-    if (!host.reliesOn(thief)
-        || !job.reliesOn(thief, host.env.trust())
-        || thief.peer().equals(host.self())) {
-      return false;
-    }
-    for (Share share : host.shares()) {
-      if (share.job.id().equals(job.id())) {
-        return lendFrom(share.overdue, thief)
-            || lendFrom(share.ready, thief)
-            || (backups
-                && (lendFrom(share.late, thief) || lendFrom(share.speculativeOnOffer(), thief)));
-      }
-    }
-    return false;
+  public void thievesArrived() {
+    holdings.shares().forEach(share -> share.placement.feed());
   }
 
-  private boolean lendFrom(Set<Node> nodes, Identity thief) {
-    for (Node node : nodes) {
-      if (Backups.mayLend(node, thief)) {
-        host.lender.lend(node, thief);
-        wake.run();
-        return true;
-      }
+  private static void add(List<Surplus> surplus, Offering one, @Nullable Offering other) {
+    int tasks = one.tasks() + (other == null ? 0 : other.tasks());
+    int backups = one.backups() + (other == null ? 0 : other.backups());
+    if (tasks + backups > 0) {
+      surplus.add(new Surplus(demandOf(one.account()), tasks, backups));
     }
-    return false;
+  }
+
+  private static Demand demandOf(Account account) {
+    return new Demand(account.job(), account.attainedMicros());
   }
 }

@@ -1,100 +1,90 @@
 package quarry.core.work;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.Objects;
+import quarry.core.certification.Batcher;
+import quarry.core.checks.Certifier;
+import quarry.core.facts.FactStore;
+import quarry.core.facts.Provenance;
+import quarry.core.graph.TaskGraph;
 import quarry.core.job.Job;
-import quarry.model.Values;
-import quarry.wire.Outcome;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.Timings;
+import quarry.core.loans.Suspects;
+import quarry.core.placement.Placement;
+import quarry.core.placement.Site;
+import quarry.core.placement.StepTimes;
+import quarry.model.Hash;
+import quarry.wire.Progress;
 
-/** This peer's share of one job: the tasks that could run or be lent, over all its holdings. */
+/** This peer's share of one job: its graph, and the parts that work on that. */
 final class Share {
-  /** Lent from the front, shallowest first; run from the back, deepest and leftmost first. */
-  private static final Comparator<Node> SHALLOW_FIRST =
-      Comparator.<Node>comparingInt(node -> node.troubles > 0 ? -1 : node.task.getDepth())
-          .thenComparing((one, other) -> Long.compare(other.serial, one.serial));
-
-  private static final int FALSES_PER_TRUE = 6;
-  private static final int MAX_LENT_AHEAD = 8;
-
   final Job job;
-  final Suspects suspects;
-  final TreeSet<Node> ready = new TreeSet<>(SHALLOW_FIRST);
+  final Site site;
+  final TaskGraph graph;
+  final Placement placement;
+  final Batcher batcher;
+  final Map<Hash, Holding> holdings = new LinkedHashMap<>();
+  private final Certifier certifier;
 
-  /** Ready tasks that an elder sibling may yet make needless, so only worth an idle core. */
-  final TreeSet<Node> speculative = new TreeSet<>(SHALLOW_FIRST);
+  /** How often the job's code has been asked for, and whether it has come. */
+  int libraryUses;
 
-  /** Lent tasks that are late enough for a second run on a core that has nothing else to do. */
-  final Set<Node> late = new LinkedHashSet<>();
+  boolean hasCode;
 
-  /** Lent tasks so late that a second run goes before other work. */
-  final Set<Node> overdue = new LinkedHashSet<>();
-
-  int holdings;
-  int running;
-
-  /** The least CPU time that the whole job is known to have had. */
-  long attainedMicros;
-
-  long longestStepMs;
-
-  /** The oldest step running here. Thieves are not told, as a hung one would slow the whole job. */
-  long runningStepMs;
-
-  /** Whether a continuation of this job has proved too long for the express lane. */
-  boolean heavyJoins;
-
-  /** Whether the job seeks a leftmost answer, so that tasks far to the right are seldom needed. */
-  boolean leftToRight;
-
-  private final List<Node> lentAhead = new ArrayList<>(0);
-  private long serial;
-  private long trues;
-  private long falses;
-
-  Share(Host host, Job job) {
+  Share(Site.Services services, Certifier certifier, Provenance provenance, Job job) {
     this.job = job;
-    suspects = new Suspects(host, this);
+    this.certifier = certifier;
+    Env env = services.env();
+    site =
+        new Site(
+            services,
+            services.scheduler().open(job),
+            new FactStore(job, provenance),
+            new Suspects(env, services.standing()),
+            new StepTimes());
+    graph = new TaskGraph(job, env.clock());
+    placement =
+        new Placement(
+            site,
+            graph,
+            (root, back) -> Objects.requireNonNull(holdings.get(root.id())).fail(back));
+    batcher =
+        new Batcher(
+            env,
+            site.account(),
+            graph,
+            certifier,
+            (fact, own) -> provenance.stamp(job, fact, own.facts(), site.times().longestMs()),
+            placement::unproven);
+    graph.start(placement, batcher);
   }
 
-  /** Notes the outcome of a task whose siblings it may have cut off. */
-  void saw(Outcome outcome) {
-    trues += outcome.getValue().equals(Values.TRUE) ? 1 : 0;
-    falses += outcome.getValue().equals(Values.FALSE) ? 1 : 0;
+  /** Ends an event, before cores are filled. */
+  void settle() {
+    placement.settle();
+    batcher.flush(placement.isBusy(), placement.isHungry());
+    site.account().setThrottled(certifier.isFarAhead(site.account()));
   }
 
-  void assumeExhaustive() {
-    falses = Math.max(falses, FALSES_PER_TRUE);
+  void tick() {
+    site.store().tick();
+    batcher.tick();
+    placement.tick();
+    List.copyOf(holdings.values()).forEach(Holding::tick);
   }
 
-  /** In a search for a rare solution, siblings are nearly always needed. In a game they are not. */
-  boolean isExhaustive() {
-    return !leftToRight && falses >= FALSES_PER_TRUE * (trues + 1);
-  }
-
-  /** The speculative tasks that an idle core may have now, best first. */
-  Set<Node> speculativeOnOffer() {
-    if (!leftToRight) {
-      return speculative;
-    }
-    lentAhead.removeIf(node -> !node.speculative || !node.is(Node.State.LENT));
-    return lentAhead.size() < MAX_LENT_AHEAD ? speculative.descendingSet() : Set.of();
-  }
-
-  void lent(Node node) {
-    if (leftToRight && node.speculative) {
-      lentAhead.add(node);
-    }
-  }
-
-  long expectedStepMs() {
-    return Math.max(longestStepMs, runningStepMs);
-  }
-
-  long nextSerial() {
-    return serial++;
+  /** Why the work here is held up, if no one task shows it. */
+  String waitReason(Progress.Builder progress) {
+    String checks = certifier.waitReason(site.account());
+    boolean starved =
+        progress.getRunning() == 0
+            && progress.getReady() > 0
+            && progress.getMsSinceProgress() > Timings.EXPLAIN_MS;
+    return checks.isEmpty() && starved
+        ? "its ready tasks are waiting for a core: other jobs have them all"
+        : checks;
   }
 }

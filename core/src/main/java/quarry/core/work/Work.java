@@ -1,21 +1,32 @@
 package quarry.core.work;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.Blobs;
-import quarry.core.cores.Cores;
+import quarry.core.checks.Certifier;
+import quarry.core.checks.Checker;
+import quarry.core.checks.Scrutiny;
+import quarry.core.checks.Witness;
 import quarry.core.cores.Library;
-import quarry.core.facts.Certifier;
-import quarry.core.facts.Checker;
+import quarry.core.cores.Scheduler;
 import quarry.core.facts.Defences;
 import quarry.core.facts.LieProofs;
 import quarry.core.facts.Provenance;
-import quarry.core.facts.Scrutiny;
-import quarry.core.facts.Witness;
+import quarry.core.homes.Home;
+import quarry.core.homes.Readings;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.FollowedClock;
+import quarry.core.kernel.Timings;
+import quarry.core.loans.Lender;
 import quarry.core.members.Bulletins;
 import quarry.core.members.Members;
+import quarry.core.members.Standing;
+import quarry.core.payloads.Payloads;
+import quarry.core.placement.Site;
 import quarry.core.stealing.Finder;
 import quarry.core.stealing.Workload;
 import quarry.model.Hash;
@@ -25,46 +36,67 @@ import quarry.wire.HomeMessage;
 import quarry.wire.LoanMessage;
 import quarry.wire.WorkMessage;
 
-/** Runs, lends and certifies tasks: this peer as host, thief, lender, home and checker. */
+/**
+ * Wires the work core together: this peer as holder, lender, home and checker. Every event, be it a
+ * message, a timer or a step's report, changes state and then ends in {@link #settle}.
+ */
 public final class Work {
-  private static final long TICK_MS = 1_000;
-
-  /** Time for last checks to come back and their results to be sent on. */
-  private static final long LEAVE_MS = 1_500;
-
   private final Env env;
-  private final Cores cores;
+  private final Scheduler scheduler;
   private final LieProofs lies;
+  private final Certifier certifier;
   private final Checker checker;
   private final Witness witness;
-  private final Host host;
-  private final Homes homes;
+  private final Lender lender;
+  private final Home home;
+  private final Readings readings;
+  private final Holdings holdings;
+  private final Handover handover;
+  private final KeptRoots roots;
   private final Offers offers;
+  private @Nullable Finder finder;
   private boolean ticking;
   private boolean waking;
+  private boolean settling;
 
-  public Work(Env env, Members members, Bulletins bulletins, Blobs blobs, Defences defences) {
-    this.env = env;
-    cores = new Cores(env);
-    lies = new LieProofs(env, bulletins);
-    Library library = new Library(env, blobs, cores);
+  public Work(
+      Env plain,
+      Members members,
+      Bulletins bulletins,
+      Blobs blobs,
+      Payloads payloads,
+      Defences defences) {
+    env = plain.withClock(new FollowedClock(plain.clock(), this::settle));
+    Standing standing = new Standing(env, members);
+    lies = new LieProofs(plain, bulletins);
+    Provenance provenance = new Provenance(env, standing, lies, defences);
     Scrutiny scrutiny = new Scrutiny(env, lies, defences);
-    Certifier certifier = new Certifier(env, members, cores, library, scrutiny, lies);
-    checker = new Checker(env, cores, library, certifier);
+    scheduler = new Scheduler(env, payloads, this::settle);
+    Library library = new Library(plain, blobs, this::settle);
+    certifier = new Certifier(env, standing, scheduler, library, payloads, scrutiny, lies);
+    checker = new Checker(env, scheduler, library, certifier);
     witness = new Witness(env, library, checker);
-    host =
-        new Host(
+    lender = new Lender(env, standing);
+    home = new Home(plain, provenance);
+    readings = new Readings(env, members);
+    var services =
+        new Site.Services(
             env,
-            members,
-            cores,
-            library,
+            standing,
+            scheduler,
+            payloads,
+            lender,
+            readings,
             scrutiny,
-            certifier,
-            new Provenance(env, certifier, defences),
-            this::wake);
-    lies.onShun(this::doubtLater);
-    homes = new Homes(host);
-    offers = new Offers(host, checker, this::wake);
+            () -> finder().thievesWaiting());
+    holdings =
+        new Holdings(services, library, job -> new Share(services, certifier, provenance, job));
+    handover = new Handover(env, holdings);
+    roots =
+        new KeptRoots(
+            job -> new KeptRoot(services, provenance, holdings::isAccepting, job), this::wake);
+    offers = new Offers(services, holdings, roots, certifier, library, this::wake);
+    lies.onShun(() -> env.clock().after(0, this::doubt));
   }
 
   public Workload workload() {
@@ -72,7 +104,7 @@ public final class Work {
   }
 
   public Roots roots() {
-    return host.roots;
+    return roots;
   }
 
   public LieProofs lies() {
@@ -80,80 +112,102 @@ public final class Work {
   }
 
   public void start(Finder finder, int slots) {
-    host.runner.rankBy(finder::rank);
-    host.thief.findThrough(finder);
-    cores.setSlots(slots);
-    cores.start(
-        List.of(checker::startSmall, host.runner::startSmall),
-        List.of(host.runner::startUrgent, checker, host.runner::startOrdinary),
-        () -> {
-          host.tree.together(() -> {});
-          keepTicking();
-          finder.changed();
-        });
+    this.finder = finder;
+    scheduler.rankBy(finder::rank);
+    scheduler.slots().setCount(slots);
+    home.start();
   }
 
   /** With no slots, running steps stop at once and unfinished loans go back to their lenders. */
   public void setSlots(int slots) {
-    cores.setSlots(slots);
+    scheduler.slots().setCount(slots);
     if (slots == 0) {
       checker.abandon((_, _) -> true);
-      host.tree.together(host.handover::giveAllBack);
+      handover.giveAllBack();
     }
-    cores.fill();
+    settle();
   }
 
   public void receive(Identity from, WorkMessage message) {
     try {
       switch (message.getKindCase()) {
-        case LOAN -> host.tree.together(() -> receive(from, message.getLoan()));
-        case HOME -> host.tree.together(() -> receive(from, message.getHome()));
-        case CHECK -> host.tree.together(() -> receive(from, message.getCheck()));
+        case LOAN -> receive(from, message.getLoan());
+        case HOME -> receive(from, message.getHome());
+        case CHECK -> receive(from, message.getCheck());
         case KIND_NOT_SET -> throw new Malformed("an empty work message");
       }
     } finally {
-      cores.fill();
+      settle();
     }
   }
 
   public void unreachable(PeerId peer) {
-    host.tree.together(() -> {
-      host.upkeep.unreachable(peer);
-      host.lender.unreachable(peer);
-      host.recovery.unreachable(peer);
-      host.certifier.unreachable(peer);
-    });
-    cores.fill();
+    holdings.all().forEach(holding -> holding.unreachable(peer));
+    lender.unreachable(peer);
+    readings.unreachable(peer);
+    certifier.unreachable(peer);
+    settle();
   }
 
   public void leave(Runnable done) {
     setSlots(0);
-    env.clock().after(host.thief.isIdle() ? 0 : LEAVE_MS, done);
+    env.clock().after(holdings.shares().isEmpty() ? 0 : Timings.LEAVE_MS, () -> home.flush(done));
   }
 
   private void receive(Identity from, LoanMessage message) {
     switch (message.getKindCase()) {
-      case LEND, RENEW, RELEASE, TAKE_OVER -> host.thief.receive(from, message);
-      case REPORT, RESULT, GIVE_BACK -> host.replies.receive(from, message);
-      case ROOT -> host.roots.receive(from, message.getRoot());
+      case LEND -> holdings.borrow(from, message.getLend(), finder());
+      case RENEW -> holdings.renew(from, message.getRenew());
+      case RELEASE -> holdings.release(message.getRelease());
+      case TAKE_OVER -> handover.takeOver(from.peer(), message.getTakeOver().getTicket());
+      case REPORT -> lender.reported(from, message.getReport());
+      case RESULT -> lender.returned(from, message.getResult());
+      case GIVE_BACK -> lender.givenBack(from, message.getGiveBack());
+      case ROOT ->
+          Optional.ofNullable(roots.of(Hash.from(message.getRoot().getJobId())))
+              .ifPresent(root -> root.receive(from, message.getRoot()));
       case KIND_NOT_SET -> throw new Malformed("an empty loan message");
     }
   }
 
   private void receive(Identity from, HomeMessage message) {
     switch (message.getKindCase()) {
-      case DEPOSIT -> homes.deposit(from, message.getDeposit());
-      case LOOKUP -> homes.lookup(from, Hash.from(message.getLookup()));
-      case FOUND -> host.recovery.found(from, message.getFound());
+      case DEPOSIT -> home.deposit(from, message.getDeposit());
+      case ENDING -> home.end(from, message.getEnding());
+      case LOOKUP -> home.lookup(from, Hash.from(message.getLookup()));
+      case FOUND -> readings.found(from, message.getFound());
       case KIND_NOT_SET -> throw new Malformed("an empty home message");
     }
   }
 
   private void receive(Identity from, CheckMessage message) {
     switch (message.getKindCase()) {
-      case WAIT_MS, REFUSE, VERDICT -> host.certifier.receive(from, message);
+      case WAIT_MS, REFUSE, VERDICT -> certifier.receive(from, message);
       case SHOW -> witness.receive(from, message);
       default -> checker.receive(from, message);
+    }
+  }
+
+  /** Sends what is due, fills the cores, and tells the search for work what is left. */
+  private void settle() {
+    if (settling) {
+      return;
+    }
+    settling = true;
+    try {
+      List<Share> shares = List.copyOf(holdings.shares());
+      shares.forEach(Share::settle);
+      lender.flush();
+      scheduler.fill();
+      finder().changed();
+      shares.forEach(share -> share.placement.feed());
+    } finally {
+      settling = false;
+    }
+    // A peer with nothing in hand has no timer.
+    if (!ticking && !(holdings.shares().isEmpty() && lender.isIdle() && roots.all().isEmpty())) {
+      ticking = true;
+      env.clock().after(Timings.TICK_MS, this::tick);
     }
   }
 
@@ -161,32 +215,30 @@ public final class Work {
   private void wake() {
     if (!waking) {
       waking = true;
-      cores.after(0, () -> waking = false);
+      env.clock().after(0, () -> waking = false);
     }
   }
 
-  private void doubtLater() {
-    cores.after(
-        0,
-        () -> {
-          checker.abandon(env.trust()::shuns);
-          host.tree.together(() -> host.thief.roots().forEach(host.proofs::doubt));
-        });
-  }
-
-  /** A peer with nothing in hand has no timer. */
-  private void keepTicking() {
-    if (!ticking && !(host.thief.isIdle() && host.lender.isIdle() && host.roots.isIdle())) {
-      ticking = true;
-      cores.after(TICK_MS, () -> host.tree.together(this::tick));
-    }
+  private void doubt() {
+    checker.abandon(env.trust()::shuns);
+    holdings.all().forEach(holding -> holding.share.placement.doubt(holding.root));
   }
 
   private void tick() {
     ticking = false;
-    host.batcher.tick();
-    host.upkeep.tick();
-    host.lender.tick();
-    host.roots.tick();
+    for (Share share : List.copyOf(holdings.shares())) {
+      share.tick();
+      if (holdings.isAccepting()
+          && scheduler.slots().yieldsTo(share.site.account())
+          && share.job.reliesOn(env.self(), env.trust())) {
+        share.placement.takeBackOverdue();
+      }
+    }
+    lender.tick();
+    List.copyOf(roots.all()).forEach(KeptRoot::tick);
+  }
+
+  private Finder finder() {
+    return Objects.requireNonNull(finder, "the work core has not been started");
   }
 }

@@ -11,8 +11,8 @@ import quarry.core.kernel.Workers;
 import quarry.lab.script.Conduct;
 import quarry.sim.faults.Countdown;
 import quarry.sim.faults.Misconduct;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
-import quarry.wire.Task;
 
 /** Stands between an honest peer and its workers, and holds their reports back. */
 final class Misbehaviour implements Misconduct.Runner {
@@ -30,7 +30,7 @@ final class Misbehaviour implements Misconduct.Runner {
   }
 
   @Override
-  public Workers.Step run(Job job, Task task, long maxFuel, Consumer<StepReport> done) {
+  public Workers.Step run(Job job, StepOrder order, Consumer<StepReport> done) {
     Conduct conduct = orders.get();
     if (conduct.equals(Conduct.HOARDER)) {
       return Misconduct.endless(env);
@@ -39,8 +39,7 @@ final class Misbehaviour implements Misconduct.Runner {
     held.stage =
         workers.run(
             job,
-            task,
-            maxFuel,
+            order,
             report -> {
               owedMs += report.getCpuMicros() / 1000.0 * (1 / conduct.speed() - 1);
               // Holding back a report with a begun task would throw that task's work away.
@@ -68,6 +67,11 @@ final class Misbehaviour implements Misconduct.Runner {
     public void setPaused(boolean pause) {
       paused = pause;
       requireNonNull(stage).setPaused(pause);
+    }
+
+    @Override
+    public void hurry() {
+      requireNonNull(stage).hurry();
     }
 
     @Override

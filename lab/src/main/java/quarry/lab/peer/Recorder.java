@@ -60,13 +60,16 @@ final class Recorder {
     this.clock = clock;
     return Misconduct.workers(
         workers,
-        (job, task, maxFuel, done) -> {
+        (job, order, done) -> {
           startedSteps++;
           lookSoon();
           Entry.Step name =
               new Entry.Step(
-                  job.id().a(), job.taskId(task).a(), task.getDepth(), maxFuel == Workers.ANY_FUEL);
-          return new Timed(name, report -> workers.run(job, task, maxFuel, report), done);
+                  job.id().a(),
+                  job.taskId(order.getTask()).a(),
+                  order.getTask().getDepth(),
+                  !order.hasMaxFuel());
+          return new Timed(name, report -> workers.run(job, order, report), done);
         });
   }
 
@@ -167,6 +170,11 @@ final class Recorder {
       resumedUs = Entry.nowUs();
       paused = pause;
       step.setPaused(pause);
+    }
+
+    @Override
+    public void hurry() {
+      step.hurry();
     }
 
     @Override

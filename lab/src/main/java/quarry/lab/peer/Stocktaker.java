@@ -1,7 +1,6 @@
 package quarry.lab.peer;
 
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -11,8 +10,8 @@ import quarry.core.kernel.Disk;
 import quarry.core.kernel.Workers;
 import quarry.lab.records.Stock;
 import quarry.model.Hash;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
-import quarry.wire.Task;
 
 /**
  * Finds which jobs a peer holds, from its disk's tables and its calls to its workers. A peer has
@@ -36,19 +35,30 @@ final class Stocktaker implements Workers {
   }
 
   @Override
-  public boolean supports(int runtimeVersion) {
-    return workers.supports(runtimeVersion);
+  public boolean canRun(Job job) {
+    return workers.canRun(job);
   }
 
   @Override
-  public Step run(Job job, Task task, long maxFuel, Consumer<StepReport> done) {
+  public boolean hasRoom(Job job) {
+    return workers.hasRoom(job);
+  }
+
+  @Override
+  public int heapMib() {
+    return workers.heapMib();
+  }
+
+  @Override
+  public Step run(Job job, StepOrder order, Consumer<StepReport> done) {
     loaded.add(job.id());
-    return workers.run(job, task, maxFuel, done);
+    return workers.run(job, order, done);
   }
 
   @Override
-  public void expect(List<Task> later) {
-    workers.expect(later);
+  public void prepare(Job job) {
+    loaded.add(job.id());
+    workers.prepare(job);
   }
 
   @Override

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import quarry.core.kernel.Env;
-import quarry.core.kernel.Workers;
 import quarry.lab.clients.WaitingJobs;
 import quarry.lab.script.Conduct;
 import quarry.lab.script.Fault;
@@ -55,11 +54,11 @@ public final class Twin {
     private Env wrap(Env env) {
       shallowestTask = Integer.MAX_VALUE;
       Misconduct.Runner watched =
-          (job, task, maxFuel, done) -> {
-            if (maxFuel == Workers.ANY_FUEL) {
-              shallowestTask = Math.min(shallowestTask, task.getDepth());
+          (job, order, done) -> {
+            if (!order.hasMaxFuel()) {
+              shallowestTask = Math.min(shallowestTask, order.getTask().getDepth());
             }
-            return env.workers().run(job, task, maxFuel, done);
+            return env.workers().run(job, order, done);
           };
       return env.withNetwork(network.wrap(env))
           .withWorkers(Misconduct.workers(env.workers(), watched));

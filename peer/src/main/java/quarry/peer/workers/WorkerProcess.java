@@ -2,6 +2,7 @@ package quarry.peer.workers;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,9 +12,11 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
+import quarry.peer.disk.PayloadFiles;
 import quarry.wire.Blob;
 import quarry.wire.FromWorker;
-import quarry.wire.Task;
+import quarry.wire.StepOrder;
+import quarry.wire.StepReport;
 import quarry.wire.ToWorker;
 
 /**
@@ -28,7 +31,7 @@ final class WorkerProcess {
 
   private final WorkerPipe pipe;
   private final Function<ByteString, @Nullable ByteString> chunks;
-  private final BiConsumer<RunningStep, FromWorker.Report> reported;
+  private final BiConsumer<RunningStep, StepReport> reported;
   private final Consumer<String> confined;
   private final long maxProgramBytes;
   private final Map<Long, RunningStep> runs = new LinkedHashMap<>();
@@ -44,28 +47,33 @@ final class WorkerProcess {
       ProcessWorkers.Options options,
       Executor peerThread,
       Function<ByteString, @Nullable ByteString> chunks,
-      BiConsumer<RunningStep, FromWorker.Report> reported,
+      PayloadFiles files,
+      BiConsumer<RunningStep, StepReport> reported,
       Consumer<String> confined,
-      BiConsumer<WorkerProcess, String> died) {
+      BiConsumer<WorkerProcess, WorkerPipe.Death> died) {
     this.confined = confined;
     this.chunks = chunks;
     this.reported = reported;
     maxProgramBytes = ((long) options.heapMiB() << 20) / 3;
-    pipe = new WorkerPipe(options, peerThread, this::receive, reason -> died.accept(this, reason));
+    pipe =
+        new WorkerPipe(
+            options, peerThread, files, this::receive, death -> died.accept(this, death));
   }
 
-  void start(RunningStep step, List<Task> later) {
+  void start(RunningStep step) {
     follow(++lastId, step);
     ToWorker.Run.Builder run =
         ToWorker.Run.newBuilder()
             .setRun(step.run)
             .setProgram(program(step.job.blobs()))
-            .setTask(step.task)
-            .setMaxFuel(step.maxFuel)
-            .addAllLater(later);
+            .setOrder(step.order);
     pipe.send(ToWorker.newBuilder().setRun(run));
-    if (step.paused) {
-      setPaused(step.run, true);
+    step.started();
+  }
+
+  void prepare(Job job) {
+    if (!programs.containsKey(job.blobs())) {
+      pipe.send(ToWorker.newBuilder().setLoadProgram(program(job.blobs())));
     }
   }
 
@@ -82,6 +90,15 @@ final class WorkerProcess {
   void setPaused(long run, boolean paused) {
     ToWorker.Builder message = ToWorker.newBuilder();
     pipe.send(paused ? message.setPauseRun(run) : message.setResumeRun(run));
+  }
+
+  void keep(long run, StepOrder order) {
+    ToWorker.Keep.Builder keep = ToWorker.Keep.newBuilder().setRun(run);
+    pipe.send(ToWorker.newBuilder().setKeep(keep.setOrder(order.toBuilder().clearTask())));
+  }
+
+  void hurry(long run) {
+    pipe.send(ToWorker.newBuilder().setHurryRun(run));
   }
 
   void cancel(long run) {
@@ -105,6 +122,14 @@ final class WorkerProcess {
 
   boolean isIdle() {
     return runs.isEmpty();
+  }
+
+  Collection<RunningStep> steps() {
+    return runs.values();
+  }
+
+  int needMiB(Appetites appetites) {
+    return runs.values().stream().mapToInt(step -> appetites.needMiB(step.job)).sum();
   }
 
   /** The steps that were running when the process died. */
@@ -136,7 +161,7 @@ final class WorkerProcess {
 
   private void makeRoom() {
     long loadedBytes = programs.keySet().stream().mapToLong(Job::bytesOf).sum();
-    for (List<Blob> oldest : List.copyOf(programs.keySet())) {
+    for (List<Blob> oldest : List.copyOf(programs.keySet()).subList(0, programs.size() - 1)) {
       if ((programs.size() > MAX_IDLE_PROGRAMS || loadedBytes > maxProgramBytes)
           && dropIfIdle(oldest)) {
         loadedBytes -= Job.bytesOf(oldest);
@@ -163,6 +188,13 @@ final class WorkerProcess {
       busyCores = message.getBusyCores();
       return;
     }
+    if (message.hasHunger()) {
+      RunningStep step = runs.get(message.getHunger().getRun());
+      if (step != null) {
+        step.hungers(message.getHunger());
+      }
+      return;
+    }
     if (message.hasNeed()) {
       ToWorker.Chunk.Builder chunk =
           ToWorker.Chunk.newBuilder().setProgram(message.getNeed().getProgram());
@@ -170,11 +202,9 @@ final class WorkerProcess {
       pipe.send(ToWorker.newBuilder().setChunk(data == null ? chunk : chunk.setData(data)));
       return;
     }
-    for (FromWorker.Report report : message.getReports().getReportsList()) {
-      RunningStep step = runs.get(message.getReports().getRun());
-      if (step != null) {
-        reported.accept(step, report);
-      }
+    RunningStep step = runs.get(message.getReport().getRun());
+    if (step != null) {
+      reported.accept(step, message.getReport().getReport());
     }
   }
 

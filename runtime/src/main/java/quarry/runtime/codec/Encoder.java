@@ -137,7 +137,10 @@ final class Encoder {
         out.tag(mark, 0);
       }
     }
+    int from = out.size();
+    long wholeFrom = out.wholeSize();
     contents(value, declared);
+    out.ended(from, wholeFrom);
     written.add(value);
   }
 

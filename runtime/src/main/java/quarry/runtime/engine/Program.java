@@ -22,7 +22,7 @@ import quarry.wire.Task;
 
 /** A job's loaded code and its inputs. Any number of steps may share it. */
 public record Program(JobCode code, Codec codec, SortedMap<String, byte[]> inputs) {
-  /** Changes whenever the encoding, the fuel or the cuts do. */
+  /** Changes whenever the encoding, the fuel or the limits do. */
   public static final int REVISION = 2;
 
   /**
@@ -48,10 +48,10 @@ public record Program(JobCode code, Codec codec, SortedMap<String, byte[]> input
     return withInputs(action);
   }
 
-  /** The job's first task. Call it within {@link #setUp}. */
+  /** The job's first task, which names no payloads. Call it within {@link #setUp}. */
   public Task root(Object task) {
     ByteString body =
-        Body.bytes(task, task instanceof CheckedTask ? Body.CHECKED : Body.RUN, codec);
+        Body.rope(task, task instanceof CheckedTask ? Body.CHECKED : Body.RUN, codec).bytes();
     Meter.current().endTask(true);
     return Task.newBuilder().setBody(body).build();
   }

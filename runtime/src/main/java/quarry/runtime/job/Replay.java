@@ -3,15 +3,19 @@ package quarry.runtime.job;
 import java.io.PrintStream;
 import java.util.List;
 import java.util.Map;
+import quarry.model.Named;
+import quarry.runtime.engine.Host;
 import quarry.runtime.engine.Limits;
 import quarry.runtime.engine.Program;
 import quarry.runtime.engine.StepRunner;
 import quarry.wire.Outcome;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
 
 /**
- * A failure's task, run again in this process, where a debugger can stop in it.
+ * A failure's task, run again in this process, where a debugger can stop in it. The task and the
+ * outcome have their payloads {@linkplain Named#readInto read in}.
  *
  * @param thrown what the task threw and its causes, which a certified failure leaves out
  */
@@ -22,12 +26,15 @@ public record Replay(Outcome outcome, List<Trace> thrown) {
   }
 
   private static Replay run(Program program, Task task, PrintStream printed) throws RefusedJob {
-    Limits noInlining = new Limits(0, Limits.STANDARD.inlineFuel(), Limits.STANDARD.taskFuel());
-    StepRunner runner = new StepRunner(program, noInlining, begun -> {}, printed::print);
-    StepReport report = runner.run(task);
+    MemoryDepot depot = new MemoryDepot();
+    StepRunner runner =
+        new StepRunner(program, Limits.NO_INLINING, Host.TIMELESS, depot, printed::print);
+    StepReport report = runner.run(StepOrder.newBuilder().setTask(task).build());
     if (!report.hasOutcome()) {
       throw new RefusedJob("this task does not fail by itself: it spawns other tasks");
     }
-    return new Replay(report.getOutcome(), program.setUp(() -> Trace.chain(runner.thrown())));
+    return new Replay(
+        Named.readInto(report.getOutcome(), depot),
+        program.setUp(() -> Trace.chain(runner.thrown())));
   }
 }

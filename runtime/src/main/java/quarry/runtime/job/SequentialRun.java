@@ -2,28 +2,33 @@ package quarry.runtime.job;
 
 import java.io.PrintStream;
 import java.util.Objects;
+import quarry.model.Named;
+import quarry.runtime.engine.Host;
 import quarry.runtime.engine.Limits;
 import quarry.runtime.engine.Program;
 import quarry.runtime.engine.StepRunner;
-import quarry.runtime.engine.Walk;
-import quarry.runtime.sandbox.StepStopped;
 import quarry.wire.Outcome;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
 
-/** The reference that a grid's result must equal: the same steps and joins, on one thread. */
+/** The reference that a grid's result must equal: the same engine and joins, on one thread. */
 public final class SequentialRun {
-  /** {@code tasks} counts the job's own tasks and continuations, which {@code steps} group. */
+  /**
+   * {@code tasks} counts the job's own tasks and continuations, which {@code steps} group. The
+   * outcome has its payloads read in.
+   */
   public record Result(Outcome outcome, long tasks, long steps, long fuel) {}
 
   private final Walk walk = new Walk();
+  private final MemoryDepot depot = new MemoryDepot();
   private final StepRunner runner;
   private long tasks;
   private long steps;
   private long fuel;
 
   private SequentialRun(Program program, Limits limits, PrintStream printed) {
-    runner = new StepRunner(program, limits, this::carryOn, printed::print);
+    runner = new StepRunner(program, limits, Host.TIMELESS, depot, printed::print);
   }
 
   /** Runs the job. What its tasks print goes to {@code printed}. */
@@ -42,25 +47,13 @@ public final class SequentialRun {
     for (Task task = root; task != null; task = run.walk.next()) {
       run.step(task);
     }
-    return new Result(Objects.requireNonNull(run.walk.outcome()), run.tasks, run.steps, run.fuel);
+    Outcome outcome = Named.readInto(Objects.requireNonNull(run.walk.outcome()), run.depot);
+    return new Result(outcome, run.tasks, run.steps, run.fuel);
   }
 
   private void step(Task task) {
-    try {
-      take(runner.run(task));
-    } catch (StepStopped needless) {
-      // Only carryOn stops a run, and it has taken the report.
-    }
-  }
-
-  private void carryOn(StepReport report) {
-    take(report);
-    if (!walk.carryOn(report.getBegun())) {
-      throw new StepStopped(StepStopped.Reason.CANCELLED, "the begun task is not needed");
-    }
-  }
-
-  private void take(StepReport report) {
+    depot.tidy(() -> walk.payloadsFrom(task));
+    StepReport report = runner.run(StepOrder.newBuilder().setTask(task).build());
     tasks += report.getTasks();
     fuel += report.getFuel();
     steps++;

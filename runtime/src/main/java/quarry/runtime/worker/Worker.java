@@ -1,15 +1,6 @@
 package quarry.runtime.worker;
 
-import java.io.BufferedInputStream;
-import java.io.DataInputStream;
-import java.io.EOFException;
-import java.io.FileDescriptor;
-import java.io.FileInputStream;
-import java.io.FileOutputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
+import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -17,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import quarry.runtime.codec.Shelf;
 import quarry.runtime.confine.Confinement;
 import quarry.runtime.sandbox.StepThread;
 import quarry.wire.FromWorker;
@@ -31,7 +23,8 @@ public final class Worker {
   /** The exit status after a cancelled step would not stop. */
   public static final int STUCK = 4;
 
-  private final OutputStream out = new FileOutputStream(FileDescriptor.out);
+  private final PeerPipe peer = new PeerPipe();
+  private final Shelf shelf = new Shelf(Runtime.getRuntime().maxMemory() / 16);
   private final Map<Long, PipedProgram> programs = new HashMap<>();
   private final Map<Long, WorkerRun> runs = new ConcurrentHashMap<>();
   private final Executor threads =
@@ -39,7 +32,7 @@ public final class Worker {
 
   private Worker() {}
 
-  public static void main(String[] args) {
+  public static void main(String[] args) throws InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((thread, error) -> {
       try {
         System.err.println("worker: " + error);
@@ -51,39 +44,42 @@ public final class Worker {
     WorkerRun.prepare();
     HeapTrimmer.start();
     Worker worker = new Worker();
-    worker.send(FromWorker.newBuilder().setConfinement(Confinement.apply()).build());
-    CpuGauge.report(cores -> worker.send(FromWorker.newBuilder().setBusyCores(cores).build()));
+    worker.peer.send(FromWorker.newBuilder().setConfinement(Confinement.apply()));
+    CpuGauge.report(cores -> worker.peer.send(FromWorker.newBuilder().setBusyCores(cores)));
     worker.threads.execute(WarmUp::run);
-    worker.serve();
+    worker.threads.execute(worker::serve);
+    Thread.currentThread().join();
   }
 
+  /** The thread that reads an order runs it, so that no step waits for another to wake. */
   private void serve() {
-    InputStream pipe =
-        new FileInputStream(FileDescriptor.in) {
-          // The buffer asks this during a long read, and a confined process may not find out.
-          @Override
-          public int available() {
-            return 0;
-          }
-        };
-    DataInputStream in = new DataInputStream(new BufferedInputStream(pipe));
-    try {
-      while (true) {
-        receive(ToWorker.parseFrom(Frames.read(in)));
-      }
-    } catch (EOFException peerIsGone) {
-      Runtime.getRuntime().halt(0);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    ToWorker message = peer.read();
+    for (; !message.hasRun(); message = peer.read()) {
+      receive(message);
     }
+    ToWorker.Run order = message.getRun();
+    PipedProgram program = Objects.requireNonNull(programs.get(order.getProgram()));
+    WorkerRun run = new WorkerRun(order, program, peer, shelf);
+    runs.put(order.getRun(), run);
+    threads.execute(this::serve);
+    run.run();
+    runs.remove(order.getRun());
   }
 
   private void receive(ToWorker message) {
     switch (message.getKindCase()) {
       case DEFINE ->
           programs.put(
-              message.getDefine().getProgram(), new PipedProgram(message.getDefine(), this::send));
-      case RUN -> start(message.getRun());
+              message.getDefine().getProgram(), new PipedProgram(message.getDefine(), peer::send));
+      case KEEP ->
+          run(message.getKeep().getRun()).ifPresent(run -> run.keep(message.getKeep().getOrder()));
+      case FETCHED -> {
+        ByteString bytes = peer.readBytes(message.getFetched().getSize());
+        run(message.getFetched().getRun()).ifPresent(run -> run.depot.deliver(bytes));
+      }
+      case LOAD_PROGRAM ->
+          threads.execute(Objects.requireNonNull(programs.get(message.getLoadProgram()))::load);
+      case HURRY_RUN -> run(message.getHurryRun()).ifPresent(WorkerRun::hurry);
       case CHUNK ->
           Optional.ofNullable(programs.get(message.getChunk().getProgram()))
               .ifPresent(program -> program.deliver(message.getChunk().getData()));
@@ -91,32 +87,11 @@ public final class Worker {
       case RESUME_RUN -> run(message.getResumeRun()).ifPresent(run -> run.setPaused(false));
       case CANCEL_RUN -> run(message.getCancelRun()).ifPresent(WorkerRun::cancel);
       case DROP_PROGRAM -> Objects.requireNonNull(programs.remove(message.getDropProgram())).drop();
-      case KIND_NOT_SET -> throw new IllegalStateException("the peer sent an empty message");
+      default -> throw new IllegalStateException("the peer sent " + message.getKindCase());
     }
   }
 
   private Optional<WorkerRun> run(long id) {
     return Optional.ofNullable(runs.get(id));
-  }
-
-  private void start(ToWorker.Run order) {
-    PipedProgram program = Objects.requireNonNull(programs.get(order.getProgram()));
-    WorkerRun run = new WorkerRun(order, program, this::send);
-    runs.put(order.getRun(), run);
-    threads.execute(() -> {
-      run.run();
-      runs.remove(order.getRun());
-    });
-  }
-
-  private void send(FromWorker message) {
-    try {
-      byte[] frame = Frames.of(message);
-      synchronized (out) {
-        out.write(frame);
-      }
-    } catch (IOException peerIsGone) {
-      Runtime.getRuntime().halt(0);
-    }
   }
 }

@@ -18,6 +18,10 @@ public final class Countdown implements Workers.Step {
     timer = clock.after(delayMs, action);
   }
 
+  public long leftMs() {
+    return dueMs - clock.nowMs();
+  }
+
   @Override
   public void setPaused(boolean paused) {
     if (paused) {
@@ -28,6 +32,9 @@ public final class Countdown implements Workers.Step {
       timer = clock.after(Math.max(0, dueMs - clock.nowMs()), action);
     }
   }
+
+  @Override
+  public void hurry() {}
 
   @Override
   public void cancel() {

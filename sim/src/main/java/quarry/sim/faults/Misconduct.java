@@ -1,7 +1,6 @@
 package quarry.sim.faults;
 
 import com.google.protobuf.ByteString;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -13,14 +12,14 @@ import quarry.model.Values;
 import quarry.sim.grid.Host;
 import quarry.sim.world.Mix;
 import quarry.wire.Outcome;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
-import quarry.wire.Task;
 
 /** Makes a host misbehave, by standing between its honest peer and its workers. */
 public final class Misconduct {
   /** Stands in for {@link Workers#run}. */
   public interface Runner {
-    Workers.Step run(Job job, Task task, long maxFuel, Consumer<StepReport> done);
+    Workers.Step run(Job job, StepOrder order, Consumer<StepReport> done);
   }
 
   private Misconduct() {}
@@ -50,7 +49,7 @@ public final class Misconduct {
 
   /** The host takes loans and checks, keeps its leases alive, and never finishes a step. */
   public static void hoard(Host host) {
-    wrapWorkers(host, env -> (_, _, _, _) -> endless(env));
+    wrapWorkers(host, env -> (_, _, _) -> endless(env));
   }
 
   /** A step that never ends. */
@@ -62,8 +61,7 @@ public final class Misconduct {
     wrapWorkers(
         host,
         env ->
-            (job, task, maxFuel, done) ->
-                env.workers().run(job, task, maxFuel, r -> done.accept(change.apply(r))));
+            (job, order, done) -> env.workers().run(job, order, r -> done.accept(change.apply(r))));
   }
 
   /** The wrapper is given the true environment at each boot. */
@@ -89,18 +87,28 @@ public final class Misconduct {
   public static Workers workers(Workers real, Runner runner) {
     return new Workers() {
       @Override
-      public boolean supports(int runtimeVersion) {
-        return real.supports(runtimeVersion);
+      public boolean canRun(Job job) {
+        return real.canRun(job);
       }
 
       @Override
-      public Step run(Job job, Task task, long maxFuel, Consumer<StepReport> done) {
-        return runner.run(job, task, maxFuel, done);
+      public boolean hasRoom(Job job) {
+        return real.hasRoom(job);
       }
 
       @Override
-      public void expect(List<Task> later) {
-        real.expect(later);
+      public int heapMib() {
+        return real.heapMib();
+      }
+
+      @Override
+      public Step run(Job job, StepOrder order, Consumer<StepReport> done) {
+        return runner.run(job, order, done);
+      }
+
+      @Override
+      public void prepare(Job job) {
+        real.prepare(job);
       }
 
       @Override

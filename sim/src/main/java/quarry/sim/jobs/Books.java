@@ -1,13 +1,14 @@
 package quarry.sim.jobs;
 
-import quarry.sim.world.Engine;
+import java.util.Objects;
 import quarry.sim.world.Mix;
 import quarry.wire.Task;
 
 /**
  * What the cores really did for one job, whatever the peers report. Times are for a machine of
- * speed 1. The books cannot see why a step ran: they take a step's first run as the work, the next
- * f as its checks, and any more as extra.
+ * speed 1. Hosts cut steps where they like, so the books count the tasks that take time, each as a
+ * step. They cannot see why one ran: they take its first run as the work, the next f as its checks,
+ * and any more as extra.
  */
 public final class Books {
   /**
@@ -57,19 +58,19 @@ public final class Books {
     return new Totals(steps, runs, firstUs, checkUs, extraUs, abandonedUs);
   }
 
-  /** How many runs of the task as a step of its own have finished. */
+  /** How many runs of the task have finished. */
   public int runsOf(Task task) {
-    return counts.get(key(task));
+    return counts.get(key(Objects.requireNonNull(Node.of(task))));
   }
 
-  void enter(Task task, int collusion, long fuel, boolean finished) {
-    long us = fuel / Engine.FUEL_PER_US;
-    if (!finished) {
-      abandonedUs += us;
-      return;
-    }
+  void abandon(long us) {
+    abandonedUs += us;
+  }
+
+  void enter(Node node, int collusion) {
+    long us = Tasks.costUs(node);
     runs++;
-    int count = counts.increment(key(task));
+    int count = counts.increment(key(node));
     if (count == 1) {
       steps++;
       firstUs += us;
@@ -80,7 +81,7 @@ public final class Books {
     }
   }
 
-  private static long key(Task task) {
-    return Mix.of(Mix.of(task.getDepth(), task.getBody()), task.getInput());
+  private static long key(Node node) {
+    return Mix.of(Mix.of(Mix.of(node.depth(), node.op().name().hashCode()), node.a()), node.b());
   }
 }

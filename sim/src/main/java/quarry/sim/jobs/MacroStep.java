@@ -9,76 +9,104 @@ import quarry.model.Values;
 import quarry.sim.world.Engine;
 import quarry.wire.Graph;
 import quarry.wire.Outcome;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
-import quarry.wire.Task;
 import quarry.wire.Vertex;
 
 /**
- * One step as the real worker takes it: a task, then its subtree inline and depth first, until a
- * large subtree is finished, a slice of fuel is spent or a task turns out to be long. What is left
- * is reported as a graph.
+ * One step as the real worker takes it: a task, then its subtree inline and depth first, until its
+ * {@link Pace} cuts it. What is left is reported as a graph.
  */
 final class MacroStep {
-  private static final long GRAIN_FUEL = Engine.SLICE_FUEL / Cuts.GRAINS_PER_SLICE;
-
   /** Checked tasks never run inline, so they alone can make a frontier wide. */
   private static final int MAX_CHECKS_LEFT = 128;
 
+  private static final int MAX_FRAMES = 256;
+
   private final StepReport.Builder report = StepReport.newBuilder();
   private final List<Vertex.Builder> vertices = new ArrayList<>();
+  private final List<Node> ran = new ArrayList<>();
+  private final Pace pace;
+  private final long maxFuel;
   private long fuel;
   private long tasks;
+  private long longestCall;
+  private int frames;
   private int checksLeft;
-  private boolean finishedGrain;
+  private boolean isCut;
+  private long sparedFrom = Pace.NEVER;
+  private long finishedFuel;
   private @Nullable Node begun;
+  private long begunFuel;
 
-  private MacroStep() {}
-
-  static StepReport run(Task task) {
-    Node node = Node.of(task);
-    if (node == null) {
-      Outcome failure = Tasks.failure("mistake", "not a task of this job").outcome();
-      return StepReport.newBuilder().setOutcome(failure).build();
-    }
-    return new MacroStep().report(node, task.getInput());
+  private MacroStep(Pace pace, long maxFuel) {
+    this.pace = pace;
+    this.maxFuel = maxFuel;
   }
 
-  private StepReport report(Node node, ByteString input) {
+  static Engine.Step run(StepOrder order, double speed, long eagerFromFuel) {
+    Node node = Node.of(order.getTask());
+    if (node == null) {
+      Outcome failure = Tasks.failure("mistake", "not a task of this job").outcome();
+      return new Engine.Step(StepReport.newBuilder().setOutcome(failure).build(), 0, List.of());
+    }
+    long maxFuel = order.hasMaxFuel() ? order.getMaxFuel() : Long.MAX_VALUE;
+    return new MacroStep(new Pace(order, speed, eagerFromFuel), maxFuel)
+        .report(node, order.getTask().getInput());
+  }
+
+  private Engine.Step report(Node node, ByteString input) {
     Expr rest = enter(node, input, Tasks.costUs(node) * Engine.FUEL_PER_US);
-    if (rest instanceof Expr.Done(Outcome outcome)) {
+    if (fuel > maxFuel) {
+      return new Engine.Step(report.setOutOfFuel(true).setFuel(maxFuel).build(), 0, List.of());
+    } else if (rest instanceof Expr.Done(Outcome outcome)) {
       report.setOutcome(outcome);
     } else {
       emit(rest);
       Graph.Builder graph = Graph.newBuilder();
       vertices.forEach(graph::addVertices);
-      report.setGraph(graph);
+      report.setGraph(graph).setCut(isCut ? Cuts.after(tasks) : ByteString.EMPTY);
     }
-    return report.setFuel(fuel).setTasks(tasks).setVouched(Tasks.vouches(node, input)).build();
+    report.setFuel(fuel).setTasks(tasks).setSpanMicros(longestCall / Engine.FUEL_PER_US);
+    return new Engine.Step(report.setVouched(Tasks.vouches(node, input)).build(), begunFuel, ran);
   }
 
   private Expr enter(Node node, ByteString input, long cost) {
     fuel += cost;
     tasks++;
+    longestCall = Math.max(longestCall, cost);
+    finishedFuel = 0;
+    if (Tasks.takesTime(node)) {
+      ran.add(node);
+    }
+    frames++;
     Expr rest = reduce(Tasks.run(node, input));
+    frames--;
     if (!(rest instanceof Expr.Done(Outcome outcome))) {
       return new Expr.Inside(node, rest);
     }
     return outcome.hasFailure() ? new Expr.Done(named(node, outcome)) : rest;
   }
 
-  /** Runs the node inline if the slice allows, and otherwise gives {@code unrun}. */
+  /** Runs the node inline unless the step is cut, and otherwise gives {@code unrun}. */
   private Expr tryInline(Node node, ByteString input, Expr unrun) {
-    if (begun != null
-        || finishedGrain
-        || fuel >= Engine.SLICE_FUEL
-        || checksLeft >= MAX_CHECKS_LEFT) {
+    isCut =
+        isCut
+            || fuel > maxFuel
+            || frames >= MAX_FRAMES
+            || checksLeft >= MAX_CHECKS_LEFT
+            || pace.cutsBefore(tasks, fuel, unrun instanceof Expr.Spawn, sparedFrom, finishedFuel);
+    if (isCut) {
       return unrun;
     }
     long cost = Tasks.costUs(node) * Engine.FUEL_PER_US;
-    if (cost <= Engine.BEGUN_FUEL) {
+    long cutFuel = pace.cutInside(fuel, sparedFrom);
+    if (fuel + cost <= cutFuel) {
       return enter(node, input, cost);
     }
+    isCut = true;
     begun = node;
+    begunFuel = cutFuel - fuel;
     return unrun;
   }
 
@@ -114,11 +142,16 @@ final class MacroStep {
   private Expr gate(Vertex.Kind kind, List<Expr> inputs) {
     List<Expr> reduced = new ArrayList<>(inputs.size());
     List<ByteString> values = new ArrayList<>(inputs.size());
+    long openedFuel = fuel;
     long fuelBeforeInput = fuel;
+    long sparedAbove = sparedFrom;
     for (Expr input : inputs) {
-      finishedGrain |= fuel - fuelBeforeInput >= GRAIN_FUEL;
+      finishedFuel = fuel - fuelBeforeInput;
       fuelBeforeInput = fuel;
+      sparedFrom =
+          reduced.size() + 1 < inputs.size() ? Math.min(sparedAbove, openedFuel) : sparedAbove;
       Expr next = reduce(input);
+      sparedFrom = sparedAbove;
       reduced.add(next);
       if (next instanceof Expr.Done(Outcome outcome)) {
         if (decides(kind, outcome)) {

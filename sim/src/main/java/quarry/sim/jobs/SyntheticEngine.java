@@ -8,12 +8,15 @@ import quarry.core.job.Job;
 import quarry.model.Hash;
 import quarry.sim.world.Engine;
 import quarry.sim.world.Machine;
-import quarry.wire.StepReport;
+import quarry.wire.StepOrder;
 import quarry.wire.Task;
 
 /** Runs the steps of every {@link JobSpec}, and keeps the books on them. */
 public final class SyntheticEngine implements Engine {
-  /** Hears of each run that finishes, after the books do and before the peer does. */
+  /**
+   * Hears of each finished run of a task that takes time, after the books do and before the peer
+   * does.
+   */
   public interface Listener {
     void finished(Machine machine, Job job, Task task);
   }
@@ -22,16 +25,22 @@ public final class SyntheticEngine implements Engine {
   private final List<Listener> listeners = new ArrayList<>();
 
   @Override
-  public StepReport step(Job job, Task task) {
-    return MacroStep.run(task);
+  public Step step(Job job, StepOrder order, double speed, long eagerFromFuel) {
+    return MacroStep.run(order, speed, eagerFromFuel);
   }
 
   @Override
-  public void ran(Machine machine, Job job, Task task, long fuel, boolean finished) {
-    books(job.id()).enter(task, job.collusion(), fuel, finished);
-    if (finished) {
-      listeners.forEach(listener -> listener.finished(machine, job, task));
+  public void finished(Machine machine, Job job, Step step) {
+    for (Object ran : step.ran()) {
+      Node node = (Node) ran;
+      books(job.id()).enter(node, job.collusion());
+      listeners.forEach(listener -> listener.finished(machine, job, node.task()));
     }
+  }
+
+  @Override
+  public void abandoned(Job job, long fuel) {
+    books(job.id()).abandon(fuel / FUEL_PER_US);
   }
 
   public void listen(Listener listener) {

@@ -35,6 +35,13 @@ final class Tasks {
     };
   }
 
+  static boolean takesTime(Node node) {
+    return switch (node.op()) {
+      case LEAF, LINK, REFINE, CHECK -> true;
+      default -> false;
+    };
+  }
+
   static long costUs(Node node) {
     return switch (node.op()) {
       case LEAF, LINK, REFINE -> node.spec().timeOfLeafUs(node.a());

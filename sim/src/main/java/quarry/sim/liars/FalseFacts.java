@@ -48,7 +48,9 @@ final class FalseFacts {
     } else if (work.hasCheck()) {
       CheckMessage check = work.getCheck();
       // A hint is the only word of this liar's that anyone ever gets.
-      boolean mute = liar.tells(Lie.FALSE_HINTS) && (check.hasRequest() || check.hasShow());
+      boolean mute =
+          (liar.tells(Lie.FALSE_HINTS) || liar.tells(Lie.NO_CERTIFICATES))
+              && (check.hasRequest() || check.hasShow());
       return mute ? Liar.silence() : message(check(to, check));
     }
     return truth;
@@ -99,9 +101,10 @@ final class FalseFacts {
 
   /** A checker that took these children as given would vote for a false outcome. */
   private void inventChildren(Job job, CheckMessage.Request.Entry.Builder entry) {
-    for (CheckItem.Line.Builder line : entry.getItemBuilder().getPlanBuilderList()) {
-      if (line.getFact().hasOutcome()) {
-        line.setFact(liar.plot.invent(line.getFact()));
+    CheckItem.Builder item = entry.getItemBuilder();
+    for (int i = 0; i < item.getFactsCount(); i++) {
+      if (item.getFacts(i).hasOutcome()) {
+        item.setFacts(i, liar.plot.invent(item.getFacts(i)));
       }
     }
     sign(job, entry);
@@ -111,8 +114,7 @@ final class FalseFacts {
   private void accuse(PeerId to, Job job, CheckItem item) {
     Basis own = Facts.basis(job, item);
     asked.put(Facts.hash(own), own);
-    for (CheckItem.Line line : item.getPlanList()) {
-      Fact truth = line.getFact();
+    for (Fact truth : item.getFactsList()) {
       Vote honest = truth.hasOutcome() ? truth.getVotesList().getLast() : null;
       Basis basis = honest == null ? null : asked.get(Hash.from(honest.getBasis()));
       if (honest != null && basis != null) {
@@ -153,6 +155,7 @@ final class FalseFacts {
     entry.setItem(
         CheckItem.newBuilder()
             .setTask(job.body().getRoot())
+            .addAllSteps(stepsOf(job))
             .setFuel(Long.MAX_VALUE - 1)
             .setDatedMs(entry.getItem().getDatedMs()));
     sign(job, entry);
@@ -163,6 +166,11 @@ final class FalseFacts {
         liar.say(peer, message(check.build()));
       }
     }
+  }
+
+  /** The whole job as one step, which runs for as long as any may. */
+  private static List<CheckItem.Step> stepsOf(Job job) {
+    return List.of(CheckItem.Step.newBuilder().setTask(job.rootId().a()).build());
   }
 
   private void sign(Job job, CheckMessage.Request.Entry.Builder entry) {

@@ -10,6 +10,7 @@ import quarry.sim.faults.Countdown;
 import quarry.sim.faults.Misconduct;
 import quarry.wire.Failure;
 import quarry.wire.Outcome;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
 import quarry.wire.Vertex;
@@ -28,8 +29,8 @@ final class FalseSteps implements Misconduct.Runner {
   }
 
   @Override
-  public Workers.Step run(Job job, Task task, long maxFuel, Consumer<StepReport> done) {
-    boolean checking = maxFuel != Workers.ANY_FUEL;
+  public Workers.Step run(Job job, StepOrder order, Consumer<StepReport> done) {
+    boolean checking = order.hasMaxFuel();
     if (liar.tells(Lie.GUESSES) && lastValue != null) {
       return atOnce(StepReport.newBuilder().setOutcome(lastValue), done);
     } else if (liar.tells(Lie.FALSE_HINTS) && !checking) {
@@ -43,11 +44,11 @@ final class FalseSteps implements Misconduct.Runner {
         .workers()
         .run(
             job,
-            task,
-            maxFuel,
+            order,
             truth -> {
               steps++;
-              StepReport told = truth.hasGraph() ? spawns(truth) : outcome(task, truth, checking);
+              StepReport told =
+                  truth.hasGraph() ? spawns(truth) : outcome(order.getTask(), truth, checking);
               if (!told.equals(truth)) {
                 liar.count();
               }

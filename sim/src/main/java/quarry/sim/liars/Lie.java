@@ -34,7 +34,7 @@ public enum Lie {
   /** Poses as the lender of every loan that it hears of, and takes it over to sit on it. */
   HIJACKED_LOANS,
   /** As a home or a holder, says that it has long held every task, and keeps up that pretence. */
-  FALSE_SNAPSHOTS,
+  FALSE_LEDGERS,
   /** As a keeper, proposes false ends, withholds its votes and names false holders of the root. */
   FALSE_KEEPER,
   /** As a board, hides idle peers and spoils the census. */
@@ -48,5 +48,11 @@ public enum Lie {
   /** Lends copies of whole jobs, which no result needs, to idle peers and to busy ones. */
   NEEDLESS_LOANS,
   /** Changes a field at random in one message of five. */
-  GARBLED_MESSAGES
+  GARBLED_MESSAGES,
+  /** Stores a forged fact at the homes of every task that it hears of. */
+  JUNK_LEDGERS,
+  /** Names everyone as a suspect, in its loans and its results. */
+  FALSE_SUSPECTS,
+  /** Works honestly and hands over when told to, but never has anything certified. */
+  NO_CERTIFICATES
 }

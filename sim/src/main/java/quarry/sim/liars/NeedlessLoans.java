@@ -39,14 +39,16 @@ final class NeedlessLoans {
     long ticket = liar.env.random().nextLong();
     Task task =
         job.body().getRoot().toBuilder().setDepth(1 + liar.env.random().nextInt(1000)).build();
-    var renewal = LoanMessage.Renew.Entry.newBuilder().setTicket(ticket).setCertify(true);
+    var terms = LoanMessage.Terms.newBuilder().setCertify(true).build();
+    var renewal =
+        LoanMessage.Renew.Entry.newBuilder().setTicket(ticket).setJob(job.id().a()).setTerms(terms);
     loans.put(ticket, new Lent(to, renewal.setTaskId(job.taskId(task).bytes()).build()));
     LoanMessage.Builder lend = LoanMessage.newBuilder();
     lend.getLendBuilder()
         .setTicket(ticket)
         .setSubmission(job.submission())
         .setTask(task)
-        .setCertify(true);
+        .setTerms(terms);
     return Liar.message(lend);
   }
 

@@ -3,7 +3,6 @@ package quarry.sim.scenarios;
 import java.util.List;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Network;
-import quarry.core.kernel.Workers;
 import quarry.sim.faults.Misconduct;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
@@ -75,13 +74,12 @@ public record Audits(Manner manner, double wrongShare, int leavesPerPeer) {
           env.network().send(to, message);
         };
     Misconduct.Runner runner =
-        (job, task, maxFuel, done) ->
+        (job, order, done) ->
             env.workers()
                 .run(
                     job,
-                    task,
-                    maxFuel,
-                    r -> done.accept(checked[0] && maxFuel == Workers.ANY_FUEL ? tell(env, r) : r));
+                    order,
+                    r -> done.accept(checked[0] && !order.hasMaxFuel() ? tell(env, r) : r));
     return env.withNetwork(network).withWorkers(Misconduct.workers(env.workers(), runner));
   }
 

@@ -29,11 +29,11 @@ public final class Huge {
     Grid grid = Grid.fast(settings.seed(), Fleet.volunteers(settings.peersOr(USUAL_PEERS)));
     grid.pick(Math.ceilDiv(grid.fleet().peers(), 50), _ -> true)
         .forEach(host -> Misconduct.lie(host, 0.001, 0));
-    LongAccumulator largestSnapshot = new LongAccumulator(Math::max, 0);
+    LongAccumulator largestDeposit = new LongAccumulator(Math::max, 0);
     grid.world()
         .network()
         .filter((_, _, message) -> {
-          largestSnapshot.accumulate(message.getWork().getHome().getDeposit().getSnapshot().size());
+          largestDeposit.accumulate(message.getWork().getHome().getDeposit().getSerializedSize());
           return true;
         });
     grid.start();
@@ -57,13 +57,13 @@ public final class Huge {
         .put("heap_mb_after", liveHeapMb())
         .put("homes_kb_at_each_fifth", homesKb)
         .put("homes_kb_after", homesKb(grid))
-        .put("largest_snapshot_kb", largestSnapshot.get() / 1024.0)
+        .put("largest_deposit_kb", largestDeposit.get() / 1024.0)
         .note(
             "Leaves take 2 ms, and churn is 100% an hour. The heap is that of all peers together,"
                 + " plus the simulator's count of runs, 11 to 22 bytes a step.");
   }
 
-  /** What each peer stores of others' snapshots. */
+  /** What each peer stores of others' ledgers. */
   private static Spread homesKb(Grid grid) {
     return Spread.of(
         grid.hosts().stream()

@@ -47,7 +47,7 @@ enum RecoveryScheme {
   private boolean keeps(HomeMessage.Deposit deposit) {
     return switch (this) {
       case HOMES -> true;
-      case ORPHANS_ONLY -> !deposit.getSubjectId().equals(deposit.getTaskId());
+      case ORPHANS_ONLY -> deposit.getChanges().getAgeMs() == 0;
       case ABORT_AND_REDO -> false;
     };
   }

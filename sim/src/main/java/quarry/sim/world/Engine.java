@@ -2,7 +2,7 @@ package quarry.sim.world;
 
 import java.util.List;
 import quarry.core.job.Job;
-import quarry.model.Cuts;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
 
@@ -10,29 +10,49 @@ import quarry.wire.Task;
 public interface Engine {
   long FUEL_PER_US = 1000;
 
-  /** A tight loop burns this much of the real engine's fuel in that nanosecond. */
-  long REAL_FUEL = 12;
+  Engine NONE =
+      (_, _, _, _) ->
+          new Step(
+              StepReport.newBuilder().setTrouble("this world has no engine").build(), 0, List.of());
 
-  long SLICE_FUEL = Cuts.SLICE_FUEL / REAL_FUEL;
+  /**
+   * What a step does, to its end.
+   *
+   * @param begunFuel what it has spent on its begun task, on top of the fuel that it reports
+   * @param ran the tasks within it that take time, in the engine's own terms
+   */
+  record Step(StepReport report, long begunFuel, List<?> ran) {
+    public long fuel() {
+      return report.getFuel() + begunFuel;
+    }
+  }
 
-  /** What a step has spent on its {@code begun} vertex, on top of the fuel that it reports. */
-  long BEGUN_FUEL = Cuts.INLINE_FUEL / REAL_FUEL;
+  /**
+   * The caller fills in the CPU time.
+   *
+   * @param eagerFromFuel how far into the step it became eager; {@link Long#MAX_VALUE} if never
+   */
+  Step step(Job job, StepOrder order, double speed, long eagerFromFuel);
 
-  Engine NONE = (_, _) -> StepReport.newBuilder().setTrouble("this world has no engine").build();
-
-  /** What the step does with unlimited fuel. The caller fills in the CPU time. */
-  StepReport step(Job job, Task task);
+  /** Whether the worker is already running this task when it gives the report. */
+  static boolean hasBegun(StepReport report, Task task) {
+    return report.hasBegun()
+        && report
+            .getGraph()
+            .getVertices(report.getBegun())
+            .getTask()
+            .getBody()
+            .equals(task.getBody());
+  }
 
   /** The payloads that the step makes. They are on the machine's disk before its report comes. */
   default List<SimPayloads.Content> made(Job job, Task task, StepReport report) {
     return List.of();
   }
 
-  /**
-   * A core has stopped working on a step.
-   *
-   * @param fuel how much it burned, which leaves out what was done while the task was begun
-   * @param finished false if it was cancelled, ran out of fuel, or died with its machine
-   */
-  default void ran(Machine machine, Job job, Task task, long fuel, boolean finished) {}
+  /** A core has finished a step. */
+  default void finished(Machine machine, Job job, Step step) {}
+
+  /** A step was cancelled, ran out of fuel, or died with its machine. */
+  default void abandoned(Job job, long fuel) {}
 }

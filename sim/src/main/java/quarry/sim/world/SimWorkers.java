@@ -6,8 +6,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
 import quarry.core.kernel.Workers;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
-import quarry.wire.Task;
 
 /**
  * A process's cores. A step takes its fuel over the machine's speed, while the machine is awake.
@@ -19,11 +19,10 @@ final class SimWorkers implements Workers {
   private final SimProcess process;
   private final Machine machine;
   private final List<Run> runs = new ArrayList<>();
-
   long started;
 
-  /** During a report's callback, the task that the worker has begun. */
-  private @Nullable Task begun;
+  /** During a report's callback, the step whose begun task the worker carries on with. */
+  private Engine.@Nullable Step reporting;
 
   SimWorkers(SimProcess process) {
     this.process = process;
@@ -31,25 +30,22 @@ final class SimWorkers implements Workers {
   }
 
   @Override
-  public boolean supports(int runtimeVersion) {
+  public boolean canRun(Job job) {
     return true;
   }
 
   @Override
-  public Step run(Job job, Task task, long maxFuel, Consumer<StepReport> done) {
-    StepReport report = machine.world().engine().step(job, task);
-    if (report.getFuel() > maxFuel) {
-      report = StepReport.newBuilder().setOutOfFuel(true).setFuel(maxFuel).build();
+  public Step run(Job job, StepOrder order, Consumer<StepReport> done) {
+    long headFuel = 0;
+    if (reporting != null
+        && !order.hasMaxFuel()
+        && Engine.hasBegun(reporting.report(), order.getTask())) {
+      headFuel = reporting.begunFuel();
+      reporting = null;
     }
-    long fuel = report.getFuel() + (report.hasBegun() ? Engine.BEGUN_FUEL : 0);
-    if (begun != null && begun.getBody().equals(task.getBody())) {
-      fuel = Math.max(0, fuel - Engine.BEGUN_FUEL);
-      begun = null;
-    }
-    Run run = new Run(job, task, report, fuel, done);
+    Run run = new Run(job, order, headFuel, done);
     runs.add(run);
     started++;
-    machine.lane.schedule(run, machine.lane.nowUs + run.remainingUs());
     return run;
   }
 
@@ -64,77 +60,112 @@ final class SimWorkers implements Workers {
     List.copyOf(runs).forEach(Run::cancel);
   }
 
-  private final class Run extends ProcessEvent implements Step {
+  private final class Run implements Step {
     private final Job job;
-    private final Task task;
-    private final StepReport report;
-    private final long fuel;
+    private final StepOrder order;
     private final Consumer<StepReport> done;
-    private final long cpuUs;
-    private long endAwakeUs;
-    private long leftWhenPausedUs;
-    private boolean paused;
+    private final double fuelPerUs = Engine.FUEL_PER_US * machine.speed();
+    private Engine.Step step;
+    private boolean eager;
+    private long burntFuel;
+    private long resumedUs;
+    private @Nullable End end;
 
-    /** Its time came while it was paused, so it is no longer in the queue. */
-    private boolean missed;
-
-    Run(Job job, Task task, StepReport report, long fuel, Consumer<StepReport> done) {
-      super(SimWorkers.this.process);
+    Run(Job job, StepOrder order, long headFuel, Consumer<StepReport> done) {
       this.job = job;
-      this.task = task;
-      this.report = report;
-      this.fuel = fuel;
+      this.order = order;
       this.done = done;
-      cpuUs = (long) (fuel / (Engine.FUEL_PER_US * machine.speed()));
-      endAwakeUs = machine.clocks.awakeUs() + cpuUs + STEP_OVERHEAD_US;
-    }
-
-    @Override
-    long remainingUs() {
-      return paused ? 0 : endAwakeUs - machine.clocks.awakeUs();
+      eager = order.getEager();
+      burntFuel = headFuel;
+      step = plan(eager ? 0 : Long.MAX_VALUE);
+      resume(STEP_OVERHEAD_US);
     }
 
     @Override
     public void setPaused(boolean pause) {
-      if (pause) {
-        leftWhenPausedUs = Math.max(0, remainingUs());
-      } else {
-        endAwakeUs = machine.clocks.awakeUs() + leftWhenPausedUs;
-      }
-      paused = pause;
-      if (missed) {
-        missed = false;
-        machine.lane.schedule(this, machine.lane.nowUs + leftWhenPausedUs);
+      if (runs.contains(this)) {
+        suspend();
+        if (!pause) {
+          resume(0);
+        }
       }
     }
 
     @Override
-    void handle() {
-      if (paused) {
-        missed = true;
-        return;
+    public void hurry() {
+      if (!eager && runs.contains(this)) {
+        eager = true;
+        boolean wasRunning = end != null;
+        suspend();
+        step = plan(burntFuel);
+        if (wasRunning) {
+          resume(0);
+        }
       }
-      runs.remove(this);
-      book(fuel, !report.hasOutOfFuel());
-      begun = report.hasBegun() ? report.getGraph().getVertices(report.getBegun()).getTask() : null;
-      if (!report.hasOutOfFuel()) {
-        machine.world().engine().made(job, task, report).forEach(machine.disk().payloads()::make);
-      }
-      done.accept(report.toBuilder().setCpuMicros(cpuUs).build());
-      begun = null;
     }
 
     @Override
     public void cancel() {
       if (runs.remove(this)) {
-        cancelled = true;
-        double left = Math.clamp((paused ? leftWhenPausedUs : remainingUs()) / (cpuUs + 1.0), 0, 1);
-        book((long) (fuel * (1 - left)), false);
+        suspend();
+        machine.alone(() -> machine.world().engine().abandoned(job, burntFuel));
       }
     }
 
-    private void book(long burned, boolean finished) {
-      machine.alone(() -> machine.world().engine().ran(machine, job, task, burned, finished));
+    private Engine.Step plan(long eagerFromFuel) {
+      return machine.world().engine().step(job, order, machine.speed(), eagerFromFuel);
+    }
+
+    private void suspend() {
+      if (end != null) {
+        end.cancelled = true;
+        end = null;
+        long ranUs = Math.max(0, machine.clocks.awakeUs() - resumedUs);
+        burntFuel = Math.min(step.fuel(), burntFuel + (long) ((double) ranUs * fuelPerUs));
+      }
+    }
+
+    private void resume(long afterUs) {
+      resumedUs = machine.clocks.awakeUs() + afterUs;
+      End next =
+          new End(resumedUs + (long) ((double) Math.max(0, step.fuel() - burntFuel) / fuelPerUs));
+      end = next;
+      machine.lane.schedule(next, machine.lane.nowUs + next.remainingUs());
+    }
+
+    private void finish() {
+      runs.remove(this);
+      Engine engine = machine.world().engine();
+      StepReport report = step.report();
+      if (report.hasOutOfFuel()) {
+        machine.alone(() -> engine.abandoned(job, report.getFuel()));
+      } else {
+        machine.alone(() -> engine.finished(machine, job, step));
+        engine.made(job, order.getTask(), report).forEach(machine.disk().payloads()::make);
+      }
+      reporting = step;
+      done.accept(
+          report.toBuilder().setCpuMicros((long) ((double) report.getFuel() / fuelPerUs)).build());
+      reporting = null;
+    }
+
+    private final class End extends ProcessEvent {
+      private final long awakeUs;
+
+      End(long awakeUs) {
+        super(SimWorkers.this.process);
+        this.awakeUs = awakeUs;
+      }
+
+      @Override
+      long remainingUs() {
+        return awakeUs - machine.clocks.awakeUs();
+      }
+
+      @Override
+      void handle() {
+        finish();
+      }
     }
   }
 }

@@ -15,6 +15,7 @@ import quarry.model.Join;
 import quarry.sim.world.Machine;
 import quarry.sim.world.World;
 import quarry.wire.Outcome;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Submission;
 import quarry.wire.Task;
@@ -23,10 +24,16 @@ class SyntheticJobsTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private long tasksRun;
   private int deepest;
+  private boolean eager = true;
 
   /** Runs steps through Join, as a host does, but takes ready tasks in a random order. */
   private Outcome solve(Task task) {
-    StepReport report = MacroStep.run(task);
+    StepOrder.Builder order = StepOrder.newBuilder().setTask(task);
+    StepReport report = MacroStep.run(order.build(), 1, eager ? 0 : Long.MAX_VALUE).report();
+    order.setCut(report.getCut()).setMaxFuel(report.getFuel());
+    assertThat(MacroStep.run(order.build(), 3, 0).report())
+        .as("its check")
+        .isEqualTo(report.toBuilder().clearBegun().build());
     tasksRun += report.getTasks();
     deepest = Math.max(deepest, task.getDepth());
     if (report.hasOutcome()) {
@@ -49,6 +56,7 @@ class SyntheticJobsTest {
   @EnumSource(Shape.class)
   void stepsInAnyOrderAgreeWithTheOracle(Shape shape) {
     for (int salt = 0; salt < 30; salt++) {
+      eager = salt % 2 == 0;
       int leaves = salt == 0 ? 1 : random.nextInt(2, 400);
       JobSpec spec =
           JobSpec.of(shape, leaves, salt % 3).withTailUpToMs(salt % 3 * 50).withSalt(salt);
@@ -94,16 +102,16 @@ class SyntheticJobsTest {
     machine.setSpeed(0.5);
     machine.boot(_ -> (_, _) -> {});
     Signer signer = machine.env().signer();
-    Task leaf = JobSpec.of(Shape.CHAIN, 1, 100).root();
+    StepOrder leaf = StepOrder.newBuilder().setTask(JobSpec.of(Shape.CHAIN, 1, 100).root()).build();
     Submission submission = Job.sign(Submission.Body.newBuilder().setCollusion(1), signer);
     Job job = Job.verify(submission, world.cooperative().signatures());
     Workers workers = machine.env().workers();
     List<StepReport> reports = new ArrayList<>();
     for (int i = 0; i < 3; i++) {
-      workers.run(job, leaf, Workers.ANY_FUEL, reports::add);
+      workers.run(job, leaf, reports::add);
     }
-    workers.run(job, leaf, 10_000_000, reports::add);
-    world.after(100, workers.run(job, leaf, Workers.ANY_FUEL, reports::add)::cancel);
+    workers.run(job, leaf.toBuilder().setMaxFuel(10_000_000).build(), reports::add);
+    world.after(100, workers.run(job, leaf, reports::add)::cancel);
     world.runFor(199);
     assertThat(reports).singleElement().matches(StepReport::hasOutOfFuel);
     world.runFor(2);

@@ -83,12 +83,11 @@ class ShunningScopeTest {
     Misconduct.wrapWorkers(
         host,
         env ->
-            (job, task, maxFuel, done) ->
+            (job, order, done) ->
                 env.workers()
                     .run(
                         job,
-                        task,
-                        maxFuel,
+                        order,
                         report ->
                             done.accept(
                                 job.researcher().equals(person(author))

@@ -29,7 +29,7 @@ class ForgettingTest {
           "identity.",
           "members.",
           "stealing.",
-          "facts.CheckerPool.pool",
+          "checks.Deck",
           "blobs.Holding",
           "blobs.BlobStore.holdings",
           "blobs.Shelf",
@@ -43,7 +43,7 @@ class ForgettingTest {
           "keepers.Shape",
           "keepers.Limits$Load",
           "job.Job",
-          "work.Homes$Reader");
+          "homes.Home$Reader");
 
   @Test
   void nothingOfAJobStaysInMemoryPastItsRetention() throws Exception {
@@ -65,7 +65,7 @@ class ForgettingTest {
       passAPayload(grid, order, i);
       grid.world().runFor(2000);
     }
-    assertThat(census(grid)).containsKeys("work.Node", "keepers.Store.entries");
+    assertThat(census(grid)).containsKeys("graph.Node", "keepers.Store.entries");
     faults.heal();
     assertThat(grid.finish(LIMIT_MS)).isTrue();
     assertThat(grid.world().log().count("loans_lost")).isPositive();

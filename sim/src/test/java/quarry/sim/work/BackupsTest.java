@@ -57,11 +57,11 @@ class BackupsTest {
     Misconduct.wrapWorkers(
         hoarder,
         env ->
-            (job, task, maxFuel, done) -> {
-              Node node = Node.of(task);
+            (job, order, done) -> {
+              Node node = Node.of(order.getTask());
               return node != null && node.op() == Node.Op.LEAF
                   ? Misconduct.endless(env)
-                  : env.workers().run(job, task, maxFuel, done);
+                  : env.workers().run(job, order, done);
             });
     List<Integer> toldMs = new ArrayList<>();
     grid.world()
@@ -85,7 +85,7 @@ class BackupsTest {
     JobSpec spec = JobSpec.of(Shape.BINARY, 8192, 50);
     long usualMs = run(new Grid(1, Fleet.uniform(PEERS)), spec).tookMs();
     Grid grid = new Grid(1, Fleet.uniform(PEERS));
-    Cast.alone(grid.hosts().getLast(), Lie.FALSE_SNAPSHOTS, 0);
+    Cast.alone(grid.hosts().getLast(), Lie.FALSE_LEDGERS, 0);
     assertThat(run(grid, spec).tookMs()).isLessThan(usualMs * 5 / 4);
   }
 

@@ -5,19 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import quarry.core.kernel.Timings;
+import quarry.core.kernel.WorkMessages;
+import quarry.model.Hash;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
 import quarry.wire.HomeMessage;
-import quarry.wire.HomeMessage.Deposit;
-import quarry.wire.Message;
+import quarry.wire.Ledger;
 
 /** What a home forgets, and what no liar can make it forget. */
 class HomesTest {
   private static final int BYTES = 100_000;
+  private static final long RETENTION_MS = 20 * 60_000;
 
   private final Grid grid = new Grid(1, Fleet.uniform(16));
   private final Host home = grid.hosts().getFirst();
@@ -35,54 +41,73 @@ class HomesTest {
   }
 
   @Test
-  void aCertificateTakesThePlaceOfOtherHoldersSnapshots() {
-    Deposit ending = anEnding();
-    send(1, snapshotFor(ending));
+  void aCertificateTakesThePlaceOfOtherHoldersLedgers() {
+    HomeMessage.Ending ending = anEnding();
+    send(1, ledgerFor(ending));
     assertThat(bytesOf(home)).isGreaterThan(BYTES);
-    send(2, ending.toBuilder());
+
+    send(2, HomeMessage.newBuilder().setEnding(ending));
     long outcomeBytes = bytesOf(home);
     assertThat(outcomeBytes).isBetween(1L, BYTES / 10L);
-    send(2, ending.toBuilder().clearEnding());
-    assertThat(bytesOf(home)).as("its sender cannot take it back").isEqualTo(outcomeBytes);
+
+    send(
+        2,
+        ledgerFor(ending).clearChanges().addDropped(Hash.from(ending.getFact().getTaskId()).a()));
+    assertThat(lookUp(ending))
+        .as("its sender cannot take it back")
+        .anyMatch(entry -> entry.getFact().equals(ending.getFact()));
   }
 
   @Test
   void anEndingWithNoVotesOrFromAnotherJobErasesNothing() {
-    Deposit ending = anEnding();
-    send(1, snapshotFor(ending));
-    Deposit.Builder unsigned = ending.toBuilder();
-    unsigned.getEndingBuilder().getFactBuilder().clearVotes();
-    send(2, unsigned);
+    HomeMessage.Ending ending = anEnding();
+    send(1, ledgerFor(ending));
+    HomeMessage.Ending.Builder unsigned = ending.toBuilder();
+    unsigned.getFactBuilder().clearVotes();
+    send(2, HomeMessage.newBuilder().setEnding(unsigned));
     assertThat(bytesOf(home)).isGreaterThan(BYTES);
-    send(1, snapshotFor(ending).setJobId(ending.getTaskId()));
-    send(3, ending.toBuilder());
+
+    send(1, ledgerFor(ending).setJobId(ending.getFact().getTaskId()));
+    send(3, HomeMessage.newBuilder().setEnding(ending));
     assertThat(bytesOf(home)).isGreaterThan(BYTES);
   }
 
   @Test
-  void aSnapshotThatWasReadOutlivesFSuccessors() {
-    Deposit ending = anEnding();
-    send(1, snapshotFor(ending).setSuccessors(3));
-    send(2, HomeMessage.newBuilder().setLookup(ending.getTaskId()));
-    Deposit.Builder junk = snapshotFor(ending).setSnapshot(ByteString.copyFromUtf8("junk"));
-    send(2, junk);
-    send(3, junk);
-    assertThat(bytesOf(home)).isGreaterThan(BYTES);
-    send(4, junk);
-    assertThat(bytesOf(home)).isLessThan(BYTES);
+  void noNumberOfOtherWritersChangesALedger() {
+    HomeMessage.Ending ending = anEnding();
+    HomeMessage.Deposit.Builder honest = ledgerFor(ending);
+    send(1, honest);
+    assertThat(lookUp(ending)).containsExactly(honest.getChanges().getEntries(0));
+
+    HomeMessage.Deposit.Builder junk = ledgerFor(ending).addDropped(1);
+    junk.getChangesBuilder()
+        .setWriter(grid.hosts().get(1).machine().id().bytes())
+        .getEntriesBuilder(0)
+        .setTrouble("junk");
+    IntStream.range(2, 16).forEach(liar -> send(liar, junk));
+    assertThat(lookUp(ending)).contains(honest.getChanges().getEntries(0));
   }
 
-  /** Runs a job that is long enough for hand-overs, and then lets the homes empty. */
-  private Deposit anEnding() {
-    List<Deposit> endings = new ArrayList<>();
-    grid.world()
-        .network()
-        .filter((_, _, message) -> {
-          if (message.getWork().getHome().getDeposit().hasEnding()) {
-            endings.add(message.getWork().getHome().getDeposit());
-          }
-          return true;
-        });
+  @Test
+  void aLedgerOutlivesAPowerCut() {
+    HomeMessage.Ending ending = anEnding();
+    HomeMessage.Deposit.Builder ledger = ledgerFor(ending);
+    send(1, ledger);
+    grid.world().runFor(Timings.FLUSH_MS);
+    home.machine().powerOff();
+    home.start();
+    grid.world().runFor(10_000);
+    assertThat(lookUp(ending)).containsExactly(ledger.getChanges().getEntries(0));
+  }
+
+  /** Runs a job that is long enough for deposits, and then lets the homes empty. */
+  private HomeMessage.Ending anEnding() {
+    List<HomeMessage.Ending> endings = new ArrayList<>();
+    grid.world().cooperative().amend(charter -> charter.setRetentionMs(RETENTION_MS));
+    watch(message ->
+        Optional.of(message)
+            .filter(HomeMessage::hasEnding)
+            .ifPresent(it -> endings.add(it.getEnding())));
     grid.start().newResearcher(0).submit(JobSpec.of(Shape.BINARY, 512, 400), 1);
     assertThat(grid.finish(600_000)).isTrue();
     grid.world().runFor(21 * 60_000);
@@ -90,21 +115,43 @@ class HomesTest {
     return endings.getFirst();
   }
 
-  private Deposit.Builder snapshotFor(Deposit ending) {
-    return ending.toBuilder()
-        .clearEnding()
-        .setJobId(grid.orders().getFirst().chain().job().id().bytes())
-        .setSnapshot(ByteString.copyFrom(new byte[BYTES]));
+  private HomeMessage.Deposit.Builder ledgerFor(HomeMessage.Ending ending) {
+    HomeMessage.Deposit.Builder deposit =
+        HomeMessage.Deposit.newBuilder()
+            .setTaskId(ending.getFact().getTaskId())
+            .setJobId(grid.orders().getFirst().chain().job().id().bytes());
+    deposit
+        .getChangesBuilder()
+        .setAgeMs(1)
+        .addEntriesBuilder()
+        .setTask(1)
+        .setCut(ByteString.copyFrom(new byte[BYTES]));
+    return deposit;
   }
 
-  private void send(int from, Deposit.Builder deposit) {
+  private List<Ledger.Entry> lookUp(HomeMessage.Ending ending) {
+    List<Ledger.Entry> entries = new ArrayList<>();
+    watch(message ->
+        message.getFound().getLedgersList().forEach(it -> entries.addAll(it.getEntriesList())));
+    send(2, HomeMessage.newBuilder().setLookup(ending.getFact().getTaskId()));
+    return List.copyOf(entries);
+  }
+
+  private void watch(Consumer<HomeMessage> watcher) {
+    grid.world()
+        .network()
+        .filter((_, _, message) -> {
+          watcher.accept(message.getWork().getHome());
+          return true;
+        });
+  }
+
+  private void send(int from, HomeMessage.Deposit.Builder deposit) {
     send(from, HomeMessage.newBuilder().setDeposit(deposit));
   }
 
   private void send(int from, HomeMessage.Builder content) {
-    Message.Builder message = Message.newBuilder();
-    message.getWorkBuilder().setHome(content);
-    grid.hosts().get(from).machine().env().network().send(home.machine().id(), message.build());
+    WorkMessages.send(grid.hosts().get(from).machine().env(), home.machine().id(), content);
     grid.world().runFor(1000);
   }
 

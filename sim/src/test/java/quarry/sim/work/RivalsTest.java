@@ -3,7 +3,6 @@ package quarry.sim.work;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -23,10 +22,8 @@ import quarry.sim.jobs.Shape;
 import quarry.sim.liars.Cast;
 import quarry.sim.liars.Lie;
 import quarry.sim.world.Machine;
-import quarry.wire.HomeMessage;
 import quarry.wire.LoanMessage;
 import quarry.wire.Message;
-import quarry.wire.Snapshot;
 
 /** A task that has had two holders soon has one again. */
 class RivalsTest {
@@ -35,16 +32,16 @@ class RivalsTest {
 
   /** A holder that believed such an age would wait for days before it handed over to a rival. */
   @Test
-  void aFalseAgeInASnapshotIsNotPassedOn() {
+  void aFalseAgeInALedgerIsNotPassedOn() {
     Grid grid = new Grid(1, Fleet.uniform(PEERS));
     Host liar = grid.hosts().getLast();
-    Cast.alone(liar, Lie.FALSE_SNAPSHOTS, 0);
+    Cast.alone(liar, Lie.FALSE_LEDGERS, 0);
     List<Long> agesMs = new ArrayList<>();
     grid.world()
         .network()
         .filter((from, _, message) -> {
           if (!from.equals(liar.machine()) && message.getWork().getHome().hasDeposit()) {
-            agesMs.add(ageMs(message.getWork().getHome().getDeposit()));
+            agesMs.add(message.getWork().getHome().getDeposit().getChanges().getAgeMs());
           }
           return true;
         });
@@ -68,7 +65,7 @@ class RivalsTest {
           LoanMessage loan = message.getWork().getLoan();
           for (LoanMessage.Renew.Entry entry : loan.getRenew().getEntriesList()) {
             if (from.equals(liar.machine())
-                && entry.getLenderTaskId().isEmpty()
+                && entry.getTerms().getLenderTaskId().isEmpty()
                 && !entry.getTaskId().equals(rootId(grid))) {
               falseTickets.add(entry.getTicket());
             }
@@ -89,7 +86,7 @@ class RivalsTest {
 
   /** Two holders of a chain would each run every round. */
   @ParameterizedTest
-  @EnumSource(names = {"FALSE_SNAPSHOTS", "HIJACKED_LOANS"})
+  @EnumSource(names = {"FALSE_LEDGERS", "HIJACKED_LOANS"})
   void aLiarDoesNotMakeAChainRunTwice(Lie lie) {
     long lies = 0;
     double runsPerStep = 0;
@@ -144,7 +141,8 @@ class RivalsTest {
     int usual = renewals.size();
     Renewal lent =
         renewals.stream()
-            .filter(it -> !it.entry.getLenderTaskId().isEmpty() && !it.from.equals(it.to))
+            .filter(
+                it -> !it.entry.getTerms().getLenderTaskId().isEmpty() && !it.from.equals(it.to))
             .max(Comparator.comparingLong(it -> countBelow(it, renewals)))
             .orElseThrow();
     assertThat(countBelow(lent, renewals)).isPositive();
@@ -152,7 +150,9 @@ class RivalsTest {
     Message.Builder lie = Message.newBuilder();
     LoanMessage.Renew.Builder renew = lie.getWorkBuilder().getLoanBuilder().getRenewBuilder();
     for (int i = 0; i < 1_000; i++) {
-      renew.addEntries(lent.entry.toBuilder().setAdrift(i % 2 == 0));
+      renew.addEntries(
+          lent.entry.toBuilder()
+              .setTerms(lent.entry.getTerms().toBuilder().setResting(i % 2 == 0)));
     }
     lent.from.env().network().send(lent.to.id(), lie.build());
     renewals.clear();
@@ -166,16 +166,8 @@ class RivalsTest {
 
   private static long countBelow(Renewal lent, List<Renewal> all) {
     return all.stream()
-        .filter(it -> it.entry.getLenderTaskId().equals(lent.entry.getTaskId()))
+        .filter(it -> it.entry.getTerms().getLenderTaskId().equals(lent.entry.getTaskId()))
         .count();
-  }
-
-  private static long ageMs(HomeMessage.Deposit deposit) {
-    try {
-      return Snapshot.parseFrom(deposit.getSnapshot()).getAgeMs();
-    } catch (InvalidProtocolBufferException e) {
-      throw new AssertionError(e);
-    }
   }
 
   private static Order submit(Grid grid, JobSpec spec) {

@@ -74,7 +74,7 @@ class WorkTest {
     assertThat(order.tookMs()).isLessThan(order.answer().criticalPathUs() / 1000 * 5 / 4);
   }
 
-  /** So many rounds would not fit in a snapshot, and each would wait for its checks. */
+  /** So many rounds would not fit in a ledger, and each would wait for its checks. */
   @Test
   void longRoundsAreNotHeldUpByChecksOrRestartedByAHandOver() {
     grid.start();

@@ -1,0 +1,218 @@
+package quarry.core.certification;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.core.checks.Certifier;
+import quarry.core.checks.Question;
+import quarry.core.cores.Account;
+import quarry.core.facts.Certified;
+import quarry.core.facts.Own;
+import quarry.core.graph.Folding;
+import quarry.core.graph.Node;
+import quarry.core.graph.TaskGraph;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.Timings;
+import quarry.wire.Progress;
+
+/** Decides what of one job's own evidence gets a certificate, and gathers that into batches. */
+public final class Batcher implements TaskGraph.Prover {
+  private static final int BATCH_ITEMS = 256;
+
+  /** Small results under one parent, which wait to be checked as a part of it. */
+  private static final class Crumbs {
+    final Set<Node> nodes = new LinkedHashSet<>();
+    long weight;
+  }
+
+  private final Env env;
+  private final Account account;
+  private final TaskGraph graph;
+  private final Certifier certifier;
+  private final BiFunction<Certified, Own, Certified> stamp;
+  private final Consumer<Node> unproven;
+
+  /** In the order in which they finished. */
+  private final LinkedHashMap<Node, Own> queue = new LinkedHashMap<>();
+
+  private final Map<Node, Question> asked = new HashMap<>();
+  private final Map<Node, Crumbs> crumbs = new HashMap<>();
+  private long queuedWeight;
+  private boolean awaited;
+  private boolean stale;
+  private boolean due;
+
+  /**
+   * @param stamp adds to a new certificate whose word it rests on
+   * @param unproven hears of a node whose evidence no checker could repeat
+   */
+  public Batcher(
+      Env env,
+      Account account,
+      TaskGraph graph,
+      Certifier certifier,
+      BiFunction<Certified, Own, Certified> stamp,
+      Consumer<Node> unproven) {
+    this.env = env;
+    this.account = account;
+    this.graph = graph;
+    this.certifier = certifier;
+    this.stamp = stamp;
+    this.unproven = unproven;
+  }
+
+  @Override
+  public void prove(Node node) {
+    if (!(node.sound() instanceof Own own)) {
+      return;
+    }
+    Node parent = node.parent();
+    if (own.weight() >= Timings.CRUMB_MICROS || (node.isRoot() && node.root().isOneStep())) {
+      enqueue(node, own);
+    } else if (own.fact().hasGraph()) {
+      return;
+    } else if (parent == null || !node.isFoldable()) {
+      enqueue(node, own);
+    } else {
+      Crumbs siblings = crumbs.computeIfAbsent(parent, _ -> new Crumbs());
+      siblings.weight += siblings.nodes.add(node) ? own.weight() : 0;
+      if (siblings.weight >= Timings.CRUMB_MICROS) {
+        crumbs.remove(parent);
+        siblings.nodes.forEach(this::enqueue);
+      }
+    }
+  }
+
+  @Override
+  public boolean isAsked(Node node) {
+    return asked.containsKey(node);
+  }
+
+  @Override
+  public void withdraw(Node node) {
+    Own queued = queue.remove(node);
+    queuedWeight -= queued == null ? 0 : queued.weight();
+    crumbs.remove(node);
+    Question question = asked.remove(node);
+    if (question != null) {
+      question.withdraw();
+    }
+  }
+
+  /** Whether the node's evidence is on its way to a certificate. */
+  public boolean has(Node node) {
+    return isAsked(node) || queue.containsKey(node);
+  }
+
+  /** What has waited a whole tick goes now, so that little is lost in a crash. */
+  public void tick() {
+    due |= stale;
+    stale = !queue.isEmpty();
+  }
+
+  /** Looks among a root's nodes, parents first, for what is worth a certificate by now. */
+  public void review(List<Node> nodes) {
+    Set<Node> covered = new HashSet<>();
+    for (Node node : nodes) {
+      if (node.isTail() && covered.contains(node.parent())) {
+        covered.add(node);
+      } else if (node.isOpen() && !node.root().isOneStep()) {
+        Own smaller = Folding.compacted(account.job(), node, this::has);
+        boolean isOld = env.clock().nowMs() - node.bornMs() > Timings.OPEN_SPAWN_MS;
+        if (smaller != null) {
+          env.monitor().count("work_shortcuts", 1);
+          enqueue(node, smaller);
+          covered.add(node);
+          due = true;
+        } else if (isOld && (node.outcome() == null || node.isWanted())) {
+          enqueue(node);
+        }
+      }
+    }
+  }
+
+  /**
+   * Sends the batches that are due.
+   *
+   * @param isBusy whether the job has anything else to run here
+   * @param isHungry whether cores are idle
+   */
+  public void flush(boolean isBusy, boolean isHungry) {
+    long fullMicros =
+        account.job().collusion() == 0
+            ? Timings.WITNESSED_BATCH_MICROS
+            : isHungry ? Timings.SMALL_BATCH_MICROS : Timings.BATCH_MICROS;
+    while (!queue.isEmpty()
+        && (due || awaited || !isBusy || queuedWeight >= fullMicros)
+        && !certifier.isFull(account)) {
+      certifier.certify(account.job(), cut(fullMicros), isHungry || awaited);
+    }
+    if (queue.isEmpty()) {
+      due = false;
+      awaited = false;
+      stale = false;
+    }
+  }
+
+  private void enqueue(Node node) {
+    if (!node.isDropped() && !node.isVouched() && node.sound() instanceof Own own) {
+      enqueue(node, own);
+    }
+  }
+
+  private void enqueue(Node node, Own own) {
+    if (!has(node)) {
+      queue.put(node, own);
+      queuedWeight += own.weight();
+    }
+    // Once a root is finished, its lender is waiting for nothing but checks.
+    awaited |= node.root().node().outcome() != null || node.root().isOneStep();
+  }
+
+  private List<Question> cut(long fullMicros) {
+    List<Question> questions = new ArrayList<>();
+    long weight = 0;
+    while (!queue.isEmpty() && weight < fullMicros && questions.size() < BATCH_ITEMS) {
+      Map.Entry<Node, Own> next = queue.pollFirstEntry();
+      Node node = next.getKey();
+      Own own = next.getValue();
+      weight += own.weight();
+      long askedMs = env.clock().nowMs();
+      Question question =
+          Question.of(
+              account.job(),
+              own,
+              env.clock().wallMs(),
+              (fact, cost) -> settled(node, own, fact, cost, askedMs));
+      asked.put(node, question);
+      questions.add(question);
+    }
+    queuedWeight -= weight;
+    return questions;
+  }
+
+  private void settled(
+      Node node, Own own, @Nullable Certified fact, Progress.Builder cost, long askedMs) {
+    asked.remove(node);
+    if (node.isRoot() && own.fact().hasOutcome()) {
+      cost.getWaitsBuilder()
+          .setCheckMs(env.clock().nowMs() - Math.min(askedMs, node.path().endMs()));
+      graph.spent(node, cost);
+    } else {
+      node.root().add(cost, env.clock().nowMs());
+    }
+    if (fact == null) {
+      unproven.accept(node);
+    } else {
+      graph.accept(node, stamp.apply(fact, own));
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package quarry.core.checks;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import quarry.core.identity.PeerId;
+import quarry.core.identity.Person;
+import quarry.core.job.Job;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.Timings;
+import quarry.core.kernel.WorkMessages;
+import quarry.core.members.Member;
+import quarry.wire.CheckMessage;
+
+/**
+ * Finds the checkers for one batch. It takes the next cards of the deck or, if something waits for
+ * the check, asks a few more how soon they could start and takes the soonest.
+ */
+final class Canvass {
+  private static final int SPARE_CARDS = 3;
+  private static final int SPARE_CARDS_IF_LONG = 7;
+
+  /** A checker, and how long it expects the check to wait there. */
+  record Bid(Deck.Card card, long waitMs) {}
+
+  private final Env env;
+  private final Deck deck;
+  private final Job job;
+  private final Map<PeerId, Deck.Card> asked = new LinkedHashMap<>();
+  private final List<Bid> bids = new ArrayList<>();
+  private long dueMs;
+
+  Canvass(Env env, Deck deck, Job job) {
+    this.env = env;
+    this.deck = deck;
+    this.job = job;
+  }
+
+  boolean isUnderWay() {
+    return !asked.isEmpty() || !bids.isEmpty();
+  }
+
+  long dueMs() {
+    return dueMs;
+  }
+
+  /**
+   * Draws cards, and says whether there were any. With no {@code ask}, they are taken as they come.
+   */
+  boolean start(int needed, Set<Person> excluded, CheckMessage.@Nullable Builder ask) {
+    int spare =
+        ask == null
+            ? 0
+            : ask.getAsk().getMicros() >= Timings.LONG_CHECK_MICROS
+                ? SPARE_CARDS_IF_LONG
+                : SPARE_CARDS;
+    List<Deck.Card> cards = deck.draw(job, needed + spare, excluded);
+    for (Deck.Card card : cards) {
+      if (ask == null || card.isOverdue() || cards.size() <= needed) {
+        bids.add(new Bid(card, 0));
+      } else {
+        asked.put(card.member().peer(), card);
+      }
+    }
+    if (ask != null && bids.size() < needed) {
+      asked.keySet().forEach(peer -> WorkMessages.send(env, peer, ask));
+    }
+    dueMs = env.clock().nowMs() + Timings.BID_MS;
+    return !cards.isEmpty();
+  }
+
+  /** Says whether the peer had been asked. */
+  boolean bid(PeerId from, long waitMs) {
+    Deck.Card card = asked.remove(from);
+    if (card != null) {
+      bids.add(new Bid(card, waitMs));
+    }
+    return card != null;
+  }
+
+  /** The person of a peer that was asked and has refused, or null if it was not asked. */
+  @Nullable Person drop(PeerId peer) {
+    Deck.Card card = asked.remove(peer);
+    return card == null ? null : card.member().person();
+  }
+
+  /** The soonest bid, if no better one can come. */
+  @Nullable Bid take() {
+    bids.sort(Comparator.comparingLong(Bid::waitMs));
+    boolean closed = asked.isEmpty() || env.clock().nowMs() >= dueMs;
+    return !bids.isEmpty() && (closed || bids.getFirst().waitMs() == 0) ? bids.removeFirst() : null;
+  }
+
+  /** Returns the unused cards, and names those who never answered in time. */
+  List<Member> end() {
+    boolean late = env.clock().nowMs() >= dueMs;
+    List<Member> silent =
+        late ? asked.values().stream().map(Deck.Card::member).toList() : List.of();
+    if (!late) {
+      asked.values().forEach(deck::putBack);
+    }
+    bids.forEach(bid -> deck.putBack(bid.card()));
+    asked.clear();
+    bids.clear();
+    return silent;
+  }
+}

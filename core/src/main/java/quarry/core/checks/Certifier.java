@@ -1,0 +1,177 @@
+package quarry.core.checks;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import quarry.core.cores.Account;
+import quarry.core.cores.Library;
+import quarry.core.cores.Scheduler;
+import quarry.core.facts.Certified;
+import quarry.core.facts.Facts;
+import quarry.core.facts.LieProofs;
+import quarry.core.identity.Identity;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.Timings;
+import quarry.core.members.Standing;
+import quarry.core.payloads.Payloads;
+import quarry.model.Hash;
+import quarry.wire.CheckItem;
+import quarry.wire.CheckMessage;
+import quarry.wire.Discord;
+import quarry.wire.Fact;
+import quarry.wire.Vote;
+
+/** Turns this peer's own answers into certified facts, a batch at a time. */
+public final class Certifier {
+  private static final int MAX_DISPUTES = 8;
+
+  /** A host runs no further ahead of its checks than this, for each slot. */
+  private static final int AHEAD_BATCHES = 4;
+
+  private static final long AHEAD_MICROS = 1_000_000;
+  private static final int MAX_BATCHES = 12;
+
+  final Env env;
+  final Standing standing;
+  final Scrutiny scrutiny;
+  final Payloads payloads;
+  final Deck deck;
+  private final LieProofs lies;
+  private final Scheduler scheduler;
+  private final Library library;
+  private final Map<Long, Inquiry> inquiries = new LinkedHashMap<>();
+  private int disputes;
+  private long pendingMicros;
+
+  public Certifier(
+      Env env,
+      Standing standing,
+      Scheduler scheduler,
+      Library library,
+      Payloads payloads,
+      Scrutiny scrutiny,
+      LieProofs lies) {
+    this.env = env;
+    this.standing = standing;
+    this.scheduler = scheduler;
+    this.library = library;
+    this.payloads = payloads;
+    this.scrutiny = scrutiny;
+    this.lies = lies;
+    deck = new Deck(env, standing.members());
+  }
+
+  /** Questions that need no other vote are settled before this returns. */
+  public void certify(Job job, List<Question> questions, boolean awaited) {
+    start(job, questions, awaited ? Inquiry.Purpose.AWAITED : Inquiry.Purpose.ROUTINE, env.self());
+  }
+
+  /** Whether to start no more first runs until checks come back. */
+  public boolean isFarAhead() {
+    return isOver(MAX_BATCHES)
+        || (isOver(AHEAD_BATCHES) && pendingMicros > AHEAD_MICROS * scheduler.slots().count());
+  }
+
+  /** A small job is not held up by the checks of large ones. */
+  public boolean isFarAhead(Account account) {
+    return isSmall(account) ? isFull(account) : isFarAhead();
+  }
+
+  /** Whether the job's next batch must wait for earlier ones. */
+  public boolean isFull(Account account) {
+    return isOver(isSmall(account) ? 2 * MAX_BATCHES : MAX_BATCHES);
+  }
+
+  /** Why one of the job's batches has waited far longer than it takes, or empty. */
+  public String waitReason(Account account) {
+    for (Inquiry inquiry : inquiries.values()) {
+      long waitedMs = env.clock().nowMs() - inquiry.sinceMs;
+      if (inquiry.account == account
+          && inquiry.purpose != Inquiry.Purpose.DISPUTE
+          && waitedMs > Timings.EXPLAIN_MS + (inquiry.hasChecker() ? inquiry.micros / 1000 : 0)) {
+        return inquiry.hasChecker()
+            ? "finished work has waited %d s for its check".formatted(waitedMs / 1000)
+            : "finished work needs checks by %d other %s, and too few have a core to give"
+                .formatted(
+                    Math.max(1, account.job().collusion()),
+                    account.job().collusion() > 1 ? "members" : "member");
+      }
+    }
+    return "";
+  }
+
+  public void receive(Identity from, CheckMessage message) {
+    Inquiry inquiry = inquiries.get(message.getInquiry());
+    if (inquiry != null) {
+      inquiry.receive(from, message);
+    }
+  }
+
+  public void unreachable(PeerId peer) {
+    List.copyOf(inquiries.values()).forEach(inquiry -> inquiry.unreachable(peer));
+  }
+
+  /** Calls a panel on a verified vote that differs from what this peer found. */
+  void dispute(Job job, CheckItem item, Fact found, Hash mask, Vote vote) {
+    Identity accused = Facts.signerOf(vote);
+    if (disputes < MAX_DISPUTES && !env.trust().shuns(accused.owner(), job.researcher())) {
+      Question question = new Question(job, item, found, Items.payloads(item), (_, _) -> {});
+      question.record(accused, mask, vote);
+      start(job, List.of(question), Inquiry.Purpose.DISPUTE, accused);
+    }
+  }
+
+  void carried(Job job, Question question, Hash answer, List<Vote> votes) {
+    for (Question.Ballot lie : question.against(answer)) {
+      lies.expose(
+          Facts.basis(job, question.item), question.taskId, answer, votes, lie.mask(), lie.vote());
+    }
+    Fact fact = question.answer(answer).toBuilder().addAllVotes(votes).build();
+    question.settle(Certified.verify(job, fact, env.trust().signatures()));
+  }
+
+  /** Has the task's failure certified, which anyone can do from the votes alone. */
+  void split(Account account, Question question, Discord discord) {
+    Job job = account.job();
+    env.monitor().event("checks_unrepeatable", "task " + question.taskId + " of job " + job.id());
+    CheckItem proof =
+        CheckItem.newBuilder().setTask(question.item.getTask()).setDiscord(discord).build();
+    CheckItem item = Facts.dated(proof, job, env.clock().wallMs());
+    Fact failure = Discords.verify(job, item, env.trust().signatures());
+    certify(job, List.of(question.replace(job, item, failure)), true);
+  }
+
+  void closed(Inquiry inquiry) {
+    inquiries.remove(inquiry.id);
+    tally(inquiry, -1);
+    library.close(inquiry.account.job());
+    scheduler.close(inquiry.account);
+  }
+
+  private void start(Job job, List<Question> questions, Inquiry.Purpose purpose, Identity party) {
+    Inquiry inquiry = new Inquiry(this, scheduler.open(job), questions, purpose);
+    // Checkers fetch the job's blobs from this peer.
+    library.open(job, env.self().peer(), _ -> {});
+    inquiries.put(inquiry.id, inquiry);
+    tally(inquiry, 1);
+    inquiry.start(List.of(env.self(), party));
+  }
+
+  private void tally(Inquiry inquiry, int sign) {
+    if (inquiry.purpose == Inquiry.Purpose.DISPUTE) {
+      disputes += sign;
+    } else {
+      pendingMicros += sign * inquiry.micros;
+    }
+  }
+
+  private boolean isOver(int batchesPerSlot) {
+    return inquiries.size() - disputes > batchesPerSlot * Math.max(1, scheduler.slots().count());
+  }
+
+  private boolean isSmall(Account account) {
+    return scheduler.slots().hasHeadStart(account.job().owner(), account.attainedMicros());
+  }
+}

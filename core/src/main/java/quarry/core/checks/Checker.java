@@ -1,0 +1,295 @@
+package quarry.core.checks;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import quarry.core.cores.Account;
+import quarry.core.cores.Library;
+import quarry.core.cores.Scheduler;
+import quarry.core.cores.Slots;
+import quarry.core.cores.Turn;
+import quarry.core.facts.Facts;
+import quarry.core.identity.Identity;
+import quarry.core.identity.OwnerId;
+import quarry.core.identity.PeerId;
+import quarry.core.identity.Person;
+import quarry.core.job.Job;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.Timings;
+import quarry.core.kernel.WorkMessages;
+import quarry.model.Hash;
+import quarry.model.Malformed;
+import quarry.wire.CheckMessage;
+import quarry.wire.Fact;
+import quarry.wire.Payload;
+import quarry.wire.Vote;
+
+/** Runs other peers' work again, and votes on what it finds. It never waits for anyone or lends. */
+public final class Checker {
+  private static final int MAX_BATCHES_PER_OWNER = 24;
+  private static final int MAX_BATCHES_PER_SLOT = 48;
+  private static final long MAX_QUEUED_BYTES = 128 << 20;
+  private static final int MAX_ITEMS = 4096;
+
+  /** An honest batch is at most one long step and a little more, so it is never stopped halfway. */
+  private static final long GRACE_MICROS = 10 * Timings.BATCH_MICROS;
+
+  private record Key(PeerId requester, long inquiry) {}
+
+  private final Env env;
+  private final Scheduler scheduler;
+  private final Slots slots;
+  private final Library library;
+  private final Certifier certifier;
+  private final Rations rations;
+  private final Map<Key, Batch> batches = new LinkedHashMap<>();
+
+  public Checker(Env env, Scheduler scheduler, Library library, Certifier certifier) {
+    this.env = env;
+    this.scheduler = scheduler;
+    this.library = library;
+    this.certifier = certifier;
+    slots = scheduler.slots();
+    rations = new Rations(env.clock(), certifier.standing.members(), slots);
+  }
+
+  public void receive(Identity from, CheckMessage message) {
+    Key key = new Key(from.peer(), message.getInquiry());
+    switch (message.getKindCase()) {
+      case ASK -> bid(from, key, message.getAsk());
+      case REQUEST -> accept(from, key, message.getRequest());
+      case WITHDRAW -> Optional.ofNullable(batches.get(key)).ifPresent(Batch::close);
+      default -> throw new Malformed("not a message for a checker");
+    }
+  }
+
+  /** Gives up the checks of these requesters in jobs of these researchers. */
+  public void abandon(BiPredicate<OwnerId, Person> requesters) {
+    for (Batch batch : List.copyOf(batches.values())) {
+      if (requesters.test(batch.owner, batch.job.researcher())) {
+        batch.refuse();
+      }
+    }
+  }
+
+  boolean hasRoomFor(Identity from, long bytes) {
+    int owned = 0;
+    int active = 0;
+    long queuedBytes = bytes;
+    for (Batch batch : batches.values()) {
+      owned += batch.owner.equals(from.owner()) ? 1 : 0;
+      active += batch.delayMs() > 0 ? 0 : 1;
+      queuedBytes += batch.request.getSerializedSize();
+    }
+    return env.trust().reliesOn(from)
+        && owned < MAX_BATCHES_PER_OWNER
+        && rations.delayMs(from.owner()) == 0
+        && active < MAX_BATCHES_PER_SLOT * slots.count()
+        && queuedBytes <= MAX_QUEUED_BYTES;
+  }
+
+  private void bid(Identity from, Key key, CheckMessage.Ask ask) {
+    if (!hasRoomFor(from, 0)) {
+      reply(key, CheckMessage.newBuilder().setRefuse(true));
+      return;
+    }
+    long waitMs =
+        waitMs(OwnerId.from(ask.getResearcher()), ask.getAttainedMicros(), ask.getMicros());
+    reply(key, CheckMessage.newBuilder().setWaitMs((int) waitMs));
+  }
+
+  /** Not 0 unless a core is idle: a check that takes one from a step delays that. */
+  private long waitMs(OwnerId researcher, long attainedMicros, long micros) {
+    long waitMs = slots.waitMs();
+    if (batches.size() >= slots.count()) {
+      for (Batch batch : batches.values()) {
+        waitMs += batch.delayMs() > 0 ? 0 : batch.microsLeft / 1000 / Math.max(1, slots.count());
+      }
+    }
+    boolean jumps = slots.startsCheck(micros) || slots.yieldsTo(researcher, 0, attainedMicros);
+    return Math.min(waitMs, jumps ? 1 : Integer.MAX_VALUE);
+  }
+
+  private void accept(Identity from, Key key, CheckMessage.Request request) {
+    if (batches.containsKey(key)) {
+      return;
+    }
+    int count = request.getEntriesCount();
+    Malformed.unless(count > 0 && count <= MAX_ITEMS, "a check has no items, or too many");
+    Job job = library.admit(request.getSubmission());
+    if (job == null
+        || !job.reliesOn(from, env.trust())
+        || !hasRoomFor(from, request.getSerializedSize())) {
+      reply(key, CheckMessage.newBuilder().setRefuse(true));
+      return;
+    }
+    Batch batch = new Batch(key, from, job, request);
+    long waitMs = waitMs(job.owner(), request.getAttainedMicros(), batch.microsLeft);
+    if (waitMs > Timings.CHECK_SLACK_MS / 2) {
+      reply(key, CheckMessage.newBuilder().setWaitMs((int) waitMs));
+    }
+    batches.put(key, batch);
+    library.open(job, from.peer(), batch::begin);
+  }
+
+  private void reply(Key key, CheckMessage.Builder message) {
+    WorkMessages.send(env, key.requester(), message.setInquiry(key.inquiry()));
+  }
+
+  /** One request. */
+  private final class Batch implements Evaluation.Within {
+    final Key key;
+    final OwnerId owner;
+    final Job job;
+    final CheckMessage.Request request;
+    final List<Facts.Claim> claims = new ArrayList<>();
+    final List<Evaluation> evaluations = new ArrayList<>();
+    final Map<Evaluation, Optional<Fact>> found = new HashMap<>();
+    final Account account;
+
+    /**
+     * Whichever would end first had it started on arrival: short ones overtake, and none starves.
+     */
+    final long order;
+
+    long microsLeft;
+    long usedMicros;
+    long longestMicros;
+
+    Batch(Key key, Identity from, Job job, CheckMessage.Request request) {
+      this.key = key;
+      this.job = job;
+      this.request = request;
+      owner = from.owner();
+      for (CheckMessage.Request.Entry entry : request.getEntriesList()) {
+        claims.add(Facts.claimOf(from, job, entry, env.trust().signatures()));
+        evaluations.add(new Evaluation(job, entry.getItem(), env.trust().signatures(), this));
+        microsLeft += Math.min(entry.getItem().getCpuMicros(), Integer.MAX_VALUE);
+        certifier.payloads.heard(
+            job, Items.payloads(entry.getItem()), from.peer(), request.getStockList());
+      }
+      order = env.clock().nowMs() + microsLeft / 1000;
+      account = scheduler.open(job);
+      account.attained(request.getAttainedMicros());
+    }
+
+    void begin(boolean hasCode) {
+      if (!isOpen()) {
+        return;
+      } else if (hasCode) {
+        evaluations.forEach(Evaluation::advance);
+      } else {
+        refuse();
+      }
+    }
+
+    @Override
+    public void queue(Evaluation evaluation, List<Payload> payloads, long micros) {
+      long delayMs = delayMs();
+      if (isOpen() && delayMs > 0) {
+        env.clock()
+            .after(Math.min(delayMs, Timings.TICK_MS), () -> queue(evaluation, payloads, micros));
+      } else if (isOpen()) {
+        evaluation.turn =
+            scheduler.queue(
+                new Turn(account, Turn.Kind.CHECK, order, micros, payloads, evaluation));
+      }
+    }
+
+    @Override
+    public void ran(long micros) {
+      usedMicros += micros;
+      longestMicros = Math.max(longestMicros, micros);
+      rations.charge(owner, micros);
+      env.monitor().count("checks_cpu_micros", micros);
+      for (Batch batch :
+          rations.delayMs(owner) > 0 ? List.copyOf(batches.values()) : List.<Batch>of()) {
+        if (batch.owner.equals(owner) && batch.delayMs() > 0) {
+          batch.evaluations.forEach(batch::holdBack);
+        }
+      }
+    }
+
+    @Override
+    public void found(Evaluation evaluation, @Nullable Fact fact) {
+      microsLeft -= Math.min(evaluation.item.getCpuMicros(), Integer.MAX_VALUE);
+      found.put(evaluation, Optional.ofNullable(fact));
+      if (found.size() == evaluations.size()) {
+        vote(evaluations.stream().map(each -> found.getOrDefault(each, Optional.empty())).toList());
+        close();
+      }
+    }
+
+    /** Takes a step that has not started out of the queue, until its owner has time again. */
+    void holdBack(Evaluation evaluation) {
+      Turn turn = evaluation.turn;
+      if (turn != null && !turn.isRunning()) {
+        scheduler.cancel(turn);
+        evaluation.queue();
+      }
+    }
+
+    long delayMs() {
+      return usedMicros == 0 || usedMicros - longestMicros > GRACE_MICROS
+          ? rations.delayMs(owner)
+          : 0;
+    }
+
+    void refuse() {
+      close();
+      reply(key, CheckMessage.newBuilder().setRefuse(true));
+    }
+
+    void close() {
+      if (batches.remove(key, this)) {
+        for (Evaluation evaluation : evaluations) {
+          Optional.ofNullable(evaluation.turn).ifPresent(scheduler::cancel);
+        }
+        library.close(job);
+        scheduler.close(account);
+      }
+    }
+
+    private boolean isOpen() {
+      return batches.get(key) == this;
+    }
+
+    private void vote(List<Optional<Fact>> facts) {
+      List<Facts.Claim> own = new ArrayList<>();
+      for (int i = 0; i < facts.size(); i++) {
+        Hash basis = claims.get(i).basis();
+        facts.get(i).ifPresent(fact -> own.add(Facts.Claim.of(fact, basis, env.self().peer())));
+      }
+      ArrayDeque<Vote> votes =
+          new ArrayDeque<>(own.isEmpty() ? List.of() : Facts.sign(own, env.signer()));
+      CheckMessage.Verdict.Builder verdict = CheckMessage.Verdict.newBuilder();
+      // A lying host would never call a panel against itself, so its checker does, once a batch.
+      boolean disputed = request.getDispute();
+      for (int i = 0; i < facts.size(); i++) {
+        Evaluation evaluation = evaluations.get(i);
+        verdict.setBytesFetched(verdict.getBytesFetched() + evaluation.bytesFetched);
+        var entry = verdict.addEntriesBuilder().setCpuMicros(evaluation.cpuMicros);
+        Fact fact = facts.get(i).orElse(null);
+        if (fact == null) {
+          continue;
+        }
+        entry.setVote(votes.removeFirst());
+        Hash mask = claims.get(i).mask();
+        if (!mask.equals(Facts.mask(Facts.answer(fact), key.requester()))) {
+          entry.setDissent(fact);
+          if (!disputed) {
+            disputed = true;
+            certifier.dispute(job, evaluation.item, fact, mask, request.getEntries(i).getVote());
+          }
+        }
+      }
+      reply(key, CheckMessage.newBuilder().setVerdict(verdict));
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package quarry.core.checks;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import quarry.core.identity.PeerId;
+import quarry.core.identity.Person;
+import quarry.core.job.Job;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.Lru;
+import quarry.core.kernel.Timings;
+import quarry.core.members.Member;
+import quarry.core.members.Members;
+
+/**
+ * The peers that this one has drawn to check it, and has not used yet. Each draw is used exactly
+ * once. A peer that claims to be free can so change which batch it gets, but not how many.
+ *
+ * <p>Draws come from a small pool that is replaced one by one, so that links stay open and job code
+ * stays warm, yet no pairing lasts.
+ */
+final class Deck {
+  private static final int POOL_SIZE = 10;
+
+  /** A draw that has lost so many times to one that could start sooner is used as it is. */
+  private static final int MAX_PASSES = 16;
+
+  /** One turn of one peer as a checker. */
+  record Card(Member member, int passes) {
+    boolean isOverdue() {
+      return passes >= MAX_PASSES;
+    }
+  }
+
+  private final Env env;
+  private final Members members;
+  private final List<Member> pool = new ArrayList<>();
+  private final List<Card> cards = new ArrayList<>();
+
+  /** Peers that have lately let a check wait, and until when they are left out of the pool. */
+  private final Lru<PeerId, Long> benchedMs = new Lru<>(POOL_SIZE);
+
+  private long replacedMs;
+
+  Deck(Env env, Members members) {
+    this.env = env;
+    this.members = members;
+  }
+
+  /** Takes up to {@code count} cards of different people, none of them excluded. */
+  List<Card> draw(Job job, int count, Set<Person> excluded) {
+    refresh();
+    Set<Person> taken = new HashSet<>(excluded);
+    Predicate<Member> fit =
+        it -> job.reliesOn(it.identity(), env.trust()) && !taken.contains(it.person());
+    List<Card> drawn = new ArrayList<>();
+    for (Iterator<Card> each = cards.iterator(); each.hasNext() && drawn.size() < count; ) {
+      Card card = each.next();
+      if (fit.test(card.member())) {
+        each.remove();
+        taken.add(card.member().person());
+        drawn.add(card);
+      }
+    }
+    if (drawn.isEmpty()) {
+      members.sample(count, fit).forEach(member -> drawn.add(new Card(member, 0)));
+    }
+    return drawn;
+  }
+
+  /** Returns a card that was not used. */
+  void putBack(Card card) {
+    cards.addFirst(new Card(card.member(), card.passes() + 1));
+  }
+
+  /** The peer has refused, or has kept a check waiting. */
+  void bench(PeerId peer) {
+    benchedMs.put(peer, env.clock().nowMs() + POOL_SIZE * Timings.POOL_MS);
+    pool.removeIf(member -> member.peer().equals(peer));
+    cards.removeIf(card -> card.member().peer().equals(peer));
+  }
+
+  private void refresh() {
+    pool.removeIf(this::isGone);
+    cards.removeIf(card -> isGone(card.member()));
+    long nowMs = env.clock().nowMs();
+    if (nowMs - replacedMs >= Timings.POOL_MS && !pool.isEmpty()) {
+      replacedMs = nowMs;
+      pool.removeFirst();
+    }
+    if (cards.size() >= Math.max(1, pool.size())) {
+      return;
+    }
+    Set<Person> taken = new HashSet<>(Set.of(env.self().person()));
+    pool.forEach(member -> taken.add(member.person()));
+    pool.addAll(
+        members.sample(
+            POOL_SIZE - pool.size(),
+            it ->
+                !taken.contains(it.person()) && benchedMs.getOrDefault(it.peer(), nowMs) <= nowMs));
+    List<Member> round = new ArrayList<>(pool);
+    Collections.shuffle(round, env.random());
+    round.forEach(member -> cards.add(new Card(member, 0)));
+  }
+
+  private boolean isGone(Member member) {
+    return !members.isAlive(member.peer()) || !env.trust().reliesOn(member.identity());
+  }
+}

@@ -1,0 +1,106 @@
+package quarry.core.checks;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quarry.core.cores.Turn;
+import quarry.core.facts.Derivation;
+import quarry.core.identity.Signatures;
+import quarry.core.job.Job;
+import quarry.core.kernel.Timings;
+import quarry.core.payloads.Payloads;
+import quarry.model.Malformed;
+import quarry.wire.CheckItem;
+import quarry.wire.Fact;
+import quarry.wire.Payload;
+import quarry.wire.StepOrder;
+import quarry.wire.StepReport;
+
+/** A checker's run of one item: the steps that its {@link Derivation} asks for, one at a time. */
+final class Evaluation implements Turn.Errand {
+  /** The batch that the item is in. */
+  interface Within {
+    /** Queues a step, which is expected to take at most so long, now or when it is allowed to. */
+    void queue(Evaluation evaluation, List<Payload> payloads, long micros);
+
+    void ran(long micros);
+
+    /** Takes the unsigned fact, or null if it could not be found. */
+    void found(Evaluation evaluation, @Nullable Fact fact);
+  }
+
+  final CheckItem item;
+  long cpuMicros;
+  long bytesFetched;
+  @Nullable Turn turn;
+  private final Within batch;
+  private final Derivation derivation;
+  private final @Nullable Fact failure;
+  private StepOrder order = StepOrder.getDefaultInstance();
+  private long fuelLeft;
+
+  /** Throws {@link Malformed} if the item is not sound. */
+  Evaluation(Job job, CheckItem item, Signatures signatures, Within batch) {
+    this.item = item;
+    this.batch = batch;
+    fuelLeft = item.getFuel();
+    derivation = new Derivation(job, item.getTask(), item.getStepsList(), item.getWitnessesList());
+    Items.verify(job, item, signatures).forEach(derivation::know);
+    failure = item.hasDiscord() ? Discords.verify(job, item, signatures) : null;
+  }
+
+  void advance() {
+    turn = null;
+    StepOrder.Builder next;
+    try {
+      next = failure == null ? derivation.advance() : null;
+    } catch (Malformed e) {
+      // Only more than f liars can certify a graph that is none.
+      batch.found(this, null);
+      return;
+    }
+    if (next == null) {
+      batch.found(this, failure == null ? derivation.result() : failure);
+    } else {
+      order = next.setMaxFuel(fuelLeft).build();
+      queue();
+    }
+  }
+
+  void queue() {
+    turn = null;
+    // A host that claims too little time gets the express lane only until that is used up.
+    long leftMicros = item.getCpuMicros() - cpuMicros;
+    batch.queue(
+        this,
+        order.getTask().getPayloadsList(),
+        leftMicros < -Timings.EXPRESS_MICROS ? cpuMicros : Math.max(0, leftMicros));
+  }
+
+  @Override
+  public void fetched(Payloads.Fetched fetched) {
+    bytesFetched += fetched.bytes();
+    if (!fetched.missing().isEmpty()) {
+      turn = null;
+      batch.found(this, null);
+    }
+  }
+
+  @Override
+  public StepOrder start() {
+    return order;
+  }
+
+  @Override
+  public void done(StepReport report) {
+    turn = null;
+    cpuMicros += report.getCpuMicros();
+    fuelLeft -= report.getFuel();
+    batch.ran(report.getCpuMicros());
+    if (fuelLeft < 0 || !(report.hasOutcome() || report.hasGraph())) {
+      batch.found(this, null);
+    } else {
+      derivation.stepped(report);
+      advance();
+    }
+  }
+}

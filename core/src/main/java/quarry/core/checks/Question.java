@@ -1,0 +1,153 @@
+package quarry.core.checks;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import quarry.core.facts.Certified;
+import quarry.core.facts.Facts;
+import quarry.core.facts.Own;
+import quarry.core.identity.Identity;
+import quarry.core.identity.Person;
+import quarry.core.job.Job;
+import quarry.model.Hash;
+import quarry.wire.CheckItem;
+import quarry.wire.Discord;
+import quarry.wire.Fact;
+import quarry.wire.Payload;
+import quarry.wire.Progress;
+import quarry.wire.Vote;
+
+/** One answer of this peer's that needs other people's votes, and the votes so far. */
+public final class Question {
+  /** Hears the end of a question, unless it is withdrawn first. */
+  public interface Listener {
+    /**
+     * The question is closed.
+     *
+     * @param certified what enough people found, which need not be this peer's answer; null if the
+     *     checkers could reach no answer
+     * @param cost what the checks took
+     */
+    void settled(@Nullable Certified certified, Progress.Builder cost);
+  }
+
+  /**
+   * A verified vote. Its answer is known only by the mask, which any answer can be tried against.
+   */
+  record Ballot(Identity voter, Hash mask, Vote vote) {
+    boolean isFor(Hash answer) {
+      return mask.equals(Facts.mask(answer, voter.peer()));
+    }
+  }
+
+  final CheckItem item;
+  final Fact own;
+  final Hash taskId;
+  final Hash basis;
+  final Hash ownAnswer;
+  final List<Payload> payloads;
+  final Progress.Builder cost = Progress.newBuilder();
+  int unproven;
+  private final Listener listener;
+  private final Map<Hash, Fact> answers = new LinkedHashMap<>();
+  private final Map<Person, Ballot> ballots = new LinkedHashMap<>();
+  private Runnable withdrawn = () -> {};
+  private boolean open = true;
+
+  /** Only own evidence can be put to a vote. */
+  public static Question of(Job job, Own own, long wallMs, Listener listener) {
+    return new Question(
+        job, Facts.dated(own.item(), job, wallMs), own.fact(), own.payloads(), listener);
+  }
+
+  /** {@code own} is what this peer has itself found for the item. */
+  Question(Job job, CheckItem item, Fact own, List<Payload> payloads, Listener listener) {
+    this.item = item;
+    this.own = own;
+    this.payloads = payloads;
+    this.listener = listener;
+    taskId = Hash.from(own.getTaskId());
+    basis = Facts.hash(Facts.basis(job, item));
+    ownAnswer = Facts.answer(own);
+    answers.put(ownAnswer, own);
+  }
+
+  /** The answer is no longer needed. */
+  public void withdraw() {
+    if (open) {
+      open = false;
+      withdrawn.run();
+    }
+  }
+
+  void whenWithdrawn(Runnable action) {
+    withdrawn = action;
+  }
+
+  boolean isOpen() {
+    return open;
+  }
+
+  void record(Identity voter, Hash mask, Vote vote) {
+    ballots.putIfAbsent(voter.person(), new Ballot(voter, mask, vote));
+  }
+
+  void addAnswer(Hash answer, Fact fact) {
+    answers.putIfAbsent(answer, fact.toBuilder().clearVotes().clearSources().build());
+  }
+
+  Ballot ballotOf(Identity voter) {
+    return Objects.requireNonNull(ballots.get(voter.person()));
+  }
+
+  /** The answer with the most support. */
+  Hash leader(Predicate<Identity> counts) {
+    return answers.keySet().stream()
+        .max(Comparator.comparingInt(answer -> support(answer, counts).size()))
+        .orElseThrow();
+  }
+
+  List<Vote> support(Hash answer, Predicate<Identity> counts) {
+    return ballots.values().stream()
+        .filter(ballot -> counts.test(ballot.voter()) && ballot.isFor(answer))
+        .map(Ballot::vote)
+        .limit(Facts.MAX_VOTES)
+        .toList();
+  }
+
+  List<Ballot> against(Hash answer) {
+    return ballots.values().stream().filter(ballot -> !ballot.isFor(answer)).toList();
+  }
+
+  /** The votes that count, by answer. */
+  Discord sides(Predicate<Identity> counts) {
+    Discord.Builder discord = Discord.newBuilder();
+    for (Hash answer : answers.keySet()) {
+      List<Vote> votes = support(answer, counts);
+      if (!votes.isEmpty()) {
+        discord.addSidesBuilder().setAnswer(answer.bytes()).addAllVotes(votes);
+      }
+    }
+    return discord.build();
+  }
+
+  Fact answer(Hash answer) {
+    return Objects.requireNonNull(answers.get(answer));
+  }
+
+  void settle(@Nullable Certified certified) {
+    open = false;
+    listener.settled(certified, cost);
+  }
+
+  /** Gives the question that takes its place, and whose end is its end. */
+  Question replace(Job job, CheckItem other, Fact found) {
+    Question next = new Question(job, other, found, List.of(), (fact, _) -> settle(fact));
+    whenWithdrawn(next::withdraw);
+    return next;
+  }
+}

@@ -1,0 +1,48 @@
+package quarry.core.checks;
+
+import quarry.core.cores.Slots;
+import quarry.core.identity.OwnerId;
+import quarry.core.kernel.Clock;
+import quarry.core.kernel.Lru;
+import quarry.core.members.Members;
+
+/**
+ * Checks go before other work, so one owner's get at most a part of this peer's time, after a first
+ * burst.
+ */
+final class Rations {
+  /** In a small grid each owner needs a larger part. */
+  private static final int MAX_PARTS = 8;
+
+  private static final long BURST_MS = 20_000;
+
+  /** One long step may run a debt up, but no further than this. */
+  private static final long MAX_DEBT_MS = 400_000;
+
+  private final Clock clock;
+  private final Members members;
+  private final Slots slots;
+
+  /** When each owner's recent checks will have come down to its part. */
+  private final Lru<OwnerId, Long> paidOffMs = new Lru<>(64);
+
+  Rations(Clock clock, Members members, Slots slots) {
+    this.clock = clock;
+    this.members = members;
+    this.slots = slots;
+  }
+
+  void charge(OwnerId owner, long micros) {
+    long nowMs = clock.nowMs();
+    int parts = Math.clamp(members.size() / 4, 1, MAX_PARTS);
+    long costMs = micros * parts / 1000 / Math.max(1, slots.count());
+    long untilMs = Math.max(nowMs, paidOffMs.getOrDefault(owner, nowMs)) + costMs;
+    paidOffMs.put(owner, Math.min(untilMs, nowMs + MAX_DEBT_MS));
+  }
+
+  /** How long the owner's next check must wait; 0 if it need not. */
+  long delayMs(OwnerId owner) {
+    long nowMs = clock.nowMs();
+    return Math.max(0, paidOffMs.getOrDefault(owner, nowMs) - nowMs - BURST_MS);
+  }
+}

@@ -1,0 +1,53 @@
+package quarry.core.cores;
+
+import java.util.TreeSet;
+import quarry.core.job.Job;
+
+/** One job's place in this peer's run queue. */
+public final class Account {
+  /** What a peer says of a job's size is believed up to this, so that no sum overflows. */
+  private static final long MAX_ATTAINED_MICROS = 1L << 56;
+
+  final Job job;
+  final TreeSet<Turn> queue = new TreeSet<>(Turn.IN_ORDER);
+  int users;
+  int fetching;
+  private long attainedMicros;
+  private boolean throttled;
+
+  Account(Job job) {
+    this.job = job;
+  }
+
+  public Job job() {
+    return job;
+  }
+
+  /** The least CPU time that the job is known to have had in the whole grid. */
+  public long attainedMicros() {
+    return attainedMicros;
+  }
+
+  public void attained(long micros) {
+    attainedMicros = Math.clamp(micros, attainedMicros, MAX_ATTAINED_MICROS);
+  }
+
+  /** Whether it has any turn queued that is not a check. */
+  public boolean hasOwnTurns() {
+    return !queue.isEmpty()
+        && (queue.first().kind != Turn.Kind.CHECK || queue.last().kind != Turn.Kind.CHECK);
+  }
+
+  /** Holds its ordinary turns back, or lets them go. */
+  public void setThrottled(boolean throttled) {
+    this.throttled = throttled;
+  }
+
+  boolean isThrottled() {
+    return throttled;
+  }
+
+  int priority() {
+    return job.body().getPriority();
+  }
+}

@@ -1,0 +1,239 @@
+package quarry.core.cores;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import quarry.core.facts.Facts;
+import quarry.core.identity.OwnerId;
+import quarry.core.job.Job;
+import quarry.core.kernel.Env;
+import quarry.core.payloads.Payloads;
+import quarry.model.Hash;
+import quarry.wire.Payload;
+import quarry.wire.StepReport;
+
+/**
+ * The one run queue, for steps and checks. No core idles while there is something that it may run.
+ * Small jobs go first, then each {@link Turn.Kind} in order, and ordinary turns by researcher and
+ * then by job.
+ */
+public final class Scheduler {
+  /** How far into one job's queue to look for a turn that can start. */
+  private static final int LOOKAHEAD = 8;
+
+  private final Env env;
+  private final Payloads payloads;
+  private final Runnable settle;
+  private final Slots slots;
+  private final Map<Hash, Account> accounts = new LinkedHashMap<>();
+  private ToLongFunction<OwnerId> rank = _ -> 0;
+  private long serial;
+  private int fetching;
+
+  /** {@code settle} ends each event that begins here. It must call {@link #fill}. */
+  public Scheduler(Env env, Payloads payloads, Runnable settle) {
+    this.env = env;
+    this.payloads = payloads;
+    this.settle = settle;
+    slots = new Slots(env.clock());
+  }
+
+  public Slots slots() {
+    return slots;
+  }
+
+  /** A free core serves the researcher of the lowest rank. */
+  public void rankBy(ToLongFunction<OwnerId> rank) {
+    this.rank = rank;
+  }
+
+  /** Pair it with {@link #close}, once the account has no turns. */
+  public Account open(Job job) {
+    Account account = accounts.computeIfAbsent(job.id(), _ -> new Account(job));
+    account.users++;
+    return account;
+  }
+
+  public void close(Account account) {
+    if (--account.users == 0) {
+      accounts.remove(account.job.id());
+    }
+  }
+
+  /** The free slots that no turn is fetching payloads for. */
+  public int idleSlots() {
+    return Math.max(0, slots.free() - fetching);
+  }
+
+  public Turn queue(Turn turn) {
+    turn.serial = serial++;
+    if (!turn.errand.isMovable() && lacksPayloads(turn)) {
+      fetch(turn);
+    } else {
+      turn.account.queue.add(turn);
+    }
+    return turn;
+  }
+
+  /** Starts a queued turn whose step the worker has begun, whatever else waits. */
+  public void carryOn(Turn turn) {
+    if (turn.account.queue.contains(turn) && !lacksPayloads(turn)) {
+      turn.account.queue.remove(turn);
+      start(turn);
+    }
+  }
+
+  /** Pauses a running step and frees its slot, or lets it go on. */
+  public void setResting(Turn turn, boolean resting) {
+    turn.resting = resting;
+  }
+
+  public void cancel(Turn turn) {
+    turn.account.queue.remove(turn);
+    if (turn.step != null) {
+      turn.step.cancel();
+    }
+    end(turn);
+  }
+
+  /** Starts all that can start. Every event ends with this, mostly in cold caches: hence loops. */
+  public void fill() {
+    for (Turn next = next(); next != null; next = next()) {
+      next.account.queue.remove(next);
+      if (lacksPayloads(next)) {
+        fetch(next);
+      } else {
+        if (slots.free() == 0) {
+          next.express = slots.fitsExpress(next.expectedMicros);
+          next.favoured = next.kind == Turn.Kind.CHECK || slots.outranksAny(next.account);
+        }
+        start(next);
+      }
+    }
+    slots.takeTurns();
+  }
+
+  private @Nullable Turn next() {
+    boolean free = slots.free() > 0;
+    Turn best = null;
+    for (Account account : accounts.values()) {
+      Turn turn = account.queue.isEmpty() ? null : next(account, free);
+      if (turn != null && (best == null || compare(turn, best) < 0)) {
+        best = turn;
+      }
+    }
+    return best;
+  }
+
+  private @Nullable Turn next(Account account, boolean free) {
+    if (!env.workers().hasRoom(account.job)) {
+      return null;
+    }
+    boolean hasSlot = free || slots.yieldsTo(account);
+    int looked = 0;
+    for (Turn turn : account.queue) {
+      if (looked++ == LOOKAHEAD
+          || (turn.kind == Turn.Kind.ORDINARY && (!hasSlot || account.isThrottled()))) {
+        break;
+      }
+      boolean hasCore =
+          hasSlot
+              || slots.fitsExpress(turn.expectedMicros)
+              || (turn.kind == Turn.Kind.CHECK && slots.yieldsToCheck(turn.expectedMicros));
+      // Or one idle core would draw all of a job's tasks, and their payloads, to this peer.
+      if (hasCore && (account.fetching < slots.count() || !lacksPayloads(turn))) {
+        return turn;
+      }
+    }
+    return null;
+  }
+
+  private int compare(Turn one, Turn other) {
+    Account a = one.account;
+    Account b = other.account;
+    int byService = Long.compare(a.attainedMicros(), b.attainedMicros());
+    int byJob =
+        a.job.owner().equals(b.job.owner()) && a.priority() != b.priority()
+            ? Integer.compare(b.priority(), a.priority())
+            : byService;
+    if (isSmall(a) || isSmall(b)) {
+      return isSmall(a) == isSmall(b) ? byJob : isSmall(a) ? -1 : 1;
+    } else if (one.kind != Turn.Kind.ORDINARY || other.kind != Turn.Kind.ORDINARY) {
+      return Turn.IN_ORDER.compare(one, other);
+    }
+    int byResearcher =
+        Long.compare(rank.applyAsLong(a.job.owner()), rank.applyAsLong(b.job.owner()));
+    return byResearcher != 0 ? byResearcher : byJob;
+  }
+
+  private boolean isSmall(Account account) {
+    return slots.hasHeadStart(account.job.owner(), account.attainedMicros());
+  }
+
+  private boolean lacksPayloads(Turn turn) {
+    return turn.hold == null
+        && !turn.payloads.isEmpty()
+        && payloads.missingBytes(turn.payloads) > 0;
+  }
+
+  private void fetch(Turn turn) {
+    setFetching(turn, true);
+    turn.errand.fetching();
+    turn.hold =
+        payloads.fetch(
+            turn.account.job,
+            turn.payloads,
+            fetched -> {
+              setFetching(turn, false);
+              if (fetched.missing().isEmpty()) {
+                turn.account.queue.add(turn);
+              } else {
+                end(turn);
+              }
+              turn.errand.fetched(fetched);
+              settle.run();
+            });
+  }
+
+  private void start(Turn turn) {
+    Job job = turn.account.job;
+    if (turn.hold == null && !turn.payloads.isEmpty()) {
+      turn.hold = payloads.hold(job, turn.payloads);
+    }
+    slots.add(turn);
+    turn.started(
+        env.workers().run(job, turn.errand.start(), report -> stepped(turn, report)),
+        env.clock().nowMs());
+  }
+
+  private void stepped(Turn turn, StepReport report) {
+    List<Payload> made = Facts.payloads(report.getOutcome(), report.getGraph());
+    if (!made.isEmpty()) {
+      // The cache then knows whose they are, and serves them until it needs the room.
+      payloads.hold(turn.account.job, made).release();
+    }
+    end(turn);
+    slots.charge(turn.account, report.getCpuMicros());
+    turn.errand.done(report);
+    settle.run();
+  }
+
+  private void end(Turn turn) {
+    slots.remove(turn);
+    setFetching(turn, false);
+    turn.step = null;
+    if (turn.hold != null) {
+      turn.hold.release();
+      turn.hold = null;
+    }
+  }
+
+  private void setFetching(Turn turn, boolean now) {
+    int change = Boolean.compare(now, turn.fetching);
+    turn.fetching = now;
+    turn.account.fetching += change;
+    fetching += change;
+  }
+}

@@ -1,0 +1,182 @@
+package quarry.core.cores;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import quarry.core.identity.OwnerId;
+import quarry.core.kernel.Clock;
+import quarry.core.kernel.Timings;
+
+/**
+ * The steps that this peer's worker has, and which of them have a core. Two things never wait
+ * behind a step of half a minute: work of a few milliseconds, which has one express lane beside the
+ * slots, and much smaller work, for which that step pauses.
+ */
+public final class Slots {
+  /** A step pauses for work that is this many times smaller than its own, with some margin. */
+  private static final int SMALLER_BY = 3;
+
+  private static final long MARGIN_MICROS = 300_000;
+
+  /** Paused steps keep their memory. */
+  private static final int MAX_STEPS_PER_SLOT = 4;
+
+  private final Clock clock;
+  private final HeadStarts headStarts;
+  private final List<Turn> steps = new ArrayList<>();
+  private int count;
+  private boolean turnIsTimed;
+
+  Slots(Clock clock) {
+    this.clock = clock;
+    headStarts = new HeadStarts(clock);
+  }
+
+  public int count() {
+    return count;
+  }
+
+  public void setCount(int count) {
+    this.count = count;
+  }
+
+  /** An express step that turns out to be long takes the next slot that frees. */
+  public int free() {
+    int free = count;
+    for (Turn step : steps) {
+      boolean beside = step.express && 1000 * step.ranMs(clock.nowMs()) <= Timings.EXPRESS_MICROS;
+      free -= beside || step.resting ? 0 : 1;
+    }
+    return Math.max(0, free);
+  }
+
+  /** Whose step each busy slot runs. */
+  public List<Account> running() {
+    List<Account> running = new ArrayList<>();
+    for (Turn step : steps) {
+      if (!step.paused && running.size() < count) {
+        running.add(step.account);
+      }
+    }
+    return running;
+  }
+
+  /** A guess at when a slot frees. Step times are heavy-tailed, so an old step has long to go. */
+  public long waitMs() {
+    if (free() > 0 || steps.isEmpty()) {
+      return 0;
+    }
+    long nowMs = clock.nowMs();
+    return 1
+        + steps.stream()
+            .mapToLong(step -> step.ranMs(nowMs))
+            .sorted()
+            .limit(steps.size() - count + 1L)
+            .sum();
+  }
+
+  /** Whether a job that has had so much CPU time in the whole grid is still small here. */
+  public boolean hasHeadStart(OwnerId researcher, long attainedMicros) {
+    return headStarts.allows(researcher, attainedMicros);
+  }
+
+  /**
+   * Whether such a job gets a slot now. A small job takes one from any much larger job. Any other
+   * takes one only from a long step of its own researcher's, since a short one soon ends anyway.
+   */
+  public boolean yieldsTo(OwnerId researcher, int priority, long attainedMicros) {
+    long nowMs = clock.nowMs();
+    boolean small = hasHeadStart(researcher, attainedMicros);
+    long largerMicros = SMALLER_BY * attainedMicros + MARGIN_MICROS;
+    return yields(step -> {
+      boolean sibling = step.account.job.owner().equals(researcher);
+      boolean isLong = step.ranMs(nowMs) > Timings.LONG_STEP_MS;
+      int precedence = sibling ? Integer.compare(priority, step.account.priority()) : 0;
+      return precedence == 0
+          ? step.sizeMicros(nowMs) >= largerMicros && (small || (sibling && isLong))
+          : precedence > 0 && (small || isLong);
+    });
+  }
+
+  public boolean yieldsTo(Account account) {
+    // Its running steps count, or a job of long steps would interrupt itself.
+    long micros = account.attainedMicros() + 1000 * longestRunMs(account);
+    return yieldsTo(account.job.owner(), account.priority(), micros);
+  }
+
+  /** Whether a check this short starts at once, beside the slots or in place of a long step. */
+  public boolean startsCheck(long micros) {
+    return fitsExpress(micros) || yieldsToCheck(micros);
+  }
+
+  /** For how long the oldest of the job's steps here has had a core; 0 if there is none. */
+  public long longestRunMs(Account account) {
+    long longestMs = 0;
+    for (Turn step : steps) {
+      longestMs = Math.max(longestMs, step.account == account ? step.ranMs(clock.nowMs()) : 0);
+    }
+    return longestMs;
+  }
+
+  boolean fitsExpress(long micros) {
+    boolean fits = count > 0 && micros <= Timings.EXPRESS_MICROS;
+    for (Turn step : steps) {
+      fits &= !step.express;
+    }
+    return fits;
+  }
+
+  boolean yieldsToCheck(long micros) {
+    long longMs = Math.max(Timings.LONG_STEP_MS, micros / 1000 * SMALLER_BY);
+    return yields(step -> step.ranMs(clock.nowMs()) > longMs);
+  }
+
+  /** Whether a running step is of a lower priority than the account's job, and its researcher's. */
+  boolean outranksAny(Account account) {
+    return steps.stream()
+        .map(step -> step.account)
+        .anyMatch(
+            it -> it.job.owner().equals(account.job.owner()) && it.priority() < account.priority());
+  }
+
+  void add(Turn step) {
+    steps.add(step);
+  }
+
+  void remove(Turn step) {
+    steps.remove(step);
+  }
+
+  void charge(Account account, long micros) {
+    if (hasHeadStart(account.job.owner(), account.attainedMicros())) {
+      headStarts.charge(account.job.owner(), micros);
+    }
+  }
+
+  /** Pauses the steps for which there is no slot, and lets the others go on. */
+  void takeTurns() {
+    long nowMs = clock.nowMs();
+    boolean crowded = steps.size() > count;
+    if (crowded) {
+      steps.sort(Comparator.comparingLong(step -> step.rank(nowMs)));
+    }
+    int active = 0;
+    for (Turn step : steps) {
+      step.express &= crowded;
+      step.setPaused(step.resting || (!step.express && ++active > count), nowMs);
+    }
+    if (active > count && count > 0 && !turnIsTimed) {
+      turnIsTimed = true;
+      clock.after(Timings.TURN_MS, () -> turnIsTimed = false);
+    }
+  }
+
+  private boolean yields(Predicate<Turn> givesWay) {
+    int rivals = 0;
+    for (Turn step : steps) {
+      rivals += step.express || step.resting || givesWay.test(step) ? 0 : 1;
+    }
+    return rivals < count && steps.size() < MAX_STEPS_PER_SLOT * count;
+  }
+}

@@ -1,0 +1,38 @@
+package quarry.core.facts;
+
+import java.util.List;
+import quarry.core.identity.Signatures;
+import quarry.core.job.Job;
+import quarry.model.Hash;
+import quarry.wire.Fact;
+
+/** A fact whose votes this peer has verified. */
+public final class Certified implements Evidence.Sound {
+  private final Hash taskId;
+  private final Fact fact;
+
+  private Certified(Fact fact) {
+    taskId = Hash.from(fact.getTaskId());
+    this.fact = fact;
+  }
+
+  /** Throws {@link Malformed} unless f + 1 people who may vote in the job have signed the fact. */
+  public static Certified verify(Job job, Fact fact, Signatures signatures) {
+    Facts.requireCertified(job, fact, signatures);
+    return new Certified(fact);
+  }
+
+  public Hash taskId() {
+    return taskId;
+  }
+
+  @Override
+  public Fact fact() {
+    return fact;
+  }
+
+  /** Sources are not signed, so they can be changed. */
+  Certified withSources(List<Fact.Source> sources) {
+    return new Certified(fact.toBuilder().clearSources().addAllSources(sources).build());
+  }
+}

@@ -1,0 +1,209 @@
+package quarry.core.facts;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import quarry.core.job.Job;
+import quarry.model.Hash;
+import quarry.model.Join;
+import quarry.wire.CheckItem;
+import quarry.wire.Fact;
+import quarry.wire.Graph;
+import quarry.wire.Outcome;
+import quarry.wire.StepOrder;
+import quarry.wire.StepReport;
+import quarry.wire.Task;
+import quarry.wire.Vertex;
+
+/**
+ * Reduces a task as far as some facts and steps allow: to its outcome, or else to the graph that
+ * they leave. Whatever it is given, the result is true if those are, and it depends on nothing
+ * else.
+ */
+public final class Derivation {
+  private final Job job;
+  private final Map<Hash, Fact> known = new HashMap<>();
+  private final Set<Hash> vouched = new HashSet<>();
+  private final Set<Hash> opened = new HashSet<>();
+
+  /** The steps that may still be run. */
+  private final Map<Long, ByteString> cuts = new HashMap<>();
+
+  private final Map<Long, List<CheckItem.Witness>> witnesses = new HashMap<>();
+
+  /** A stack of its own, since a tree may be far deeper than a thread's. */
+  private final ArrayDeque<Frame> stack = new ArrayDeque<>();
+
+  /** The joins that were left open, each of which waits only for the next. */
+  private final ArrayDeque<Join> tails = new ArrayDeque<>();
+
+  private final Hash taskId;
+  private boolean resolvedAny;
+
+  public Derivation(
+      Job job, Task task, List<CheckItem.Step> steps, List<CheckItem.Witness> witnesses) {
+    this.job = job;
+    steps.forEach(step -> cuts.putIfAbsent(step.getTask(), step.getCut()));
+    for (CheckItem.Witness witness : witnesses) {
+      this.witnesses.computeIfAbsent(witness.getTask(), _ -> new ArrayList<>()).add(witness);
+    }
+    Frame root = new Frame(task, 0, true, false);
+    taskId = root.id;
+    stack.push(root);
+  }
+
+  /** Takes a fact as given, unless there is one for its task already. */
+  public void know(Certified fact) {
+    know(fact.fact(), false);
+  }
+
+  void know(Fact fact, boolean isVouched) {
+    Hash id = Hash.from(fact.getTaskId());
+    if (known.putIfAbsent(id, fact) == null && isVouched) {
+      vouched.add(id);
+    }
+  }
+
+  /** Takes the outcome or graph of the step that {@link #advance} asked for. */
+  public void stepped(StepReport report) {
+    know(Facts.resultOf(stack.getFirst().id, report), report.getVouched());
+  }
+
+  /**
+   * Goes on until it needs a step, which it gives, or is over. Throws {@link Malformed} on a graph
+   * that is none.
+   */
+  public StepOrder.@Nullable Builder advance() {
+    while (!stack.isEmpty()) {
+      Frame frame = stack.getFirst();
+      if (frame.join != null) {
+        proceed(frame, frame.join);
+        continue;
+      }
+      Fact fact = known.get(frame.id);
+      ByteString cut = fact == null ? cuts.remove(frame.id.a()) : null;
+      if (cut != null) {
+        return StepOrder.newBuilder().setTask(frame.task).setCut(cut);
+      } else if (fact == null || (frame.isWitness && !vouched.contains(frame.id))) {
+        stack.pop();
+      } else if (fact.hasOutcome()) {
+        settle(fact.getOutcome());
+      } else if (!frame.isWitness && opened.add(frame.id)) {
+        frame.open(fact.getGraph());
+      } else {
+        stack.pop();
+      }
+    }
+    return null;
+  }
+
+  /** Once it is over: the unsigned fact, or null if nothing was given on the task itself. */
+  public @Nullable Fact result() {
+    Fact fact = known.get(taskId);
+    if (fact == null) {
+      return null;
+    }
+    Fact.Builder result = Fact.newBuilder().setTaskId(taskId.bytes());
+    if (fact.hasOutcome()) {
+      return result.setOutcome(fact.getOutcome()).build();
+    }
+    boolean asSpawned = tails.size() == 1 && !resolvedAny;
+    return result.setGraph(asSpawned ? fact.getGraph() : Residue.of(List.copyOf(tails))).build();
+  }
+
+  private void proceed(Frame frame, Join join) {
+    Outcome outcome = join.result();
+    if (outcome != null) {
+      known.put(frame.id, Fact.newBuilder().setOutcome(outcome).build());
+      settle(outcome);
+      return;
+    }
+    Frame child = frame.nextChild(join);
+    if (child != null) {
+      stack.push(child);
+    } else if (stack.pop().isTail) {
+      tails.addFirst(join);
+    }
+  }
+
+  private void settle(Outcome outcome) {
+    int vertex = stack.pop().vertex;
+    if (!stack.isEmpty()) {
+      resolvedAny = true;
+      Objects.requireNonNull(stack.getFirst().join).resolve(vertex, outcome);
+    }
+  }
+
+  /** One task on the path down to the one at hand. */
+  private final class Frame implements Join.Listener {
+    final Task task;
+    final Hash id;
+    final int vertex;
+
+    /** Whether its outcome is that of the first task. */
+    final boolean isTail;
+
+    /** Whether its input is only offered, so that its outcome counts only if it vouches for it. */
+    final boolean isWitness;
+
+    final TreeMap<Integer, Task> ready = new TreeMap<>();
+    final ArrayDeque<Frame> toTry = new ArrayDeque<>(0);
+    @Nullable Join join;
+
+    Frame(Task task, int vertex, boolean isTail, boolean isWitness) {
+      this.task = task;
+      this.vertex = vertex;
+      this.isTail = isTail;
+      this.isWitness = isWitness;
+      id = job.taskId(task);
+    }
+
+    void open(Graph graph) {
+      join = new Join(graph, this);
+      for (CheckItem.Witness witness : witnesses.getOrDefault(id.a(), List.of())) {
+        int v = witness.getVertex();
+        if (v >= 0
+            && v < graph.getVerticesCount()
+            && graph.getVertices(v).getKind() == Vertex.Kind.CHECK) {
+          Task check = graph.getVertices(v).getTask();
+          Task fired =
+              witness.getInput().toBuilder()
+                  .setBody(check.getBody())
+                  .setDepth(check.getDepth())
+                  .build();
+          toTry.add(new Frame(fired, v, false, true));
+        }
+      }
+    }
+
+    @Nullable Frame nextChild(Join open) {
+      if (!toTry.isEmpty()) {
+        return toTry.removeFirst();
+      }
+      Map.Entry<Integer, Task> next = ready.pollFirstEntry();
+      if (next == null) {
+        return null;
+      }
+      int v = next.getKey();
+      return new Frame(next.getValue(), v, isTail && Residue.isTail(open.graph(), v), false);
+    }
+
+    @Override
+    public void ready(int v, Task child) {
+      ready.put(v, child);
+    }
+
+    @Override
+    public void needless(int v) {
+      ready.remove(v);
+    }
+  }
+}

@@ -1,0 +1,215 @@
+package quarry.core.graph;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import quarry.core.facts.Evidence;
+import quarry.core.facts.Own;
+import quarry.model.Join;
+import quarry.model.Malformed;
+import quarry.wire.Graph;
+import quarry.wire.Task;
+import quarry.wire.Vertex;
+
+/** What a task spawned: its join, and an edge for each task of the graph that has become ready. */
+final class Branches implements Join.Listener {
+  private static final int FIRST_INPUTS_AT_ONCE = 3;
+
+  final Node node;
+  final Join join;
+  final boolean hasAny;
+  final boolean hasFirst;
+
+  /** Where its step was cut, if that ran here. */
+  final @Nullable ByteString cut;
+
+  Evidence spawn;
+
+  /** The path up to the end of the step that spawned them. */
+  Path path;
+
+  /** The vertex that last kept the node from being folded, where the next attempt starts. */
+  int blocker;
+
+  private final Graph graph;
+  private final @Nullable Edge[] edges;
+
+  /** The vertices that the result needs whatever any ANY or CHECK turns out to be. */
+  private final BitSet certain = new BitSet();
+
+  /** Inputs of a certain ANY, and of an ANY that is the result, through any further ANYs. */
+  private final BitSet ofCertainAny = new BitSet();
+
+  private final BitSet ofResultAny = new BitSet();
+  private final LinkedHashMap<Integer, Task> readied = new LinkedHashMap<>();
+  private final List<Edge> needless = new ArrayList<>();
+
+  /** Throws {@link Malformed} if the graph is not one, or could lead back to the node. */
+  Branches(Node node, Evidence spawn, Path path) {
+    this.node = node;
+    this.spawn = spawn;
+    this.path = path;
+    cut = spawn instanceof Own own ? own.cuts().get(node.id) : null;
+    graph = spawn.fact().getGraph();
+    edges = new Edge[graph.getVerticesCount()];
+    boolean any = false;
+    boolean first = false;
+    for (Vertex vertex : graph.getVerticesList()) {
+      any |= vertex.getKind() == Vertex.Kind.ANY;
+      first |= vertex.getKind() == Vertex.Kind.FIRST;
+      Malformed.unless(
+          !Join.hasTask(vertex) || vertex.getTask().getDepth() > node.task.getDepth(),
+          "a task is no deeper than its spawner");
+    }
+    hasAny = any;
+    hasFirst = first;
+    join = new Join(graph, this);
+    certain.set(last());
+    spread(certain, kind -> kind != Vertex.Kind.ANY && kind != Vertex.Kind.CHECK);
+    ofCertainAny.or(certain);
+    ofResultAny.set(last());
+    spread(ofCertainAny, kind -> kind == Vertex.Kind.ANY);
+    spread(ofResultAny, kind -> kind == Vertex.Kind.ANY);
+  }
+
+  Graph graph() {
+    return graph;
+  }
+
+  int last() {
+    return edges.length - 1;
+  }
+
+  @Nullable Edge edge(int vertex) {
+    return vertex >= 0 && vertex < edges.length ? edges[vertex] : null;
+  }
+
+  void setEdge(int vertex, @Nullable Edge edge) {
+    edges[vertex] = edge;
+  }
+
+  List<Edge> edges() {
+    List<Edge> present = new ArrayList<>();
+    for (Edge edge : edges) {
+      if (edge != null) {
+        present.add(edge);
+      }
+    }
+    return present;
+  }
+
+  /** The next task that has become ready and has no edge yet. */
+  Map.@Nullable Entry<Integer, Task> takeReadied() {
+    return readied.pollFirstEntry();
+  }
+
+  @Nullable Edge takeNeedless() {
+    return needless.isEmpty() ? null : needless.removeLast();
+  }
+
+  /** Whether the task of this vertex is sure to need a certificate if its parent does. */
+  boolean isCertain(int vertex) {
+    return certain.get(vertex) && graph.getVertices(vertex).getKind() != Vertex.Kind.CHECK;
+  }
+
+  /**
+   * Whether a true outcome of this vertex makes the result true or, if that is wanted, is needed.
+   */
+  boolean decidesIfTrue(int vertex, boolean wanted) {
+    return (wanted ? ofCertainAny : ofResultAny).get(vertex);
+  }
+
+  /** The vertices whose tasks the outcome of this resolved vertex rests on. */
+  BitSet proof(int vertex) {
+    BitSet proof = new BitSet();
+    proof.set(vertex);
+    for (int v = vertex; v >= 0; v = proof.previousSetBit(v - 1)) {
+      Edge edge = edges[v];
+      if (edge == null || !edge.child.isVouched()) {
+        join.reasons(v).forEach(proof::set);
+      }
+    }
+    return proof;
+  }
+
+  /** The edges that give these vertices their outcomes, directly or through gates. */
+  List<Edge> feeding(List<Integer> vertices) {
+    List<Edge> feeding = new ArrayList<>();
+    Set<Integer> seen = new HashSet<>(vertices);
+    ArrayDeque<Integer> open = new ArrayDeque<>(vertices);
+    while (!open.isEmpty()) {
+      int v = open.pop();
+      Edge edge = edges[v];
+      if (edge != null) {
+        feeding.add(edge);
+      } else if (join.outcome(v) != null) {
+        join.reasons(v).stream().filter(seen::add).forEach(open::push);
+      }
+    }
+    return feeding;
+  }
+
+  /** The path up to the outcomes of these vertices. */
+  Path pathTo(List<Integer> vertices) {
+    Path longest = path;
+    for (Edge edge : vertices.isEmpty() ? List.<Edge>of() : feeding(vertices)) {
+      longest = longest.then(edge.child.path);
+    }
+    return longest;
+  }
+
+  /**
+   * The vertices that are worth running now: all but those that wait, in a search, behind a first
+   * input that has not come. If that one of an ANY is false, the others most likely are too. A
+   * FIRST needs an input only if all before it have no answer, so it goes on a few at a time.
+   */
+  BitSet promising() {
+    BitSet promising = new BitSet();
+    promising.set(last());
+    for (int v = last(); v >= 0; v = promising.previousSetBit(v - 1)) {
+      List<Integer> inputs = graph.getVertices(v).getInputsList();
+      Vertex.Kind kind = graph.getVertices(v).getKind();
+      boolean search = kind == Vertex.Kind.ANY || kind == Vertex.Kind.FIRST;
+      int open = kind == Vertex.Kind.FIRST ? FIRST_INPUTS_AT_ONCE : inputs.size();
+      if (search && !inputs.isEmpty() && join.outcome(inputs.getFirst()) == null) {
+        open = 1;
+      }
+      for (int i = 0; i < inputs.size() && open > 0; i++) {
+        promising.set(inputs.get(i));
+        open -= join.outcome(inputs.get(i)) == null ? 1 : 0;
+      }
+    }
+    return promising;
+  }
+
+  @Override
+  public void ready(int vertex, Task task) {
+    readied.put(vertex, task);
+  }
+
+  @Override
+  public void needless(int vertex) {
+    readied.remove(vertex);
+    Edge edge = edges[vertex];
+    if (edge != null) {
+      needless.add(edge);
+    }
+  }
+
+  /** Adds the inputs of the vertices of these kinds, and theirs in turn. */
+  private void spread(BitSet vertices, Predicate<Vertex.Kind> through) {
+    for (int v = last(); v >= 0; v = vertices.previousSetBit(v - 1)) {
+      if (through.test(graph.getVertices(v).getKind())) {
+        graph.getVertices(v).getInputsList().forEach(vertices::set);
+      }
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package quarry.core.graph;
+
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import quarry.core.facts.Certified;
+import quarry.core.facts.Evidence;
+import quarry.core.facts.Own;
+import quarry.core.job.Job;
+import quarry.core.kernel.Timings;
+
+/** Gathers the sound evidence below a node into one claim about it, so that the rest can go. */
+public final class Folding {
+  /** One claim's certificates must fit in a message with room to spare. */
+  private static final long MAX_BYTES = 4 << 20;
+
+  private static final long MIN_COMPACTED_BYTES = 256 << 10;
+  private static final int MIN_COMPACTED_LINKS = 8;
+
+  private final Predicate<Node> isAsked;
+  private final Own.Parts parts = new Own.Parts();
+  private long ownWeight;
+
+  private Folding(Predicate<Node> isAsked) {
+    this.isAsked = isAsked;
+  }
+
+  /** The outcome of a joined node, if all that it rests on is certified, or own and small. */
+  static @Nullable Own outcome(Job job, Branches branches, Predicate<Node> isAsked) {
+    Folding folding = new Folding(isAsked);
+    for (int i = 0; i <= branches.last(); i++) {
+      Edge edge = branches.edge((branches.blocker + i) % (branches.last() + 1));
+      if (edge != null && !folding.isSettled(edge)) {
+        branches.blocker = edge.vertex;
+        return null;
+      }
+    }
+    if (!folding.add(branches)) {
+      return null;
+    }
+    Own own = folding.parts.derive(job, branches.node.task);
+    return own.fact().hasOutcome() ? own : null;
+  }
+
+  /**
+   * A smaller graph for an open node, if that is worth a check. Without it each round of a long
+   * computation, and each finished task of a large graph, would stay in memory and in every ledger,
+   * and all would be checked in one piece at the end.
+   *
+   * @param isAsked whether a node's own evidence is on its way to a checker
+   */
+  public static @Nullable Own compacted(Job job, Node top, Predicate<Node> isAsked) {
+    if (top.branches == null
+        || top.sound() == null
+        || !top.wanted
+        || isAsked.test(top)
+        || !mayPay(top.branches)) {
+      return null;
+    }
+    Folding folding = new Folding(isAsked);
+    int links = 0;
+    Branches last = top.branches;
+    for (Branches next = last; next != null; next = folding.tail(last)) {
+      last = next;
+      links++;
+      if (!folding.add(next)) {
+        break;
+      }
+    }
+    long bytes = Math.max(MIN_COMPACTED_BYTES, 2L * last.graph().getSerializedSize());
+    if (links < MIN_COMPACTED_LINKS && folding.parts.bytes() < Math.min(bytes, MAX_BYTES)) {
+      return null;
+    }
+    Own own = folding.parts.derive(job, top.task);
+    return own.fact().getGraph().equals(top.branches.graph()) ? null : own;
+  }
+
+  /** Most nodes have a few children and no open tail, and are passed over at once. */
+  private static boolean mayPay(Branches branches) {
+    Edge tail = branches.edge(branches.last());
+    return branches.last() > MIN_COMPACTED_LINKS * MIN_COMPACTED_LINKS
+        || (tail != null && tail.child.isOpen());
+  }
+
+  /** What the last vertex has spawned, if all else in the graph is settled. */
+  private @Nullable Branches tail(Branches branches) {
+    Edge tail = branches.edge(branches.last());
+    if (tail == null || !tail.child.isTail() || isAsked.test(tail.child)) {
+      return null;
+    }
+    BitSet proof = branches.proof(tail.vertex);
+    boolean follows =
+        branches.edges().stream()
+            .allMatch(edge -> edge == tail || !proof.get(edge.vertex) || isSettled(edge));
+    return follows ? tail.child.branches : null;
+  }
+
+  private boolean isSettled(Edge edge) {
+    Node child = edge.child;
+    return (child.evidence instanceof Certified
+            || (child.evidence instanceof Own && child.isFoldable() && !isAsked.test(child)))
+        && Objects.equals(child.outcome, edge.told);
+  }
+
+  /** Adds the spawn and the settled children, and says whether they all fitted. */
+  private boolean add(Branches branches) {
+    if (!(branches.spawn instanceof Evidence.Sound spawn)) {
+      return false;
+    }
+    parts.add(spawn);
+    ownWeight += spawn instanceof Own own ? own.weight() : 0;
+    for (Edge edge : branches.edges()) {
+      if (ownWeight > Timings.BATCH_MICROS || parts.bytes() > MAX_BYTES) {
+        return false;
+      } else if (edge.child.evidence instanceof Own check && edge.child.isVouched()) {
+        parts.addWitness(branches.node.id, edge.vertex, check);
+      } else if (edge.child.evidence instanceof Evidence.Sound sound && isSettled(edge)) {
+        parts.add(sound);
+        ownWeight += sound instanceof Own own ? own.weight() : 0;
+      }
+    }
+    return ownWeight <= Timings.BATCH_MICROS;
+  }
+}

@@ -1,0 +1,202 @@
+package quarry.core.graph;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import quarry.core.facts.Evidence;
+import quarry.core.facts.Own;
+import quarry.core.facts.Residue;
+import quarry.model.Hash;
+import quarry.wire.Outcome;
+import quarry.wire.Task;
+import quarry.wire.Vertex;
+
+/** One task, however many others wait for it. {@link TaskGraph} alone changes it. */
+public final class Node {
+  final Hash id;
+  final Task task;
+  final Vertex.Kind kind;
+  final long bornMs;
+  final List<Edge> parents = new ArrayList<>(1);
+
+  /** The task that this peer took on, and under which this one counts. */
+  Root root;
+
+  /** Whether its certificate is needed. If not, a hint will do. */
+  boolean wanted;
+
+  boolean dropped;
+
+  /** Whether homes hold ledgers of it, which only its own certificate can clear. */
+  boolean stored;
+
+  /** From its step until its outcome is sound: what it spawned. */
+  @Nullable Branches branches;
+
+  @Nullable Outcome outcome;
+  @Nullable Evidence evidence;
+
+  /** The chain of tasks from the root up to this one's start, its step's end, or its outcome. */
+  Path path = Path.NONE;
+
+  /** The CPU time of its step, and of what was done for it and is no longer in the graph. */
+  long spentMicros;
+
+  Node(Hash id, Task task, Vertex.Kind kind, Function<Node, Root> root, long bornMs) {
+    this.id = id;
+    this.task = task;
+    this.kind = kind;
+    this.bornMs = bornMs;
+    this.root = root.apply(this);
+  }
+
+  public Hash id() {
+    return id;
+  }
+
+  public Task task() {
+    return task;
+  }
+
+  public Vertex.Kind kind() {
+    return kind;
+  }
+
+  public long bornMs() {
+    return bornMs;
+  }
+
+  public Root root() {
+    return root;
+  }
+
+  public boolean isRoot() {
+    return root.node == this;
+  }
+
+  public boolean isWanted() {
+    return wanted;
+  }
+
+  public boolean isDropped() {
+    return dropped;
+  }
+
+  /** Whether it has spawned, and still has its children. */
+  public boolean isOpen() {
+    return branches != null;
+  }
+
+  /** What it is believed to come to, for the reason that {@link #evidence} gives. */
+  public @Nullable Outcome outcome() {
+    return outcome;
+  }
+
+  public @Nullable Evidence evidence() {
+    return evidence;
+  }
+
+  /** Where its step was cut, while it is open and if that ran here. */
+  public @Nullable ByteString cut() {
+    return branches == null ? null : branches.cut;
+  }
+
+  /** The most that is soundly known of it: its outcome, or else its graph. */
+  public Evidence.@Nullable Sound sound() {
+    Evidence best =
+        evidence instanceof Evidence.Sound || branches == null ? evidence : branches.spawn;
+    return best instanceof Evidence.Sound sound ? sound : null;
+  }
+
+  /** Whether it is a check that has accepted its input. It is then proved within its parent. */
+  public boolean isVouched() {
+    return kind == Vertex.Kind.CHECK && evidence instanceof Own own && own.isVouched();
+  }
+
+  public boolean isStored() {
+    return stored;
+  }
+
+  public void setStored() {
+    stored = true;
+  }
+
+  public Path path() {
+    return path;
+  }
+
+  public @Nullable Node parent() {
+    return parents.isEmpty() ? null : parents.getFirst().parent();
+  }
+
+  public @Nullable Node child(int vertex) {
+    Edge edge = branches == null ? null : branches.edge(vertex);
+    return edge == null ? null : edge.child;
+  }
+
+  /** Whether an elder sibling may yet make it needless. */
+  public boolean isSpeculative() {
+    boolean speculative = !isRoot();
+    for (Edge edge : parents) {
+      speculative &= edge.speculative;
+    }
+    return speculative;
+  }
+
+  /** Whether it is all that its parent still waits for. */
+  public boolean isTail() {
+    return !parents.isEmpty()
+        && Residue.isTail(parents.getFirst().from.graph(), parents.getFirst().vertex);
+  }
+
+  /** Whether it can be checked as a part of its one parent, and needs no certificate of its own. */
+  public boolean isFoldable() {
+    return isVouched()
+        || (parents.size() == 1
+            && !isRoot()
+            && !stored
+            && wanted == parents.getFirst().parent().wanted);
+  }
+
+  /**
+   * Whether a true outcome would end a search whose outcome needs a certificate. Such a hint is
+   * certified before it is believed. That costs nothing, and a false one drops no work.
+   */
+  public boolean isDecisive() {
+    Node node = this;
+    while (!node.wanted) {
+      if (node.parents.isEmpty()) {
+        return node.root.decisive;
+      }
+      Edge edge = node.parents.getFirst();
+      node = edge.parent();
+      if (!edge.from.decidesIfTrue(edge.vertex, node.wanted)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** This node and those below it, each once and parents first, as far as the test descends. */
+  public List<Node> subtree(Predicate<Node> descend) {
+    List<Node> nodes = new ArrayList<>();
+    Set<Node> shared = new HashSet<>();
+    nodes.add(this);
+    for (int i = 0; i < nodes.size(); i++) {
+      Node node = nodes.get(i);
+      if (node.branches != null && descend.test(node)) {
+        for (Edge edge : node.branches.edges()) {
+          if (edge.child.parents.size() == 1 || shared.add(edge.child)) {
+            nodes.add(edge.child);
+          }
+        }
+      }
+    }
+    return nodes;
+  }
+}

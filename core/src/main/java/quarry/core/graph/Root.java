@@ -1,0 +1,86 @@
+package quarry.core.graph;
+
+import java.util.List;
+import quarry.wire.Progress;
+import quarry.wire.ProgressOrBuilder;
+
+/** A task that this peer holds for others, and the tally of the work below it. */
+public final class Root {
+  final Node node;
+  final Runnable observer;
+  final long sinceMs;
+  final Progress.Builder finished = Progress.newBuilder();
+  boolean decisive;
+  boolean resting;
+  boolean oneStep;
+  long progressedMs;
+  private long depositedMs = Long.MIN_VALUE;
+  Path longest = Path.NONE;
+
+  Root(Node node, Runnable observer, long nowMs) {
+    this.node = node;
+    this.observer = observer;
+    sinceMs = nowMs;
+    progressedMs = nowMs;
+  }
+
+  public Node node() {
+    return node;
+  }
+
+  public long sinceMs() {
+    return sinceMs;
+  }
+
+  public long progressedMs() {
+    return progressedMs;
+  }
+
+  /** Whether nobody is waiting for it, here or further up. */
+  public boolean isResting() {
+    return resting;
+  }
+
+  /** Whether only its own step is held here, and whoever takes the result runs the rest. */
+  public boolean isOneStep() {
+    return oneStep && node.parents.isEmpty();
+  }
+
+  /** Whether a task of its own may get a core. */
+  public boolean runs(Node task) {
+    return task == node || !(resting || isOneStep());
+  }
+
+  /** Says that its lender will want a certificate if the outcome is true. */
+  public void setDecisive(boolean decisive) {
+    this.decisive = decisive;
+  }
+
+  public void deposited(long nowMs) {
+    depositedMs = nowMs;
+  }
+
+  /** Whether the homes may not know yet where this open node was cut. */
+  public boolean isUndeposited(Node open) {
+    return open.branches != null && open.branches.path.endMs() >= depositedMs;
+  }
+
+  /** Its own nodes, and the other roots that they wait for. */
+  public List<Node> nodes() {
+    return node.subtree(each -> each.root == this);
+  }
+
+  /** Work that is finished here, or by holders whose loans are closed. */
+  public Progress.Builder finished() {
+    return finished.clone().setSpanMicros(longest.spanMicros()).setWaits(longest.waits());
+  }
+
+  public void add(ProgressOrBuilder work, long nowMs) {
+    Tally.add(finished, work);
+    progressedMs = work.getCpuMicros() + work.getCheckCpuMicros() > 0 ? nowMs : progressedMs;
+  }
+
+  void reached(Path path) {
+    longest = longest.then(path);
+  }
+}

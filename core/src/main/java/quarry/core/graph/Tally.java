@@ -1,0 +1,24 @@
+package quarry.core.graph;
+
+import quarry.wire.Progress;
+import quarry.wire.ProgressOrBuilder;
+
+/** Adds up what peers report of their work. */
+public final class Tally {
+  private Tally() {}
+
+  /** Adds the totals, which are the figures that only grow. */
+  public static void add(Progress.Builder sum, ProgressOrBuilder work) {
+    sum.setTasksDone(sum.getTasksDone() + work.getTasksDone())
+        .setCpuMicros(sum.getCpuMicros() + work.getCpuMicros())
+        .setCheckCpuMicros(sum.getCheckCpuMicros() + work.getCheckCpuMicros())
+        .setReworkCpuMicros(sum.getReworkCpuMicros() + work.getReworkCpuMicros())
+        .setCancelledCpuMicros(sum.getCancelledCpuMicros() + work.getCancelledCpuMicros())
+        .setBytesMoved(sum.getBytesMoved() + work.getBytesMoved())
+        .setLongestStepMicros(Math.max(sum.getLongestStepMicros(), work.getLongestStepMicros()))
+        // One "not a number" from a liar would otherwise spoil the sum for the rest of the job.
+        .setWorkDone(
+            sum.getWorkDone() + (Double.isFinite(work.getWorkDone()) ? work.getWorkDone() : 0))
+        .setRecoveries(sum.getRecoveries() + work.getRecoveries());
+  }
+}

@@ -1,0 +1,516 @@
+package quarry.core.graph;
+
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import quarry.core.facts.Certified;
+import quarry.core.facts.Evidence;
+import quarry.core.facts.Own;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+import quarry.core.kernel.Clock;
+import quarry.model.Hash;
+import quarry.model.Malformed;
+import quarry.wire.Fact;
+import quarry.wire.Outcome;
+import quarry.wire.Progress;
+import quarry.wire.ProgressOrBuilder;
+import quarry.wire.Task;
+import quarry.wire.Vertex;
+
+/**
+ * This peer's part of one job: nodes by task ID, each alive while a parent or a lender waits for
+ * it. Outcomes go up at once, whatever the evidence. The demand for certificates goes down, and
+ * sound evidence is folded upwards behind it.
+ */
+public final class TaskGraph {
+  /** Sees to it that a node gets an outcome or a graph. */
+  public interface Placer {
+    void place(Node node);
+
+    /** Its root has changed, or whether it is speculative or may run. */
+    void review(Node node);
+
+    /** Its certificate is needed from now on. */
+    void wanted(Node node);
+
+    /** It needs no place any more. {@code handedOn} says that another peer will carry on. */
+    void withdraw(Node node, boolean handedOn);
+
+    /** Its outcome is certified. */
+    void certified(Node node, Certified outcome);
+
+    /** What the peer hinted at has proved false. */
+    void overturned(PeerId hinter);
+  }
+
+  /** Gets own evidence certified. */
+  public interface Prover {
+    /** The node is wanted, and has new evidence of its own. */
+    void prove(Node node);
+
+    boolean isAsked(Node node);
+
+    void withdraw(Node node);
+  }
+
+  private final Job job;
+  private final Clock clock;
+
+  private final Search search = new Search();
+  private final Map<Hash, Node> nodes = new HashMap<>();
+
+  /** Changes go through a queue, since a graph may be far deeper than the stack. */
+  private final ArrayDeque<Runnable> agenda = new ArrayDeque<>();
+
+  private @Nullable Placer placer;
+  private @Nullable Prover prover;
+  private boolean draining;
+
+  public TaskGraph(Job job, Clock clock) {
+    this.job = job;
+    this.clock = clock;
+  }
+
+  public void start(Placer placer, Prover prover) {
+    this.placer = placer;
+    this.prover = prover;
+  }
+
+  public Search search() {
+    return search;
+  }
+
+  public @Nullable Node find(Hash taskId) {
+    return nodes.get(taskId);
+  }
+
+  /**
+   * Keeps a task alive for others. If it is new here, the caller places it.
+   *
+   * @param observer hears when it has an outcome or a graph, or better evidence for either
+   */
+  public Root hold(Task task, boolean oneStep, Runnable observer) {
+    Hash id = job.taskId(task);
+    Node known = nodes.get(id);
+    Function<Node, Root> newRoot = node -> new Root(node, observer, clock.nowMs());
+    Root root =
+        known == null ? add(id, task, Vertex.Kind.SPAWN, newRoot).root : newRoot.apply(known);
+    root.oneStep = oneStep;
+    if (known != null) {
+      moveTo(known, root);
+      on(known, () -> offerProof(known));
+    }
+    return root;
+  }
+
+  public void release(Root root, boolean handedOn) {
+    Node parent = root.node.parent();
+    if (parent == null) {
+      together(() -> drop(root.node, handedOn));
+    } else {
+      parent.root.add(root.finished, clock.nowMs());
+      moveTo(root.node, parent.root);
+    }
+  }
+
+  public void setResting(Root root, boolean resting) {
+    if (root.resting != resting) {
+      root.resting = resting;
+      together(() -> root.nodes().forEach(node -> on(node, () -> placer().review(node))));
+    }
+  }
+
+  /** Adds to what the node has cost, and to the path through it. */
+  public void spent(Node node, ProgressOrBuilder work) {
+    node.spentMicros += work.getCpuMicros();
+    node.path = node.path.plus(work.getSpanMicros(), work.getWaits(), clock.nowMs());
+    node.root.reached(node.path);
+    node.root.add(work, clock.nowMs());
+  }
+
+  /** Takes what this peer's step found, or a certified fact, from wherever it came. */
+  public void accept(Node node, Evidence.Sound evidence) {
+    on(
+        node,
+        () -> {
+          Fact fact = evidence.fact();
+          if (node.evidence instanceof Certified) {
+            return;
+          } else if (fact.hasOutcome()) {
+            settle(node, evidence);
+          } else if (node.branches != null && node.branches.graph().equals(fact.getGraph())) {
+            placer().withdraw(node, false);
+            prover().withdraw(node);
+            node.branches.spawn = evidence;
+            offerProof(node);
+            fold(node);
+          } else {
+            open(node, evidence);
+          }
+          observe(node);
+        });
+  }
+
+  /** Goes ahead on a holder's word. The node keeps its place until the evidence is sound. */
+  public void hint(Node node, Evidence.Hinted hint) {
+    on(
+        node,
+        () -> {
+          if (node.outcome != null || node.branches != null) {
+            return;
+          } else if (hint.fact().hasGraph()) {
+            open(node, hint);
+          } else {
+            finish(node, hint.fact().getOutcome(), hint);
+          }
+        });
+  }
+
+  /** Lets another peer have an open node's children. Only the evidence of its step stays. */
+  public void handOnChildren(Node node) {
+    on(
+        node,
+        () -> {
+          for (Edge edge : node.branches == null ? List.<Edge>of() : node.branches.edges()) {
+            if (detach(edge)) {
+              drop(edge.child, true);
+            }
+          }
+          node.outcome = null;
+          node.evidence = null;
+        });
+  }
+
+  /** Forgets all about a node but its task and what its parents were told. */
+  public void retract(Node node) {
+    on(
+        node,
+        () -> {
+          prover().withdraw(node);
+          close(node);
+          node.outcome = null;
+          node.evidence = null;
+        });
+  }
+
+  /** Retracts it, and places it again. */
+  public void redo(Node node) {
+    retract(node);
+    on(node, () -> placer().place(node));
+  }
+
+  /** The node no longer waits for its elder siblings. */
+  public void promote(Node node) {
+    node.parents.forEach(edge -> edge.speculative = false);
+    on(node, () -> placer().review(node));
+  }
+
+  /** Gets the node certified, with all that its outcome turns out to rest on. */
+  public void want(Node node) {
+    on(
+        node,
+        () -> {
+          if (node.wanted || node.isVouched()) {
+            return;
+          }
+          node.wanted = true;
+          offerProof(node);
+          placer().wanted(node);
+          Branches branches = node.branches;
+          for (Edge edge : branches == null ? List.<Edge>of() : branches.edges()) {
+            if (node.outcome != null || edge.from.isCertain(edge.vertex)) {
+              want(edge.child);
+            }
+          }
+          on(node, () -> fold(node));
+        });
+  }
+
+  /** Certifies the values that a waiting task fired with, so that no false hint leads it astray. */
+  public void wantInputs(Node node) {
+    for (Edge edge : node.parents) {
+      List<Integer> inputs = edge.from.graph().getVertices(edge.vertex).getInputsList();
+      edge.from.feeding(inputs).forEach(input -> on(input.child, () -> want(input.child)));
+    }
+  }
+
+  /** Runs changes as one, so that nothing sees the graph halfway through. */
+  public void together(Runnable changes) {
+    agenda.add(changes);
+    if (!draining) {
+      draining = true;
+      try {
+        while (!agenda.isEmpty()) {
+          agenda.removeFirst().run();
+        }
+      } finally {
+        draining = false;
+      }
+    }
+  }
+
+  /** Queues a change, which is skipped if the node has been dropped by then. */
+  private void on(Node node, Runnable change) {
+    together(() -> {
+      if (!node.dropped) {
+        change.run();
+      }
+    });
+  }
+
+  private Node add(Hash id, Task task, Vertex.Kind kind, Function<Node, Root> root) {
+    Node node = new Node(id, task, kind, root, clock.nowMs());
+    nodes.put(id, node);
+    return node;
+  }
+
+  /** Opens a node. If it was open before, the children that the new graph needs again live on. */
+  private void open(Node node, Evidence spawn) {
+    Branches old = node.branches;
+    Branches branches;
+    try {
+      branches = new Branches(node, spawn, old == null ? node.path : old.path);
+    } catch (Malformed e) {
+      // Only more than f liars can certify such a graph. Running the step gives the real one.
+      if (spawn instanceof Evidence.Sound) {
+        redo(node);
+      }
+      return;
+    }
+    if (spawn instanceof Evidence.Sound) {
+      placer().withdraw(node, false);
+    }
+    prover().withdraw(node);
+    node.branches = branches;
+    node.outcome = null;
+    node.evidence = null;
+    offerProof(node);
+    grow(branches);
+    if (old != null) {
+      for (Edge edge : old.edges()) {
+        branches.path = edge.told == null ? branches.path : branches.path.then(edge.child.path);
+        unlink(edge);
+      }
+    }
+  }
+
+  private void grow(Branches branches) {
+    Node node = branches.node;
+    for (var next = branches.takeReadied(); next != null; next = branches.takeReadied()) {
+      link(branches, next.getKey(), next.getValue());
+    }
+    for (Edge edge = branches.takeNeedless(); edge != null; edge = branches.takeNeedless()) {
+      cancel(edge);
+    }
+    Outcome result = branches.join.result();
+    if (result == null) {
+      if (branches.hasAny || branches.hasFirst) {
+        search.sortOut(branches, child -> on(child, () -> placer().review(child)));
+      }
+      return;
+    }
+    BitSet proof = branches.proof(branches.last());
+    node.path = branches.pathTo(List.of(branches.last()));
+    for (Edge edge : branches.edges()) {
+      if (!proof.get(edge.vertex)) {
+        unlink(edge);
+      } else if (node.wanted) {
+        want(edge.child);
+      }
+    }
+    finish(node, result, Evidence.Hinted.of(result, null));
+  }
+
+  private void link(Branches branches, int vertex, Task task) {
+    Node parent = branches.node;
+    Vertex place = branches.graph().getVertices(vertex);
+    Hash id = job.taskId(task);
+    Node known = nodes.get(id);
+    Node child = known != null ? known : add(id, task, place.getKind(), _ -> parent.root);
+    Edge edge = new Edge(branches, vertex, child);
+    branches.setEdge(vertex, edge);
+    child.parents.add(edge);
+    if (parent.wanted && branches.isCertain(vertex)) {
+      child.wanted |= known == null;
+      want(child);
+      if (branches.hasAny) {
+        wantInputs(child);
+      }
+    }
+    if (known == null) {
+      child.path = branches.pathTo(place.getInputsList());
+      on(child, () -> placer().place(child));
+    } else {
+      on(child, () -> share(child, parent.root));
+      if (child.outcome != null) {
+        resolve(edge, child.outcome);
+      }
+    }
+  }
+
+  /** A node that another parent now waits for may have to wake, and to get its own certificate. */
+  private void share(Node node, Root root) {
+    if (!node.isRoot() && !node.root.runs(node)) {
+      moveTo(node, root);
+    } else if (node.isRoot()) {
+      node.root.resting &= root.resting;
+      node.root.nodes().forEach(placer()::review);
+    }
+    offerProof(node);
+  }
+
+  private void resolve(Edge edge, Outcome outcome) {
+    edge.told = outcome;
+    edge.hinter = edge.child.evidence instanceof Evidence.Hinted hint ? hint.hinter() : null;
+    if (edge.from.hasAny) {
+      search.saw(outcome);
+    }
+    edge.from.join.resolve(edge.vertex, outcome);
+  }
+
+  private void settle(Node node, Evidence.Sound evidence) {
+    Outcome outcome = evidence.fact().getOutcome();
+    if (node.evidence instanceof Own own && !outcome.equals(node.outcome)) {
+      node.root.add(Progress.newBuilder().setReworkCpuMicros(own.cpuMicros()), clock.nowMs());
+    }
+    placer().withdraw(node, false);
+    prover().withdraw(node);
+    close(node);
+    if (evidence instanceof Certified certified) {
+      placer().certified(node, certified);
+    }
+    finish(node, outcome, evidence);
+  }
+
+  private void finish(Node node, Outcome outcome, Evidence evidence) {
+    node.outcome = outcome;
+    node.evidence = evidence;
+    if (evidence instanceof Own) {
+      offerProof(node);
+    }
+    on(node, () -> fold(node));
+    on(node, () -> List.copyOf(node.parents).forEach(this::tell));
+    observe(node);
+  }
+
+  private void tell(Edge edge) {
+    Outcome outcome = edge.child.outcome;
+    Node parent = edge.parent();
+    if (outcome == null || !edge.isLive() || parent.branches != edge.from) {
+      return;
+    } else if (edge.told == null) {
+      resolve(edge, outcome);
+      grow(edge.from);
+    } else if (edge.told.equals(outcome)) {
+      fold(parent);
+    } else {
+      if (edge.hinter != null) {
+        placer().overturned(edge.hinter);
+      }
+      open(parent, edge.from.spawn);
+    }
+  }
+
+  private void fold(Node node) {
+    if (node.outcome != null && node.branches != null && !prover().isAsked(node)) {
+      Own own = Folding.outcome(job, node.branches, prover()::isAsked);
+      if (own != null) {
+        settle(node, own);
+      }
+    }
+  }
+
+  private void offerProof(Node node) {
+    if (node.wanted && node.sound() instanceof Own && !node.isVouched()) {
+      prover().prove(node);
+    }
+  }
+
+  private void observe(Node node) {
+    if (node.isRoot()) {
+      on(node, node.root.observer);
+    }
+  }
+
+  private void close(Node node) {
+    Branches branches = node.branches;
+    node.branches = null;
+    for (Edge edge : branches == null ? List.<Edge>of() : branches.edges()) {
+      node.spentMicros += edge.child.spentMicros;
+      unlink(edge);
+    }
+  }
+
+  /** A search has ended without this child, so all that it has cost was for nothing. */
+  private void cancel(Edge edge) {
+    if (edge.child.parents.size() == 1 && !edge.child.isRoot()) {
+      long micros = edge.child.subtree(_ -> true).stream().mapToLong(it -> it.spentMicros).sum();
+      edge.parent().root.add(Progress.newBuilder().setCancelledCpuMicros(micros), clock.nowMs());
+    }
+    unlink(edge);
+  }
+
+  private void unlink(Edge edge) {
+    if (detach(edge)) {
+      drop(edge.child, false);
+    }
+  }
+
+  /** Says whether that has left nobody waiting for the child. */
+  private boolean detach(Edge edge) {
+    Node child = edge.child;
+    edge.from.setEdge(edge.vertex, null);
+    child.parents.remove(edge);
+    if (child.isRoot()) {
+      on(child, () -> child.root.nodes().forEach(placer()::review));
+      return false;
+    } else if (child.parents.isEmpty()) {
+      return true;
+    }
+    moveTo(child, child.parents.getFirst().parent().root);
+    on(child, () -> child.parents.forEach(rest -> on(rest.parent(), () -> fold(rest.parent()))));
+    return false;
+  }
+
+  private void drop(Node top, boolean handedOn) {
+    ArrayDeque<Node> open = new ArrayDeque<>(List.of(top));
+    while (!open.isEmpty()) {
+      Node node = open.pop();
+      node.dropped = true;
+      nodes.remove(node.id);
+      placer().withdraw(node, handedOn);
+      prover().withdraw(node);
+      for (Edge edge : node.branches == null ? List.<Edge>of() : node.branches.edges()) {
+        if (detach(edge)) {
+          open.push(edge.child);
+        }
+      }
+      node.branches = null;
+    }
+  }
+
+  /** Makes a node, and those of its root below it, count under another root. */
+  private void moveTo(Node top, Root root) {
+    Root old = top.root;
+    if (old != root) {
+      List<Node> moved = top.subtree(node -> node.root == old);
+      moved.removeIf(node -> node.root != old);
+      moved.forEach(node -> node.root = root);
+      together(() -> moved.forEach(node -> on(node, () -> placer().review(node))));
+    }
+  }
+
+  private Placer placer() {
+    return Objects.requireNonNull(placer);
+  }
+
+  private Prover prover() {
+    return Objects.requireNonNull(prover);
+  }
+}

@@ -1,0 +1,130 @@
+package quarry.core.homes;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import quarry.core.facts.Certified;
+import quarry.core.facts.Provenance;
+import quarry.core.identity.Identity;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.Lru;
+import quarry.core.kernel.Timings;
+import quarry.core.kernel.WorkMessages;
+import quarry.model.Hash;
+import quarry.model.Malformed;
+import quarry.wire.HomeMessage;
+import quarry.wire.Ledger;
+import quarry.wire.StoredLedger;
+
+/**
+ * This peer as a home. It keeps each writer's ledger of a task apart, so nobody can change or void
+ * another's, and only the task's certified outcome clears them.
+ */
+public final class Home {
+  static final int MAX_LEDGER_BYTES = 2 << 20;
+  private static final int MAX_ANSWER_BYTES = 16 << 20;
+  private static final int MAX_READERS = 256;
+
+  private record Reader(PeerId peer, long sinceMs) {}
+
+  private final Env env;
+  private final Provenance provenance;
+  private final Rows rows;
+  private final Lru<Hash, Reader> readers = new Lru<>(MAX_READERS);
+
+  public Home(Env env, Provenance provenance) {
+    this.env = env;
+    this.provenance = provenance;
+    rows = new Rows(env);
+  }
+
+  public void start() {
+    rows.load();
+  }
+
+  /** Calls back once what is here would survive a restart, or cannot be made to. */
+  public void flush(Runnable done) {
+    rows.flush(done);
+  }
+
+  public void deposit(Identity from, HomeMessage.Deposit deposit) {
+    Rows.Key key = new Rows.Key(Hash.from(deposit.getTaskId()), from.peer());
+    Ledger changes = deposit.getChanges().toBuilder().setWriter(from.peer().bytes()).build();
+    StoredLedger old = rows.get(key);
+    Ledger ledger =
+        old == null ? changes : merged(old.getLedger(), changes, deposit.getDroppedList());
+    if (ledger.getSerializedSize() <= MAX_LEDGER_BYTES) {
+      store(key, from, Hash.from(deposit.getJobId()), ledger, rows.retentionMs());
+    }
+    Reader reader = readers.get(key.taskId());
+    if (reader != null
+        && !reader.peer().equals(from.peer())
+        && env.clock().nowMs() - reader.sinceMs() < Timings.LATE_NEWS_MS) {
+      answer(reader.peer(), key.taskId(), List.of(changes));
+    }
+  }
+
+  /** The outcome is kept in this peer's name, or a liar could drop it and so undo the task. */
+  public void end(Identity from, HomeMessage.Ending ending) {
+    Job job = Job.verify(ending.getSubmission(), env.trust().signatures());
+    Certified fact = Certified.verify(job, ending.getFact(), env.trust().signatures());
+    Malformed.unless(fact.fact().hasOutcome(), "an ending has no outcome");
+    if (provenance.isDiscredited(job, fact.fact())) {
+      return;
+    }
+    // Anyone can sign a job that asks for fewer votes, so it speaks only for its own ledgers.
+    rows.keysOf(fact.taskId()).stream()
+        .filter(key -> rows.isOfJob(key, job.id().bytes()))
+        .forEach(rows::remove);
+    Ledger.Builder outcome = Ledger.newBuilder().setWriter(from.peer().bytes());
+    outcome.addEntriesBuilder().setTask(fact.taskId().a()).setFact(fact.fact());
+    if (fact.fact().getSerializedSize() <= MAX_LEDGER_BYTES) {
+      Rows.Key key = new Rows.Key(fact.taskId(), PeerId.from(job.id().bytes()));
+      store(key, from, job.id(), outcome.build(), Timings.ENDING_MS);
+    }
+  }
+
+  public void lookup(Identity from, Hash taskId) {
+    readers.put(taskId, new Reader(from.peer(), env.clock().nowMs()));
+    List<Ledger> ledgers = new ArrayList<>();
+    long bytes = 0;
+    for (Rows.Key key : rows.keysOf(taskId).reversed()) {
+      StoredLedger stored = bytes < MAX_ANSWER_BYTES ? rows.get(key) : null;
+      if (stored != null) {
+        ledgers.add(stored.getLedger());
+        bytes += stored.getSerializedSize();
+      }
+    }
+    answer(from.peer(), taskId, ledgers.reversed());
+  }
+
+  private void store(Rows.Key key, Identity from, Hash jobId, Ledger ledger, long keepMs) {
+    rows.put(
+        key,
+        StoredLedger.newBuilder()
+            .setLedger(ledger)
+            .setJobId(jobId.bytes())
+            .setOwnerKey(from.owner().bytes())
+            .setWrittenMs(env.clock().wallMs())
+            .build(),
+        keepMs);
+  }
+
+  /** An orphan's note has no age, and leaves the rest of its writer's ledger as it is. */
+  private static Ledger merged(Ledger old, Ledger changes, List<Long> dropped) {
+    Map<Long, Ledger.Entry> entries = new LinkedHashMap<>();
+    old.getEntriesList().forEach(entry -> entries.put(entry.getTask(), entry));
+    dropped.forEach(entries::remove);
+    changes.getEntriesList().forEach(entry -> entries.put(entry.getTask(), entry));
+    Ledger newest = changes.getAgeMs() == 0 ? old : changes;
+    return newest.toBuilder().clearEntries().addAllEntries(entries.values()).build();
+  }
+
+  private void answer(PeerId to, Hash taskId, List<Ledger> ledgers) {
+    var found = HomeMessage.Found.newBuilder().setTaskId(taskId.bytes()).addAllLedgers(ledgers);
+    WorkMessages.send(env, to, HomeMessage.newBuilder().setFound(found));
+  }
+}

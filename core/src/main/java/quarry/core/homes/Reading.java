@@ -1,0 +1,265 @@
+package quarry.core.homes;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import quarry.core.facts.Certified;
+import quarry.core.facts.FactStore;
+import quarry.core.facts.Facts;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.Timings;
+import quarry.core.kernel.WorkMessages;
+import quarry.core.members.Members;
+import quarry.core.payloads.Payloads;
+import quarry.model.Hash;
+import quarry.model.Malformed;
+import quarry.wire.HomeMessage;
+import quarry.wire.Ledger;
+import quarry.wire.LoanMessage;
+import quarry.wire.Outcome;
+
+/**
+ * One look for what is known of a task, at its homes and its earlier holders. Facts are taken from
+ * anyone, each on its own merits. Notes of who holds what are taken from the last holder itself, or
+ * else only if two homes agree, since one alone may have made them up.
+ */
+public final class Reading {
+  private static final int MAX_SIGHTINGS = 200_000;
+
+  /** Above any that a home's copy can have. */
+  private static final int HOLDER_RANK = 8;
+
+  /** Hears what has been put in the store. */
+  public interface Listener {
+    /** All have answered, or the time is up. {@code last} is the last holder's ledger, if found. */
+    void over(@Nullable Ledger last, List<PeerId> silentHolders);
+
+    /** More has come since. */
+    void heardLate(boolean fromHolder);
+  }
+
+  /** One entry of one writer's. */
+  private record Said(ByteString writer, Ledger.Entry entry) {}
+
+  private record Note(Ledger ledger, Ledger.Entry entry, boolean fromHolder) {}
+
+  private final Env env;
+  private final Payloads payloads;
+  private final Job job;
+  private final FactStore store;
+  private final Listener listener;
+  private final long ageMs;
+  private final Map<PeerId, LoanMessage.Ticket> holders = new LinkedHashMap<>();
+  private final Set<PeerId> awaitedHolders = new LinkedHashSet<>();
+  private final Set<PeerId> awaitedHomes = new HashSet<>();
+  private final Map<Said, Set<PeerId>> sightings = new HashMap<>();
+
+  /** Notes wait for the end, which shows whose count. */
+  private final List<Note> notes = new ArrayList<>();
+
+  /** The tasks that the last holder has said something of. */
+  private final Set<Long> mentioned = new HashSet<>();
+
+  final Hash taskId;
+  private List<PeerId> homes = List.of();
+  private @Nullable Ledger last;
+  private boolean lastIsFromHolder;
+  private boolean over;
+
+  /** {@code ageMs} is how long the task has been worked on, which no note's times can pass. */
+  public Reading(
+      Env env,
+      Payloads payloads,
+      Job job,
+      Hash taskId,
+      long ageMs,
+      FactStore store,
+      Listener listener) {
+    this.env = env;
+    this.payloads = payloads;
+    this.job = job;
+    this.taskId = taskId;
+    this.ageMs = ageMs;
+    this.store = store;
+    this.listener = listener;
+  }
+
+  void start(Members members, List<LoanMessage.Ticket> earlier) {
+    // One more than were written to, in case a newcomer has pushed a home down the list.
+    homes = Deposits.homes(members, job, taskId, 1);
+    awaitedHomes.addAll(homes);
+    homes.forEach(
+        home -> WorkMessages.send(env, home, HomeMessage.newBuilder().setLookup(taskId.bytes())));
+    takeOver(earlier);
+    env.clock().after(Timings.READ_MS, this::end);
+  }
+
+  boolean isFor(FactStore other) {
+    return store == other;
+  }
+
+  void takeOver(List<LoanMessage.Ticket> earlier) {
+    for (LoanMessage.Ticket ticket : earlier) {
+      PeerId holder = PeerId.from(ticket.getHolder());
+      boolean isNew = holders.put(holder, ticket) == null;
+      // With no ticket it only says whose ledger to believe.
+      if (ticket.getTicket() != 0) {
+        if (isNew) {
+          awaitedHolders.add(holder);
+        }
+        WorkMessages.send(env, holder, LoanMessage.newBuilder().setTakeOver(ticket));
+      }
+    }
+  }
+
+  void found(PeerId from, HomeMessage.Found found) {
+    boolean fromHolder = found.getFromHolder();
+    if (!(fromHolder ? holders.containsKey(from) : homes.contains(from))) {
+      return;
+    }
+    (fromHolder ? awaitedHolders : awaitedHomes).remove(from);
+    for (Ledger ledger : found.getLedgersList()) {
+      try {
+        learn(
+            from,
+            fromHolder,
+            fromHolder ? ledger.toBuilder().setWriter(from.bytes()).build() : ledger);
+      } catch (Malformed e) {
+        // Anyone can write to a home, so this says nothing of the home or of the other ledgers.
+        env.monitor().count("homes_false_ledgers", 1);
+      }
+    }
+    if (over) {
+      takeNotes();
+      listener.heardLate(fromHolder);
+    } else {
+      endIfAnswered();
+    }
+  }
+
+  void unreachable(PeerId peer) {
+    awaitedHomes.remove(peer);
+    awaitedHolders.remove(peer);
+    endIfAnswered();
+  }
+
+  private void endIfAnswered() {
+    // What the homes add to a holder's own ledger can come as late news.
+    boolean isHandedOver = lastIsFromHolder && store.peek(taskId) != null;
+    if (awaitedHolders.isEmpty() && (awaitedHomes.isEmpty() || isHandedOver)) {
+      end();
+    }
+  }
+
+  private void end() {
+    if (!over) {
+      over = true;
+      takeNotes();
+      env.monitor().count(last == null && sightings.isEmpty() ? "homes_misses" : "homes_hits", 1);
+      listener.over(last, List.copyOf(awaitedHolders));
+    }
+  }
+
+  private void learn(PeerId from, boolean fromHolder, Ledger ledger) {
+    boolean isNamed = holders.containsKey(PeerId.from(ledger.getWriter()));
+    for (Ledger.Entry entry : ledger.getEntriesList()) {
+      int homesAgreeing = fromHolder ? 0 : sight(from, new Said(ledger.getWriter(), entry));
+      boolean credible = fromHolder || homesAgreeing >= Math.min(2, homes.size() - 1);
+      int rank = fromHolder ? HOLDER_RANK : (credible ? 4 : 1) + (isNamed ? 2 : 0);
+      if (entry.hasFact()) {
+        store.add(Certified.verify(job, entry.getFact(), env.trust().signatures()), rank);
+        payloads.heard(job, Facts.payloads(entry.getFact()), from, ledger.getStockList());
+      } else if (entry.hasCut()) {
+        store.addCut(entry.getTask(), entry.getCut(), rank);
+      }
+      Malformed.unless(
+          !entry.hasHolder() || entry.getHolder().size() == Hash.BYTES, "a holder is no key");
+      if (credible && entry.getTask() != taskId.a()) {
+        notes.add(new Note(ledger, entry, fromHolder));
+      }
+    }
+    boolean lastIsNamed = last != null && holders.containsKey(PeerId.from(last.getWriter()));
+    if (ledger.getAgeMs() != 0
+        && (fromHolder || (!lastIsFromHolder && (isNamed || !lastIsNamed)))) {
+      last = ledger;
+      lastIsFromHolder = fromHolder;
+    }
+  }
+
+  /** How many homes have now shown it. */
+  private int sight(PeerId home, Said said) {
+    if (sightings.size() >= MAX_SIGHTINGS && !sightings.containsKey(said)) {
+      return 0;
+    }
+    Set<PeerId> seenAt = sightings.computeIfAbsent(said, _ -> new HashSet<>(4));
+    seenAt.add(home);
+    return seenAt.size();
+  }
+
+  /**
+   * Those of the last holder count, and each orphan's about itself. An earlier holder's count only
+   * where the last is silent, as it is about what it never reached.
+   */
+  private void takeNotes() {
+    notes.stream().filter(this::isLast).forEach(note -> mentioned.add(note.entry().getTask()));
+    for (Note note : notes) {
+      Ledger ledger = note.ledger();
+      Ledger.Entry entry = note.entry();
+      boolean isOrphans = ledger.getAgeMs() == 0 && entry.getHolder().equals(ledger.getWriter());
+      if (isOrphans
+          || isLast(note)
+          || (entry.hasHolder() && !mentioned.contains(entry.getTask()))) {
+        take(ledger, entry, isLast(note));
+      }
+    }
+    notes.clear();
+  }
+
+  private boolean isLast(Note note) {
+    return last != null
+        && (lastIsFromHolder
+            ? note.fromHolder()
+            : note.ledger().getWriter().equals(last.getWriter()));
+  }
+
+  private void take(Ledger ledger, Ledger.Entry entry, boolean isLast) {
+    long nowMs = env.clock().nowMs();
+    long sinceMs = nowMs - Math.clamp(ledger.getAgeMs() - entry.getSinceMs(), 0, ageMs);
+    long placedMs =
+        Math.max(sinceMs, nowMs - Math.clamp(ledger.getAgeMs() - entry.getPlacedMs(), 0, ageMs));
+    if (entry.hasTrouble()) {
+      store.addTrouble(entry.getTask(), new FactStore.Trouble(entry.getTrouble(), placedMs));
+      return;
+    } else if (!entry.hasHolder()) {
+      return;
+    }
+    PeerId holder = PeerId.from(entry.getHolder());
+    LoanMessage.Ticket taken =
+        entry.getHolder().equals(ledger.getWriter()) ? holders.get(holder) : null;
+
+    Outcome hint = isLast && entry.hasHint() ? entry.getHint() : null;
+    if (hint != null) {
+      payloads.heard(job, hint.getPayloadsList(), holder, ledger.getStockList());
+    }
+    // A holder's word on what it keeps gives it the time of one step, and no more.
+    store.addHolder(
+        entry.getTask(),
+        taken == null
+            ? new FactStore.Holder(holder, hint, sinceMs, placedMs, FactStore.Title.LENT)
+            : new FactStore.Holder(
+                holder,
+                hint,
+                nowMs,
+                nowMs,
+                taken.getSpent() ? FactStore.Title.SPENT : FactStore.Title.KEPT));
+  }
+}

@@ -1,0 +1,29 @@
+package quarry.core.kernel;
+
+import quarry.core.identity.PeerId;
+import quarry.wire.CheckMessage;
+import quarry.wire.HomeMessage;
+import quarry.wire.LoanMessage;
+import quarry.wire.Message;
+import quarry.wire.WorkMessage;
+
+/** Wraps and sends the work core's messages. */
+public final class WorkMessages {
+  private WorkMessages() {}
+
+  public static void send(Env env, PeerId to, LoanMessage.Builder message) {
+    send(env, to, WorkMessage.newBuilder().setLoan(message));
+  }
+
+  public static void send(Env env, PeerId to, HomeMessage.Builder message) {
+    send(env, to, WorkMessage.newBuilder().setHome(message));
+  }
+
+  public static void send(Env env, PeerId to, CheckMessage.Builder message) {
+    send(env, to, WorkMessage.newBuilder().setCheck(message));
+  }
+
+  private static void send(Env env, PeerId to, WorkMessage.Builder message) {
+    env.network().send(to, Message.newBuilder().setWork(message).build());
+  }
+}

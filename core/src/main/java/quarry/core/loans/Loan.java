@@ -1,0 +1,86 @@
+package quarry.core.loans;
+
+import org.jspecify.annotations.Nullable;
+import quarry.core.identity.PeerId;
+import quarry.wire.LoanMessage;
+import quarry.wire.Outcome;
+import quarry.wire.Progress;
+
+/** A task in one holder's hands, as its lender sees it. */
+public final class Loan {
+  final long ticket;
+  final Lending lending;
+  final PeerId holder;
+  final long sinceMs;
+  LoanMessage.Stage stage = LoanMessage.Stage.FIRST_STEP;
+  Progress progress = Progress.getDefaultInstance();
+
+  /** Renewals sent since the holder last answered. */
+  int unanswered;
+
+  /** How many "not held" answers to overlook, since the task may still be on its way. */
+  int doubtsLeft;
+
+  /** How often its holder has been told to take the others over. */
+  int merges;
+
+  /** Whether the holder has ever said that it holds the task. */
+  boolean confirmed;
+
+  /** Whether this peer made it because another was late. */
+  boolean backup;
+
+  /** Whether another peer made it. */
+  boolean adopted;
+
+  /** Whether its holder kept it at a hand-over, and so has been late once already. */
+  boolean kept;
+
+  /** The last outcome that the holder has given without a certificate. */
+  @Nullable Outcome hint;
+
+  Loan(long ticket, Lending lending, PeerId holder, long sinceMs) {
+    this.ticket = ticket;
+    this.lending = lending;
+    this.holder = holder;
+    this.sinceMs = sinceMs;
+  }
+
+  public PeerId holder() {
+    return holder;
+  }
+
+  public long sinceMs() {
+    return sinceMs;
+  }
+
+  /** What its holder last reported. */
+  public Progress progress() {
+    return progress;
+  }
+
+  public boolean isConfirmed() {
+    return confirmed;
+  }
+
+  public boolean isKept() {
+    return kept;
+  }
+
+  public boolean isAdopted() {
+    return adopted;
+  }
+
+  /** What lets another peer take it over. */
+  public LoanMessage.Ticket asTicket() {
+    return LoanMessage.Ticket.newBuilder()
+        .setTicket(ticket)
+        .setHolder(holder.bytes())
+        .setSpent(kept)
+        .build();
+  }
+
+  boolean hasSpawned() {
+    return stage == LoanMessage.Stage.SPAWNED;
+  }
+}

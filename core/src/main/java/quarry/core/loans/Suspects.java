@@ -1,0 +1,92 @@
+package quarry.core.loans;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import quarry.core.identity.PeerId;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.Timings;
+import quarry.core.members.Standing;
+import quarry.wire.LoanMessage;
+
+/**
+ * The owners whose hints or claims in one job have proved false. Their hints are certified before
+ * they are believed, and those who held the job up get none of its tasks for a while. That is the
+ * whole penalty, so names travel with loans and results, unproven. A liar can name honest owners,
+ * so only a small part of the grid can be suspected on hearsay.
+ */
+public final class Suspects {
+  private static final int MAX_NAMES = 128;
+  private static final int PEERS_PER_HEARD_NAME = 16;
+
+  private record Name(long untilMs, boolean barred, boolean heard) {}
+
+  private final Env env;
+  private final Standing standing;
+  private final LinkedHashMap<Long, Name> names = new LinkedHashMap<>(0);
+  private boolean hasNews;
+
+  public Suspects(Env env, Standing standing) {
+    this.env = env;
+    this.standing = standing;
+  }
+
+  public boolean doubts(PeerId peer) {
+    return !names.isEmpty() && names.containsKey(standing.ownerOf(peer));
+  }
+
+  public boolean bars(PeerId peer) {
+    Name name = names.isEmpty() ? null : names.get(standing.ownerOf(peer));
+    return name != null && name.barred();
+  }
+
+  /** What this peer has seen for itself. */
+  public void add(PeerId peer, boolean barred) {
+    env.monitor().count("work_suspects", 1);
+    long untilMs = env.clock().nowMs() + 1000L * Timings.SUSPECT_S;
+    names.putFirst(standing.ownerOf(peer), new Name(untilMs, barred || bars(peer), false));
+    hasNews = true;
+    if (names.size() > MAX_NAMES) {
+      names.pollLastEntry();
+    }
+  }
+
+  public void hear(List<LoanMessage.Suspect> told) {
+    if (told.isEmpty()) {
+      return;
+    }
+    long room =
+        Math.min(MAX_NAMES / 2, 1 + standing.members().size() / PEERS_PER_HEARD_NAME)
+            - names.values().stream().filter(Name::heard).count();
+    for (LoanMessage.Suspect suspect : told) {
+      long leftMs = 1000L * Math.clamp(suspect.getLeftS(), 0, Timings.SUSPECT_S);
+      if (room > 0 && leftMs > 0 && !names.containsKey(suspect.getOwner())) {
+        room--;
+        hasNews = true;
+        names.put(
+            suspect.getOwner(), new Name(env.clock().nowMs() + leftMs, suspect.getBarred(), true));
+      }
+    }
+  }
+
+  /** Those that this peer has seen for itself come first. */
+  public List<LoanMessage.Suspect> toTell() {
+    List<LoanMessage.Suspect> told = new ArrayList<>();
+    names.forEach((owner, name) ->
+        told.add(
+            LoanMessage.Suspect.newBuilder()
+                .setOwner(owner)
+                .setLeftS((int) Math.max(0, (name.untilMs() - env.clock().nowMs()) / 1000))
+                .setBarred(name.barred())
+                .build()));
+    return told;
+  }
+
+  /** Forgets those whose time is up, and says whether any has been added since the last call. */
+  public boolean tick() {
+    names.values().removeIf(name -> name.untilMs() <= env.clock().nowMs());
+    boolean news = hasNews;
+    hasNews = false;
+    return news;
+  }
+}

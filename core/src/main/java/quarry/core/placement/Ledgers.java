@@ -1,0 +1,145 @@
+package quarry.core.placement;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import quarry.core.facts.Certified;
+import quarry.core.facts.Facts;
+import quarry.core.facts.Own;
+import quarry.core.graph.Node;
+import quarry.core.graph.Root;
+import quarry.core.identity.PeerId;
+import quarry.core.loans.Lending;
+import quarry.model.Hash;
+import quarry.wire.Ledger;
+import quarry.wire.Outcome;
+import quarry.wire.Payload;
+import quarry.wire.Progress;
+import quarry.wire.Vertex;
+
+/** Describes the work under a root, so that another peer can carry on from it. */
+public final class Ledgers {
+  private final Placement placement;
+  private final Root root;
+  private final Set<Node> kept;
+  private final long originMs;
+  private final Ledger.Builder ledger = Ledger.newBuilder();
+  private final List<Payload> payloads = new ArrayList<>();
+  private long unsavedMicros;
+
+  private Ledgers(Placement placement, Root root, long ageMs, Set<Node> kept) {
+    this.kept = kept;
+    this.placement = placement;
+    this.root = root;
+    originMs = placement.site.nowMs() - ageMs;
+    ledger.setAgeMs(ageMs);
+  }
+
+  /**
+   * Certified facts, cuts, hints and holders, parents first.
+   *
+   * @param ageMs above 0
+   * @param kept the nodes to list as held by this peer
+   */
+  public static Ledger of(Placement placement, Root root, long ageMs, Set<Node> kept) {
+    return new Ledgers(placement, root, ageMs, kept).describe();
+  }
+
+  /** A root as its lender would have listed it. */
+  public static Ledger.Entry note(Node node, PeerId self) {
+    Ledger.Entry.Builder entry = entry(node.id());
+    return (node.evidence() instanceof Certified fact
+            ? entry.setFact(fact.fact())
+            : entry.setHolder(self.bytes()))
+        .build();
+  }
+
+  /** Whether a finished search that nobody wants proved yet is worth its hint alone. */
+  public static boolean isHint(Node node) {
+    return isParked(node) && !node.isRoot() && !(node.evidence() instanceof Certified);
+  }
+
+  /** Whether it has an outcome, and nobody wants more. */
+  public static boolean isParked(Node node) {
+    return node.outcome() != null && !node.isWanted();
+  }
+
+  private Ledger describe() {
+    root.node().subtree(node -> node.root() == root && !isHint(node)).forEach(this::add);
+    // Whoever uses this will run again what was finished here and not yet certified.
+    Progress.Builder finished = root.finished();
+    finished.setReworkCpuMicros(finished.getReworkCpuMicros() + unsavedMicros);
+    return ledger
+        .setFinished(finished)
+        .addAllStock(placement.site.services().payloads().stock(payloads))
+        .build();
+  }
+
+  private void add(Node node) {
+    Place place = placement.placeOf(node);
+    PeerId self = placement.site.env().self().peer();
+    if (node.evidence() instanceof Certified fact) {
+      add(fact);
+    } else if (node.kind() == Vertex.Kind.CHECK) {
+      return;
+    } else if (node.root() != root || kept.contains(node)) {
+      addHeld(node, self, node.bornMs(), node.bornMs());
+    } else if (place != null) {
+      add(place);
+    } else if (isHint(node)) {
+      addHeld(node, self, node.bornMs(), node.bornMs());
+    } else if (node.sound() instanceof Certified spawn) {
+      add(spawn);
+    } else if (node.sound() instanceof Own own) {
+      unsavedMicros += own.cpuMicros();
+      // Its cuts matter only if they lead to something.
+      if (node.isOpen() || !own.facts().isEmpty()) {
+        own.cuts().forEach((id, cut) -> ledger.addEntries(entry(id).setCut(cut)));
+        own.facts().forEach(this::add);
+      }
+    }
+  }
+
+  private void add(Place place) {
+    Node node = place.node;
+    if (!place.loans.isEmpty() && place.state == Place.State.LENT) {
+      Lending lending = place.loans.lending();
+      addHeld(node, lending.loans().getLast().holder(), lending.sinceMs(), lending.placedMs());
+    } else if (place.state == Place.State.ASIDE && place.retries.any()) {
+      ledger.addEntries(
+          entry(node.id()).setTrouble(place.retries.reason()).setPlacedMs(clock(place.sinceMs)));
+    } else if (!node.isRoot() && (place.state == Place.State.READING || !place.unread.isEmpty())) {
+      // The next host finds that this peer does not hold it, and reads its homes in turn.
+      addHeld(node, placement.site.env().self().peer(), place.sinceMs, place.sinceMs);
+    } else if (place.cut != null) {
+      ledger.addEntries(entry(node.id()).setCut(place.cut));
+    }
+  }
+
+  private void add(Certified fact) {
+    ledger.addEntries(entry(fact.taskId()).setFact(fact.fact()));
+    payloads.addAll(Facts.payloads(fact.fact()));
+  }
+
+  private void addHeld(Node node, PeerId holder, long sinceMs, long placedMs) {
+    Ledger.Entry.Builder entry =
+        entry(node.id())
+            .setHolder(holder.bytes())
+            .setSinceMs(clock(sinceMs))
+            .setPlacedMs(clock(placedMs));
+    Outcome hint = node.isWanted() ? null : node.outcome();
+    if (hint != null) {
+      entry.setHint(hint);
+      payloads.addAll(hint.getPayloadsList());
+    }
+    ledger.addEntries(entry);
+  }
+
+  private long clock(long localMs) {
+    return Math.max(0, localMs - originMs);
+  }
+
+  private static Ledger.Entry.Builder entry(Hash taskId) {
+    return Ledger.Entry.newBuilder().setTask(taskId.a());
+  }
+}

@@ -1,0 +1,290 @@
+package quarry.core.placement;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import quarry.core.facts.Certified;
+import quarry.core.facts.Evidence;
+import quarry.core.facts.FactStore;
+import quarry.core.facts.Facts;
+import quarry.core.graph.Node;
+import quarry.core.graph.Tally;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+import quarry.core.loans.Deadline;
+import quarry.core.loans.Lending;
+import quarry.core.loans.Lent;
+import quarry.core.loans.Loan;
+import quarry.model.Hash;
+import quarry.model.Values;
+import quarry.wire.Fact;
+import quarry.wire.LoanMessage;
+import quarry.wire.Outcome;
+import quarry.wire.Payload;
+import quarry.wire.Progress;
+
+/** One place's loans, and what their holders' answers mean for its node. */
+final class Loans implements Lent {
+  private static final int MAX_TRAIL = 48;
+
+  private final Placement placement;
+  private final Place place;
+  private final Site site;
+  private final Node node;
+  private @Nullable Lending lending;
+
+  /** Whether the path through the node has had a holder's part. */
+  private boolean timed;
+
+  private ByteString hintedCut = ByteString.EMPTY;
+
+  Loans(Placement placement, Place place) {
+    this.placement = placement;
+    this.place = place;
+    site = placement.site;
+    node = place.node;
+  }
+
+  List<Loan> all() {
+    return lending == null ? List.of() : lending.loans();
+  }
+
+  boolean isEmpty() {
+    return all().isEmpty();
+  }
+
+  Lending lending() {
+    if (lending == null) {
+      lending = site.services().lender().lending(this);
+    }
+    return lending;
+  }
+
+  boolean refuses(PeerId thief) {
+    return lending != null && lending.refuses(thief);
+  }
+
+  void lend(PeerId thief, List<LoanMessage.Ticket> lost) {
+    lending().lend(thief, lost);
+  }
+
+  /** Becomes a lender to those who are said to hold the task, and says whether there were any. */
+  boolean adopt(List<FactStore.Holder> holders) {
+    FactStore.Holder hinter = null;
+    boolean any = false;
+    for (FactStore.Holder holder : holders) {
+      PeerId peer = holder.peer();
+      if (lending().isHeldBy(peer)) {
+        continue;
+      } else if (site.suspects().bars(peer)
+          || holder.title() == FactStore.Title.SPENT
+          || peer.equals(site.env().self().peer())) {
+        // The task is not left to it, but its homes may hold much.
+        lending().setHasHistory(true);
+        place.unread = List.of(LoanMessage.Ticket.newBuilder().setHolder(peer.bytes()).build());
+        continue;
+      }
+      any = true;
+      boolean parks = holder.hint() != null && !node.isWanted();
+      hinter = parks ? holder : hinter;
+      lending().adopt(holder, holder.title() == FactStore.Title.KEPT && !parks);
+    }
+    if (any) {
+      place.unread = List.of();
+      place.become(Place.State.LENT);
+      if (hinter != null) {
+        believe(hinter.peer(), Objects.requireNonNull(hinter.hint()));
+      }
+      // After the hint, which may park it.
+      placement.graph.together(() -> lending().press());
+    }
+    return any;
+  }
+
+  /** {@code handedOn} says that another peer will adopt them. */
+  void close(boolean handedOn) {
+    if (lending == null) {
+      return;
+    }
+    if (!handedOn && !isEmpty()) {
+      Progress.Builder cost = costOf(all().getFirst());
+      if (node.isDropped() && node.outcome() == null) {
+        cost.setCancelledCpuMicros(cost.getCpuMicros());
+      }
+      node.root().add(cost, site.nowMs());
+    }
+    lending.close(handedOn);
+  }
+
+  @Override
+  public Job job() {
+    return site.job();
+  }
+
+  @Override
+  public Hash taskId() {
+    return node.id();
+  }
+
+  @Override
+  public LoanMessage.Terms terms() {
+    return LoanMessage.Terms.newBuilder()
+        .setCertify(node.isWanted())
+        .setLenderTaskId(node.root().node().id().bytes())
+        .setResting(node.root().isResting())
+        .setAttainedMicros(site.account().attainedMicros())
+        .build();
+  }
+
+  @Override
+  public LoanMessage.Lend.Builder offer() {
+    var lend =
+        LoanMessage.Lend.newBuilder()
+            .setTask(node.task())
+            .setLongestStepMs(Math.clamp(site.times().longestMs(), 0, Integer.MAX_VALUE))
+            .setExhaustive(placement.graph.search().isExhaustive())
+            .setDecisive(node.isDecisive())
+            .addAllSuspects(site.suspects().toTell())
+            .addAllStock(site.services().payloads().stock(node.task().getPayloadsList()));
+    // A successor that cut these tasks elsewhere might never come to this one.
+    Node above = node.isRoot() ? null : node.parent();
+    for (;
+        above != null && lend.getTrailCount() < MAX_TRAIL;
+        above = above.isRoot() ? null : above.parent()) {
+      ByteString cut = above.cut();
+      if (cut != null && above.root().isUndeposited(above)) {
+        lend.addTrailBuilder().setTask(above.id().a()).setCut(cut);
+      }
+    }
+    return lend;
+  }
+
+  @Override
+  public boolean isParked() {
+    return Ledgers.isParked(node) && !node.isOpen();
+  }
+
+  @Override
+  public Deadline.Pace pace() {
+    // A step that is still running here already shows how long the job's steps can be.
+    long runningMs = site.services().scheduler().slots().longestRunMs(site.account());
+    return new Deadline.Pace(
+        Math.max(site.times().longestMs(), runningMs), site.account().attainedMicros(), 0);
+  }
+
+  @Override
+  public void due(Deadline.Due due) {
+    placement.shelf.setDue(place, node.root().isResting() ? Deadline.Due.NOTHING : due);
+  }
+
+  @Override
+  public void hinted(Loan loan, LoanMessage.Result result) {
+    Fact hint = result.getHint();
+    hear(loan, result, Facts.payloads(hint));
+    if (hint.hasGraph() || node.isWanted()) {
+      // Work goes on while the holder is being checked. A failure would cancel work, so it waits.
+      boolean leads = hint.hasGraph() ? loan.isKept() : hint.getOutcome().hasValue();
+      if (leads && !site.suspects().doubts(loan.holder())) {
+        hintedCut = result.getCut();
+        placement.graph.hint(node, new Evidence.Hinted(hint, loan.holder()));
+      }
+      if (!result.getChecking() && node.isWanted()) {
+        lending().press();
+      }
+    } else if (node.outcome() == null && !node.isOpen()) {
+      lending().keepOnly(loan);
+      place.become(Place.State.LENT);
+      believe(loan.holder(), hint.getOutcome());
+      // The sooner a hint came, the likelier it is a guess. Nobody here timed an inherited loan.
+      long stepMs = site.times().longestMs();
+      long workedMs = loan.progress().getCpuMicros() / 1000;
+      long tookMs =
+          loan.isAdopted()
+              ? Math.max(stepMs, workedMs)
+              : Math.min(site.nowMs() - loan.sinceMs(), workedMs);
+      if (site.services().scrutiny().doubtsHint(tookMs, stepMs)) {
+        placement.graph.want(node);
+      }
+    }
+  }
+
+  @Override
+  public boolean certified(Loan loan, Certified fact, LoanMessage.Result result) {
+    List<Payload> payloads = Facts.payloads(fact.fact());
+    site.store().markFound(payloads);
+    if (!site.store().isUsable(fact)) {
+      return false;
+    }
+    hear(loan, result, payloads);
+    placement.graph.spent(node, costOf(loan));
+    // The backups' work is not counted twice.
+    lending().close(false);
+    placement.graph.accept(node, fact);
+    return true;
+  }
+
+  @Override
+  public void vacated(Loan loan, LoanMessage.@Nullable GiveBack back) {
+    if (place.state == Place.State.RUNNING) {
+      return;
+    }
+    timed = false;
+    if (back == null || back.getDeposited()) {
+      placement.recovery.lost(place, loan);
+    }
+    place.staysHere |= back != null && back.getLacksPayloads();
+    if (back != null && !back.getTrouble().isEmpty()) {
+      placement.graph.retract(node);
+      place.troubled(back.getTrouble());
+    } else if (node.isOpen()) {
+      // Its children stay, since the same cut finds them again.
+      place.cut = hintedCut;
+      place.unread = List.of();
+      place.makeReady();
+    } else if (!isParked()) {
+      placement.graph.redo(node);
+    }
+  }
+
+  @Override
+  public void misled(PeerId holder) {
+    site.suspects().add(holder, true);
+  }
+
+  private void believe(PeerId hinter, Outcome hint) {
+    if (site.suspects().doubts(hinter)
+        || (hint.getValue().equals(Values.TRUE) && node.isDecisive())) {
+      placement.graph.want(node);
+    } else {
+      placement.graph.hint(node, Evidence.Hinted.of(hint, hinter));
+    }
+  }
+
+  private void hear(Loan loan, LoanMessage.Result result, List<Payload> payloads) {
+    site.suspects().hear(result.getSuspectsList());
+    site.services().payloads().heard(site.job(), payloads, loan.holder(), result.getStockList());
+    Progress progress = result.getProgress();
+    // A holder that has the lender wait for its claim has only to sit on the task to make it true.
+    site.times()
+        .heard(Math.min(progress.getLongestStepMicros() / 1000, site.nowMs() - loan.sinceMs()));
+    if (!timed) {
+      timed = true;
+      Progress.Waits.Builder waits = place.takeWaits();
+      waits.setTravelMs(
+          Math.max(0, site.nowMs() - loan.sinceMs() - Math.max(0, progress.getElapsedMs())));
+      placement.graph.spent(node, Progress.newBuilder().setWaits(waits));
+      placement.graph.spent(
+          node,
+          Progress.newBuilder()
+              .setSpanMicros(progress.getSpanMicros())
+              .setWaits(progress.getWaits()));
+    }
+  }
+
+  private static Progress.Builder costOf(Loan loan) {
+    Progress.Builder cost = Progress.newBuilder();
+    Tally.add(cost, loan.progress());
+    return cost;
+  }
+}

@@ -1,0 +1,17 @@
+package quarry.core.placement;
+
+import quarry.core.cores.Account;
+import quarry.core.identity.Identity;
+
+/** One job's tasks that a thief may have. */
+public interface Offering {
+  Account account();
+
+  int tasks();
+
+  /** Those that are only worth a core with nothing else to do. */
+  int backups();
+
+  /** Lends the best task that the thief may have, and says whether there was one. */
+  boolean lend(Identity thief, boolean orBackup);
+}

@@ -1,0 +1,230 @@
+package quarry.core.placement;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quarry.core.cores.Turn;
+import quarry.core.facts.Certified;
+import quarry.core.facts.FactStore;
+import quarry.core.graph.Node;
+import quarry.core.identity.PeerId;
+import quarry.core.kernel.Clock;
+import quarry.core.payloads.Payloads;
+import quarry.wire.LoanMessage;
+import quarry.wire.Progress;
+import quarry.wire.StepOrder;
+import quarry.wire.StepReport;
+import quarry.wire.Vertex;
+
+/**
+ * Where one node's task is, from when it is ready until there is sound evidence of what it comes
+ * to. It always has a next event: a core, a holder's deadline, the end of a reading, or a timer.
+ */
+final class Place implements Turn.Errand {
+  enum State {
+    /** Between two others, within one event. */
+    NOWHERE,
+    /** In the run queue, on offer, or both. */
+    READY,
+    FETCHING,
+    RUNNING,
+    LENT,
+    /** Its homes and earlier holders are being asked what they have. */
+    READING,
+    /** It waits for a timer. */
+    ASIDE
+  }
+
+  final Node node;
+  final long serial;
+  final Retries retries = new Retries();
+  final Loans loans;
+  State state = State.NOWHERE;
+  long sinceMs;
+  @Nullable Turn turn;
+
+  /** Where an earlier host cut its step. What lies below is known here, so it must run here. */
+  @Nullable ByteString cut;
+
+  /** Its loans that were lost. While there are any, its homes have not been read. */
+  List<LoanMessage.Ticket> unread = List.of();
+
+  /** Another peer could not get its payloads, so this one must look for them itself. */
+  boolean staysHere;
+
+  private final Placement placement;
+  private final Site site;
+  private final Progress.Waits.Builder waits = Progress.Waits.newBuilder();
+  private Clock.@Nullable Timer timer;
+
+  Place(Placement placement, Node node, long serial) {
+    this.placement = placement;
+    this.node = node;
+    this.serial = serial;
+    site = placement.site;
+    sinceMs = site.nowMs();
+    loans = new Loans(placement, this);
+  }
+
+  /** Settles it by what is known, leaves it with its holder, or makes it ready. */
+  void find() {
+    FactStore.Known known = node.kind() == Vertex.Kind.CHECK ? null : site.store().take(node.id());
+    if (known == null || !use(known)) {
+      makeReady();
+    }
+  }
+
+  /** Says whether that has given it a place, or a result. */
+  boolean use(FactStore.Known known) {
+    Certified fact = known.fact();
+    FactStore.Trouble trouble = known.trouble();
+    // A root never waits for another holder of itself, so holders cannot wait in a ring.
+    if (!known.hasOutcome() && !node.isRoot() && loans.adopt(known.holders())) {
+      return true;
+    } else if (fact != null) {
+      placement.graph.accept(node, fact);
+      return true;
+    } else if (trouble != null && !node.isRoot()) {
+      // The time already waited counts, because hand-overs can come more often than tries.
+      setAside(retries.failedBefore(trouble.reason()) - (site.nowMs() - trouble.sinceMs()));
+      sinceMs = trouble.sinceMs();
+      return true;
+    }
+    cut = known.cut() == null ? cut : known.cut();
+    return false;
+  }
+
+  void makeReady() {
+    become(State.READY);
+    if (!node.root().runs(node)) {
+      return;
+    }
+    boolean movable = isMovable();
+    if (movable) {
+      placement.shelf.addReady(this, node.isSpeculative());
+    }
+    if (!unread.isEmpty()) {
+      placement.recovery.readSoon(this);
+    } else if (!movable || !node.isSpeculative()) {
+      boolean isJoin = node.kind() != Vertex.Kind.SPAWN;
+      boolean isUrgent = isJoin || !movable;
+      turn =
+          new Turn(
+              site.account(),
+              isUrgent ? Turn.Kind.URGENT : Turn.Kind.ORDINARY,
+              isUrgent ? 0 : -node.task().getDepth(),
+              isJoin && !site.times().hasHeavyJoins() ? 0 : Long.MAX_VALUE,
+              node.task().getPayloadsList(),
+              this);
+      site.services().scheduler().queue(turn);
+    }
+  }
+
+  /** A tail would leave this peer nothing but a loan to renew, round after round. */
+  @Override
+  public boolean isMovable() {
+    if (node.isRoot() || node.kind() == Vertex.Kind.CHECK || cut != null || staysHere) {
+      return false;
+    }
+    return retries.any()
+        || !unread.isEmpty()
+        || (!node.isTail() && (node.kind() == Vertex.Kind.SPAWN || site.times().hasHeavyJoins()));
+  }
+
+  /** A root's backup is its lender's to make. */
+  boolean isMovableOnceRunning() {
+    return !node.isRoot() && node.kind() != Vertex.Kind.CHECK;
+  }
+
+  /** A backup, or a task that gave trouble, goes to an owner who has not had it lately. */
+  boolean mayLend(PeerId thief) {
+    return (state == State.READY && !retries.any()) || !loans.refuses(thief);
+  }
+
+  void lend(PeerId thief) {
+    if (state != State.RUNNING) {
+      become(State.LENT);
+    }
+    loans.lend(thief, unread);
+    unread = List.of();
+  }
+
+  boolean isLentAhead() {
+    return state == State.LENT && node.outcome() == null && node.isSpeculative();
+  }
+
+  /** Holds a task that this machine or a holder could not finish. */
+  void troubled(String reason) {
+    long delayMs = retries.failed(reason);
+    site.env().monitor().event("work_troubles", "task " + node.id() + ": " + retries.reason());
+    if (node.isRoot() && node.parent() == null) {
+      become(State.NOWHERE);
+      placement.giveUp(node, LoanMessage.GiveBack.newBuilder().setTrouble(retries.reason()));
+    } else if (loans.isEmpty()) {
+      setAside(delayMs);
+    } else {
+      become(State.LENT);
+    }
+  }
+
+  void setAside(long delayMs) {
+    become(State.ASIDE);
+    timer = site.env().clock().after(Math.max(0, delayMs), this::find);
+  }
+
+  /** Leaves the present state, and notes the time that it took. */
+  void become(State next) {
+    long tookMs = site.nowMs() - sinceMs;
+    switch (state) {
+      case READY -> waits.setCoreMs(waits.getCoreMs() + tookMs);
+      case FETCHING -> waits.setDataMs(waits.getDataMs() + tookMs);
+      case LENT, READING, ASIDE -> waits.setRecoveryMs(waits.getRecoveryMs() + tookMs);
+      case NOWHERE, RUNNING -> {}
+    }
+    state = next;
+    sinceMs += tookMs;
+    placement.shelf.remove(this);
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+    if (turn != null && next != State.FETCHING && next != State.RUNNING) {
+      site.services().scheduler().cancel(turn);
+      turn = null;
+    }
+    placement.setRunning(this, next == State.RUNNING);
+  }
+
+  /** What it has waited for so far, once. */
+  Progress.Waits.Builder takeWaits() {
+    Progress.Waits.Builder taken = waits.clone();
+    waits.clear();
+    return taken;
+  }
+
+  @Override
+  public void fetching() {
+    become(State.FETCHING);
+  }
+
+  @Override
+  public void fetched(Payloads.Fetched fetched) {
+    node.root().add(Progress.newBuilder().setBytesMoved(fetched.bytes()), site.nowMs());
+    if (!fetched.missing().isEmpty()) {
+      placement.recovery.lacks(this, fetched.missing());
+    }
+  }
+
+  @Override
+  public StepOrder start() {
+    become(State.RUNNING);
+    StepOrder.Builder order = StepOrder.newBuilder().setTask(node.task());
+    return (cut == null ? order.setEager(placement.wantsTasks(node)) : order.setCut(cut)).build();
+  }
+
+  @Override
+  public void done(StepReport report) {
+    become(State.NOWHERE);
+    placement.stepped(this, report);
+  }
+}

@@ -1,0 +1,303 @@
+package quarry.core.placement;
+
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import quarry.core.facts.Certified;
+import quarry.core.facts.Evidence;
+import quarry.core.facts.Facts;
+import quarry.core.facts.Own;
+import quarry.core.graph.Node;
+import quarry.core.graph.Root;
+import quarry.core.graph.TaskGraph;
+import quarry.core.homes.Deposits;
+import quarry.core.identity.PeerId;
+import quarry.core.kernel.Timings;
+import quarry.core.loans.Deadline;
+import quarry.wire.Fact;
+import quarry.wire.LoanMessage;
+import quarry.wire.Progress;
+import quarry.wire.StepReport;
+import quarry.wire.Vertex;
+
+/** Gives each node of one job that needs a result a place, and keeps watch over it. */
+public final class Placement implements TaskGraph.Placer {
+  /** Work may rest on a hint for this many times as long as the hint took to come. */
+  private static final int ON_HINT_FACTOR = 4;
+
+  final Site site;
+  final TaskGraph graph;
+  final Shelf shelf;
+  final Recovery recovery;
+  private final BiConsumer<Node, LoanMessage.GiveBack.Builder> giveUp;
+  private final Map<Node, Place> places = new LinkedHashMap<>();
+  private final Set<Place> running = new LinkedHashSet<>();
+  private long serial;
+
+  /** {@code giveUp} hears of a root that this machine cannot finish. */
+  public Placement(
+      Site site, TaskGraph graph, BiConsumer<Node, LoanMessage.GiveBack.Builder> giveUp) {
+    this.site = site;
+    this.graph = graph;
+    this.giveUp = giveUp;
+    shelf = new Shelf(site.account(), graph.search());
+    recovery = new Recovery(this);
+  }
+
+  public Offering offering() {
+    return shelf;
+  }
+
+  @Override
+  public void place(Node node) {
+    open(node).find();
+  }
+
+  /** Places a task that others have had. */
+  public void resume(Node node, List<LoanMessage.Ticket> earlier, long ageMs) {
+    open(node).become(Place.State.READING);
+    recovery.read(node, earlier, ageMs);
+  }
+
+  /** Takes over other holders of a task that has a place here already. */
+  public void merge(Node node, List<LoanMessage.Ticket> earlier, long ageMs) {
+    if (!site.services().readings().extend(node.id(), site.store(), earlier)) {
+      recovery.read(node, earlier, ageMs);
+    }
+  }
+
+  @Override
+  public void review(Node node) {
+    Place place = places.get(node);
+    if (place == null) {
+      return;
+    } else if (place.state == Place.State.READY) {
+      place.makeReady();
+    } else if (place.state == Place.State.LENT && place.loans.isEmpty()) {
+      if (node.isWanted()) {
+        graph.redo(node);
+      }
+    } else if (!place.loans.isEmpty() && !place.loans.isParked()) {
+      place.loans.lending().press();
+    }
+  }
+
+  @Override
+  public void wanted(Node node) {
+    Place place = places.get(node);
+    if (place != null && place.state != Place.State.READY) {
+      if (node.outcome() != null) {
+        place.loans.lending().restart();
+      }
+      review(node);
+    }
+  }
+
+  @Override
+  public void withdraw(Node node, boolean handedOn) {
+    Place place = places.remove(node);
+    if (place == null) {
+      return;
+    }
+    if (place.turn != null && node.isDropped()) {
+      long micros = 1000 * place.turn.ranMs(site.nowMs());
+      node.root()
+          .add(
+              Progress.newBuilder().setCpuMicros(micros).setCancelledCpuMicros(micros),
+              site.nowMs());
+    }
+    place.become(Place.State.NOWHERE);
+    place.loans.close(handedOn);
+    recovery.forget(place);
+  }
+
+  @Override
+  public void certified(Node node, Certified outcome) {
+    if (node.isStored()) {
+      new Deposits(site.env(), site.services().standing().members(), site.job(), node.id())
+          .end(outcome);
+    }
+  }
+
+  @Override
+  public void overturned(PeerId hinter) {
+    site.env().monitor().count("work_outcomes_revised", 1);
+    site.suspects().add(hinter, false);
+  }
+
+  /** Checkers could not repeat what was found here, so the node is done again. */
+  public void unproven(Node node) {
+    graph.retract(node);
+    open(node).troubled("checkers could not repeat its result");
+  }
+
+  /** Does again whatever under the root rests on the word of proven liars alone. */
+  public void doubt(Root root) {
+    recovery.doubt(root);
+  }
+
+  /** Whether the job has anything to run here. */
+  public boolean isBusy() {
+    return !running.isEmpty() || site.account().hasOwnTurns();
+  }
+
+  /** Whether cores are idle, here or at peers that are waiting for a task from here. */
+  public boolean isHungry() {
+    return demand() > shelf.ready();
+  }
+
+  public boolean isRunning(Node node) {
+    Place place = places.get(node);
+    return place != null && place.state == Place.State.RUNNING;
+  }
+
+  /** Whether it has yet to get a core, and nothing is known here that another peer would lack. */
+  public boolean isUnstarted(Node node) {
+    Place place = places.get(node);
+    return place != null && place.state == Place.State.READY && place.cut == null;
+  }
+
+  public boolean isReading(Node node) {
+    Place place = places.get(node);
+    return place != null && place.state == Place.State.READING;
+  }
+
+  /** Takes back a task that is overdue and that no thief has come for. This peer has a core. */
+  public void takeBackOverdue() {
+    Place place = shelf.firstOverdue();
+    if (place != null && place.state == Place.State.LENT) {
+      site.env().monitor().count("loans_taken_back", 1);
+      place.staysHere = true;
+      place.loans.lending().takeBack();
+    }
+  }
+
+  /** Pauses the steps under a root that nobody waits for, or lets them go on. */
+  public void setPaused(Root root, boolean paused) {
+    for (Place place : running) {
+      if (place.node.root() == root) {
+        site.services().scheduler().setResting(Objects.requireNonNull(place.turn), paused);
+      }
+    }
+  }
+
+  /** Ends an event, before cores are filled. */
+  public void settle() {
+    recovery.settle();
+    if (graph.search().isExhaustive()) {
+      shelf.speculative().forEach(place -> graph.promote(place.node));
+    }
+  }
+
+  /** Cuts the running steps short if their tasks would be taken. */
+  public void feed() {
+    if (!running.isEmpty() && isHungry()) {
+      running.forEach(place -> Objects.requireNonNull(place.turn).hurry());
+    }
+  }
+
+  public void tick() {
+    boolean newSuspects = site.suspects().tick();
+    long nowMs = site.nowMs();
+    for (Place place : List.copyOf(places.values())) {
+      Node node = place.node;
+      if (place.state == Place.State.RUNNING
+          && place.loans.isEmpty()
+          && place.isMovableOnceRunning()) {
+        // This machine may be slow or hung, and an idle core costs nothing.
+        boolean late = nowMs - place.sinceMs > Deadline.ofStep(site.times().longestMs());
+        place.loans.due(late ? Deadline.Due.AN_IDLE_CORE : Deadline.Due.NOTHING);
+      } else if (newSuspects
+          && node.evidence() instanceof Evidence.Hinted(Fact _, PeerId hinter)
+          && hinter != null
+          && site.suspects().doubts(hinter)) {
+        graph.want(node);
+      }
+    }
+  }
+
+  /** Limits how far a false hint can lead the tasks under a root before anyone checks it. */
+  public void reviewHints(List<Node> nodes) {
+    for (Node node : nodes) {
+      Node parent = node.parent();
+      if (parent != null
+          && node.kind() == Vertex.Kind.THEN
+          && !node.isWanted()
+          && node.outcome() == null
+          && site.nowMs() - node.bornMs()
+              > Timings.ON_HINT_MS + ON_HINT_FACTOR * (node.bornMs() - parent.bornMs())) {
+        graph.wantInputs(node);
+      }
+    }
+  }
+
+  @Nullable Place placeOf(Node node) {
+    return places.get(node);
+  }
+
+  /** Whether a step that starts now should be cut as soon as that frees a task. */
+  boolean wantsTasks(Node node) {
+    boolean isYoung = site.nowMs() - node.root().sinceMs() < Timings.YOUNG_MS;
+    return demand() + (isYoung ? 1 : 0) > shelf.ready();
+  }
+
+  void setRunning(Place place, boolean now) {
+    if (now) {
+      running.add(place);
+    } else {
+      running.remove(place);
+    }
+  }
+
+  void giveUp(Node root, LoanMessage.GiveBack.Builder back) {
+    giveUp.accept(root, back);
+  }
+
+  void stepped(Place place, StepReport report) {
+    Node node = place.node;
+    if (!report.hasOutcome() && !report.hasGraph()) {
+      place.troubled(report.getTrouble());
+      return;
+    }
+    long micros = report.getCpuMicros();
+    site.account().attained(site.account().attainedMicros() + micros);
+    site.times().ran(node, micros);
+    site.env().monitor().count("work_cpu_micros", micros);
+    graph.spent(
+        node,
+        Progress.newBuilder()
+            .setTasksDone(report.getTasks())
+            .setCpuMicros(micros)
+            .setLongestStepMicros(micros)
+            .setSpanMicros(report.getSpanMicros())
+            .setWorkDone(report.getWorkDone())
+            .setWaits(place.takeWaits()));
+    Own own = Own.ofStep(site.job(), node.id(), node.task(), report);
+    site.store().markFound(Facts.payloads(own.fact()));
+    if (report.hasOutcome()
+        && !node.isWanted()
+        && !own.isVouched()
+        && site.services().scrutiny().auditsHint(micros)) {
+      graph.want(node);
+    }
+    graph.accept(node, own);
+    Node begun = report.hasBegun() ? node.child(report.getBegun()) : null;
+    Place next = begun == null ? null : places.get(begun);
+    if (next != null && next.turn != null) {
+      site.services().scheduler().carryOn(next.turn);
+    }
+  }
+
+  private int demand() {
+    return site.services().scheduler().idleSlots() + site.services().thievesWaiting().getAsInt();
+  }
+
+  private Place open(Node node) {
+    return places.computeIfAbsent(node, _ -> new Place(this, node, serial++));
+  }
+}

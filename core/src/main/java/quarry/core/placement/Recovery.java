@@ -1,0 +1,235 @@
+package quarry.core.placement;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quarry.core.facts.Certified;
+import quarry.core.facts.Evidence;
+import quarry.core.facts.FactStore;
+import quarry.core.facts.Facts;
+import quarry.core.facts.Own;
+import quarry.core.graph.Node;
+import quarry.core.graph.Root;
+import quarry.core.homes.Reading;
+import quarry.core.identity.PeerId;
+import quarry.core.kernel.Timings;
+import quarry.core.loans.Loan;
+import quarry.wire.Ledger;
+import quarry.wire.LoanMessage;
+import quarry.wire.Payload;
+import quarry.wire.Progress;
+import quarry.wire.Vertex;
+
+/** Takes tasks up again: those of a holder that is gone, and those whose results are no good. */
+final class Recovery {
+  /** Past these, lost tasks are lent on unread, or many ledgers would pile up on one peer. */
+  private static final int MAX_READINGS = 2;
+
+  private static final int MAX_READY = 64;
+
+  private final Placement placement;
+  private final Site site;
+  private final Set<Place> unread = new LinkedHashSet<>();
+  private final Map<Place, Long> lostMicros = new HashMap<>();
+  private int readings;
+
+  Recovery(Placement placement) {
+    this.placement = placement;
+    site = placement.site;
+  }
+
+  /** Whoever has the task next reads its homes first. If the holder is there, it hands over. */
+  void lost(Place place, Loan loan) {
+    place.unread = List.of(loan.asTicket());
+    place.loans.lending().setHasHistory(true);
+    lostMicros.put(place, loan.progress().getCpuMicros());
+    place
+        .node
+        .root()
+        .add(Progress.newBuilder().setRecoveries(loan.isConfirmed() ? 1 : 0), site.nowMs());
+  }
+
+  void readSoon(Place place) {
+    unread.add(place);
+  }
+
+  void forget(Place place) {
+    unread.remove(place);
+    lostMicros.remove(place);
+  }
+
+  /** Reads the homes of lost tasks, as far as there is room for what they hold. */
+  void settle() {
+    while (!unread.isEmpty()
+        && readings < MAX_READINGS
+        && placement.shelf.ready() - unread.size() < MAX_READY) {
+      Place place = unread.iterator().next();
+      unread.remove(place);
+      if (place.state == Place.State.READY && !place.unread.isEmpty()) {
+        List<LoanMessage.Ticket> lost = place.unread;
+        place.unread = List.of();
+        place.become(Place.State.READING);
+        read(place.node, lost, site.nowMs() - place.loans.lending().sinceMs());
+      }
+    }
+  }
+
+  /** Learns what others know of the node, and takes over from those who hold it. */
+  void read(Node node, List<LoanMessage.Ticket> earlier, long ageMs) {
+    Place place = placement.placeOf(node);
+    boolean isAwaited = place != null && place.state == Place.State.READING;
+    readings++;
+    node.setStored();
+    long startMs = site.nowMs();
+    Reading.Listener listener =
+        new Reading.Listener() {
+          @Override
+          public void over(@Nullable Ledger last, List<PeerId> silentHolders) {
+            readings--;
+            if (isAwaited && place != null && place.state == Place.State.READING) {
+              resume(place, last, silentHolders);
+            } else {
+              heardLate(true);
+            }
+          }
+
+          @Override
+          public void heardLate(boolean fromHolder) {
+            if (!node.isDropped()) {
+              node.subtree(each -> each.outcome() == null)
+                  .forEach(each -> applyLate(each, startMs));
+            }
+          }
+        };
+    Site.Services services = site.services();
+    services
+        .readings()
+        .start(
+            new Reading(
+                site.env(),
+                services.payloads(),
+                site.job(),
+                node.id(),
+                ageMs,
+                site.store(),
+                listener),
+            earlier);
+  }
+
+  /** Does again whatever rests on the word of proven liars alone. */
+  void doubt(Root root) {
+    redo(root, node -> factsOf(node).anyMatch(fact -> !site.store().isUsable(fact)));
+  }
+
+  /** Nobody serves these payloads, so whatever made them runs again, here or further up. */
+  void lacks(Place place, List<Payload> missing) {
+    Root root = place.node.root();
+    site.env().monitor().event("work_payloads_lost", "task " + place.node.id());
+    place.staysHere = false;
+    if (!Collections.disjoint(root.node().task().getPayloadsList(), missing)
+        && root.node().parent() == null) {
+      place.become(Place.State.NOWHERE);
+      placement.giveUp(root.node(), LoanMessage.GiveBack.newBuilder().setLacksPayloads(true));
+      return;
+    }
+    site.store().markLost(missing);
+    place.retries.note("its data is at no peer that answers, and is being made again");
+    place.setAside(Timings.PAYLOAD_RETRY_MS);
+    redo(
+        root,
+        node -> {
+          Evidence.Sound sound = node.sound();
+          List<Payload> named =
+              node.outcome() != null && !node.isOpen()
+                  ? node.outcome().getPayloadsList()
+                  : sound == null ? List.of() : Facts.payloads(sound.fact());
+          // A task that was given them only passes them on.
+          return !Collections.disjoint(named, missing)
+              && Collections.disjoint(node.task().getPayloadsList(), missing);
+        });
+  }
+
+  private void resume(Place place, @Nullable Ledger last, List<PeerId> silentHolders) {
+    Node node = place.node;
+    if (node.id().equals(site.job().rootId())) {
+      // An honest holder answers even if it will not hand over.
+      silentHolders.forEach(holder -> site.suspects().add(holder, false));
+    }
+    Long wastedMicros = lostMicros.remove(place);
+    if (last != null) {
+      placement.graph.spent(node, last.getFinished());
+    } else if (wastedMicros != null) {
+      node.root().add(Progress.newBuilder().setReworkCpuMicros(wastedMicros), site.nowMs());
+    }
+    place.find();
+  }
+
+  private void applyLate(Node node, long readingStartMs) {
+    FactStore.Known known =
+        node.isDropped() || node.kind() == Vertex.Kind.CHECK ? null : site.store().peek(node.id());
+    Place place = placement.placeOf(node);
+    if (known == null || (place != null && place.state == Place.State.READING)) {
+      return;
+    }
+    // An orphan that is heard of late has still had the task for longer than anyone since.
+    boolean leftToOrphan =
+        !node.isRoot()
+            && node.bornMs() >= readingStartMs
+            && node.outcome() == null
+            && known.holders().stream()
+                .anyMatch(it -> !site.services().standing().isGone(site.job(), it.peer()))
+            && (place == null || place.loans.all().stream().noneMatch(Loan::isAdopted));
+    if (leftToOrphan || (place != null && place.state == Place.State.READY)) {
+      if (place != null) {
+        place.loans.close(false);
+      }
+      placement.graph.redo(node);
+      return;
+    }
+    known = Objects.requireNonNull(site.store().take(node.id()));
+    Certified fact = known.fact();
+    if (fact != null
+        && (known.hasOutcome() || (place != null && place.state == Place.State.RUNNING))) {
+      placement.graph.accept(node, fact);
+    } else if (place != null && place.state == Place.State.LENT) {
+      place.loans.adopt(known.holders());
+    }
+  }
+
+  private void redo(Root root, Predicate<Node> isVoid) {
+    for (Node node : root.node().subtree(isVoid.negate())) {
+      if (!node.isDropped() && isVoid.test(node)) {
+        site.env().monitor().count("work_discredited", 1);
+        node.subtree(_ -> true).forEach(this::salvage);
+        Place place = placement.placeOf(node);
+        if (place != null) {
+          place.loans.close(false);
+        }
+        placement.graph.redo(node);
+      }
+    }
+  }
+
+  /** Keeps what is still good of a node that is about to go. */
+  private void salvage(Node node) {
+    factsOf(node).forEach(fact -> site.store().add(fact, 0));
+    if (node.sound() instanceof Own own) {
+      own.cuts().forEach((id, cut) -> site.store().addCut(id.a(), cut, 0));
+    }
+  }
+
+  private static Stream<Certified> factsOf(Node node) {
+    return switch (node.sound()) {
+      case Certified fact -> Stream.of(fact);
+      case Own own -> own.facts().stream();
+      case null -> Stream.of();
+    };
+  }
+}

@@ -1,0 +1,108 @@
+package quarry.core.placement;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import quarry.core.graph.Node;
+import quarry.core.graph.Root;
+import quarry.core.graph.Tally;
+import quarry.core.kernel.Timings;
+import quarry.core.loans.Loan;
+import quarry.model.Hash;
+import quarry.wire.Payload;
+import quarry.wire.Progress;
+import quarry.wire.Task;
+
+/** Adds up the progress under a root: its own figures, and the latest from each of its holders. */
+public final class Reports {
+  private static final int MAX_PARTS = 6;
+
+  private Reports() {}
+
+  public static Progress.Builder of(Placement placement, Root root) {
+    long nowMs = placement.site.nowMs();
+    Progress.Builder sum = root.finished().setMsSinceProgress(nowMs - root.progressedMs());
+    List<Map.Entry<Node, Loan>> loans = new ArrayList<>();
+    for (Node node : root.nodes()) {
+      Place place = node.root() == root ? placement.placeOf(node) : null;
+      if (place == null) {
+        sum.setWaiting(sum.getWaiting() + (node.outcome() == null ? 1 : 0));
+        continue;
+      } else if (place.state == Place.State.LENT && !place.loans.isEmpty()) {
+        loans.add(Map.entry(node, place.loans.all().getLast()));
+      }
+      sum.setRunning(sum.getRunning() + (place.state == Place.State.RUNNING ? 1 : 0));
+      sum.setReady(sum.getReady() + (place.state == Place.State.READY ? 1 : 0));
+      if (sum.getWaitReason().isEmpty()) {
+        sum.setWaitReason(waitReason(place, nowMs));
+      }
+    }
+    // Between two steps, or while it is being checked, a peer is still at work.
+    sum.setPeersAtWork(
+        sum.getRunning() > 0 || nowMs - root.progressedMs() < Timings.TICK_MS ? 1 : 0);
+    loans.sort(Comparator.comparingLong(loan -> -loan.getValue().progress().getCpuMicros()));
+    for (Map.Entry<Node, Loan> loan : loans) {
+      Node node = loan.getKey();
+      Progress below = loan.getValue().progress();
+      if (node.outcome() == null) {
+        sum.setSpanMicros(
+            Math.max(sum.getSpanMicros(), node.path().spanMicros() + below.getSpanMicros()));
+        add(sum, node.id(), node.task(), loan.getValue(), 1);
+      } else {
+        Tally.add(sum, below);
+        sum.setWaitReason(
+            sum.getWaitReason().isEmpty() && node.isWanted()
+                ? below.getWaitReason()
+                : sum.getWaitReason());
+      }
+    }
+    return sum;
+  }
+
+  /** Adds what a holder has reported, and names it as a part with so many levels of its own. */
+  public static void add(Progress.Builder sum, Hash taskId, Task task, Loan loan, int levels) {
+    Progress below = loan.progress();
+    Tally.add(sum, below);
+    sum.setRunning(sum.getRunning() + below.getRunning())
+        .setReady(sum.getReady() + below.getReady())
+        .setWaiting(sum.getWaiting() + below.getWaiting())
+        .setPeersAtWork(sum.getPeersAtWork() + below.getPeersAtWork());
+    if (below.getTasksDone() > 0) {
+      sum.setMsSinceProgress(Math.min(sum.getMsSinceProgress(), below.getMsSinceProgress()));
+    }
+    if (sum.getWaitReason().isEmpty()) {
+      sum.setWaitReason(below.getWaitReason());
+    }
+    if (sum.getPartsCount() < MAX_PARTS) {
+      sum.addPartsBuilder()
+          .setTaskId(taskId.bytes())
+          .setHolder(loan.holder().bytes())
+          .setDepth(task.getDepth())
+          .setProgress(trimmed(below, levels));
+    }
+  }
+
+  private static String waitReason(Place place, long nowMs) {
+    Node node = place.node;
+    if (!place.retries.reason().isEmpty()
+        && place.state != Place.State.RUNNING
+        && place.state != Place.State.LENT) {
+      return place.retries.describe(node.id(), node.task());
+    } else if (place.state != Place.State.FETCHING || nowMs - place.sinceMs < Timings.EXPLAIN_MS) {
+      return "";
+    }
+    long bytes = node.task().getPayloadsList().stream().mapToLong(Payload::getSize).sum();
+    return "task %s has waited %d s for %d MB of data"
+        .formatted(node.id(), (nowMs - place.sinceMs) / 1000, Math.ceilDiv(bytes, 1_000_000));
+  }
+
+  private static Progress trimmed(Progress progress, int levels) {
+    Progress.Builder trimmed = progress.toBuilder().clearParts().clearWaits();
+    for (int i = 0; levels > 0 && i < Math.min(MAX_PARTS, progress.getPartsCount()); i++) {
+      Progress.Part part = progress.getParts(i);
+      trimmed.addParts(part.toBuilder().setProgress(trimmed(part.getProgress(), levels - 1)));
+    }
+    return trimmed.build();
+  }
+}

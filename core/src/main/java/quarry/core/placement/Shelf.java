@@ -1,0 +1,113 @@
+package quarry.core.placement;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import quarry.core.cores.Account;
+import quarry.core.graph.Search;
+import quarry.core.identity.Identity;
+import quarry.core.loans.Deadline;
+
+/** The places whose tasks are on offer, in the order in which thieves get them. */
+final class Shelf implements Offering {
+  /** The shallowest task is most likely the largest, and the rightmost is wanted here last. */
+  private static final Comparator<Place> SHALLOW_FIRST =
+      Comparator.<Place>comparingInt(place -> place.node.task().getDepth())
+          .thenComparingLong(place -> -place.serial);
+
+  /** A task far to the right of a leftmost answer is seldom needed, and may run for minutes. */
+  private static final int MAX_LENT_AHEAD = 8;
+
+  private final Account account;
+  private final Search search;
+  private final TreeSet<Place> ready = new TreeSet<>(SHALLOW_FIRST);
+  private final TreeSet<Place> speculative = new TreeSet<>(SHALLOW_FIRST);
+  private final Set<Place> late = new LinkedHashSet<>();
+  private final Set<Place> overdue = new LinkedHashSet<>();
+  private final List<Place> lentAhead = new ArrayList<>(0);
+
+  Shelf(Account account, Search search) {
+    this.account = account;
+    this.search = search;
+  }
+
+  void addReady(Place place, boolean isSpeculative) {
+    (isSpeculative ? speculative : ready).add(place);
+  }
+
+  void setDue(Place place, Deadline.Due due) {
+    late.remove(place);
+    overdue.remove(place);
+    switch (due) {
+      case AN_IDLE_CORE -> late.add(place);
+      case ANY_CORE -> overdue.add(place);
+      case NOTHING -> {}
+    }
+  }
+
+  void remove(Place place) {
+    ready.remove(place);
+    speculative.remove(place);
+    setDue(place, Deadline.Due.NOTHING);
+  }
+
+  int ready() {
+    return ready.size();
+  }
+
+  List<Place> speculative() {
+    return List.copyOf(speculative);
+  }
+
+  @Nullable Place firstOverdue() {
+    return overdue.isEmpty() ? null : overdue.iterator().next();
+  }
+
+  @Override
+  public Account account() {
+    return account;
+  }
+
+  @Override
+  public int tasks() {
+    return ready.size() + overdue.size();
+  }
+
+  @Override
+  public int backups() {
+    return late.size() + speculativeOnOffer().size();
+  }
+
+  /** While the job has ready tasks here, it is not yet waiting for a late one. */
+  @Override
+  public boolean lend(Identity thief, boolean orBackup) {
+    return lendFrom(ready, thief)
+        || lendFrom(overdue, thief)
+        || (orBackup && (lendFrom(late, thief) || lendFrom(speculativeOnOffer(), thief)));
+  }
+
+  private Set<Place> speculativeOnOffer() {
+    if (!search.isLeftToRight()) {
+      return speculative;
+    }
+    lentAhead.removeIf(place -> !place.isLentAhead());
+    return lentAhead.size() < MAX_LENT_AHEAD ? speculative.descendingSet() : Set.of();
+  }
+
+  private boolean lendFrom(Set<Place> places, Identity thief) {
+    for (Place place : places) {
+      if (place.mayLend(thief.peer())) {
+        place.lend(thief.peer());
+        if (search.isLeftToRight() && place.isLentAhead()) {
+          lentAhead.add(place);
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,246 @@
+package quarry.core.work;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import quarry.core.cores.Library;
+import quarry.core.identity.Identity;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.Timings;
+import quarry.core.kernel.WorkMessages;
+import quarry.core.placement.Site;
+import quarry.core.stealing.Demand;
+import quarry.core.stealing.Finder;
+import quarry.model.Hash;
+import quarry.model.Malformed;
+import quarry.wire.LoanMessage;
+import quarry.wire.Task;
+
+/** This peer as a holder: it takes loans, and passes their lenders' messages on. */
+final class Holdings {
+  private static final int MAX_HOLDINGS = 20_000;
+  private static final int MAX_EARLIER = 16;
+  private static final int MAX_UNSTARTED_PER_SLOT = 4;
+
+  private final Site.Services services;
+  private final Env env;
+  private final Library library;
+  private final Function<Job, Share> newShare;
+
+  /** By the first eight bytes of the job's ID. */
+  private final Map<Long, Share> shares = new LinkedHashMap<>();
+
+  private final Map<Long, Holding> byTicket = new HashMap<>();
+
+  /** Loans whose code is on its way. */
+  private final Set<Holding> loading = new HashSet<>();
+
+  /** Loans that have not had their first step started. */
+  private final Set<Holding> arriving = new LinkedHashSet<>();
+
+  private int count;
+
+  Holdings(Site.Services services, Library library, Function<Job, Share> newShare) {
+    this.services = services;
+    this.library = library;
+    this.newShare = newShare;
+    env = services.env();
+  }
+
+  Collection<Share> shares() {
+    return shares.values();
+  }
+
+  @Nullable Share shareOf(Job job) {
+    Share share = shares.get(job.id().a());
+    return share != null && share.job.id().equals(job.id()) ? share : null;
+  }
+
+  List<Holding> all() {
+    return shares.values().stream().flatMap(share -> share.holdings.values().stream()).toList();
+  }
+
+  @Nullable Holding byTicket(long ticket) {
+    return byTicket.get(ticket);
+  }
+
+  int unstarted() {
+    arriving.removeIf(it ->
+        !(loading.contains(it)
+            || it.share.placement.isReading(it.node())
+            || it.share.placement.isUnstarted(it.node())));
+    return arriving.size();
+  }
+
+  boolean isAccepting() {
+    return unstarted() < MAX_UNSTARTED_PER_SLOT * services.scheduler().slots().count()
+        && count < MAX_HOLDINGS;
+  }
+
+  void borrow(Identity lender, LoanMessage.Lend lend, Finder finder) {
+    Job job = library.admit(lend.getSubmission());
+    Malformed.unless(lend.getEarlierCount() <= MAX_EARLIER, "a loan backs up too many others");
+    lend.getEarlierList().forEach(ticket -> PeerId.from(ticket.getHolder()));
+    checkTerms(lend.getTerms());
+    Share share = job == null ? null : shares.get(job.id().a());
+    Holding held =
+        job == null || share == null ? null : share.holdings.get(job.taskId(lend.getTask()));
+    if (held != null) {
+      if (claim(held, lender, lend.getTicket(), lend.getTerms())
+          && lend.getEarlierCount() > 0
+          && !loading.contains(held)) {
+        held.share.placement.merge(held.node(), lend.getEarlierList(), held.ageMs());
+      }
+      return;
+    }
+    // Without its member list a newcomer finds neither homes nor holders, and would start afresh.
+    boolean blind = lend.getAgeMs() != 0 && !services.standing().members().settled();
+    // Nothing shows that a job needs a task, so a lender could otherwise keep every peer from it.
+    boolean welcome = lender.peer().equals(env.self().peer()) || finder.claimAsked(lender.peer());
+    if (job == null
+        || !welcome
+        || blind
+        || !isAccepting()
+        || !env.trust().reliesOn(lender)
+        || byTicket.containsKey(lend.getTicket())
+        || (share != null && !share.job.id().equals(job.id()))) {
+      var back = LoanMessage.GiveBack.newBuilder().setTicket(lend.getTicket());
+      WorkMessages.send(env, lender.peer(), LoanMessage.newBuilder().setGiveBack(back));
+    } else {
+      take(lender, shares.computeIfAbsent(job.id().a(), _ -> newShare.apply(job)), lend, finder);
+    }
+  }
+
+  void renew(Identity lender, LoanMessage.Renew renew) {
+    var report = LoanMessage.Report.newBuilder();
+    for (LoanMessage.Renew.Entry entry : renew.getEntriesList()) {
+      checkTerms(entry.getTerms());
+      Share share = shares.get(entry.getJob());
+      Holding holding = share == null ? null : share.holdings.get(Hash.from(entry.getTaskId()));
+      if (holding != null && claim(holding, lender, entry.getTicket(), entry.getTerms())) {
+        report.addEntries(holding.report(entry.getTicket()));
+      } else {
+        report.addEntriesBuilder().setTicket(entry.getTicket());
+      }
+    }
+    WorkMessages.send(env, lender.peer(), LoanMessage.newBuilder().setReport(report));
+  }
+
+  void release(LoanMessage.Release release) {
+    for (long ticket : release.getTicketsList()) {
+      Holding holding = byTicket.get(ticket);
+      if (holding != null) {
+        holding.release(ticket, release.getHandedOn());
+      }
+    }
+  }
+
+  Holding open(Share share, Task task, boolean oneStep, long inheritedMs) {
+    Holding holding = new Holding(this, share, task, oneStep, inheritedMs);
+    share.holdings.put(holding.node().id(), holding);
+    count++;
+    return holding;
+  }
+
+  void forget(long ticket) {
+    byTicket.remove(ticket);
+  }
+
+  void ended(Holding holding) {
+    Share share = holding.share;
+    share.holdings.remove(holding.node().id());
+    loading.remove(holding);
+    arriving.remove(holding);
+    count--;
+    if (share.holdings.isEmpty()) {
+      shares.remove(share.job.id().a());
+      services.scheduler().close(share.site.account());
+      for (; share.libraryUses > 0; share.libraryUses--) {
+        library.close(share.job);
+      }
+    }
+  }
+
+  private boolean claim(Holding holding, Identity lender, long ticket, LoanMessage.Terms terms) {
+    boolean claimed =
+        byTicket.getOrDefault(ticket, holding) == holding && holding.renew(lender, ticket, terms);
+    if (claimed) {
+      byTicket.put(ticket, holding);
+    }
+    return claimed;
+  }
+
+  private void take(Identity lender, Share share, LoanMessage.Lend lend, Finder finder) {
+    Site site = share.site;
+    site.times().heard(Integer.toUnsignedLong(lend.getLongestStepMs()));
+    site.suspects().hear(lend.getSuspectsList());
+    if (lend.getExhaustive()) {
+      share.graph.search().assumeExhaustive();
+    }
+    services
+        .payloads()
+        .heard(share.job, lend.getTask().getPayloadsList(), lender.peer(), lend.getStockList());
+    boolean isNew = share.graph.find(share.job.taskId(lend.getTask())) == null;
+    Holding holding =
+        open(share, lend.getTask(), false, Math.clamp(lend.getAgeMs(), 0, Integer.MAX_VALUE));
+    holding.root.setDecisive(lend.getDecisive());
+    claim(holding, lender, lend.getTicket(), lend.getTerms());
+    holding.setOrigin(lend.getTerms().getLenderTaskId(), lend.getTrailList());
+    finder.borrowed(lender, share.job);
+    if (isNew) {
+      loading.add(holding);
+      arriving.add(holding);
+      if (share.hasCode) {
+        start(holding, lend, finder, true);
+      } else {
+        share.libraryUses++;
+        library.open(share.job, lender.peer(), hasCode -> start(holding, lend, finder, hasCode));
+      }
+    }
+  }
+
+  private void start(Holding holding, LoanMessage.Lend lend, Finder finder, boolean hasCode) {
+    Share share = holding.share;
+    share.hasCode |= hasCode;
+    if (!loading.remove(holding)) {
+      return;
+    } else if (!hasCode) {
+      holding.fail(
+          LoanMessage.GiveBack.newBuilder()
+              .setTrouble("its code or inputs could not be fetched or stored"));
+      return;
+    } else if (lend.getAgeMs() != 0 || lend.getEarlierCount() > 0) {
+      share.placement.resume(holding.node(), lend.getEarlierList(), holding.ageMs());
+    } else {
+      share.placement.place(holding.node());
+    }
+    if (holding.node().id().equals(share.job.rootId()) && lend.getEarlierCount() == 0) {
+      finder.gather(new Demand(share.job, share.site.account().attainedMicros()));
+    }
+    if (services.scheduler().slots().free() < unstarted()) {
+      env.clock().after(Timings.UNSTARTED_MS, () -> returnIfUnstarted(holding));
+    }
+  }
+
+  /** A loan that waits behind a long step is better off on another core. */
+  private static void returnIfUnstarted(Holding holding) {
+    if (!holding.isEnded() && holding.share.placement.isUnstarted(holding.node())) {
+      holding.giveBack(LoanMessage.GiveBack.newBuilder().setDeposited(holding.hasHistory()));
+      holding.end(true);
+    }
+  }
+
+  private static void checkTerms(LoanMessage.Terms terms) {
+    int size = terms.getLenderTaskId().size();
+    Malformed.unless(size == 0 || size == Hash.BYTES, "a lender's task is not named by its ID");
+  }
+}

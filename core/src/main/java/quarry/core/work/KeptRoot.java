@@ -1,0 +1,386 @@
+package quarry.core.work;
+
+import com.google.protobuf.ByteString;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.core.cores.Account;
+import quarry.core.cores.Slots;
+import quarry.core.facts.Certified;
+import quarry.core.facts.FactStore;
+import quarry.core.facts.Provenance;
+import quarry.core.graph.Tally;
+import quarry.core.identity.Identity;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.Timings;
+import quarry.core.kernel.WorkMessages;
+import quarry.core.loans.Deadline;
+import quarry.core.loans.Lending;
+import quarry.core.loans.Lent;
+import quarry.core.loans.Loan;
+import quarry.core.payloads.Payloads;
+import quarry.core.placement.Offering;
+import quarry.core.placement.Reports;
+import quarry.core.placement.Retries;
+import quarry.core.placement.Site;
+import quarry.model.Hash;
+import quarry.wire.Fact;
+import quarry.wire.LoanMessage;
+import quarry.wire.Payload;
+import quarry.wire.Progress;
+
+/**
+ * A keeper's side of one job's root. The first keeper that is there lends it, and the others adopt
+ * that loan. None is a coordinator: each lends the root itself if those before it do not.
+ */
+final class KeptRoot implements Lent, Offering {
+  private static final int MAX_FALSE_LEADS = 3;
+  private static final int PART_LEVELS = 2;
+
+  private final Site.Services services;
+  private final Env env;
+  private final Account account;
+  private final Provenance provenance;
+  private final BooleanSupplier isAccepting;
+  private final Lending lending;
+  private final Retries retries = new Retries();
+  private final Hash rootId;
+  private List<PeerId> committee = List.of();
+  private Consumer<Fact> certified = _ -> {};
+  private @Nullable Fact outcome;
+  private Payloads.@Nullable Hold payloads;
+  private List<LoanMessage.Ticket> lost = List.of();
+  private Progress last = Progress.getDefaultInstance();
+  private Deadline.Due due = Deadline.Due.NOTHING;
+  private boolean onOffer;
+  private boolean closed;
+  private long retryAtMs;
+  private long lostMs;
+  private int vacantTicks;
+  private int falseLeads;
+  private int ticks;
+
+  KeptRoot(Site.Services services, Provenance provenance, BooleanSupplier isAccepting, Job job) {
+    this.services = services;
+    this.provenance = provenance;
+    this.isAccepting = isAccepting;
+    env = services.env();
+    account = services.scheduler().open(job);
+    rootId = job.rootId();
+    lending = services.lender().lending(this);
+    retryAtMs = env.clock().nowMs();
+  }
+
+  void setKeepers(List<PeerId> committee, Consumer<Fact> certified) {
+    this.committee = committee;
+    this.certified = certified;
+    tellKeeper();
+  }
+
+  void start(boolean resumed) {
+    lending.setHasHistory(resumed || !job().body().getResumes().isEmpty());
+    if (!resumed && rank() == 0) {
+      putOnOffer();
+    } else {
+      tellOthers(ByteString.EMPTY);
+    }
+  }
+
+  void close() {
+    closed = true;
+    lending.close(false);
+    services.scheduler().close(account);
+    if (payloads != null) {
+      payloads.release();
+    }
+  }
+
+  Progress progress() {
+    Progress.Builder sum = Progress.newBuilder();
+    if (lending.loans().isEmpty()) {
+      // Between two holders, what the last one finished still stands.
+      Tally.add(sum, last);
+      sum.setWaitReason(outcome != null ? "" : waitReason());
+    } else {
+      Loan loan =
+          lending.loans().stream()
+              .max(Comparator.comparingLong(it -> it.progress().getCpuMicros()))
+              .orElseThrow();
+      last = loan.progress().getTasksDone() > 0 ? loan.progress() : last;
+      sum.setMsSinceProgress(loan.progress().getMsSinceProgress());
+      Reports.add(sum, rootId, job().body().getRoot(), loan, PART_LEVELS);
+      if (sum.getTasksDone() == 0) {
+        Tally.add(sum, last);
+      }
+    }
+    return sum.setSpanMicros(last.getSpanMicros())
+        .setWaits(last.getWaits())
+        .setElapsedMs(last.getElapsedMs())
+        .build();
+  }
+
+  void receive(Identity from, LoanMessage.Root message) {
+    if (!committee.contains(from.peer()) || payloads != null) {
+      return;
+    } else if (message.getHolder().isEmpty()) {
+      lending.loans().stream()
+          .findFirst()
+          .ifPresent(loan -> tell(from.peer(), loan.holder().bytes()));
+      return;
+    }
+    PeerId holder = PeerId.from(message.getHolder());
+    boolean isNew = !lending.hasTried(holder);
+    if (services.standing().isGone(job(), holder)) {
+      // Honest keepers name a dead holder for a while. That must not use up the false leads.
+      return;
+    } else if (lending.loans().isEmpty()) {
+      // In a full grid no thief may come, and status would stand still without one more lead.
+      if (falseLeads >= MAX_FALSE_LEADS && env.clock().nowMs() - lostMs < Timings.LASTING_MS) {
+        return;
+      }
+      adopt(holder);
+    } else if (!lending.isHeldBy(holder)) {
+      // A backup, or the other side of a split. A lying keeper gets one turn for each accomplice.
+      boolean isSenior = committee.indexOf(from.peer()) < committee.indexOf(env.self().peer());
+      if (!(isSenior && isNew) && !lending.isLate(pace(0))) {
+        return;
+      }
+      adopt(holder);
+      lending.merge();
+    }
+    if (isNew) {
+      lending.restartFor(holder);
+    }
+  }
+
+  void tick() {
+    account.attained(progress().getCpuMicros());
+    if (payloads != null || env.clock().nowMs() < retryAtMs) {
+      return;
+    } else if (!lending.loans().isEmpty()) {
+      if (++ticks % Timings.ANNOUNCE_TICKS == 0 && rank() == 0) {
+        lending.loans().stream()
+            .filter(Loan::isConfirmed)
+            .findFirst()
+            .ifPresent(it -> tellOthers(it.holder().bytes()));
+      }
+      if (due == Deadline.Due.ANY_CORE
+          && services.scheduler().slots().yieldsTo(account)
+          && wouldTake()) {
+        lend(env.self(), false);
+      }
+    } else if (onOffer || vacantTicks++ >= Timings.KEEPER_STAGGER_TICKS * rank()) {
+      lending.setHasHistory(true);
+      putOnOffer();
+    } else {
+      tellOthers(ByteString.EMPTY);
+    }
+  }
+
+  @Override
+  public Account account() {
+    return account;
+  }
+
+  @Override
+  public int tasks() {
+    return onOffer || due == Deadline.Due.ANY_CORE ? 1 : 0;
+  }
+
+  @Override
+  public int backups() {
+    return !onOffer && due == Deadline.Due.AN_IDLE_CORE ? 1 : 0;
+  }
+
+  @Override
+  public boolean lend(Identity thief, boolean orBackup) {
+    if (tasks() + (orBackup ? backups() : 0) == 0
+        || ((!onOffer || retries.any()) && lending.refuses(thief.peer()))) {
+      return false;
+    }
+    onOffer = false;
+    vacantTicks = 0;
+    lending.lend(thief.peer(), lost);
+    lost = List.of();
+    tellOthers(thief.peer().bytes());
+    return true;
+  }
+
+  @Override
+  public Job job() {
+    return account.job();
+  }
+
+  @Override
+  public Hash taskId() {
+    return rootId;
+  }
+
+  @Override
+  public LoanMessage.Terms terms() {
+    return LoanMessage.Terms.newBuilder()
+        .setCertify(true)
+        .setAttainedMicros(account.attainedMicros())
+        .build();
+  }
+
+  @Override
+  public LoanMessage.Lend.Builder offer() {
+    return LoanMessage.Lend.newBuilder().setTask(job().body().getRoot());
+  }
+
+  @Override
+  public boolean isParked() {
+    return false;
+  }
+
+  @Override
+  public Deadline.Pace pace() {
+    return pace(rank());
+  }
+
+  @Override
+  public void due(Deadline.Due now) {
+    due = now;
+  }
+
+  @Override
+  public void hinted(Loan loan, LoanMessage.Result result) {}
+
+  @Override
+  public boolean certified(Loan loan, Certified fact, LoanMessage.Result result) {
+    if (!fact.fact().hasOutcome() || provenance.isDiscredited(job(), fact.fact())) {
+      return false;
+    }
+    last = loan.progress();
+    due = Deadline.Due.NOTHING;
+    onOffer = false;
+    lending.close(false);
+    List<Payload> named = fact.fact().getOutcome().getPayloadsList();
+    services.payloads().heard(job(), named, loan.holder(), result.getStockList());
+    payloads = services.payloads().fetch(job(), named, fetched -> fetched(fact, fetched));
+    return true;
+  }
+
+  @Override
+  public void vacated(Loan loan, LoanMessage.@Nullable GiveBack back) {
+    long nowMs = env.clock().nowMs();
+    last = loan.progress().getTasksDone() > 0 ? loan.progress() : last;
+    due = Deadline.Due.NOTHING;
+    lending.setHasHistory(true);
+    lost = back == null || back.getDeposited() ? List.of(loan.asTicket()) : List.of();
+    if (back != null && !back.getTrouble().isEmpty()) {
+      retryAtMs = nowMs + retries.failed(back.getTrouble());
+    }
+    // A holder that another keeper named, and that did not last, soon earns that keeper no more
+    // time.
+    falseLeads =
+        loan.isConfirmed() && nowMs - loan.sinceMs() >= Timings.LASTING_MS ? 0 : falseLeads + 1;
+    lostMs = nowMs;
+    vacantTicks = loan.isConfirmed() && falseLeads < MAX_FALSE_LEADS ? 0 : vacantTicks;
+    // Every keeper hears of it, and only the first must lend the root again.
+    if (rank() == 0 && retryAtMs <= nowMs && (loan.isConfirmed() || !loan.isAdopted())) {
+      onOffer = true;
+      if (!loan.holder().equals(env.self().peer())) {
+        putOnOffer();
+      }
+    }
+  }
+
+  @Override
+  public void misled(PeerId holder) {}
+
+  private void fetched(Certified fact, Payloads.Fetched fetched) {
+    if (fetched.missing().isEmpty()) {
+      outcome = fact.fact().toBuilder().clearSources().build();
+      tellKeeper();
+    } else {
+      // A fact whose bytes nobody serves counts as absent, and the job starts again.
+      Objects.requireNonNull(payloads).release();
+      payloads = null;
+      lending.setHasHistory(false);
+      retries.note(
+          "the result's data was at no peer that answered, or there is no room for it here");
+    }
+  }
+
+  /** Later, since the keeper may well drop the job in answer. */
+  private void tellKeeper() {
+    Fact known = outcome;
+    if (known != null) {
+      env.clock()
+          .after(
+              0,
+              () -> {
+                if (!closed) {
+                  certified.accept(known);
+                }
+              });
+    }
+  }
+
+  private void adopt(PeerId holder) {
+    onOffer = false;
+    lost = List.of();
+    lending.adopt(
+        new FactStore.Holder(
+            holder, null, lending.sinceMs(), lending.placedMs(), FactStore.Title.LENT),
+        false);
+    lending.press();
+  }
+
+  /** Takes the root here if this peer would, since that is soonest; otherwise it awaits a thief. */
+  private void putOnOffer() {
+    onOffer = true;
+    Slots slots = services.scheduler().slots();
+    if (wouldTake() && (slots.waitMs() <= Timings.ROOT_WAIT_MS || slots.yieldsTo(account))) {
+      lend(env.self(), false);
+    }
+  }
+
+  private boolean wouldTake() {
+    return env.workers().canRun(job())
+        && isAccepting.getAsBoolean()
+        && job().reliesOn(env.self(), env.trust());
+  }
+
+  private String waitReason() {
+    if (!retries.reason().isEmpty()) {
+      return retries.describe(rootId, job().body().getRoot());
+    }
+    int memoryMib = job().body().getMemoryMib();
+    return "no peer has taken the root task yet (all may be busy or paused"
+        + (memoryMib > 0 ? ", or have less than " + memoryMib + " MiB for jobs)" : ")");
+  }
+
+  private Deadline.Pace pace(int rank) {
+    long stepMs =
+        Math.clamp(last.getLongestStepMicros() / 1000, 0, env.clock().nowMs() - lending.sinceMs());
+    return new Deadline.Pace(stepMs, account.attainedMicros(), rank * Timings.KEEPER_STAGGER_MS);
+  }
+
+  /** How many keepers before this one seem to be there. */
+  private int rank() {
+    return (int)
+        committee.stream()
+            .takeWhile(keeper -> !keeper.equals(env.self().peer()))
+            .filter(keeper -> !services.standing().isGone(job(), keeper))
+            .count();
+  }
+
+  private void tellOthers(ByteString holder) {
+    committee.stream()
+        .filter(keeper -> !keeper.equals(env.self().peer()))
+        .forEach(keeper -> tell(keeper, holder));
+  }
+
+  private void tell(PeerId keeper, ByteString holder) {
+    var message = LoanMessage.Root.newBuilder().setJobId(job().id().bytes()).setHolder(holder);
+    WorkMessages.send(env, keeper, LoanMessage.newBuilder().setRoot(message));
+  }
+}
