@@ -104,12 +104,14 @@ final class Door {
       return busy(Busy.Cause.OVERLOAD, "you have too many unfinished jobs");
     } else if (all.runningJobs() >= times * limits.perKeeper().runningJobs()) {
       return busy(Busy.Cause.OVERLOAD, "the grid has too many unfinished jobs");
-    } else if (isFull(mine, limits.perResearcher(), times)
-        || vault.bytesFor(researcher) > 4L * times * eighthBytes) {
+    } else if (isFull(mine, limits.perResearcher(), times)) {
       return busy(Busy.Cause.DISK_FULL, "your jobs and results fill your share of the disks");
-    } else if (isFull(all, limits.perKeeper(), times)
-        || vault.bytes() > (5L + times) * eighthBytes) {
+    } else if (isFull(all, limits.perKeeper(), times)) {
       return busy(Busy.Cause.DISK_FULL, "the keepers have no room for more results");
+    } else if (vault.bytes() > (5L + times) * eighthBytes) {
+      return DISK_FULL;
+    } else if (vault.bytesFor(researcher) > 4L * times * eighthBytes) {
+      return busy(Busy.Cause.DISK_FULL, "your share of the disks is full of large results");
     }
     return null;
   }
