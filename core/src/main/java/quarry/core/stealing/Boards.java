@@ -96,9 +96,10 @@ final class Boards {
         "a report's numbers are out of range");
     checkNames(report.getIdleList());
     if (from == null) {
-      Census.check(report.getUsage(), Shares.MAX_RESEARCHERS, Shares.MAX_CORES * 100L);
+      Census.check(
+          report.getUsage(), Shares.MAX_RESEARCHERS * Census.MAX_TURNS, Shares.MAX_CORES * 100L);
     } else {
-      Census.check(report.getUsage(), Census.MAX_RESEARCHERS, Integer.MAX_VALUE);
+      Census.check(report.getUsage(), Census.MAX_ROWS, Integer.MAX_VALUE);
     }
   }
 

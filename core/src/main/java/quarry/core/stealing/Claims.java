@@ -1,7 +1,9 @@
 package quarry.core.stealing;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
@@ -14,7 +16,8 @@ import quarry.wire.StealingMessage.Ask;
 import quarry.wire.StealingMessage.Claim;
 
 /**
- * Moves busy cores from researchers who have many to those who have few.
+ * Moves busy cores from researchers who have many to those who have few, and from a researcher's
+ * later jobs to their first.
  *
  * <p>Every peer sees the same census, a second or two late. If all acted on it at once the shares
  * would swing, so each acts only by chance, and otherwise keeps to the order that it has.
@@ -40,7 +43,7 @@ final class Claims {
   private static final double RICH_ABOVE = 1.2;
 
   /** The chance of that at each census, for each e-fold above the mark. */
-  private static final double LEAVE_CHANCE = 0.4;
+  private static final double LEAVE_CHANCE = 1;
 
   /** A loan cannot be lent on before its first step, so it goes only where a core frees soon. */
   private static final long SOON_MS = 150;
@@ -77,23 +80,35 @@ final class Claims {
     List<Surplus> surplus =
         workload.surplus().stream()
             .filter(spare -> shares.isCounted(spare.demand().researcher()))
-            .sorted(
-                Comparator.comparingDouble(spare -> shares.gridCores(spare.demand().researcher())))
+            .sorted(Comparator.comparingDouble(spare -> shares.gridCores(spare.demand())))
             .toList();
-    List<OwnerId> running = running();
+    List<Demand> running = workload.running();
     surplus.stream()
         .filter(spare -> spare.tasks() > 0)
         .findFirst()
-        .ifPresent(poorest -> reconsider(poorest.demand().researcher(), running));
-    leaveTheRich(richest(running));
+        .ifPresent(poorest -> reconsider(poorest.demand(), running));
+    leaveTheRich(
+        running.stream()
+            .mapToDouble(demand -> shares.allCores(demand.researcher()))
+            .max()
+            .orElse(0));
     int budget = findsIdlePeers ? 0 : MAX_CLAIMS;
+    Set<OwnerId> served = new HashSet<>();
     for (Surplus spare : surplus) {
-      budget -= claim(spare, running.contains(spare.demand().researcher()), budget);
+      if (served.add(spare.demand().researcher())) {
+        boolean runsHere =
+            running.stream()
+                .anyMatch(other ->
+                    other.researcher().equals(spare.demand().researcher())
+                        && other.turn() <= spare.demand().turn());
+        budget -= claim(spare, runsHere, budget);
+      }
     }
   }
 
   void claimed(PeerId lender, OwnerId researcher, Claim claim) {
-    double cores = Math.max(claim.getCenticores() / 100.0, shares.gridCores(researcher));
+    double cores =
+        Math.max(claim.getCenticores() / 100.0, shares.gridCores(researcher, claim.getTurn()));
     boolean yields =
         grantedMs + GRANT_GAP_MS <= env.clock().nowMs()
             && workload.waitMs() <= SOON_MS + claim.getOwedMs() / 8
@@ -103,7 +118,6 @@ final class Claims {
             lender,
             Ask.newBuilder().setResearcher(researcher.bytes()).setBackups(claim.getBackup()))) {
       grantedMs = env.clock().nowMs();
-
       shares.favour(researcher);
       env.monitor().count("stealing_claims_granted", 1);
     }
@@ -136,13 +150,13 @@ final class Claims {
   }
 
   /** By chance, lets a researcher whose tasks wait here go before those who run. */
-  private void reconsider(OwnerId poorest, List<OwnerId> running) {
+  private void reconsider(Demand poorest, List<Demand> running) {
     double cores = shares.gridCores(poorest);
     double gain = (richest(running) - worth(cores)) / (cores + 0.1);
     // Few others can act in the place of a machine that is itself about as large as a share.
     double chance = TURN_CHANCE + (running.size() - 1) / (4 * (1 + cores));
     if (gain > 0 && env.random().nextDouble() < gain * chance) {
-      shares.favour(poorest);
+      shares.favour(poorest.researcher());
     }
   }
 
@@ -151,7 +165,7 @@ final class Claims {
    * follows the logarithm of the debt: fast from afar, and slow near the mark.
    */
   private int claim(Surplus spare, boolean runsHere, int most) {
-    double cores = shares.gridCores(spare.demand().researcher());
+    double cores = shares.gridCores(spare.demand());
     double level = shares.level();
     boolean owed = cores < OWED_BELOW * level;
     long owedMs = shares.owedMs(spare.demand().researcher(), owed);
@@ -167,6 +181,7 @@ final class Claims {
             .setResearcher(spare.demand().researcher().bytes())
             .setCenticores((int) (100 * cores))
             .setOwedMs(Math.clamp(owedMs, 0, Integer.MAX_VALUE))
+            .setTurn(spare.demand().turn())
             .setBackup(spare.tasks() == 0);
     for (Member peer : count == 0 ? List.<Member>of() : members.sample(count, _ -> true)) {
       env.monitor().count("stealing_claims_sent", 1);
@@ -177,17 +192,12 @@ final class Claims {
 
   /** Whether a researcher with so many cores deserves one from here, before any who waits here. */
   private boolean outweighs(double cores) {
-    return richest(running()) > worth(cores)
+    return richest(workload.running()) > worth(cores)
         && workload.surplus().stream()
-            .noneMatch(spare ->
-                spare.tasks() > 0 && shares.gridCores(spare.demand().researcher()) <= cores);
+            .noneMatch(spare -> spare.tasks() > 0 && shares.gridCores(spare.demand()) <= cores);
   }
 
-  private List<OwnerId> running() {
-    return workload.running().stream().map(Demand::researcher).toList();
-  }
-
-  private double richest(List<OwnerId> running) {
+  private double richest(List<Demand> running) {
     return running.stream().mapToDouble(shares::gridCores).max().orElse(0);
   }
 

@@ -16,12 +16,24 @@ public record Demand(Job job, long attainedMicros) {
           .reversed()
           .thenComparingLong(Demand::attainedMicros);
 
+  /** Jobs that have had less than this are alike to the census. */
+  private static final long YOUNG_MICROS = 4_000_000;
+
   public OwnerId researcher() {
     return job.owner();
   }
 
   public int priority() {
     return job.body().getPriority();
+  }
+
+  /**
+   * {@link #IN_TURN} in steps, the earliest least. Jobs within a factor of four in service mostly
+   * share one, since moving a core between them would cost more than it gains.
+   */
+  long turn() {
+    int doublings = Long.SIZE - Long.numberOfLeadingZeros(attainedMicros / YOUNG_MICROS);
+    return -(long) priority() * Long.SIZE + Math.ceilDiv(doublings, 2);
   }
 
   /** Whether one of its tasks fits a heap of so many MiB. */

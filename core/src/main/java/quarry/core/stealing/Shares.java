@@ -1,11 +1,13 @@
 package quarry.core.stealing;
 
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 import quarry.core.identity.OwnerId;
 import quarry.core.kernel.Clock;
 import quarry.core.stealing.Workload.Surplus;
@@ -24,52 +26,52 @@ final class Shares {
   /** Use is averaged over about this long. */
   private static final double SMOOTHING_MS = 700;
 
+  /** The most of a researcher's cores, in levels, that do not count against their first job. */
+  private static final double OVERDRAFT = 0.25;
+
   private static final long FRESH_MS = 3_000;
 
-  /** One number of the census, as each tree last told it. */
-  private static final class Figure {
-    private final double[] cores = new double[Post.TREES];
-    private final long[] heardMs = new long[Post.TREES];
+  /** What one tree last told of the whole grid. */
+  private record Told(Usage table, int firstRow, long atMs) {}
 
-    Figure() {
-      Arrays.fill(heardMs, Long.MIN_VALUE);
-    }
-
-    void set(int tree, int centicores, long nowMs) {
-      cores[tree] = centicores / 100.0;
-      heardMs[tree] = nowMs;
-    }
-
-    /** The median, which one lying tree cannot move; the larger of two; or -1 if none is fresh. */
-    double get(long nowMs) {
-      double highest = -1;
-      double second = -1;
-      int fresh = 0;
-      for (int tree = 0; tree < Post.TREES; tree++) {
-        if (heardMs[tree] > nowMs - FRESH_MS) {
-          second = Math.max(second, Math.min(highest, cores[tree]));
-          highest = Math.max(highest, cores[tree]);
-          fresh++;
-        }
-      }
-      return fresh == Post.TREES ? second : highest;
-    }
-  }
-
-  private static final class Account {
-    final Figure grid = new Figure();
-    long rank;
+  /** The cores that one researcher's jobs of one turn use here. */
+  private static final class Use {
     int running;
     double coreMs;
     double cores;
+  }
+
+  private static final class Account {
+    final @Nullable Told[] told = new Told[Post.TREES];
+    final Map<Long, Use> byTurn = new HashMap<>(2);
+    long rank;
+    int running;
     long seenMs;
     long contentMs;
+    @Nullable Demand first;
+    @Nullable Demand firstBefore;
+
+    void see(Demand demand) {
+      first = first == null || demand.turn() < first.turn() ? demand : first;
+    }
+
+    /** Compares the jobs that were seen since the last call with those before. */
+    boolean hasLostItsFirstJob() {
+      Demand was = firstBefore;
+      Demand now = first;
+      first = null;
+      firstBefore = now == null ? was : now;
+      return was != null
+          && now != null
+          && was.turn() < now.turn()
+          && !was.job().id().equals(now.job().id());
+    }
   }
 
   private final Clock clock;
   private final Map<OwnerId, Account> accounts = new LinkedHashMap<>(4);
-  private final Figure level = new Figure();
-  private long turns;
+  private final @Nullable Told[] levels = new Told[Post.TREES];
+  private long arrivals;
   private long countedMs;
   private long smoothedMs;
 
@@ -83,11 +85,25 @@ final class Shares {
     long elapsedMs = clock.nowMs() - countedMs;
     countedMs += elapsedMs;
     for (Account account : accounts.values()) {
-      account.coreMs += (double) account.running * (double) elapsedMs;
+      for (Use use : account.byTurn.values()) {
+        use.coreMs += (double) use.running * (double) elapsedMs;
+        use.running = 0;
+      }
       account.running = 0;
     }
-    running.forEach(demand -> open(demand.researcher()).running++);
-    surplus.forEach(spare -> open(spare.demand().researcher()));
+    for (Demand demand : running) {
+      Account account = open(demand.researcher());
+      account.running++;
+      account.see(demand);
+      account.byTurn.computeIfAbsent(demand.turn(), _ -> new Use()).running++;
+    }
+    surplus.forEach(spare -> open(spare.demand().researcher()).see(spare.demand()));
+    for (Account account : accounts.values()) {
+      if (account.hasLostItsFirstJob()) {
+        // Their place was won for that job, and the next must not inherit it.
+        account.rank = ++arrivals;
+      }
+    }
   }
 
   boolean isBusy() {
@@ -98,39 +114,75 @@ final class Shares {
   Usage usage(List<Demand> running, List<Surplus> surplus) {
     changed(running, surplus);
     smooth();
-    NavigableMap<Long, Double> rows = new TreeMap<>();
-    accounts.forEach((who, account) -> rows.merge(who.key().a(), account.cores, Double::sum));
-    double total = rows.values().stream().mapToDouble(cores -> cores).sum();
+    double total =
+        accounts.values().stream().mapToDouble(account -> coresHere(account, Long.MAX_VALUE)).sum();
     double scale = 100 * Math.min(1, MAX_CORES / total);
-    Usage.Builder table = Usage.newBuilder();
-    rows.forEach((who, cores) -> table.addResearchers(who).addCenticores((int) (scale * cores)));
-    return table.build();
+    NavigableMap<Census.Row, Long> rows = new TreeMap<>();
+    accounts.forEach((who, account) -> {
+      // A row of nothing still asks for the researcher's totals.
+      if (account.byTurn.isEmpty()) {
+        rows.putIfAbsent(new Census.Row(who.key().a(), 0), 0L);
+      }
+      account.byTurn.forEach((turn, use) ->
+          rows.merge(new Census.Row(who.key().a(), turn), (long) (scale * use.cores), Long::sum));
+    });
+    Census.foldLateTurns(rows);
+    return Census.table(rows).build();
   }
 
   void heard(int tree, Usage totals) {
-    level.set(tree, totals.getLevel(), clock.nowMs());
+    levels[tree] = new Told(totals, -1, clock.nowMs());
     accounts.forEach((researcher, account) -> {
-      int row = Census.find(totals, researcher.key().a());
+      int row = Census.firstRow(totals, researcher.key().a());
       if (row >= 0) {
-        account.grid.set(tree, totals.getCenticores(row), clock.nowMs());
+        account.told[tree] = new Told(totals, row, clock.nowMs());
       }
     });
   }
 
   /** What the researcher on a typical core has in the whole grid; negative if it is not known. */
   double level() {
-    return level.get(clock.nowMs());
+    return believed(levels, told -> told.table().getLevel() / 100.0);
   }
 
   boolean isCounted(OwnerId researcher) {
     Account account = accounts.get(researcher);
-    return account != null && account.grid.get(clock.nowMs()) >= 0;
+    return account != null && believed(account.told, _ -> 0) >= 0;
   }
 
-  /** The researcher's cores in the whole grid, or those here if the census has not told. */
-  double gridCores(OwnerId researcher) {
+  /**
+   * How well off a job is: the cores in the whole grid of its researcher's jobs that do not come
+   * after it. So a researcher's first job is owed their whole share, and what their later jobs hold
+   * is then too much.
+   */
+  double gridCores(Demand demand) {
+    return gridCores(demand.researcher(), demand.turn());
+  }
+
+  double gridCores(OwnerId researcher, long turn) {
+    return Math.max(
+        coresUpTo(researcher, turn), allCores(researcher) - OVERDRAFT * Math.max(0, level()));
+  }
+
+  /** Whether its researcher's later jobs have a part of their cores that is worth moving. */
+  boolean isHeldUp(Demand demand) {
+    double all = allCores(demand.researcher());
+    return all - coresUpTo(demand.researcher(), demand.turn()) > 0.5 + all / 10;
+  }
+
+  double allCores(OwnerId researcher) {
+    return coresUpTo(researcher, Long.MAX_VALUE);
+  }
+
+  /** Those here count if the census has not told. */
+  private double coresUpTo(OwnerId researcher, long turn) {
     Account account = accounts.get(researcher);
-    return account == null ? 0 : Math.max(account.grid.get(clock.nowMs()), account.cores);
+    if (account == null) {
+      return 0;
+    }
+    double counted =
+        believed(account.told, told -> Census.coresUpTo(told.table(), told.firstRow(), turn));
+    return Math.max(counted, coresHere(account, turn));
   }
 
   /**
@@ -148,7 +200,7 @@ final class Shares {
 
   /** Puts the researcher first. */
   void favour(OwnerId researcher) {
-    open(researcher).rank = - ++turns;
+    open(researcher).rank = - ++arrivals;
   }
 
   /** Notes whether the researcher is owed cores now, and says for how long they have been. */
@@ -158,11 +210,35 @@ final class Shares {
     return clock.nowMs() - account.contentMs;
   }
 
+  /** The median, which one lying tree cannot move; the larger of two; or -1 if none is fresh. */
+  private double believed(@Nullable Told[] trees, ToDoubleFunction<Told> figure) {
+    double highest = -1;
+    double second = -1;
+    int fresh = 0;
+    for (Told told : trees) {
+      if (told != null && told.atMs() > clock.nowMs() - FRESH_MS) {
+        double value = figure.applyAsDouble(told);
+        second = Math.max(second, Math.min(highest, value));
+        highest = Math.max(highest, value);
+        fresh++;
+      }
+    }
+    return fresh == Post.TREES ? second : highest;
+  }
+
+  private static double coresHere(Account account, long turn) {
+    double cores = 0;
+    for (Map.Entry<Long, Use> use : account.byTurn.entrySet()) {
+      cores += use.getKey() <= turn ? use.getValue().cores : 0;
+    }
+    return cores;
+  }
+
   private Account open(OwnerId researcher) {
     Account account = accounts.get(researcher);
     if (account == null) {
       account = new Account();
-      account.rank = ++turns;
+      account.rank = ++arrivals;
       account.contentMs = clock.nowMs();
       if (accounts.size() < MAX_RESEARCHERS) {
         accounts.put(researcher, account);
@@ -179,8 +255,11 @@ final class Shares {
     }
     double kept = StrictMath.exp(-elapsedMs / SMOOTHING_MS);
     for (Account account : accounts.values()) {
-      account.cores = kept * account.cores + (1 - kept) * account.coreMs / elapsedMs;
-      account.coreMs = 0;
+      for (Use use : account.byTurn.values()) {
+        use.cores = kept * use.cores + (1 - kept) * use.coreMs / elapsedMs;
+        use.coreMs = 0;
+      }
+      account.byTurn.values().removeIf(use -> use.running == 0 && use.cores < 0.01);
     }
     accounts.values().removeIf(account -> account.seenMs < countedMs - FRESH_MS);
     smoothedMs = countedMs;

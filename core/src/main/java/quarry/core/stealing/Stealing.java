@@ -12,13 +12,16 @@ import quarry.core.kernel.Lru;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
 import quarry.core.stealing.Workload.Surplus;
+import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.StealingMessage;
 import quarry.wire.StealingMessage.Ask;
+import quarry.wire.StealingMessage.Call;
 import quarry.wire.StealingMessage.Claim;
 import quarry.wire.StealingMessage.Introduction;
 import quarry.wire.StealingMessage.Notice;
 import quarry.wire.StealingMessage.Offer;
+import quarry.wire.StealingMessage.Pledge;
 import quarry.wire.StealingMessage.Usage;
 import quarry.wire.StealingMessage.Watch;
 
@@ -50,6 +53,10 @@ public final class Stealing implements Finder {
   private final Workload workload;
   private final Shares shares;
   private final Thief thief;
+  private final Lifelines lifelines;
+  private final Pledges pledges;
+  private final Crew crew;
+  private final Calls calls;
   private final Victim victim;
   private final Claims claims;
   private final Boards boards;
@@ -63,12 +70,19 @@ public final class Stealing implements Finder {
   /** Lending calls {@link #changed} back, in the middle of an answer. */
   private boolean lending;
 
+  /** Whether the loan that is arriving is one for which a step pauses. */
+  private boolean madeRoom;
+
   public Stealing(Env env, Members members, Workload workload) {
     this.env = env;
     this.members = members;
     this.workload = workload;
     shares = new Shares(env.clock());
-    thief = new Thief(env, members, workload);
+    lifelines = new Lifelines(env, members);
+    thief = new Thief(env, members, workload, lifelines);
+    pledges = new Pledges(env, workload, thief);
+    crew = new Crew(env);
+    calls = new Calls(env, members, lifelines, crew, this::changed);
     claims = new Claims(env, members, workload, shares, thief);
     victim = new Victim(env, workload, shares);
     boards = new Boards(env, members);
@@ -90,30 +104,39 @@ public final class Stealing implements Finder {
     if (lending) {
       return;
     }
-    List<Surplus> surplus = workload.surplus();
+    List<Surplus> surplus = pushToCrew();
     shares.changed(workload.running(), surplus);
     thief.seek();
+    pledges.changed();
     victim.changed(surplus);
+    calls.changed(surplus);
     listings.forEach(Listing::changed);
   }
 
   @Override
   public boolean claimAsked(PeerId lender) {
-    return thief.claimAsked(lender);
+    boolean wanted = thief.claimAsked(lender) || pledges.takesPush(lender);
+    madeRoom = !wanted && pledges.makesRoom(lender);
+    return wanted || madeRoom;
   }
 
   @Override
   public void borrowed(Identity lender, Job job) {
     thief.borrowed(lender.peer());
     claims.borrowed(lender.peer(), job.owner());
+    if (madeRoom) {
+      calls.joined(job);
+    }
   }
 
   @Override
-  public void gather(Demand demand) {}
+  public void gather(Demand demand) {
+    calls.gather(demand);
+  }
 
   @Override
   public int thievesWaiting() {
-    return victim.thievesWaiting();
+    return crew.cores() + victim.thievesWaiting();
   }
 
   @Override
@@ -132,6 +155,8 @@ public final class Stealing implements Finder {
               message.getShortfall().getParked());
       case OFFER -> offered(from, message.getOffer());
       case CLAIM -> claimed(from, message.getClaim());
+      case CALL -> called(from, message.getCall());
+      case PLEDGE -> pledged(from, message.getPledge());
       case PASS -> victim.passed(from.peer());
       case INTRODUCTION -> introduced(from, message.getIntroduction());
       case REPORT -> {
@@ -151,13 +176,15 @@ public final class Stealing implements Finder {
       case KIND_NOT_SET -> env.monitor().count("stealing_messages_unknown", 1);
     }
     changed();
-    if (victim.wantsCuts()) {
+    if (thievesWaiting() > victim.tasks()) {
       workload.thievesArrived();
     }
   }
 
   public void unreachable(PeerId peer) {
     thief.unreachable(peer);
+    pledges.unreachable(peer);
+    crew.unreachable(peer);
     victim.passed(peer);
     boards.unreachable(peer);
     listings.forEach(listing -> listing.unreachable(peer));
@@ -174,6 +201,46 @@ public final class Stealing implements Finder {
         victim.asked(from, ask, researcher);
       } finally {
         lending = false;
+      }
+    }
+  }
+
+  /** Returns what is left. */
+  private List<Surplus> pushToCrew() {
+    List<Surplus> surplus = workload.surplus();
+    int tasks = 0;
+    for (Surplus spare : surplus) {
+      tasks += spare.tasks();
+    }
+    lending = true;
+    try {
+      return crew.push(tasks, this::push) == 0 ? surplus : workload.surplus();
+    } finally {
+      lending = false;
+    }
+  }
+
+  private boolean push(Identity to, int heapMib, @Nullable Hash job) {
+    return victim.lend(
+        to,
+        demand -> demand.fits(heapMib) && (job == null || job.equals(demand.job().id())),
+        false);
+  }
+
+  private void called(Identity from, Call call) {
+    Hash.from(call.getJobId());
+    OwnerId.from(call.getResearcher());
+    Malformed.unless(call.getAttainedMicros() >= 0, "a call's numbers are out of range");
+    if (admits(from)) {
+      pledges.called(from.peer(), call);
+    }
+  }
+
+  private void pledged(Identity from, Pledge pledge) {
+    if (admits(from)) {
+      crew.pledged(from, pledge);
+      if (!pledge.getJobId().isEmpty()) {
+        calls.answered(Hash.from(pledge.getJobId()));
       }
     }
   }
@@ -214,7 +281,7 @@ public final class Stealing implements Finder {
   private void noticed(PeerId board, Notice notice) {
     int tree = Post.from(notice.getBoard()).tree();
     Boards.checkNames(notice.getThievesList());
-    Census.check(notice.getUsage(), Census.MAX_RESEARCHERS, Integer.MAX_VALUE);
+    Census.check(notice.getUsage(), Census.MAX_ROWS, Integer.MAX_VALUE);
     if (notice.hasFrom()) {
       boards.noticed(board, notice);
     } else if (listings.get(tree).heard(board, notice)) {
@@ -222,6 +289,11 @@ public final class Stealing implements Finder {
       if (notice.hasUsage()) {
         shares.heard(tree, notice.getUsage());
         claims.counted(victim.findsIdlePeers());
+        for (Surplus spare : workload.surplus()) {
+          if (spare.tasks() > 0 && shares.isHeldUp(spare.demand())) {
+            calls.overtakes(spare.demand().job());
+          }
+        }
       }
     }
   }
@@ -255,7 +327,7 @@ public final class Stealing implements Finder {
       listings.forEach(Listing::review);
     }
     knownPeers = members.size();
-    thief.meetNeighbours();
+    lifelines.lookAround();
     changed();
     long youngLookMs = members.settled() ? YOUNG_LOOK_MS : LOST_LOOK_MS;
     env.clock().after(young ? youngLookMs : LOOK_MS, this::lookAround);

@@ -3,7 +3,6 @@ package quarry.core.stealing;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
@@ -18,35 +17,31 @@ import quarry.wire.StealingMessage.Watch;
 /**
  * Asks for work for idle cores, never for more tasks than it can start.
  *
- * <p>It keeps a few lifelines. Each either may have work, or has said that it has none and will
- * make an offer when it does. So an idle core tries the first kind in turn, and then falls silent.
+ * <p>It tries those of its {@link Lifelines} that may have work in turn, and then falls silent.
  *
  * <p>A request holds its cores until the answer comes, and offers must be passed up meanwhile. So
  * it asks on a guess only at first, and after that sends watches, which hold nothing.
  */
 final class Thief {
   static final int MAX_TASKS_ASKED = 16;
-  private static final int MAX_LIFELINES = 24;
   private static final long ANSWER_MS = 400;
 
   /** How long into an idle spell it asks lifelines that have made no offer. */
   private static final long GUESS_MS = 80;
 
-  /** A link that is quiet for longer may have been closed. */
-  private static final long LINK_MS = 10_000;
+  /** So many of the first guesses go to this campus, where a miss costs little time. */
+  private static final int NEAR_GUESSES = 3;
 
   /** Watches are this far apart, or a part of the spell's age: by then the boards are at work. */
   private static final long WATCH_GAP_MS = 30;
 
   private static final int WATCH_SLOWING = 5;
+  private static final long LONGEST_WATCH_GAP_MS = 250;
 
   /** Anyone can name a victim, and the dials to it must leave room for this peer's own. */
   private static final long INTRODUCTION_MS = 50;
 
   private static final int INTRODUCTION_BURST = 8;
-
-  /** A victim may forget a parked request, so one this old is made again in a new idle spell. */
-  private static final long PARKED_MS = 3_000;
 
   private static final long BACKUPS_AFTER_MS = 300;
 
@@ -55,9 +50,6 @@ final class Thief {
 
   private static final long NEVER = Long.MAX_VALUE;
 
-  /** From when an idle spell makes it worth trying, and when it last answered or made an offer. */
-  private record Lifeline(long worthFromMs, long heardMs) {}
-
   private record Pending(int tasks, long deadlineMs) {}
 
   private record Passed(PeerId victim, int tasks) {}
@@ -65,13 +57,13 @@ final class Thief {
   private final Env env;
   private final Members members;
   private final Workload workload;
+  private final Lifelines lifelines;
   private final Alarm alarm;
 
-  /** The one to drop next comes first. */
-  private final LinkedHashMap<PeerId, Lifeline> lifelines = new LinkedHashMap<>(4);
-
   private final Map<PeerId, Pending> pending = new LinkedHashMap<>(4);
-  private final Lru<PeerId, Pending> welcome = new Lru<>(MAX_LIFELINES);
+  private final Lru<PeerId, Pending> welcome = new Lru<>(Lifelines.SMALL_GRID);
+  private int guesses;
+  private boolean pledged;
   private long idleSinceMs = NEVER;
   private long watchAtMs = Long.MIN_VALUE;
   private long introductionsPaidMs = Long.MIN_VALUE;
@@ -79,7 +71,8 @@ final class Thief {
   /** The largest offer that it passed up while idle, as another answer was due. It goes next. */
   private @Nullable Passed passedUp;
 
-  Thief(Env env, Members members, Workload workload) {
+  Thief(Env env, Members members, Workload workload, Lifelines lifelines) {
+    this.lifelines = lifelines;
     this.env = env;
     this.members = members;
     this.workload = workload;
@@ -94,12 +87,9 @@ final class Thief {
     return unclaimedSlots() > 0;
   }
 
-  /** Takes new neighbours as lifelines, and on a small grid everyone. */
-  void meetNeighbours() {
-    members.neighbours().forEach(this::meet);
-    if (isSmallGrid() && lifelines.size() < members.size() - 1) {
-      members.sample(MAX_LIFELINES, _ -> true).forEach(member -> meet(member.peer()));
-    }
+  /** While cores are pledged it asks nobody on a guess, or the tasks on their way would go back. */
+  void setPledged(boolean pledged) {
+    this.pledged = pledged;
   }
 
   void seek() {
@@ -119,13 +109,18 @@ final class Thief {
       ask(offer.victim());
       return;
     }
-    PeerId guess = nowMs < idleSinceMs + GUESS_MS ? drawLifeline(this::answersSoon) : null;
+    PeerId guess =
+        !pledged && nowMs < idleSinceMs + GUESS_MS
+            ? lifelines.draw(idleSinceMs, true, guesses < NEAR_GUESSES, pending.keySet())
+            : null;
     if (guess != null) {
+      guesses++;
       ask(guess);
     } else if (nowMs < watchAtMs) {
       alarm.ringBy(watchAtMs);
     } else {
-      Optional.ofNullable(drawLifeline(_ -> true)).ifPresent(this::watch);
+      Optional.ofNullable(lifelines.draw(idleSinceMs, false, true, pending.keySet()))
+          .ifPresent(this::watch);
     }
   }
 
@@ -144,8 +139,8 @@ final class Thief {
 
   void offered(PeerId victim, Offer offer) {
     // Were busy peers to take it up too, a victim that offers widely would be everyone's lifeline.
-    if (!offer.getOnlyBackups() && (idleSlots() > 0 || lifelines.containsKey(victim))) {
-      keep(victim);
+    if (!offer.getOnlyBackups() && (idleSlots() > 0 || lifelines.has(victim))) {
+      lifelines.keep(victim);
     }
     if (hasUnclaimedSlot()
         && !pending.containsKey(victim)
@@ -180,7 +175,7 @@ final class Thief {
 
   void borrowed(PeerId lender) {
     settle(lender, 1);
-    keep(lender);
+    lifelines.keep(lender);
     endSpell();
   }
 
@@ -188,41 +183,27 @@ final class Thief {
     settle(victim, tasks);
     welcome.remove(victim);
     if (parked) {
-      long nowMs = env.clock().nowMs();
-      lifelines.replace(victim, new Lifeline(nowMs + PARKED_MS, nowMs));
+      lifelines.parkedAt(victim, true);
     }
   }
 
   void unreachable(PeerId peer) {
-    lifelines.remove(peer);
+    lifelines.drop(peer);
     pending.remove(peer);
   }
 
   private void endSpell() {
     passedUp = null;
+    guesses = 0;
     idleSinceMs = NEVER;
     watchAtMs = Long.MIN_VALUE;
-  }
-
-  private void meet(PeerId peer) {
-    if (lifelines.size() < MAX_LIFELINES && !lifelines.containsKey(peer)) {
-      lifelines.putFirst(peer, new Lifeline(Long.MIN_VALUE, Long.MIN_VALUE));
-    }
-  }
-
-  /** Notes a peer that has just had work to spare. */
-  private void keep(PeerId peer) {
-    lifelines.putLast(peer, new Lifeline(Long.MIN_VALUE, env.clock().nowMs()));
-    if (lifelines.size() > MAX_LIFELINES) {
-      lifelines.pollFirstEntry();
-    }
   }
 
   private int idleSlots() {
     return workload.accepting() ? workload.idleSlots() : 0;
   }
 
-  private int unclaimedSlots() {
+  int unclaimedSlots() {
     int slots = idleSlots();
     for (Pending asked : pending.values()) {
       slots -= asked.tasks();
@@ -234,36 +215,11 @@ final class Thief {
     return members.settled() && idleSinceMs <= env.clock().nowMs() - BACKUPS_AFTER_MS;
   }
 
-  /** The first few entries of a newcomer's list are no small grid: each would cost a dial. */
-  private boolean isSmallGrid() {
-    return members.settled() && members.size() <= MAX_LIFELINES;
-  }
-
-  /** A dial can outlast the wait for an answer, and a loan that comes late finds its core taken. */
-  private boolean answersSoon(Lifeline lifeline) {
-    return isSmallGrid() || lifeline.heardMs() > env.clock().nowMs() - LINK_MS;
-  }
-
-  /** At random: going back to the last lender drains it down to its smallest tasks. */
-  private @Nullable PeerId drawLifeline(Predicate<Lifeline> wanted) {
-    PeerId drawn = null;
-    int open = 0;
-    for (Map.Entry<PeerId, Lifeline> lifeline : lifelines.entrySet()) {
-      if (lifeline.getValue().worthFromMs() <= idleSinceMs
-          && wanted.test(lifeline.getValue())
-          && !pending.containsKey(lifeline.getKey())
-          && env.random().nextInt(++open) == 0) {
-        drawn = lifeline.getKey();
-      }
-    }
-    return drawn;
-  }
-
   private void watch(PeerId victim) {
     long nowMs = env.clock().nowMs();
-    lifelines.computeIfPresent(victim, (_, was) -> new Lifeline(nowMs + PARKED_MS, was.heardMs()));
-    watchAtMs =
-        nowMs + Math.max(WATCH_GAP_MS, (nowMs - Math.min(idleSinceMs, nowMs)) / WATCH_SLOWING);
+    lifelines.parkedAt(victim, false);
+    long ageMs = nowMs - Math.min(idleSinceMs, nowMs);
+    watchAtMs = nowMs + Math.clamp(ageMs / WATCH_SLOWING, WATCH_GAP_MS, LONGEST_WATCH_GAP_MS);
     alarm.ringBy(watchAtMs);
     env.monitor().count("stealing_requests_sent", 1);
     Wire.send(
@@ -301,7 +257,7 @@ final class Thief {
         alarm.ringBy(asked.getValue().deadlineMs());
         return;
       }
-      lifelines.remove(asked.getKey());
+      lifelines.drop(asked.getKey());
       entries.remove();
     }
   }

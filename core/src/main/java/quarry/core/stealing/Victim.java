@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
@@ -22,7 +23,7 @@ import quarry.wire.StealingMessage.Watch;
  * that boards name. Strangers ask only when invited, so it sets the pace of the requests it gets.
  */
 final class Victim {
-  private static final int MAX_PARKED = 32;
+  private static final int MAX_PARKED = Lifelines.SMALL_GRID;
   private static final int MAX_OPEN_OFFERS = 24;
   private static final int SPARE_OFFERS = 3;
 
@@ -36,7 +37,7 @@ final class Victim {
 
   private static final long NEVER = Long.MAX_VALUE;
 
-  private record Parked(OwnerId owner, long fromMs) {}
+  private record Parked(OwnerId owner, boolean near, long fromMs) {}
 
   private final Env env;
   private final Workload workload;
@@ -50,6 +51,7 @@ final class Victim {
   private final Map<PeerId, Long> open = new LinkedHashMap<>(4);
 
   private final Strangers strangers;
+  private @Nullable OwnerId lastOffered;
   private int tasks;
   private int backups;
   private long spareSinceMs = NEVER;
@@ -85,8 +87,8 @@ final class Victim {
     return parked.size() + open.size();
   }
 
-  boolean wantsCuts() {
-    return thievesWaiting() > tasks;
+  int tasks() {
+    return tasks;
   }
 
   boolean hasOnlyBackups() {
@@ -107,11 +109,16 @@ final class Victim {
   void asked(Identity thief, Ask ask, @Nullable OwnerId researcher) {
     requested(thief.peer());
     boolean idle = researcher == null && !ask.hasBelowCenticores();
-    double belowCores = idle ? Double.POSITIVE_INFINITY : ask.getBelowCenticores() / 100.0;
+    Predicate<Demand> wanted =
+        demand ->
+            demand.fits(ask.getHeapMib())
+                && (idle
+                    || (researcher != null
+                        ? researcher.equals(demand.researcher())
+                        : shares.gridCores(demand) < ask.getBelowCenticores() / 100.0));
     int lent = 0;
     // A backup is for a thief that gets nothing else.
-    while (lent < ask.getTasks()
-        && lend(thief, ask, researcher, belowCores, ask.getBackups() && lent == 0)) {
+    while (lent < ask.getTasks() && lend(thief, wanted, ask.getBackups() && lent == 0)) {
       lent++;
     }
     if (lent > 0 && idle) {
@@ -152,18 +159,13 @@ final class Victim {
   }
 
   /** Serves the researcher with the fewest cores first. */
-  private boolean lend(
-      Identity thief, Ask ask, @Nullable OwnerId researcher, double belowCores, boolean orBackup) {
+  boolean lend(Identity thief, Predicate<Demand> wanted, boolean orBackup) {
     List<Demand> demands =
         workload.surplus().stream()
             .map(Surplus::demand)
-            .filter(demand ->
-                researcher == null
-                    ? shares.gridCores(demand.researcher()) < belowCores
-                    : researcher.equals(demand.researcher()))
-            .filter(demand -> demand.fits(ask.getHeapMib()))
+            .filter(wanted)
             .sorted(
-                Comparator.<Demand>comparingDouble(demand -> shares.gridCores(demand.researcher()))
+                Comparator.<Demand>comparingDouble(demand -> shares.gridCores(demand))
                     .thenComparing(Demand.IN_TURN))
             .toList();
     return demands.stream().anyMatch(demand -> workload.lend(thief, demand.job(), false))
@@ -172,7 +174,12 @@ final class Victim {
   }
 
   private void park(Identity thief, long restMs) {
-    parked.putLast(thief.peer(), new Parked(thief.owner(), env.clock().nowMs() + restMs));
+    parked.putLast(
+        thief.peer(),
+        new Parked(
+            thief.owner(),
+            thief.campus().equals(env.self().campus()),
+            env.clock().nowMs() + restMs));
     Quota.trim(parked, MAX_PARKED, Parked::owner);
   }
 
@@ -192,17 +199,27 @@ final class Victim {
     }
   }
 
+  /**
+   * Owners take turns, or one with many machines could draw every offer. Then this campus is first.
+   */
   private boolean offerToParked(long nowMs) {
+    Map.Entry<PeerId, Parked> best = null;
+    int bestMerit = -1;
     for (Map.Entry<PeerId, Parked> entry : parked.reversed().entrySet()) {
-      PeerId thief = entry.getKey();
-      if (entry.getValue().fromMs() <= nowMs) {
-        parked.remove(thief);
-        open.put(thief, nowMs + OFFER_MS);
-        offerTo(thief);
-        return true;
+      Parked thief = entry.getValue();
+      int merit = (thief.owner().equals(lastOffered) ? 0 : 2) + (thief.near() ? 1 : 0);
+      if (thief.fromMs() <= nowMs && merit > bestMerit) {
+        best = entry;
+        bestMerit = merit;
       }
     }
-    return false;
+    if (best != null) {
+      lastOffered = best.getValue().owner();
+      parked.remove(best.getKey());
+      open.put(best.getKey(), nowMs + OFFER_MS);
+      offerTo(best.getKey());
+    }
+    return best != null;
   }
 
   private void offerTo(PeerId thief) {

@@ -60,6 +60,8 @@ public final class Scenarios {
         new Scenario("burst", "a task for every third peer turns up at once", Searches::burst),
         new Scenario(
             "burst-scarce", "burst, with hardly more idle cores than tasks", Searches::scarceBurst),
+        new Scenario("fill", "short jobs, each alone on an idle grid", LoneJobs::fill),
+        new Scenario("small-behind", "a small job behind 100 large ones", LoneJobs::behind),
         new Scenario("flood", "one researcher fills the grid with 100 jobs", FairShares::run),
         new Scenario(
             "flood-search", "flood without leases or checks, for large grids", Searches::flood),

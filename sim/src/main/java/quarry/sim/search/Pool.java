@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
+import quarry.core.kernel.Clock;
 import quarry.core.kernel.Env;
 import quarry.core.members.Members;
 import quarry.core.stealing.Demand;
@@ -37,11 +39,30 @@ public final class Pool implements Workload, Program {
   /** A real peer gives back a loan that it has not begun in about this time. */
   private static final long STUCK_MS = 1_500;
 
-  private static final int HEAP_MIB = 1024;
+  public static final int HEAP_MIB = 1024;
 
-  private record Step(Batch batch, long sinceMs) {}
+  private static final int LESS_SERVED_BY = 3;
+  private static final long MARGIN_MICROS = 300_000;
 
-  private record Loan(PeerId lender, Piece piece) {}
+  private static final class Step {
+    final Piece piece;
+    final long tookMs;
+    long leftMs;
+    long sinceMs;
+    Clock.@Nullable Timer timer;
+
+    Step(Piece piece, long tookMs) {
+      this.piece = piece;
+      this.tookMs = tookMs;
+      leftMs = tookMs;
+    }
+
+    Demand demand() {
+      return piece.batch().demand();
+    }
+  }
+
+  private record Loan(PeerId lender, Piece piece, boolean givenBack) {}
 
   private final Field field;
   private final Machine machine;
@@ -50,6 +71,7 @@ public final class Pool implements Workload, Program {
   private final Scheme.Search search;
   private final Map<Hash, ArrayDeque<Piece>> ready = new LinkedHashMap<>(2);
   private final List<Step> running = new ArrayList<>(0);
+  private final List<Step> paused = new ArrayList<>(0);
 
   /** Loans on their way here. The message that stands for one only says who sent it. */
   private final List<Loan> incoming = new ArrayList<>(0);
@@ -84,6 +106,12 @@ public final class Pool implements Workload, Program {
       queue(batch.root());
     }
     dispatch();
+  }
+
+  /** Submits the batch as the root of a job, for which this peer gathers others. */
+  public void lead(Batch batch) {
+    search.finder().gather(batch.demand());
+    submit(batch);
   }
 
   /** Adds a task that only another peer may run, and only as a last resort. */
@@ -137,9 +165,7 @@ public final class Pool implements Workload, Program {
     if (idleSlots() > 0) {
       return 0;
     }
-    return running.isEmpty()
-        ? HELD_WAIT_MS
-        : 1 + field.world().nowMs() - running.getLast().sinceMs();
+    return running.isEmpty() ? HELD_WAIT_MS : 1 + field.world().nowMs() - running.getLast().sinceMs;
   }
 
   @Override
@@ -150,7 +176,7 @@ public final class Pool implements Workload, Program {
   @Override
   public List<Demand> running() {
     List<Demand> all = new ArrayList<>(slots);
-    running.forEach(step -> all.add(step.batch().demand()));
+    running.forEach(step -> all.add(step.demand()));
     for (int i = 0; i < heldSlots; i++) {
       all.add(field.holder());
     }
@@ -162,14 +188,15 @@ public final class Pool implements Workload, Program {
     return HEAP_MIB;
   }
 
-  /** Its steps never pause. */
   @Override
   public boolean yieldsTo(OwnerId researcher, int priority, long attainedMicros) {
-    return false;
+    return yielding(new Demand(Batch.job(researcher, 0, priority), attainedMicros)) != null;
   }
 
   @Override
-  public void prepare(Submission submission, PeerId source) {}
+  public void prepare(Submission submission, PeerId source) {
+    env.monitor().count("jobs_prepared", 1);
+  }
 
   @Override
   public void thievesArrived() {}
@@ -184,8 +211,7 @@ public final class Pool implements Workload, Program {
     if (piece == null) {
       return false;
     }
-    field.pool(thief.peer()).incoming.add(new Loan(machine.id(), piece));
-    env.network().send(thief.peer(), LOAN);
+    send(thief.peer(), piece, false);
     search.finder().changed();
     return true;
   }
@@ -193,7 +219,9 @@ public final class Pool implements Workload, Program {
   @Override
   public void receive(Identity from, Message message) {
     if (message.hasStealing()) {
-      if (message.getStealing().hasAsk() || message.getStealing().hasWatch()) {
+      if (message.getStealing().hasAsk()
+          || message.getStealing().hasWatch()
+          || message.getStealing().hasPledge()) {
         field.tally().asked(machine);
       }
       search.receive().accept(from, message.getStealing());
@@ -202,7 +230,15 @@ public final class Pool implements Workload, Program {
     for (Loan loan : incoming) {
       if (loan.lender().equals(from.peer())) {
         incoming.remove(loan);
-        field.tally().lent(idleSlots() == 0);
+        if (loan.givenBack()) {
+          queue(loan.piece());
+          dispatch();
+          return;
+        } else if (!search.finder().claimAsked(from.peer())) {
+          send(from.peer(), loan.piece(), true);
+          return;
+        }
+        field.tally().lent(idleSlots() == 0 && yielding(loan.piece().batch().demand()) == null);
         fresh.add(loan.piece());
         if (idleSlots() == 0) {
           env.clock().after(STUCK_MS, () -> release(loan.piece()));
@@ -222,6 +258,11 @@ public final class Pool implements Workload, Program {
   @Override
   public boolean canDial(Machine other) {
     return field.isListed(other.id());
+  }
+
+  private void send(PeerId to, Piece piece, boolean givenBack) {
+    field.pool(to).incoming.add(new Loan(machine.id(), piece, givenBack));
+    env.network().send(to, LOAN);
   }
 
   private static Demand demand(ArrayDeque<Piece> pieces) {
@@ -265,30 +306,85 @@ public final class Pool implements Workload, Program {
   }
 
   private void dispatch() {
+    for (Piece piece = firstToYieldTo(); piece != null; piece = firstToYieldTo()) {
+      pause(Objects.requireNonNull(yielding(piece.batch().demand())));
+      run(piece);
+    }
     while (idleSlots() > 0) {
-      Piece piece = next();
-      if (piece == null) {
+      Piece piece =
+          paused.isEmpty() ? next() : takeIf(demand -> outranks(demand, paused.getLast().demand()));
+      if (piece != null) {
+        run(piece);
+      } else if (!paused.isEmpty()) {
+        resume(paused.removeLast());
+      } else {
         break;
       }
-      run(piece);
     }
     search.finder().changed();
   }
 
+  private @Nullable Piece firstToYieldTo() {
+    return idleSlots() > 0 ? null : takeIf(demand -> yielding(demand) != null);
+  }
+
+  private @Nullable Piece takeIf(Predicate<Demand> wanted) {
+    if (!fresh.isEmpty() && wanted.test(demand(fresh))) {
+      return fresh.remove();
+    }
+    return ready.values().stream()
+        .map(Pool::demand)
+        .filter(wanted)
+        .min(Demand.IN_TURN)
+        .map(demand -> take(demand.job(), false))
+        .orElse(null);
+  }
+
+  /** The step that would pause for such a job. */
+  private @Nullable Step yielding(Demand demand) {
+    return running.stream()
+        .filter(step -> outranks(demand, step.demand()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Only within one researcher's share. */
+  private static boolean outranks(Demand one, Demand other) {
+    return one.researcher().equals(other.researcher())
+        && (one.priority() != other.priority()
+            ? one.priority() > other.priority()
+            : LESS_SERVED_BY * one.attainedMicros() + MARGIN_MICROS < other.attainedMicros());
+  }
+
   private void run(Piece piece) {
-    Batch batch = piece.batch();
-    long tookMs = batch.begin(piece, env.random(), field.world().nowMs());
-    Step step = new Step(batch, field.world().nowMs());
+    resume(new Step(piece, piece.batch().begin(piece, env.random(), field.world().nowMs())));
+  }
+
+  private void resume(Step step) {
+    Piece piece = step.piece;
+    step.sinceMs = field.world().nowMs();
     running.add(step);
-    field.tally().began(piece, loaded.add(batch));
-    env.clock()
-        .after(
-            tookMs,
-            () -> {
-              running.remove(step);
-              field.tally().ended(piece);
-              batch.end(piece, tookMs, env.random(), field.world().nowMs()).forEach(this::queue);
-              dispatch();
-            });
+    field.tally().began(piece, loaded.add(piece.batch()));
+    step.timer =
+        env.clock()
+            .after(
+                step.leftMs,
+                () -> {
+                  running.remove(step);
+                  field.tally().ended(piece);
+                  piece
+                      .batch()
+                      .end(piece, step.tookMs, env.random(), field.world().nowMs())
+                      .forEach(this::queue);
+                  dispatch();
+                });
+  }
+
+  private void pause(Step step) {
+    Objects.requireNonNull(step.timer).cancel();
+    step.leftMs = Math.max(0, step.leftMs - (field.world().nowMs() - step.sinceMs));
+    running.remove(step);
+    paused.add(step);
+    field.tally().ended(step.piece);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -22,15 +23,18 @@ import quarry.sim.world.Machine;
 import quarry.wire.Message;
 import quarry.wire.StealingMessage;
 import quarry.wire.StealingMessage.Ask;
+import quarry.wire.StealingMessage.Call;
 import quarry.wire.StealingMessage.Claim;
 import quarry.wire.StealingMessage.Directions;
 import quarry.wire.StealingMessage.Idle;
 import quarry.wire.StealingMessage.Introduction;
 import quarry.wire.StealingMessage.Lost;
 import quarry.wire.StealingMessage.Notice;
+import quarry.wire.StealingMessage.Pledge;
 import quarry.wire.StealingMessage.Report;
 import quarry.wire.StealingMessage.Shortfall;
 import quarry.wire.StealingMessage.Usage;
+import quarry.wire.Submission;
 
 /** What a peer does with messages that make no sense, or with too many that do. */
 class BadMessagesTest {
@@ -57,9 +61,13 @@ class BadMessagesTest {
   private static Usage.Builder usage(long... researchers) {
     Usage.Builder usage = Usage.newBuilder();
     for (long researcher : researchers) {
-      usage.addResearchers(researcher).addCenticores(100);
+      usage.addResearchers(researcher).addTurns(0).addCenticores(100);
     }
     return usage;
+  }
+
+  private Call.Builder call() {
+    return Call.newBuilder().setJobId(sender.peer().bytes()).setResearcher(sender.owner().bytes());
   }
 
   private void deliver(Identity from, StealingMessage.Builder message) {
@@ -82,6 +90,11 @@ class BadMessagesTest {
             message().setShortfall(Shortfall.newBuilder().setTasks(-1)),
             message().setClaim(Claim.newBuilder().setResearcher(SHORT_KEY)),
             message().setClaim(Claim.newBuilder().setResearcher(name.getPeer()).setCenticores(-1)),
+            message().setCall(call().setJobId(SHORT_KEY)),
+            message().setCall(call().setResearcher(SHORT_KEY)),
+            message().setCall(call().setAttainedMicros(-1)),
+            message().setPledge(Pledge.newBuilder().setJobId(SHORT_KEY)),
+            message().setReport(report().setUsage(usage(1).addTurns(0))),
             message().setIntroduction(Introduction.getDefaultInstance()),
             message().setReport(report().setBoard(post(3, 0, 0))),
             message().setReport(report().setBoard(post(0, 32, 0))),
@@ -154,6 +167,28 @@ class BadMessagesTest {
     Batch task = new Batch(field.newResearcher(), 1, 1, _ -> 1);
     root.submit(task);
     assertThat(field.world().runUntil(task::isDone, 100)).isTrue();
+  }
+
+  @Test
+  void aFloodOfCallsLoadsLittleCode() {
+    for (int i = 0; i < 1_000; i++) {
+      deliver(
+          sender,
+          message()
+              .setCall(call().setHasRoot(true).setSubmission(Submission.getDefaultInstance())));
+      field.world().runFor(1);
+    }
+    assertThat(rootMachine.monitor().value("jobs_prepared")).isBetween(1L, 5L);
+  }
+
+  @Test
+  void aFalsePledgeDrawsFewTasks() {
+    root.hold(1);
+    other.hold(1);
+    deliver(sender, message().setPledge(Pledge.newBuilder().setCores(Integer.MAX_VALUE)));
+    Batch job = new Batch(field.newResearcher(), 1, 1, _ -> 1);
+    root.submit(Collections.nCopies(100, job).toArray(Batch[]::new));
+    assertThat(rootMachine.monitor().value("stealing_tasks_pushed")).isEqualTo(16);
   }
 
   @Test

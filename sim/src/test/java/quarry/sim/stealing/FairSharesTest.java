@@ -2,7 +2,13 @@ package quarry.sim.stealing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quarry.core.identity.OwnerId;
+import quarry.sim.search.Batch;
 import quarry.sim.search.Field;
 import quarry.sim.search.Flood;
 import quarry.sim.search.Scheme;
@@ -33,6 +39,36 @@ class FairSharesTest {
     assertFair(result);
     assertThat(result.codeLoadsPerCoreMinute()).isLessThan(1);
     assertThat(field.liesTold()).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 3000, true", "1, 20000, true", "1, 20000, false"})
+  void aLessServedOrMoreUrgentJobGetsItsResearchersShare(
+      int priority, long msAtShare, boolean gathers) {
+    Field field = Field.campuses(32, 1, Scheme.BOARDS);
+    List<OwnerId> researchers = Stream.generate(field::newResearcher).limit(4).toList();
+    for (OwnerId researcher : researchers) {
+      field.draw(1).getFirst().submit(new Batch(researcher, 1_000_000, 2, _ -> 100));
+    }
+    field.world().runFor(60_000);
+    field.resetMeters();
+    double share = (double) field.cores() / researchers.size();
+    Batch job =
+        new Batch(
+            Batch.job(researchers.getFirst(), 1, priority),
+            (long) (share * (double) msAtShare / 100),
+            2,
+            _ -> 100);
+    long fromMs = field.world().nowMs();
+    if (gathers) {
+      field.draw(1).getFirst().lead(job);
+    } else {
+      field.draw(1).getFirst().submit(job);
+    }
+    assertThat(field.world().runUntil(job::isDone, 2 * msAtShare + 1_000)).isTrue();
+    double equalMs = share * (double) (field.world().nowMs() - fromMs);
+    assertThat(researchers)
+        .allSatisfy(who -> assertThat(field.tally().coreMs(who) / equalMs).isGreaterThan(0.8));
   }
 
   @Test

@@ -1,0 +1,115 @@
+package quarry.core.stealing;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import quarry.core.identity.Identity;
+import quarry.core.identity.PeerId;
+import quarry.core.kernel.Env;
+import quarry.model.Hash;
+import quarry.wire.StealingMessage.Pledge;
+
+/** The cores that other peers have pledged to this one. A task goes to them unasked, in one hop. */
+final class Crew {
+  /** A pledge that is not used this soon is forgotten at both ends. */
+  static final long PLEDGE_MS = 3_000;
+
+  /** A busy peer's pledge to a small job is not kept up to date. */
+  static final long YIELD_MS = 500;
+
+  private static final int MAX_HANDS = 2 * Lifelines.SMALL_GRID;
+
+  /** Lends the thief one task, of that job if one is named, and says whether it did. */
+  interface Lending {
+    boolean lend(Identity thief, int heapMib, @Nullable Hash job);
+  }
+
+  private static final class Hand {
+    final Identity thief;
+    final boolean near;
+    int cores;
+    int heapMib;
+    @Nullable Hash job;
+    long untilMs;
+
+    Hand(Identity thief, boolean near) {
+      this.thief = thief;
+      this.near = near;
+    }
+
+    /** Idle cores before busy ones, this campus first, and then where a task has most room. */
+    int merit() {
+      return (job == null ? 2048 : 0) + (near ? 1024 : 0) + cores;
+    }
+  }
+
+  private final Env env;
+  private final LinkedHashMap<PeerId, Hand> hands = new LinkedHashMap<>(2);
+
+  Crew(Env env) {
+    this.env = env;
+  }
+
+  void pledged(Identity thief, Pledge pledge) {
+    Hash job = pledge.getJobId().isEmpty() ? null : Hash.from(pledge.getJobId());
+    Hand hand =
+        hands.computeIfAbsent(
+            thief.peer(), _ -> new Hand(thief, thief.campus().equals(env.self().campus())));
+    boolean adds = job == null && hand.job == null;
+    hand.cores = Math.clamp((adds ? hand.cores : 0L) + pledge.getCores(), 0, Thief.MAX_TASKS_ASKED);
+    hand.heapMib = pledge.getHeapMib();
+    hand.job = job;
+    hand.untilMs = env.clock().nowMs() + (job == null ? PLEDGE_MS : YIELD_MS);
+    Quota.trim(hands, MAX_HANDS, each -> each.thief.owner());
+  }
+
+  void unreachable(PeerId peer) {
+    hands.remove(peer);
+  }
+
+  boolean has(PeerId peer) {
+    return hands.containsKey(peer);
+  }
+
+  int cores() {
+    long nowMs = env.clock().nowMs();
+    hands.values().removeIf(hand -> hand.cores == 0 || hand.untilMs <= nowMs);
+    int cores = 0;
+    for (Hand hand : hands.values()) {
+      cores += hand.cores;
+    }
+    return cores;
+  }
+
+  /** Lends up to so many tasks, and says how many it did. */
+  int push(int tasks, Lending lending) {
+    if (tasks == 0 || cores() == 0) {
+      return 0;
+    }
+    Set<Hand> refused = new HashSet<>();
+    int lent = 0;
+    for (Hand hand = best(refused); hand != null && lent < tasks; hand = best(refused)) {
+      if (lending.lend(hand.thief, hand.heapMib, hand.job)) {
+        hand.cores--;
+        lent++;
+      } else {
+        refused.add(hand);
+      }
+    }
+    env.monitor().count("stealing_tasks_pushed", lent);
+    return lent;
+  }
+
+  private @Nullable Hand best(Set<Hand> refused) {
+    Hand best = null;
+    for (Hand hand : hands.values()) {
+      if (hand.cores > 0
+          && (best == null || hand.merit() > best.merit())
+          && !refused.contains(hand)) {
+        best = hand;
+      }
+    }
+    return best;
+  }
+}

@@ -1,0 +1,147 @@
+package quarry.core.stealing;
+
+import org.jspecify.annotations.Nullable;
+import quarry.core.identity.OwnerId;
+import quarry.core.identity.PeerId;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.Lru;
+import quarry.wire.StealingMessage;
+import quarry.wire.StealingMessage.Call;
+import quarry.wire.StealingMessage.Pledge;
+
+/**
+ * Answers calls. Idle cores are pledged to one peer only, the patron, which is told whenever their
+ * number changes: were two to push tasks at one core, one task would wait or travel back.
+ */
+final class Pledges {
+  /** The least time between two rises, so that a crew's cores cannot flood their patron. */
+  private static final long RISE_GAP_MS = 25;
+
+  private static final long PATRON_MS = 10_000;
+
+  /** Anyone can call, and loading a job's code takes about this long. */
+  private static final long PREPARE_GAP_MS = 250;
+
+  private static final int MAX_YIELDS = 8;
+
+  /** So many more loans for a small job are welcome from one caller. */
+  private record Yield(Call call, int loans, long untilMs) {}
+
+  private final Env env;
+  private final Workload workload;
+  private final Thief thief;
+  private final Alarm alarm;
+  private final Lru<PeerId, Yield> yields = new Lru<>(MAX_YIELDS);
+  private @Nullable PeerId patron;
+  private long patronUntilMs;
+  private long risenMs = Long.MIN_VALUE;
+  private long preparedMs = Long.MIN_VALUE;
+  private int pledged;
+
+  Pledges(Env env, Workload workload, Thief thief) {
+    this.env = env;
+    this.workload = workload;
+    this.thief = thief;
+    alarm = new Alarm(env.clock(), this::changed);
+  }
+
+  void called(PeerId caller, Call call) {
+    if (!workload.accepting()
+        || Integer.compareUnsigned(call.getMemoryMib(), workload.heapMib()) > 0) {
+      return;
+    }
+    boolean idle = workload.idleSlots() > 0;
+    if (call.getHasRoot() && (idle || !yieldsTo(call))) {
+      serve(caller);
+    } else if (idle) {
+      thief.offered(caller, StealingMessage.Offer.newBuilder().setTasks(1).build());
+    } else if (yieldsTo(call)) {
+      int cores = Math.min(workload.running().size(), Thief.MAX_TASKS_ASKED);
+      Call brief = call.toBuilder().clearSubmission().build();
+      yields.put(caller, new Yield(brief, cores, env.clock().nowMs() + 2 * Crew.YIELD_MS));
+      send(caller, Pledge.newBuilder().setCores(cores).setJobId(call.getJobId()));
+    }
+    long nowMs = env.clock().nowMs();
+    if (idle
+        && call.hasSubmission()
+        && Calls.isLight(call.getSubmission())
+        && nowMs >= preparedMs + PREPARE_GAP_MS) {
+      preparedMs = nowMs;
+      workload.prepare(call.getSubmission(), caller);
+    }
+  }
+
+  void changed() {
+    long nowMs = env.clock().nowMs();
+    if (patron == null) {
+      return;
+    }
+    if (nowMs >= (pledged > 0 ? risenMs + Crew.PLEDGE_MS : patronUntilMs)) {
+      patron = null;
+      setPledged(0);
+      return;
+    }
+    int cores = Math.clamp(thief.unclaimedSlots(), 0, Thief.MAX_TASKS_ASKED);
+    if (cores > pledged && nowMs < risenMs + RISE_GAP_MS) {
+      alarm.ringBy(risenMs + RISE_GAP_MS);
+    } else if (cores != pledged) {
+      risenMs = cores > pledged ? nowMs : risenMs;
+      send(patron, Pledge.newBuilder().setCores(cores - pledged));
+      setPledged(cores);
+    }
+  }
+
+  /** Whether to take a loan that the patron has pushed. */
+  boolean takesPush(PeerId lender) {
+    if (!lender.equals(patron)) {
+      return false;
+    }
+    patronUntilMs = env.clock().nowMs() + PATRON_MS;
+    setPledged(Math.max(0, pledged - 1));
+    return thief.hasUnclaimedSlot();
+  }
+
+  /** Whether to take a loan for which this peer has offered to pause a step. */
+  boolean makesRoom(PeerId lender) {
+    Yield offer = yields.remove(lender);
+    if (offer == null || offer.untilMs() <= env.clock().nowMs()) {
+      return false;
+    }
+    if (offer.loans() > 1) {
+      yields.put(lender, new Yield(offer.call(), offer.loans() - 1, offer.untilMs()));
+    }
+    return workload.idleSlots() > 0 || yieldsTo(offer.call());
+  }
+
+  void unreachable(PeerId peer) {
+    if (peer.equals(patron)) {
+      patron = null;
+      setPledged(0);
+    }
+  }
+
+  private void serve(PeerId caller) {
+    if (patron != null && pledged > 0) {
+      // Even the same patron is told afresh: it calls only those of whom it has no pledge.
+      send(patron, Pledge.newBuilder().setCores(-pledged));
+    }
+    patron = caller;
+    patronUntilMs = env.clock().nowMs() + PATRON_MS;
+    setPledged(0);
+  }
+
+  private void setPledged(int cores) {
+    pledged = cores;
+    thief.setPledged(cores > 0);
+  }
+
+  private boolean yieldsTo(Call call) {
+    return workload.yieldsTo(
+        OwnerId.from(call.getResearcher()), call.getPriority(), call.getAttainedMicros());
+  }
+
+  private void send(PeerId to, Pledge.Builder pledge) {
+    Wire.send(
+        env, to, StealingMessage.newBuilder().setPledge(pledge.setHeapMib(workload.heapMib())));
+  }
+}
