@@ -42,7 +42,6 @@ class ProcessWorkersTest {
           if (name.equals("spawn")) return Step.forward(new Job("spin", n));
           if (name.equals("fork")) return pair(new Job("idle", n), new Job("idle", n));
           if (name.equals("forks")) return pair(new Job("idle", n), new Job("fork", n));
-          if (name.equals("spawnStuck")) return pair(new Job("stuck", n), this);
           if (name.equals("lists")) {
             List<Object> a = List.of(1), b = List.of(1);
             for (int i = 0; i < n; i++) { a = List.of(a, a); b = List.of(b, b); }
@@ -191,12 +190,10 @@ class ProcessWorkersTest {
 
   @Test
   void aCancelledStepThatIsStuckInALibraryCallEndsItsWorker() throws Exception {
-    Job job = job("spawnStuck", 4_000_000);
-    assertThat(await(peer.start(job, root(job).toBuilder().setEager(true).build())).hasBegun())
-        .isTrue();
-    for (ProcessHandle worker : workerProcesses()) {
-      worker.onExit().join();
-    }
+    Job job = job("stuck", 4_000_000);
+    ProcessHandle worker = sharedWorker();
+    runFor(job, worker).cancel();
+    worker.onExit().get();
     assertThat(valueOf(await(start(job("spin", 5))))).isEqualTo(5L);
   }
 
@@ -204,17 +201,30 @@ class ProcessWorkersTest {
   void aCancelledComparisonOfSharedListsEndsItsWorkerAndTheStepBesideItGoesOn() throws Exception {
     Job lists = job("lists", 80);
     Job innocent = job("spin", 3_000_000_000L);
-    await(start(job("spin", 1)));
-    ProcessHandle worker = workerProcesses().getFirst();
-    Duration before = cpuTime(worker);
-    Workers.Step step = workers.run(lists, root(lists), _ -> {});
-    while (cpuTime(worker).minus(before).toSeconds() < 2) {
-      Optional.ofNullable(peer.events.poll(20, TimeUnit.MILLISECONDS)).ifPresent(Runnable::run);
-    }
+    ProcessHandle worker = sharedWorker();
+    Workers.Step step = runFor(lists, worker);
     CompletableFuture<StepReport> beside = start(innocent);
     step.cancel();
     assertThat(valueOf(await(beside))).isEqualTo(3_000_000_000L);
-    worker.onExit().join();
+    worker.onExit().get();
+  }
+
+  private static ProcessHandle sharedWorker() throws Exception {
+    await(start(job("spin", 1)));
+    while (workerProcesses().size() > 1) {
+      tick(1);
+    }
+    return workerProcesses().getFirst();
+  }
+
+  /** Returns once the step is well into its work. */
+  private static Workers.Step runFor(Job job, ProcessHandle worker) throws InterruptedException {
+    Duration before = cpuTime(worker);
+    Workers.Step step = workers.run(job, root(job), _ -> {});
+    while (cpuTime(worker).minus(before).toSeconds() < 2) {
+      Optional.ofNullable(peer.events.poll(20, TimeUnit.MILLISECONDS)).ifPresent(Runnable::run);
+    }
+    return step;
   }
 
   private static Duration cpuTime(ProcessHandle process) {
