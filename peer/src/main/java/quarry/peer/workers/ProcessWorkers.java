@@ -140,7 +140,9 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
 
   @Override
   public boolean hasRoom(Job job) {
-    return fitsShared(job) || annex.hasRoom(job);
+    // A begun task has its room already, and gives it up if another is ordered instead.
+    boolean isBegun = begun != null && begun.job.id().equals(job.id());
+    return isBegun || fitsShared(job) || annex.hasRoom(job);
   }
 
   @Override

@@ -22,7 +22,7 @@ import quarry.wire.StepReport;
 import quarry.wire.Task;
 
 /** Tasks that need much memory, and values that take much, in real worker processes. */
-@Timeout(240)
+@Timeout(120)
 class MemoryTest {
   private static final String SOURCE =
       """
