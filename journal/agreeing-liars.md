@@ -44,7 +44,7 @@ came before the fix to snapshots in [audits.md](audits.md), so part of that gap 
 
 ## The default
 
-Redo and roll call. [docs/trust.md](../docs/trust.md) has the 200 seeds on 1,000 peers and their control. In an earlier
+Redo and roll call. [The archive of 0.1.0](release-0.1.0-figures.md#trust) has the 200 seeds on 1,000 peers and their control. In an earlier
 control with liars from mid-job, all of 10 seeds were right with no defence, so that part of the 200 shows less.
 
 These jobs take seconds to a minute. I did not run long ones or 30,000 peers. A long job helps, as it leaves more time to

@@ -27,7 +27,7 @@ subtree at every level of nested loans.
 The draw has to happen when a fact is made, and the fact has to carry a receipt for it. That is a checker who signs
 everything and runs little. It needed no new ration or panel, since the witness hands what it draws to its own checker, and
 it replaced more code than it added. A cheat is now no better off than a broken machine, and one who hides work only has it
-rejected. The rates are in [docs/trust.md](../docs/trust.md).
+rejected. The rates are in [the figures of 0.1.0](release-0.1.0-figures.md#trust).
 
 It is also cheaper, because the host's own audits could go. With no liar, on 20 simulated peers and 8,000 tasks (8 seeds),
 work fell from 1.064 to 1.037 times the sequential and goodput rose from 0.904 to 0.918. On 16 real peers `check_cost` fell

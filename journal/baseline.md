@@ -32,4 +32,4 @@ commits that printed one are `4da0df5` (0.29, on an overloaded machine) and `427
 
 Given eight minutes on 16 cores, it was still at 22 of 32 after seven, and printed no report. With `--tasks wait` it ends, in
 66 s, so the stall needs real computation. Later work is therefore compared with `a3acf0d`: see
-[performance.md](../docs/performance.md#the-main-job), which also has the p99 when two peers die at peak load.
+[the figures of 0.1.0](release-0.1.0-figures.md#the-main-job), which also has the p99 when two peers die at peak load.

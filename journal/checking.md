@@ -36,7 +36,7 @@ The ceiling for a black box is 0.5. The `check` row was as fast at f = 1 as at f
 
 ## On real processes
 
-[docs/trust.md](../docs/trust.md) has the figures. Three losses lay in checking itself, and the simulator had shown none:
+[The archive of 0.1.0](release-0.1.0-figures.md#trust) has the figures. Three losses lay in checking itself, and the simulator had shown none:
 
 - Results with a cheap check were batched by the cost of checking them, so seconds of work waited uncertified. They now go
   each second.

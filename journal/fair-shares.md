@@ -63,5 +63,5 @@ Other weights were not measured.
 - With 30 researchers on 16 cores the least share is about 0.56.
 - On 16 one-core peers a small job could take over 2 s to start, until [steps could pause](small-jobs.md#pausing-a-step).
 - At f = 1 checks come out of a researcher's share, so slowdown starts at 2. A job of 10 s then has
-  5 s to claim its cores one by one and to wait for its last checks, and [misses 3](../docs/scale.md#simulated-fair-shares).
+  5 s to claim its cores one by one and to wait for its last checks, and [misses 3](release-0.1.0-figures.md#simulated-fair-shares).
   Faster claims are the "twice the pace" row above.

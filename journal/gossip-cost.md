@@ -24,7 +24,7 @@ meets a verdict before its witnesses. A peer that cannot make an entry whole ask
 news on its way makes digests differ: one crash among 1,200 peers set off 1,199 comparisons. Waiting until one link's
 digest has differed for a while made that 7.
 
-**The price of slow beats.** News rides on the two-second beat, so a silent death takes [many seconds](../docs/scale.md) to reach every list.
+**The price of slow beats.** News rides on the two-second beat, so a silent death takes [many seconds](release-0.1.0-figures.md#scale) to reach every list.
 Loans and keepers have their own timeouts and do not wait for it.
 
 ## Memory

@@ -67,7 +67,7 @@ let any lying gateway make a researcher busy. Always admitting the lowest ID wou
 `HalfSavedTest` pins the cases, since any change to the protocol moves the seeds. Seven of its nine tests fail on the old
 code, and so does the strict storm test, at seed 3. That test now demands that every signed job is saved by one retry, and
 ends. Its seed 733 found an older fault: a keeper that was catching up threw when it knew a lock's motion only from the view
-that it was leaving. [docs/faults.md](../docs/faults.md#random-faults) has the sweeps. Chaos seeds 400000 to 409999 also passed at
+that it was leaving. [The archive of 0.1.0](release-0.1.0-figures.md#random-faults) has the sweeps. Chaos seeds 400000 to 409999 also passed at
 af81bf4, which had both that fault and the burst's: chaos alone would have found neither.
 
 Letting first keepers drop records early again makes the crowded-out test end a cancelled job a second time, with a value.

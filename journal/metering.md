@@ -10,7 +10,7 @@ entry and loop head pays for the longest way to the next tick; a method adds its
 variable first (see the second and third rounds). Short methods without loops have no tick: their
 callers pay. Only methods that can recurse count depth. Each catch block is entered through a gate
 outside every `try` range, which rethrows a stop. Current figures are in
-[performance.md](../docs/performance.md#the-cost-of-metering).
+[the figures of 0.1.0](release-0.1.0-figures.md#the-cost-of-metering).
 
 ## First round
 

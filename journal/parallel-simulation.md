@@ -2,7 +2,7 @@
 
 **Problem.** `campus` had never finished at 30,000 peers: one simulated second took about 30 s, and a run is about 300 of
 them. One seed must still give one trace. Timings here are from a shared 32-core EPYC VM with a load average of 25 to 50,
-unless they say otherwise. The finished runs are in [the manual](../docs/scale.md).
+unless they say otherwise. The finished runs are in [the figures of 0.1.0](release-0.1.0-figures.md#scale).
 
 ## Options
 

@@ -39,7 +39,7 @@ and the restart time.
 
 The true geography made the prediction worse: the old one had hidden part of the error. The measured costs of a dial
 and a round trip came last. On 250 peers they took the median in `orphans` from 0.088 to 0.098 s, against a real 0.117 s.
-Nothing was fitted to a wait, and the model was fixed before the runs in [scale.md](../docs/scale.md).
+Nothing was fitted to a wait, and the model was fixed before the runs in [the figures of 0.1.0](release-0.1.0-figures.md#scale).
 
 ## Why the median is touchy
 

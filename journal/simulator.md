@@ -57,6 +57,6 @@ worker finds bugs that cannot happen, and hides ones that can.
 | `campus`, 1,000 and 4,000 peers, to the end | `goodput_while_full` 0.475 and 0.483 |
 | `campus-honest`, 30,000 peers, stopped after 50 simulated seconds (25 minutes) | First runs took 0.508 of the offered core time from 30 to 50 s, against 0.513 at 1,000 peers |
 
-That 30,000-peer run did not reach its end ([a later one](../docs/scale.md) did), so its history was not checked and that figure is not a goodput. By 50 s it
+That 30,000-peer run did not reach its end ([a later one](release-0.1.0-figures.md#scale) did), so its history was not checked and that figure is not a goodput. By 50 s it
 had closed 2 jobs, where the 1,000-peer run had closed 43. Its jobs are 30 times larger and so have longer tails, but
 whether that is the whole reason is not known.

@@ -46,9 +46,9 @@ that it would have sent. And a checker's worker no longer begins to solve what i
 
 The trees gained about 0.01; other tenants took 3% of the cores in the older commit's first run. The next two rows prove nothing, as
 they took up to 14%. Only the second runs were both quiet. On a quiet machine, `campus-baseline` was
-[level](../docs/performance.md#the-main-job).
+[level](release-0.1.0-figures.md#the-main-job).
 
-Fine trees were measured on 16 cores only while [the host was crowded](../docs/performance.md#on-a-crowded-host). To see whether
+Fine trees were measured on 16 cores only while [the host was crowded](release-0.1.0-figures.md#on-a-crowded-host). To see whether
 those low figures hid a loss, 8 peers ran on 4 Zen 5 cores at f = 0, in turn. The medians are equal at 5 ms, and 3% worse at
 1 ms, where the ranges overlap.
 

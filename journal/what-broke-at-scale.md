@@ -1,6 +1,6 @@
 # What broke at 1,000 real processes
 
-**Method.** The lab ran on 32 machines in four sites ([figures](../docs/scale.md)). A run there takes three minutes and
+**Method.** The lab ran on 32 machines in four sites ([figures](release-0.1.0-figures.md#scale)). A run there takes three minutes and
 cannot be repeated exactly, so `lab predict` was written first: it plays the same script in the simulator. Both stalls
 below then had a seed, and their fixes were tried on one core before the fleet ran again.
 
