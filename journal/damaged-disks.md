@@ -9,7 +9,7 @@ read, while the others counted it as a holder.
 | SQLite's `integrity_check` alone | It checks structure. Most of the file is values, where a flipped bit passes |
 | **A checksum on each row, a full check at the start, and an empty disk on any damage** | Chosen. The protocols already recover from an empty disk, and the simulator tests that |
 
-Damage found while running stops the peer without a hand-over, and `quarry peer` starts it again in the same process.
+The check adds 0.7 s to a start for each GiB, when the file is in the page cache. Damage found while running stops the peer without a hand-over, and `quarry peer` starts it again in the same process.
 
 `SqliteDiskTest` cuts the file, zeroes a sector, flips a bit, or changes a byte of the header: 4,000 trials each left every row or
 none. The first version failed at trial 75. SQLite reads a wrong byte 18 as a later format and opens the file read-only, with

@@ -1,7 +1,10 @@
 package quarry.cli;
 
+import java.io.FilterWriter;
+import java.io.IOException;
 import java.io.PrintWriter;
-import java.util.regex.Pattern;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -9,9 +12,6 @@ import quarry.peer.client.Json;
 
 /** Where a command speaks: its answer to standard output, and all else to standard error. */
 public final class Output {
-  /** Jobs and peers write some of the text, and must not be able to steer the terminal. */
-  private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}&&[^\\n\\t]]");
-
   @Option(names = "--json", description = "Print one JSON object on standard output.")
   private boolean json;
 
@@ -25,7 +25,32 @@ public final class Output {
   /** Prints the object for scripts, or the text for people. */
   public void answer(Object object, Object text) {
     PrintWriter out = command.commandLine().getOut();
-    out.println(json ? Json.write(object) : harmless(text.toString()));
+    if (json) {
+      Json.write(object, out);
+    } else {
+      out.print(harmless(text.toString()));
+    }
+    out.println();
+    out.flush();
+  }
+
+  /** Prints the object for scripts, or just its "value" for people, as it is written. */
+  public void answerValue(Map<String, @Nullable Object> object) {
+    Object value = object.get("value");
+    if (json || value instanceof String) {
+      answer(object, json ? "" : String.valueOf(value));
+      return;
+    }
+    PrintWriter out = command.commandLine().getOut();
+    Json.write(
+        value,
+        new FilterWriter(out) {
+          @Override
+          public void write(char[] text, int from, int length) throws IOException {
+            out.write(harmless(new String(text, from, length)));
+          }
+        });
+    out.println();
     out.flush();
   }
 
@@ -45,7 +70,14 @@ public final class Output {
     return command.commandLine().getErr();
   }
 
+  /** Jobs and peers write some of the text, and must not be able to steer the terminal. */
   public static String harmless(String text) {
-    return CONTROL.matcher(text).replaceAll("?");
+    char[] chars = text.toCharArray();
+    for (int i = 0; i < chars.length; i++) {
+      if (Character.isISOControl(chars[i]) && chars[i] != '\n' && chars[i] != '\t') {
+        chars[i] = '?';
+      }
+    }
+    return new String(chars);
   }
 }

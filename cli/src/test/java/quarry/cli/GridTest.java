@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -89,6 +91,28 @@ class GridTest {
                 .expect(Exit.OK)
                 .text("value"))
         .isEqualTo(expected);
+  }
+
+  @Test
+  void aValueOfOver16MibIsPrintedExportedAndVerified() throws IOException {
+    int count = 17 << 17;
+    String expected =
+        LongStream.range(0, count)
+            .mapToObj(i -> "" + i * i)
+            .collect(Collectors.joining(",", "[", "]\n"));
+    Shell followed = asResearcher("submit", testJob("Big"), "--name", "big", "--", "squares", 17);
+    assertThat(followed.expect(Exit.OK).out().equals(expected)).isTrue();
+    assertThat(asResearcher("status", "big").expect(Exit.OK).out()).contains("17 MiB");
+    Path value = scratch.resolve("big value.json");
+    Path export = scratch.resolve("big.json");
+    asResearcher("result", "big", "--output", value, "--export", export).expect(Exit.OK);
+    assertThat(Files.readString(value).equals(expected)).isTrue();
+    asResearcher("verify", export).expect(Exit.OK);
+    String text = Files.readString(export);
+    Files.writeString(export, text.replace(",10000000000,", ",10000000001,"));
+    assertThat(asResearcher("verify", export).expect(Exit.FAILED).err()).contains("text differs");
+    Files.writeString(export, text.replaceFirst("(\"payloads\":..)AAAA", "$1BBBB"));
+    assertThat(asResearcher("verify", export).expect(Exit.FAILED).err()).contains("its payloads");
   }
 
   @Test

@@ -75,8 +75,9 @@ class UpgradeTest {
     Path file = folder.resolve("exports/" + name + ".json");
     Chain exported = ExportedResult.verify(file).chain();
     assertThat(client.status(client.resolve(name)).chain().outcome()).isEqualTo(exported.outcome());
-    assertThat(file)
-        .hasContent(ExportedResult.write(exported, peers.getFirst().profile().charter()));
+    Path again = folder.resolve(name + ".json");
+    ExportedResult.write(exported, peers.getFirst().profile().charter(), again);
+    assertThat(again).hasSameTextualContentAs(file);
   }
 
   /** Its keepers had locked on its outcome, and none had heard another's commit. */
@@ -92,7 +93,7 @@ class UpgradeTest {
         .asString()
         .contains("runtime retired", "25001", "Submit it again");
     Path file = folder.resolve("retired.json");
-    Files.writeString(file, ExportedResult.write(ended, peers.getFirst().profile().charter()));
+    ExportedResult.write(ended, peers.getFirst().profile().charter(), file);
     assertThat(ExportedResult.verify(file).chain().outcome()).isEqualTo(ended.outcome());
   }
 

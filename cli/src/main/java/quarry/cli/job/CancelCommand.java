@@ -7,6 +7,7 @@ import picocli.CommandLine.Mixin;
 import quarry.cli.Exit;
 import quarry.cli.GridOptions;
 import quarry.cli.Output;
+import quarry.core.client.JobStatus;
 import quarry.core.keepers.Chain;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
@@ -21,9 +22,10 @@ public final class CancelCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (GridClient client = grid.connect(output)) {
-      Chain chain = client.cancel(job.resolve(client)).chain();
+      JobStatus status = client.cancel(job.resolve(client));
+      Chain chain = status.chain();
       output.answer(
-          JobJson.result(chain),
+          output.isJson() ? JobJson.result(client.withValue(status).chain()) : "",
           switch (chain.state()) {
             case CANCELLED -> "The job is cancelled.";
             case RUNNING -> "The keepers have not decided yet; `quarry status` says why.";

@@ -26,13 +26,14 @@ final class Failures {
   private Failures() {}
 
   /** A signed failure holds no stack trace, so the task is run again here if that is quick. */
-  static List<Trace> replayQuickly(Failure failure, Callable<Code> source)
+  static List<Trace> replayQuickly(Callable<Failure> whole, Callable<Code> source)
       throws InterruptedException {
-    if (!failure.hasTask()) {
-      return List.of();
-    }
     FutureTask<List<Trace>> replay =
         new FutureTask<>(() -> {
+          Failure failure = whole.call();
+          if (!failure.hasTask()) {
+            return List.of();
+          }
           Code code = source.call();
           PrintStream silent = new PrintStream(OutputStream.nullOutputStream());
           return Replay.run(code.jar(), code.inputs(), failure.getTask(), silent).thrown();

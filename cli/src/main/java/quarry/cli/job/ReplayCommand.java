@@ -18,6 +18,7 @@ import quarry.runtime.job.MendedRun;
 import quarry.runtime.job.RefusedJob;
 import quarry.runtime.job.Replay;
 import quarry.wire.Failure;
+import quarry.wire.JobListing;
 import quarry.wire.Outcome;
 
 /** {@code quarry replay}. */
@@ -44,8 +45,9 @@ public final class ReplayCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, RefusedJob {
     try (GridClient client = grid.connect(output)) {
       Chain chain = client.status(job.resolve(client)).chain();
-      Outcome outcome = chain.outcome();
-      if (outcome == null || !outcome.hasFailure()) {
+      Outcome outcome =
+          chain.state() == JobListing.State.FAILED ? client.whole(chain).outcome() : null;
+      if (outcome == null) {
         throw Problem.usage(
             "only a failed job can be replayed, and this one is " + JobJson.state(chain.state()));
       }
@@ -73,6 +75,6 @@ public final class ReplayCommand implements Callable<Integer> {
     }
     Failures.Code mendedCode = new Failures.Code(jar, code.inputs());
     return Results.show(
-        outcome, Failures.replayQuickly(outcome.getFailure(), () -> mendedCode), output);
+        outcome, Failures.replayQuickly(outcome::getFailure, () -> mendedCode), output);
   }
 }

@@ -1,6 +1,7 @@
 package quarry.cli.job;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,7 +23,6 @@ import quarry.peer.client.ExportedResult;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
 import quarry.peer.client.Json;
-import quarry.runtime.codec.PlainValues;
 import quarry.wire.Outcome;
 
 /** {@code quarry result}. */
@@ -60,22 +60,24 @@ public final class ResultCommand implements Callable<Integer> {
     requireFolderOf(exportFile);
     try (GridClient client = grid.connect(output)) {
       Hash id = job.resolve(client);
-      JobStatus status = client.status(id);
+      JobStatus status = client.result(id, Duration.ZERO);
       if (!status.chain().hasEnded() && (waits || timeout != null)) {
         Duration limit = Objects.requireNonNullElse(timeout, Follower.FOR_EVER);
         status = new Follower(client, output).follow(id, limit, _ -> {});
       }
       Chain chain = status.chain();
       if (exportFile != null && chain.hasEnded()) {
-        Files.writeString(exportFile, ExportedResult.write(chain, grid.profile(output).charter()));
+        ExportedResult.write(client.whole(chain), grid.profile(output).charter(), exportFile);
       }
       Outcome outcome = chain.outcome();
       if (valueFile == null || outcome == null || outcome.hasFailure()) {
         return Results.show(status, client, grid.profile(output), output);
       }
-      Files.writeString(valueFile, Json.write(PlainValues.decode(outcome.getValue())) + "\n");
       Map<String, @Nullable Object> object = JobJson.result(chain);
-      object.remove("value");
+      try (OutputStream out = Files.newOutputStream(valueFile)) {
+        Json.write(object.remove("value"), out);
+        out.write('\n');
+      }
       object.put("file", valueFile.toString());
       output.note(Results.assurance(chain));
       output.answer(object, "The value is in " + valueFile);

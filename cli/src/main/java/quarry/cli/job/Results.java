@@ -1,10 +1,11 @@
 package quarry.cli.job;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import quarry.cli.Exit;
 import quarry.cli.Output;
 import quarry.cli.Problem;
@@ -14,9 +15,7 @@ import quarry.core.keepers.Chain;
 import quarry.core.keepers.Retirement;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
-import quarry.peer.client.Json;
 import quarry.peer.keys.Profile;
-import quarry.runtime.codec.PlainValues;
 import quarry.runtime.job.Trace;
 import quarry.wire.Blob;
 import quarry.wire.Failure;
@@ -37,12 +36,12 @@ public final class Results {
               ? "The job was cancelled."
               : "The job is still running: " + ProgressText.line(status));
     } else if (outcome.hasFailure()) {
-      output.note(explain(outcome.getFailure(), chain.job(), client, profile));
+      output.note(explain(outcome.getFailure(), chain, client, profile));
     } else {
       output.note(assurance(chain));
     }
     if (outcome != null && outcome.hasValue()) {
-      output.answer(JobJson.result(chain), output.isJson() ? "" : text(outcome));
+      output.answerValue(JobJson.result(chain));
     } else {
       output.answerScripts(JobJson.result(chain));
     }
@@ -52,18 +51,12 @@ public final class Results {
   /** For a run on this machine. Returns the exit status. */
   static int show(Outcome outcome, List<Trace> thrown, Output output) {
     if (outcome.hasValue()) {
-      output.answer(JobJson.outcome(outcome), output.isJson() ? "" : text(outcome));
+      output.answerValue(JobJson.outcome(outcome));
       return Exit.OK;
     }
     output.note(Failures.describe(outcome.getFailure(), thrown));
     output.answerScripts(JobJson.outcome(outcome));
     return Exit.FAILED;
-  }
-
-  /** A value as people see it. */
-  static String text(Outcome outcome) {
-    @Nullable Object value = PlainValues.decode(outcome.getValue());
-    return value instanceof String string ? string : Json.write(value);
   }
 
   static String assurance(Chain chain) {
@@ -92,12 +85,15 @@ public final class Results {
     return new Failures.Code(client.download(job, job.body().getCode()), inputs);
   }
 
-  private static String explain(Failure failure, Job job, GridClient client, Profile profile)
+  private static String explain(Failure failure, Chain chain, GridClient client, Profile profile)
       throws InterruptedException {
+    Job job = chain.job();
     // Another member's code runs in this process only if the user asks for that.
     List<Trace> thrown =
         job.owner().equals(profile.identity().owner())
-            ? Failures.replayQuickly(failure, () -> download(job, client))
+            ? Failures.replayQuickly(
+                () -> requireNonNull(client.whole(chain).outcome()).getFailure(),
+                () -> download(job, client))
             : List.of();
     return Failures.describe(failure, thrown)
         + (failure.hasTask()

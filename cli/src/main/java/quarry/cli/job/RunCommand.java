@@ -26,7 +26,7 @@ public final class RunCommand implements Callable<Integer> {
     // What tasks print goes to standard error, which leaves standard output to the value.
     Outcome outcome = SequentialRun.run(job, System.err).outcome();
     Failures.Code code = new Failures.Code(job.jar(), job.inputs());
-    List<Trace> thrown = Failures.replayQuickly(outcome.getFailure(), () -> code);
+    List<Trace> thrown = Failures.replayQuickly(outcome::getFailure, () -> code);
     return Results.show(outcome, thrown, output);
   }
 }

@@ -15,6 +15,8 @@ import quarry.core.keepers.Chain;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
 import quarry.peer.client.JobTimes;
+import quarry.peer.client.Json;
+import quarry.runtime.codec.PlainValues;
 import quarry.wire.JobCard;
 import quarry.wire.Outcome;
 import quarry.wire.Submission;
@@ -23,6 +25,7 @@ import quarry.wire.Submission;
 @Command(description = "Show how a job is going, what it costs, and why it waits.")
 public final class StatusCommand implements Callable<Integer> {
   private static final int MAX_VALUE_CHARS = 200;
+  private static final int MAX_SHOWN_BYTES = 1 << 20;
 
   @Mixin private JobReference job;
   @Mixin private GridOptions grid;
@@ -32,9 +35,17 @@ public final class StatusCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (GridClient client = grid.connect(output)) {
       JobStatus status = client.status(job.resolve(client));
-      output.answer(JobJson.status(status), describe(status));
+      if (output.isJson()) {
+        output.answerScripts(JobJson.status(client.withValue(status)));
+      } else {
+        output.answer("", describe(isShown(status.chain()) ? client.withValue(status) : status));
+      }
       return Results.exitStatus(status.chain());
     }
+  }
+
+  private static boolean isShown(Chain chain) {
+    return chain.valueBytes() <= MAX_SHOWN_BYTES;
   }
 
   static Table describe(JobStatus status) {
@@ -74,8 +85,11 @@ public final class StatusCommand implements Callable<Integer> {
     }
     if (outcome.hasFailure()) {
       table.row("Error", JobJson.headline(outcome.getFailure()));
+    } else if (!isShown(chain)) {
+      table.row("Value", (chain.valueBytes() >> 20) + " MiB");
     } else {
-      String value = Results.text(outcome);
+      Object plain = PlainValues.decode(outcome.getValue());
+      String value = plain instanceof String text ? text : Json.start(plain, MAX_VALUE_CHARS);
       table.row(
           "Value",
           value.length() > MAX_VALUE_CHARS ? value.substring(0, MAX_VALUE_CHARS) + "..." : value);

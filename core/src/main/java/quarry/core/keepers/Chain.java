@@ -1,5 +1,10 @@
 package quarry.core.keepers;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.Chunks;
 import quarry.core.facts.Facts;
@@ -9,12 +14,15 @@ import quarry.core.job.Electorate;
 import quarry.core.job.Job;
 import quarry.model.Hash;
 import quarry.model.Malformed;
+import quarry.model.Named;
+import quarry.model.Rope;
 import quarry.wire.Decision;
 import quarry.wire.JobCard;
 import quarry.wire.JobListing;
 import quarry.wire.JobRecord;
 import quarry.wire.Motion;
 import quarry.wire.Outcome;
+import quarry.wire.Payload;
 import quarry.wire.Seating;
 import quarry.wire.Submission;
 
@@ -35,9 +43,21 @@ public final class Chain {
   private final Committee first;
   private final Committee committee;
   private final Signatures signatures;
+  private final Map<Payload, ByteString> contents;
 
   private Chain(
       JobRecord record, Job job, Committee first, Committee committee, Signatures signatures) {
+    this(record, job, first, committee, signatures, Map.of());
+  }
+
+  private Chain(
+      JobRecord record,
+      Job job,
+      Committee first,
+      Committee committee,
+      Signatures signatures,
+      Map<Payload, ByteString> contents) {
+    this.contents = contents;
     this.record = record;
     this.job = job;
     this.first = first;
@@ -198,13 +218,44 @@ public final class Chain {
     return record.hasEnd();
   }
 
-  /** The value or failure; null while the job runs, and if it was cancelled. */
+  /** What the end names and does not hold: the large parts of a value, or of a failure's task. */
+  public List<Payload> payloads() {
+    return Vault.payloadsOf(record.getEnd().getMotion()).stream().distinct().toList();
+  }
+
+  /** This chain with the bytes of all its {@link #payloads}, which the caller has verified. */
+  public Chain withContents(Map<Payload, ByteString> verified) {
+    return new Chain(record, job, first, committee, signatures, Map.copyOf(verified));
+  }
+
+  /** Whether the bytes of its payloads are at hand. */
+  public boolean isWhole() {
+    return contents.keySet().containsAll(payloads());
+  }
+
+  public ByteString contentOf(Payload payload) {
+    return requireNonNull(contents.get(payload), "a value's bytes have not been fetched");
+  }
+
+  /** What its value takes when encoded and whole; 0 if it has none. */
+  public int valueBytes() {
+    return Rope.parse(record.getEnd().getMotion().getOutcome().getOutcome().getValue()).size();
+  }
+
+  /**
+   * The value or failure; null while the job runs, and if it was cancelled. A value can be decoded
+   * only if this chain {@link #isWhole}.
+   */
   public @Nullable Outcome outcome() {
     Motion end = record.getEnd().getMotion();
     if (end.hasRetirement()) {
       return Retirement.outcome(job);
     }
-    return end.hasOutcome() ? end.getOutcome().getOutcome() : null;
+    if (!end.hasOutcome()) {
+      return null;
+    }
+    Outcome outcome = end.getOutcome().getOutcome();
+    return contents.isEmpty() ? outcome : Named.readInto(outcome, this::contentOf);
   }
 
   /** What peers reported of its cost. Empty while it runs, and if release 0.1.0 ended it. */
@@ -220,11 +271,13 @@ public final class Chain {
   }
 
   public JobListing.State state() {
-    Outcome outcome = outcome();
-    if (outcome == null) {
-      return hasEnded() ? JobListing.State.CANCELLED : JobListing.State.RUNNING;
+    Motion end = record.getEnd().getMotion();
+    if (end.hasRetirement() || end.getOutcome().getOutcome().hasFailure()) {
+      return JobListing.State.FAILED;
+    } else if (end.hasOutcome()) {
+      return JobListing.State.DONE;
     }
-    return outcome.hasFailure() ? JobListing.State.FAILED : JobListing.State.DONE;
+    return hasEnded() ? JobListing.State.CANCELLED : JobListing.State.RUNNING;
   }
 
   /** Whether its keepers hold its code and inputs: to run it, to replay it or to resume it. */

@@ -174,7 +174,7 @@ final class Custody implements Tenure.Holder {
 
   /** The value comes first, so a peer that confirms a record can also serve what it names. */
   private void writeWithValue(Entry entry, Chain chain, PeerId source) {
-    List<Payload> payloads = Vault.payloadsOf(chain.record().getEnd().getMotion());
+    List<Payload> payloads = chain.payloads();
     Consumer<Boolean> write =
         stored -> {
           if (stored && store.isLatest(entry)) {

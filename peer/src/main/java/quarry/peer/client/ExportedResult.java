@@ -1,44 +1,74 @@
 package quarry.peer.client;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Signatures;
 import quarry.core.keepers.Chain;
 import quarry.model.Hash;
 import quarry.model.Malformed;
+import quarry.model.PayloadHash;
 import quarry.peer.keys.Ed25519Key;
 import quarry.wire.Charter;
 import quarry.wire.JobRecord;
+import quarry.wire.Payload;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
-import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
-/** A final result in a JSON file, with all the signatures that it takes to check it offline. */
+/**
+ * A final result in a JSON file, with all the signatures that it takes to check it offline. The
+ * text of a value may take gigabytes, so it is never held in memory.
+ */
 public record ExportedResult(Chain chain, Charter.Body charter) {
   private static final String FORMAT = "quarry result 1";
-  private static final int MAX_FILE_BYTES = 256 << 20;
+
+  /** Adds the key "payloads". */
+  private static final String FORMAT_WITH_PAYLOADS = "quarry result 2";
+
+  private static final String PAYLOADS = "payloads";
+  private static final long MAX_FILE_BYTES = 64L << 30;
+  private static final int MAX_TEXT_CHARS = 1 << 30;
+  private static final int MAX_NESTING = 2000;
   private static final int SIGNATURES_REMEMBERED = 1024;
 
-  public static String write(Chain chain, Charter charter) {
+  /** The chain must be {@linkplain GridClient#whole whole}. */
+  public static void write(Chain chain, Charter charter, Path file) throws IOException {
+    try (OutputStream out = Files.newOutputStream(file)) {
+      Json.write(object(chain, charter), out);
+      out.write('\n');
+    }
+  }
+
+  private static Map<String, @Nullable Object> object(Chain chain, Charter charter) {
+    List<Payload> payloads = chain.payloads();
     Map<String, @Nullable Object> object = new LinkedHashMap<>();
-    object.put("format", FORMAT);
+    object.put("format", payloads.isEmpty() ? FORMAT : FORMAT_WITH_PAYLOADS);
     object.put("job", chain.job().body().getTitle());
     object.putAll(JobJson.result(chain));
     object.put("cooperative", charter.getBody().getName());
     object.put("root_key", Hash.from(charter.getBody().getRootKey()).hex());
     object.put("charter", Base64.getEncoder().encodeToString(charter.toByteArray()));
     object.put("record", Base64.getEncoder().encodeToString(chain.record().toByteArray()));
-    return Json.write(object) + "\n";
+    if (!payloads.isEmpty()) {
+      object.put(
+          PAYLOADS, payloads.stream().map(it -> new Json.Binary(chain.contentOf(it))).toList());
+    }
+    return object;
   }
 
   /**
@@ -47,47 +77,97 @@ public record ExportedResult(Chain chain, Charter.Body charter) {
    */
   public static ExportedResult verify(Path file) throws IOException {
     Malformed.unless(Files.size(file) <= MAX_FILE_BYTES, "it is larger than any result");
-    JsonMapper mapper = mapper();
     try {
-      JsonNode stated = mapper.readTree(Files.readAllBytes(file));
+      Map<String, String> texts = new HashMap<>();
+      Map<Payload, ByteString> contents = new HashMap<>();
+      forEachKey(
+          file,
+          (key, in) -> {
+            switch (key) {
+              case "format", "charter", "record" -> texts.put(key, in.getValueAsString(""));
+              case PAYLOADS -> readPayloads(in, contents);
+              default -> {}
+            }
+          });
       Malformed.unless(
-          stated.path("format").asString("").equals(FORMAT),
-          "it is not from `quarry result --export`, whose format is \"" + FORMAT + "\"");
-      Charter charter = Charter.parseFrom(bytes(stated, "charter"));
+          List.of(FORMAT, FORMAT_WITH_PAYLOADS).contains(texts.getOrDefault("format", "")),
+          "it is not from `quarry result --export`, or is from a newer release");
+      Charter charter = Charter.parseFrom(bytes(texts, "charter"));
       Signatures signatures =
           new Signatures(
               Hash.from(charter.getBody().getRootKey()),
               Ed25519Key.VERIFIER,
               SIGNATURES_REMEMBERED);
       Charter.Body body = signatures.verify(charter);
-      Chain chain = Chain.verify(JobRecord.parseFrom(bytes(stated, "record")), signatures);
+      Chain chain =
+          Chain.verify(JobRecord.parseFrom(bytes(texts, "record")), signatures)
+              .withContents(contents);
       Malformed.unless(chain.hasEnded(), "its job has not ended");
+      Malformed.unless(chain.isWhole(), "its payloads are not those that were signed");
       // Key by key, so that a file still verifies when later versions write more keys.
-      JsonNode signed = mapper.readTree(write(chain, charter));
-      for (String key : stated.propertyNames()) {
-        Malformed.unless(
-            stated.get(key).equals(signed.get(key)), "its text differs from what was signed");
-      }
+      Map<String, @Nullable Object> signed = object(chain, charter);
+      forEachKey(
+          file,
+          (key, in) ->
+              Malformed.unless(
+                  signed.containsKey(key)
+                      && (key.equals(PAYLOADS) || JsonMatch.matches(in, signed.get(key))),
+                  "its text differs from what was signed"));
       return new ExportedResult(chain, body);
     } catch (JacksonException | InvalidProtocolBufferException | IllegalArgumentException e) {
       throw new Malformed("it is damaged, or is not an exported result");
     }
   }
 
-  private static byte[] bytes(JsonNode object, String key) {
-    return Base64.getDecoder().decode(object.path(key).asString(""));
+  /** The reader starts at each value's first token. What it leaves unread is skipped. */
+  private static void forEachKey(Path file, BiConsumer<String, JsonParser> reader)
+      throws IOException {
+    try (JsonParser in =
+        factory().createParser(ObjectReadContext.empty(), Files.newInputStream(file))) {
+      Malformed.unless(in.nextToken() == JsonToken.START_OBJECT, "it is not an exported result");
+      for (String key; (key = in.nextName()) != null; ) {
+        in.nextToken();
+        reader.accept(key, in);
+        in.skipChildren();
+      }
+      Malformed.unless(in.nextToken() == null, "something follows the result");
+    }
   }
 
-  private static JsonMapper mapper() {
+  /** Each is named here by its own bytes. */
+  private static void readPayloads(JsonParser in, Map<Payload, ByteString> contents) {
+    Malformed.unless(in.isExpectedStartArrayToken(), "its payloads are not a list");
+    while (in.nextToken() != JsonToken.END_ARRAY) {
+      ByteString.Output bytes = ByteString.newOutput();
+      in.readBinaryValue(bytes);
+      ByteString content = bytes.toByteString();
+      PayloadHash hash = new PayloadHash();
+      for (int at = 0; at < content.size(); at += PayloadHash.CHUNK_BYTES) {
+        hash.add(
+            content
+                .substring(at, Math.min(content.size(), at + PayloadHash.CHUNK_BYTES))
+                .asReadOnlyByteBuffer());
+      }
+      contents.put(hash.payload(), content);
+    }
+  }
+
+  private static byte[] bytes(Map<String, String> texts, String key) {
+    return Base64.getDecoder().decode(texts.getOrDefault(key, ""));
+  }
+
+  private static JsonFactory factory() {
     StreamReadConstraints limits =
         StreamReadConstraints.builder()
-            .maxStringLength(MAX_FILE_BYTES)
-            .maxNumberLength(MAX_FILE_BYTES)
+            .maxStringLength(MAX_TEXT_CHARS)
+            .maxNumberLength(MAX_TEXT_CHARS)
+            .maxNameLength(MAX_TEXT_CHARS)
+            .maxNestingDepth(MAX_NESTING)
             .build();
-    return JsonMapper.builder(JsonFactory.builder().streamReadConstraints(limits).build())
+    return JsonFactory.builder()
+        .streamReadConstraints(limits)
         .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
         .enable(StreamReadFeature.USE_FAST_BIG_NUMBER_PARSER)
-        .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
         .build();
   }
 }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ import quarry.peer.keys.Profile;
 import quarry.wire.Blob;
 import quarry.wire.JobListing;
 import quarry.wire.JobRecord;
+import quarry.wire.Payload;
 import quarry.wire.PeerListing;
 import quarry.wire.Submission;
 
@@ -141,13 +143,43 @@ public final class GridClient implements AutoCloseable {
     return JobProfile.of(status(id));
   }
 
-  /** Returns when the job ends, or after the wait with where it stands. */
+  /** Returns when the job ends, or after the wait with where it stands. A value comes whole. */
   public JobStatus result(Hash id, Duration wait) throws IOException {
+    return withValue(status(id, wait));
+  }
+
+  /** As {@link #result}, but leaves a large value on the grid. */
+  public JobStatus status(Hash id, Duration wait) throws IOException {
     return answer(done -> client.result(id, wait.toMillis(), done));
   }
 
   public JobStatus status(Hash id) throws IOException {
-    return result(id, Duration.ZERO);
+    return status(id, Duration.ZERO);
+  }
+
+  /** Fetches the job's value, if it has one that is not at hand. */
+  public JobStatus withValue(JobStatus status) throws IOException {
+    return status.chain().state() == JobListing.State.DONE
+        ? new JobStatus(whole(status.chain()), status.progress(), status.keepersAnswering())
+        : status;
+  }
+
+  /** Fetches all that the job's end names, be it a value or a failure's task. */
+  public Chain whole(Chain chain) throws IOException {
+    if (chain.isWhole()) {
+      return chain;
+    }
+    Map<Payload, ByteString> contents = new HashMap<>();
+    copyPayloads(chain, (payload, chunk) -> contents.merge(payload, chunk, ByteString::concat));
+    return chain.withContents(contents);
+  }
+
+  /** The same bytes in order, for a caller that will not hold them all. */
+  public void copyPayloads(Chain chain, ValueDownload.Sink sink) throws IOException {
+    ValueDownload.copy(
+        chain.payloads(),
+        (part, index) -> answer(done -> client.part(chain.id(), part, index, done)),
+        sink);
   }
 
   /** Returns the job's end, which is its value if that came first. */

@@ -1,10 +1,13 @@
 package quarry.peer.client;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.StringWriter;
+import java.io.Writer;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.BufferOverflowException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -32,11 +35,44 @@ public final class Json {
 
   private Json() {}
 
+  /** Is written as base 64. */
+  record Binary(ByteString bytes) {}
+
+  /** Writes its own JSON, as UTF-8. */
+  public interface Raw {
+    void writeTo(OutputStream out, boolean typed) throws IOException;
+  }
+
   /** NaN and the infinities, which JSON lacks, become strings. */
   public static String write(@Nullable Object value) {
     StringWriter text = new StringWriter();
+    write(value, text);
+    return text.toString();
+  }
+
+  /** Leaves the writer open. */
+  public static void write(@Nullable Object value, Writer text) {
     try (JsonGenerator out = FACTORY.createGenerator(ObjectWriteContext.empty(), text)) {
       write(value, out, false);
+    }
+  }
+
+  /** More than so many characters, or all: the rest is not even written. */
+  public static String start(@Nullable Object value, int chars) {
+    StringWriter text =
+        new StringWriter() {
+          @Override
+          public void write(char[] more, int from, int length) {
+            if (getBuffer().length() > chars) {
+              throw new BufferOverflowException();
+            }
+            super.write(more, from, length);
+          }
+        };
+    try {
+      write(value, text);
+    } catch (BufferOverflowException enough) {
+      // The rest is not wanted.
     }
     return text.toString();
   }
@@ -54,6 +90,15 @@ public final class Json {
     switch (value) {
       case null -> out.writeNull();
       case Typed inner -> write(inner.value(), out, true);
+      case Binary binary -> out.writeBinary(binary.bytes().newInput(), binary.bytes().size());
+      case Raw raw -> {
+        out.writeRawValue("").flush();
+        try {
+          raw.writeTo((OutputStream) out.streamWriteOutputTarget(), typed);
+        } catch (IOException e) {
+          throw JacksonIOException.construct(e);
+        }
+      }
       case Boolean truth -> out.writeBoolean(truth);
       case Double number when typed -> out.writeNumber(number.toString());
       case Float number when typed -> out.writeNumber(Double.toString(number));

@@ -31,9 +31,6 @@ final class JobRoutes implements AutoCloseable {
    */
   private static final long POLL_MS = 2_500;
 
-  /** How long to go on asking keepers who say "running" of a job whose end has been seen. */
-  private static final Duration LAG = Duration.ofSeconds(10);
-
   private static final int MAX_PART_LEVELS = 4;
   private static final int MAX_PARTS = 8;
 
@@ -100,15 +97,9 @@ final class JobRoutes implements AutoCloseable {
     return Reply.json(Map.of("total", jobs.size(), "jobs", page));
   }
 
-  /** A value can take 16 MB, so this gives only its start. */
   private Reply status(Request request) throws IOException {
     JobStatus status = find(request, Duration.ZERO);
-    Map<String, @Nullable Object> object = JobJson.status(status, Values::preview);
-    if (object.containsKey("value")) {
-      String preview = String.valueOf(object.remove("value"));
-      object.put("preview", preview);
-      object.put("preview_is_whole", !Values.isLarge(status.chain()) && !preview.endsWith("…"));
-    }
+    Map<String, @Nullable Object> object = Values.statusWithPreview(status, client());
     if (JobProfile.isKept(status)) {
       object.put("profile", JobJson.profile(status));
     }
@@ -119,12 +110,11 @@ final class JobRoutes implements AutoCloseable {
   }
 
   private Reply result(Request request) throws IOException, InterruptedException {
-    return resultOf(request.numbers()::apply, find(request, request.seconds("wait", MAX_WAIT_S)))
-        .answer(request);
+    return resultOf(request.numbers()::apply, find(request, request.seconds("wait", MAX_WAIT_S)));
   }
 
   private Reply value(Request request) throws IOException, InterruptedException {
-    return resultOf(it -> it.get("value"), done(find(request, Duration.ZERO))).answer(request);
+    return resultOf(it -> it.get("value"), done(find(request, Duration.ZERO)));
   }
 
   private static JobStatus done(JobStatus status) {
@@ -144,8 +134,7 @@ final class JobRoutes implements AutoCloseable {
   }
 
   private Reply cancel(Request request) throws IOException, InterruptedException {
-    return resultOf(request.numbers()::apply, cancelled(find(request, Duration.ZERO)))
-        .answer(request);
+    return resultOf(request.numbers()::apply, cancelled(find(request, Duration.ZERO)));
   }
 
   private JobStatus cancelled(JobStatus status) throws IOException {
@@ -155,17 +144,8 @@ final class JobRoutes implements AutoCloseable {
     return status.chain().hasEnded() ? status : client().cancel(status.chain().id());
   }
 
-  /** In two steps, so that no frame holds a large value while it waits for its turn. */
-  private Route.Handler resultOf(Form form, JobStatus status)
-      throws IOException, InterruptedException {
-    if (Values.isLarge(status.chain())) {
-      Hash id = status.chain().id();
-      Reply atOnce = values.largeIfFree(status.chain(), form);
-      return _ ->
-          atOnce != null ? atOnce : values.large(() -> client().result(id, LAG).chain(), form);
-    }
-    return _ ->
-        Reply.json(status.chain().hasEnded() ? 200 : 202, form.of(JobJson.result(status.chain())));
+  private Reply resultOf(Form form, JobStatus status) throws IOException, InterruptedException {
+    return values.result(status.chain(), client(), form);
   }
 
   private JobStatus find(Request request, Duration wait) throws IOException {
@@ -174,7 +154,7 @@ final class JobRoutes implements AutoCloseable {
       Hash id = resolve(request.job().strip());
       while (true) {
         long leftMs = Duration.ofNanos(endNanos - System.nanoTime()).toMillis();
-        JobStatus status = client().result(id, Duration.ofMillis(Math.clamp(leftMs, 0, POLL_MS)));
+        JobStatus status = client().status(id, Duration.ofMillis(Math.clamp(leftMs, 0, POLL_MS)));
         if (status.chain().hasEnded() || leftMs <= POLL_MS) {
           return status;
         }

@@ -6,81 +6,107 @@ import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import quarry.core.client.JobStatus;
 import quarry.core.keepers.Chain;
 import quarry.model.Malformed;
+import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
 import quarry.peer.client.Json;
 import quarry.runtime.codec.PlainValues;
-import quarry.wire.Outcome;
+import quarry.wire.JobListing;
 
 /**
  * Gives jobs' values as JSON without exhausting the peer's heap. Decoded, a value can take a
- * hundred times its size, so large ones take turns and are never held as text.
+ * hundred times its size, so all but small ones take turns, and none is ever held as text.
  */
 final class Values {
   private static final int SMALL_BYTES = 16 << 10;
-  private static final int MAX_OBJECTS = 2_000_000;
+
+  /** A larger one goes to a {@link ValueWriter}, which takes a moment to start. */
+  private static final int MEDIUM_BYTES = 2 << 20;
+
   private static final int PREVIEW_CHARS = 300;
   private static final long QUEUE_LIMIT_S = 60;
 
-  private final Semaphore turn = new Semaphore(1, true);
-
-  interface Source {
-    Chain fetch() throws IOException;
-  }
+  private final Semaphore mediumTurn = new Semaphore(1, true);
+  private final Semaphore largeTurn = new Semaphore(1, true);
 
   /** Makes a reply's body from a result. */
   interface Form {
     @Nullable Object of(Map<String, @Nullable Object> result);
   }
 
-  static boolean isLarge(Chain chain) {
-    Outcome outcome = chain.outcome();
-    return outcome != null && outcome.getValue().size() > SMALL_BYTES;
-  }
-
-  static String preview(ByteString value) {
-    if (value.size() > SMALL_BYTES) {
-      return "a value of " + (value.size() >> 10) + " KiB";
+  /** The job's status, with only the start of its value. */
+  static Map<String, @Nullable Object> statusWithPreview(JobStatus status, GridClient client)
+      throws IOException {
+    Chain chain = status.chain();
+    Map<String, @Nullable Object> object =
+        isSmall(chain)
+            ? JobJson.status(client.withValue(status), Values::preview)
+            : JobJson.status(status, _ -> "a value of " + (chain.valueBytes() >> 10) + " KiB");
+    if (object.containsKey("value")) {
+      String preview = String.valueOf(object.remove("value"));
+      object.put("preview", preview);
+      object.put("preview_is_whole", isSmall(chain) && !preview.endsWith("…"));
     }
-    String text = Json.write(PlainValues.decode(value));
-    return text.length() <= PREVIEW_CHARS
-        ? text
-        : text.substring(0, text.offsetByCodePoints(PREVIEW_CHARS, -1)) + "…";
+    return object;
   }
 
-  /** Null unless it is this result's turn at once. */
-  @Nullable Reply largeIfFree(Chain chain, Form form) throws IOException, InterruptedException {
-    return turn.tryAcquire(0, TimeUnit.SECONDS) ? inTurn(() -> chain, form) : null;
-  }
-
-  /** The result is fetched when its turn comes, so that those who wait hold no copy. */
-  Reply large(Source source, Form form) throws IOException, InterruptedException {
+  Reply result(Chain chain, GridClient client, Form form) throws IOException, InterruptedException {
+    if (chain.state() != JobListing.State.DONE) {
+      return Reply.json(chain.hasEnded() ? 200 : 202, form.of(JobJson.result(chain)));
+    } else if (isSmall(chain)) {
+      return Reply.streamedJson(
+          form.of(JobJson.result(client.whole(chain), Values::decode)), () -> {});
+    }
+    boolean large = chain.valueBytes() > MEDIUM_BYTES;
+    Semaphore turn = large ? largeTurn : mediumTurn;
     if (!turn.tryAcquire(QUEUE_LIMIT_S, TimeUnit.SECONDS)) {
       throw Problem.busy("this peer is sending other large results", 1);
     }
-    return inTurn(source, form);
-  }
-
-  private Reply inTurn(Source source, Form form) throws IOException {
     try {
-      Chain chain = source.fetch();
-      if (!chain.hasEnded()) {
-        throw new Problem(Problem.Kind.NO_ANSWER, "the job has ended, but its result is late");
-      }
-      return Reply.streamedJson(form.of(JobJson.result(chain, Values::decode)), turn::release);
+      return large
+          ? throughWriter(chain, client, form)
+          : Reply.streamedJson(
+              form.of(JobJson.result(client.whole(chain), Values::decode)), turn::release);
     } catch (IOException | RuntimeException | StackOverflowError e) {
       turn.release();
       throw e;
     }
   }
 
+  private Reply throughWriter(Chain chain, GridClient client, Form form) throws IOException {
+    ValueWriter writer = new ValueWriter();
+    try {
+      writer.load(chain, client);
+    } catch (IOException | RuntimeException e) {
+      writer.close();
+      throw e;
+    }
+    return Reply.streamedJson(
+        form.of(JobJson.result(chain, _ -> writer)),
+        () -> {
+          writer.close();
+          largeTurn.release();
+        });
+  }
+
+  private static boolean isSmall(Chain chain) {
+    return chain.valueBytes() <= SMALL_BYTES;
+  }
+
   private static @Nullable Object decode(ByteString value) {
     try {
-      return PlainValues.decode(value, MAX_OBJECTS);
+      return PlainValues.decode(value);
     } catch (Malformed e) {
-      throw new Problem(
-          Problem.Kind.TOO_LARGE, e.getMessage() + "; `quarry result` takes any value");
+      throw new Problem(Problem.Kind.TOO_LARGE, "the value cannot be shown: " + e.getMessage());
     }
+  }
+
+  private static String preview(ByteString value) {
+    String text = Json.start(decode(value), PREVIEW_CHARS);
+    return text.length() <= PREVIEW_CHARS
+        ? text
+        : text.substring(0, text.offsetByCodePoints(PREVIEW_CHARS, -1)) + "…";
   }
 }

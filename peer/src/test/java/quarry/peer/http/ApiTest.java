@@ -2,7 +2,6 @@ package quarry.peer.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static quarry.peer.Eventually.eventually;
 import static quarry.peer.http.Caller.job;
 
@@ -103,7 +102,7 @@ class ApiTest {
   }
 
   @Test
-  void aLargeValueIsStreamedAndOneOfTooManyObjectsIsRefused() {
+  void valuesOfEverySizeAreStreamed() {
     String source =
         """
         import java.util.*;
@@ -113,27 +112,17 @@ class ApiTest {
         }
         """;
     Map<String, String> sources = Map.of("Many.java", source);
-    String tooMany = api.save(Map.of("sources", sources, "args", List.of(2_000_001)));
-    api.get(413, "/v1/jobs/" + tooMany + "/result?wait=120");
+    for (int size : List.of(10_000, 2_200_000)) {
+      String id = api.save(Map.of("sources", sources, "args", List.of(size)));
+      assertThat(api.await(id).get("value").size()).isEqualTo(size);
+      assertThat(api.get(200, "/v1/jobs/" + id + "/value").size()).isEqualTo(size);
+      assertThat(api.get(200, "/v1/jobs/" + id).get("preview_is_whole").asBoolean()).isFalse();
+    }
     String id = api.save(Map.of("sources", sources, "args", List.of(100_000)));
     assertThat(api.await(id).get("value")).hasSize(100_000);
     assertThat(api.get(200, "/v1/jobs/" + id + "/value")).hasSize(100_000);
     assertThat(api.await(id).get("value")).hasSize(100_000);
     assertThat(api.get(200, "/v1/jobs/" + id).get("preview").asString()).endsWith(" KiB");
-  }
-
-  @Test
-  void aLaggingKeepersAnswerIsNotSentAsALargeResult() throws Exception {
-    Hash id = Hash.fromHex(api.save(job("Tree", "", "binary", 100_000, 20)));
-    Daemon daemon = grid.daemons.getFirst();
-    try (GridClient client = GridClient.inside(daemon.profile(), daemon)) {
-      Chain running = client.status(id).chain();
-      Chain ended = client.cancel(id).chain();
-      Values values = new Values();
-      assertThatThrownBy(() -> values.large(() -> running, it -> it))
-          .hasMessageContaining("is late");
-      assertThat(values.largeIfFree(ended, it -> it)).as("the next result's turn").isNotNull();
-    }
   }
 
   @Test

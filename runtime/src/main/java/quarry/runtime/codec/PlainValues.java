@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
 
@@ -17,19 +18,16 @@ public final class PlainValues extends Reader {
   private static final long MAX_REPEATED_BYTES = 1 << 28;
 
   /** An object, and how much it is once it is written out. */
-  private record Built(@Nullable Object value, long objects, long bytes, int height) {}
+  private record Built(@Nullable Object value, long bytes, int height) {}
 
-  private final int maxObjects;
   private final List<Built> built = new ArrayList<>();
-  private long objects;
   private long repeatedBytes;
 
   /** Of the highest part so far of the value that is being read. */
   private int height;
 
-  private PlainValues(ByteString bytes, int maxObjects) {
+  private PlainValues(ByteString bytes) {
     super(Parcel.of(bytes), 0);
-    this.maxObjects = maxObjects;
   }
 
   /**
@@ -38,43 +36,28 @@ public final class PlainValues extends Reader {
    * quarry.model.Named#readInto read in}. Throws {@link Malformed}.
    */
   public static @Nullable Object decode(ByteString value) {
-    return decode(value, Integer.MAX_VALUE);
-  }
-
-  /** Also throws if there are more objects than that. An array of primitives counts as one. */
-  public static @Nullable Object decode(ByteString value, int maxObjects) {
-    return new PlainValues(value, maxObjects).readWhole();
+    return new PlainValues(value).readWhole();
   }
 
   @Override
   @Nullable Object read(byte tag) {
-    long objectsBefore = objects;
     long start = position() + repeatedBytes;
     int highestSibling = height;
     height = 0;
-    count(1);
     Object value = super.read(tag);
     Malformed.unless(++height <= Codec.MAX_DEPTH, Codec.TOO_DEEP);
     if (Tag.startsObject(tag)) {
       long bytes = position() + repeatedBytes - start;
-      built.add(new Built(value, objects - objectsBefore, bytes, height));
+      built.add(new Built(value, bytes, height));
     }
     height = Math.max(height, highestSibling);
     return value;
-  }
-
-  private void count(long more) {
-    objects += more;
-    if (objects > maxObjects) {
-      throw new Malformed("the value has more than " + maxObjects + " parts");
-    }
   }
 
   @Override
   @Nullable Object earlier(int distance) {
     Malformed.unless(distance >= 0 && distance < built.size(), NO_SUCH_OBJECT);
     Built earlier = built.get(built.size() - 1 - distance);
-    count(earlier.objects - 1);
     height = earlier.height - 1;
     repeatedBytes += earlier.bytes + 1;
     Malformed.unless(
@@ -157,15 +140,27 @@ public final class PlainValues extends Reader {
   @Override
   Object primitives(Object array) {
     // Boxed only as they are read, since there may be hundreds of millions.
+    IntFunction<Object> element =
+        switch (array) {
+          case byte[] values -> i -> values[i];
+          case short[] values -> i -> values[i];
+          case char[] values -> i -> character(values[i]);
+          case int[] values -> i -> values[i];
+          case long[] values -> i -> values[i];
+          case float[] values -> i -> values[i];
+          case double[] values -> i -> values[i];
+          default -> i -> ((boolean[]) array)[i];
+        };
+    int length = Array.getLength(array);
     return new AbstractList<>() {
       @Override
       public Object get(int index) {
-        return array instanceof char[] chars ? character(chars[index]) : Array.get(array, index);
+        return element.apply(index);
       }
 
       @Override
       public int size() {
-        return Array.getLength(array);
+        return length;
       }
     };
   }

@@ -66,6 +66,16 @@ class ChainTest {
     assertThat(chain(newJob().clearRoll(), List.of(oldKey, newKey, other)).epoch()).isZero();
   }
 
+  @Test
+  void onlyAJobOfARetiredRuntimeCanBeRetired() {
+    Chain current = chain(newJob().setRuntimeVersion(25_002), keepers);
+    assertThatThrownBy(() -> decide(current, Retirement.MOTION)).hasMessageContaining("in use");
+    assertThat(
+            decide(chain(newJob().setRuntimeVersion(25_001), keepers), Retirement.MOTION)
+                .hasEnded())
+        .isTrue();
+  }
+
   private Submission.Body.Builder newJob() {
     return Submission.Body.newBuilder()
         .setCollusion(1)
