@@ -52,4 +52,12 @@ first was told to upgrade, by `volunteer` and `doctor`, and joined when it had. 
 
 conda-forge's Windows JDK was 24, so the classes were relabelled for it and no job could be compiled. Wine 8 crashes in
 `NetworkInterface.getAll`, which `SecureRandom` calls to seed itself. That rules out every command that makes a key or writes a
-profile. What did run is in [the manual](../docs/volunteering.md#platforms).
+profile. This is what has run on each system:
+
+| System | Has run | Has not |
+|---|---|---|
+| Linux x86-64 | the archive in a Debian 12 container with no Java, under systemd 252: install, crash, stop, logout, upgrade and leave. `scripts/test-service` repeats most of that | a real battery, a desktop's idle hint, and `CPUWeight`, as the test machine gave systemd no CPU controller |
+| Windows | under Wine 8: the command lines that `quarry.cmd` makes, and with JDK 24 `volunteer`, `limits` and `service show`; reading the power source and the last input; lowering a process's priority. Wine's `schtasks` takes the task | `join`, a peer, a job, an HTTP submission, replacing a file that is open, the service and exit statuses. Wine 8 crashes when Java lists the network interfaces |
+| macOS | `plistutil` and Python's `plistlib` read the agent's file; the parsers of `pmset` and `ioreg` read sample output | everything else, including the agent's priority and the rule for the local network. The launcher needs `readlink -f` |
+
+Where there is no BoringSSL, as on Windows on ARM, a peer uses the JDK's TLS. That has run only on Linux.
