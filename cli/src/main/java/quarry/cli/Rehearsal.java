@@ -18,11 +18,13 @@ import quarry.peer.NativeLibraries;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Invitation;
+import quarry.runtime.sandbox.StepThread;
+import quarry.runtime.worker.WarmUp;
 
 /**
- * Runs once after a build: a peer and the common commands in one JVM, which then archives the
- * classes that they loaded. Also puts a peer's JVM flags and the native libraries in the named
- * folder.
+ * Runs once after a build: a worker's first job, a peer and the common commands in one JVM, which
+ * then archives the classes that they loaded. Also puts a peer's JVM flags and the native libraries
+ * in the named folder.
  */
 public final class Rehearsal {
   private static final Duration LIMIT = Duration.ofSeconds(20);
@@ -34,6 +36,9 @@ public final class Rehearsal {
     Files.write(build.resolve("peer.flags"), JvmFlags.forPeer());
     NativeLibraries.unpack(build);
     try (Scratch scratch = new Scratch("quarry-rehearsal")) {
+      Thread worker = new StepThread(WarmUp::run, "warm-up");
+      worker.start();
+      worker.join(LIMIT);
       Thread.ofPlatform().daemon().start(() -> rehearse(scratch.folder())).join(LIMIT);
     }
     System.exit(Exit.OK);

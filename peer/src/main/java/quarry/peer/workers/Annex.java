@@ -27,6 +27,17 @@ final class Annex {
     this.launcher = launcher;
   }
 
+  /**
+   * Its heap is whole from the start, which spares a dozen full collections, and nearly all of it
+   * is for what lasts. As it comes, the collector would keep a third from a task.
+   */
+  static ProcessWorkers.Options options(ProcessWorkers.Options shared) {
+    List<String> flags = new ArrayList<>(shared.jvmFlags());
+    flags.add("-Xms" + shared.heapMiB() + "m");
+    flags.add("-Xmn" + Math.max(5, shared.heapMiB() / 32) + "m");
+    return new ProcessWorkers.Options(shared.heapMiB(), flags);
+  }
+
   boolean is(WorkerProcess process) {
     return process == worker;
   }

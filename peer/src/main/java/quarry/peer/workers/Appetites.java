@@ -8,11 +8,12 @@ import quarry.model.Hash;
 final class Appetites {
   private static final int MAX_JOBS = 1024;
 
-  /** What is known of a job that was under suspicion when a worker ran out of memory. */
+  /** What is known of a job that has filled a worker, or was suspected of that. */
   private static final class Known {
     int deaths;
     int needMiB;
     boolean onTrial;
+    boolean crowds;
   }
 
   private final int heapMiB;
@@ -37,7 +38,13 @@ final class Appetites {
 
   /** Whether its steps stay out of the shared worker, whose collections they would make long. */
   boolean isLarge(Job job) {
-    return needMiB(job) > smallMiB();
+    Known known = jobs.get(job.id());
+    return needMiB(job) > smallMiB() || (known != null && known.crowds);
+  }
+
+  /** It is large from now on, though its steps may well fit side by side. */
+  void crowds(Job job) {
+    known(job).crowds = true;
   }
 
   /** Whether a step of the job fits in a worker whose steps need so much. */
@@ -60,7 +67,7 @@ final class Appetites {
 
   /**
    * A step has run alone and held at most so much. After a second death the job is large whatever
-   * that says, and its need doubles with each, so they soon end.
+   * that says, and its need doubles with each, so the deaths soon end.
    */
   void measured(Job job, int peakMiB) {
     Known known = known(job);

@@ -23,6 +23,11 @@ public final class ChildJvm {
           "-XX:NewSize=5m",
           // Steps would otherwise write the same lines of the card table, and slow each other.
           "-XX:+UseCondCardMark",
+          // Each job's first step waits for the rewriter, most of which runs only now and then.
+          "-XX:Tier0InvokeNotifyFreqLog=4",
+          "-XX:Tier3InvocationThreshold=30",
+          "-XX:Tier3MinInvocationThreshold=16",
+          "-XX:Tier3CompileThreshold=300",
           // An archive of classes that is not relocated costs no private memory.
           "-XX:+UnlockDiagnosticVMOptions",
           "-XX:ArchiveRelocationMode=0",

@@ -22,9 +22,10 @@ import quarry.wire.StepReport;
 /**
  * Runs a peer's steps in one worker process, which starts with the first of them.
  *
- * <p>When it runs out of memory, the jobs whose tasks held the most go on trial: their steps run
- * alone in the {@link Annex} until one has shown what it needs, and then with as many neighbours as
- * fit. All other steps start again at once. Only a step that kills a worker alone reports trouble.
+ * <p>A job whose task fills half of that worker moves to the {@link Annex}. When a worker does run
+ * out of memory, the jobs whose tasks held the most go on trial: their steps run alone there until
+ * one has shown what it needs, and then with as many neighbours as fit. All other steps start again
+ * at once. Only a step that kills a worker alone reports trouble.
  *
  * <p>Only {@link #warm}, {@link #tick}, {@link #confinement}, {@link #breakdown}, {@link
  * #busyCores} and {@link #close} may be called from outside the peer's thread.
@@ -77,7 +78,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     this.payloads = payloads;
     this.options = options;
     appetites = new Appetites(options.heapMiB());
-    annex = new Annex(appetites, this::launch);
+    annex = new Annex(appetites, () -> launch(Annex.options(options)));
   }
 
   /** Starts the worker now, so that the first step does not wait for a JVM. */
@@ -97,9 +98,9 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
       annex.tick();
       if (shared != null && shared.isIdle() && idleTicksLeft > 0 && --idleTicksLeft == 0) {
         shared.kill();
-        shared = keptWarm ? launch() : null;
+        shared = keptWarm ? launch(options) : null;
       } else if (shared == null && failedStarts > 0 && --restartTicks <= 0) {
-        shared = launch();
+        shared = launch(options);
       }
     });
   }
@@ -191,15 +192,13 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
 
   private WorkerProcess shared() {
     if (shared == null) {
-      shared = launch();
+      shared = launch(options);
     }
     return shared;
   }
 
-  private WorkerProcess launch() {
-    WorkerProcess worker =
-        new WorkerProcess(
-            options, peerThread, chunks, payloads, this::report, this::started, this::died);
+  private WorkerProcess launch(Options its) {
+    WorkerProcess worker = new WorkerProcess(its, peerThread, chunks, payloads, new News());
     alive.add(worker);
     if (closed) {
       worker.kill();
@@ -207,15 +206,11 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     return worker;
   }
 
-  private void started(String confinement) {
-    this.confinement = confinement;
-    failedStarts = 0;
-  }
-
   private boolean fitsShared(Job job) {
-    return appetites.needMiB(job) == 0
-        || (!appetites.isLarge(job)
-            && (shared == null || appetites.fits(job, shared.needMiB(appetites))));
+    return !appetites.isLarge(job)
+        && (shared == null
+            || appetites.needMiB(job) == 0
+            || appetites.fits(job, shared.needMiB(appetites)));
   }
 
   private void place(RunningStep step) {
@@ -260,7 +255,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     }
   }
 
-  private void died(WorkerProcess worker, WorkerPipe.Death death) {
+  private void bury(WorkerProcess worker, WorkerPipe.Death death) {
     alive.remove(worker);
     List<RunningStep> steps = worker.takeSteps();
     if (closed) {
@@ -286,9 +281,6 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
       steps.forEach(step -> step.deaths += innocent ? 0 : 1);
       suspect(steps, death);
       steps.forEach(this::place);
-    }
-    if (keptWarm && worker.hasStarted() && death.exitStatus() == ChildJvm.OUT_OF_MEMORY) {
-      shared();
     }
     annex.advance();
   }
@@ -317,5 +309,34 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
               + " --memory so that it goes only where it fits";
     }
     step.done.accept(StepReport.newBuilder().setTrouble(trouble).build());
+  }
+
+  private final class News implements WorkerProcess.Listener {
+    @Override
+    public void started(String confined) {
+      confinement = confined;
+      failedStarts = 0;
+    }
+
+    @Override
+    public void reported(RunningStep step, StepReport report) {
+      report(step, report);
+    }
+
+    /** The collections of a full heap would stop every step in it for seconds. */
+    @Override
+    public void crowds(RunningStep step) {
+      if (step.worker == shared) {
+        appetites.crowds(step.job);
+        step.stop();
+        place(step);
+        annex.advance();
+      }
+    }
+
+    @Override
+    public void died(WorkerProcess worker, WorkerPipe.Death death) {
+      bury(worker, death);
+    }
   }
 }

@@ -7,8 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
@@ -24,6 +22,18 @@ import quarry.wire.ToWorker;
  * {@link #busyCores}.
  */
 final class WorkerProcess {
+  /** Hears what the worker does. */
+  interface Listener {
+    void started(String confinement);
+
+    void reported(RunningStep step, StepReport report);
+
+    /** The step's task is filling the heap. */
+    void crowds(RunningStep step);
+
+    void died(WorkerProcess worker, WorkerPipe.Death death);
+  }
+
   private static final int MAX_IDLE_PROGRAMS = 64;
 
   /** A smaller program stays loaded after its job, so that the next like it finds compiled code. */
@@ -31,8 +41,7 @@ final class WorkerProcess {
 
   private final WorkerPipe pipe;
   private final Function<ByteString, @Nullable ByteString> chunks;
-  private final BiConsumer<RunningStep, StepReport> reported;
-  private final Consumer<String> confined;
+  private final Listener listener;
   private final long maxProgramBytes;
   private final Map<Long, RunningStep> runs = new LinkedHashMap<>();
 
@@ -48,16 +57,13 @@ final class WorkerProcess {
       Executor peerThread,
       Function<ByteString, @Nullable ByteString> chunks,
       PayloadFiles files,
-      BiConsumer<RunningStep, StepReport> reported,
-      Consumer<String> confined,
-      BiConsumer<WorkerProcess, WorkerPipe.Death> died) {
-    this.confined = confined;
+      Listener listener) {
     this.chunks = chunks;
-    this.reported = reported;
+    this.listener = listener;
     maxProgramBytes = ((long) options.heapMiB() << 20) / 3;
     pipe =
         new WorkerPipe(
-            options, peerThread, files, this::receive, death -> died.accept(this, death));
+            options, peerThread, files, this::receive, death -> listener.died(this, death));
   }
 
   void start(RunningStep step) {
@@ -181,7 +187,7 @@ final class WorkerProcess {
   private void receive(FromWorker message) {
     if (message.hasConfinement()) {
       started = true;
-      confined.accept(message.getConfinement());
+      listener.started(message.getConfinement());
       return;
     }
     if (message.hasBusyCores()) {
@@ -192,6 +198,9 @@ final class WorkerProcess {
       RunningStep step = runs.get(message.getHunger().getRun());
       if (step != null) {
         step.hungers(message.getHunger());
+        if (message.getHunger().getCrowds()) {
+          listener.crowds(step);
+        }
       }
       return;
     }
@@ -204,7 +213,7 @@ final class WorkerProcess {
     }
     RunningStep step = runs.get(message.getReport().getRun());
     if (step != null) {
-      reported.accept(step, message.getReport().getReport());
+      listener.reported(step, message.getReport().getReport());
     }
   }
 

@@ -70,14 +70,15 @@ class MemoryTest {
   }
 
   @Test
-  void aHogIsNamedAndKillsTheSharedWorkerOnlyOnce() throws Exception {
-    try (LonePeer peer = new LonePeer(folder, 101)) {
+  void aHogIsNamedAndThenLeavesTheSharedWorkerAlone() throws Exception {
+    try (LonePeer peer = new LonePeer(folder, 201)) {
       Job hog = peer.job(prepare("use", 0, 500));
       Job small = peer.job(prepare("use", 0, 0));
       assertThat(peer.await(peer.start(hog, root(hog))).getTrouble())
-          .startsWith("Big[name=use, n=0, mib=500] needs more than the 101 MiB of memory");
+          .startsWith("Big[name=use, n=0, mib=500] needs more than the 201 MiB of memory");
+      // It may have died once, if the hog was quicker than the order to move.
       peer.await(peer.start(small, root(small)));
-      List<ProcessHandle> shared = processes(101);
+      List<ProcessHandle> shared = processes(201);
 
       CompletableFuture<StepReport> again = peer.start(hog, root(hog));
       assertThat(peer.workers.hasRoom(hog)).isFalse();

@@ -2,36 +2,53 @@ package quarry.runtime.worker;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import org.jspecify.annotations.Nullable;
+import quarry.wire.FromWorker;
 
 /**
- * The most memory that one thread's running task can hold: what it has allocated, or the whole heap
- * if that is less. A worker that runs out ends at once, so the peer must know beforehand.
+ * The most memory that one thread's running task can hold: what it has allocated, or all that is in
+ * the heap if that is less. A worker that runs out ends at once, so the peer must know beforehand.
  */
 final class MemoryGauge {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-  private static final long NOTABLE_BYTES = Runtime.getRuntime().maxMemory() / 64;
+  private static final Runtime HEAP = Runtime.getRuntime();
+  private static final long NOTABLE_BYTES = HEAP.maxMemory() / 64;
+  private static final long CROWDING_BYTES = HEAP.maxMemory() / 16;
 
   private long call = -1;
   private long lastBytes = THREADS.getCurrentThreadAllocatedBytes();
   private long bytesBeforeCall;
   private long toldBytes;
+  private boolean crowds;
 
-  /** The figure in MiB if it has grown enough to tell, and else 0. A new call has a new number. */
-  int newsMiB(long runningCall) {
+  /** The figure, if it has changed enough to tell. Each call of the engine has a new number. */
+  FromWorker.Hunger.@Nullable Builder news(long runningCall) {
     if (runningCall != call) {
       call = runningCall;
       bytesBeforeCall = lastBytes;
       toldBytes = 0;
     }
     lastBytes = THREADS.getCurrentThreadAllocatedBytes();
-    long bytes = lastBytes - bytesBeforeCall;
-    if (bytes >= NOTABLE_BYTES) {
-      bytes = Math.min(bytes, Runtime.getRuntime().totalMemory());
+    if (lastBytes - bytesBeforeCall < NOTABLE_BYTES) {
+      return null;
     }
-    if (bytes < NOTABLE_BYTES || bytes < toldBytes + toldBytes / 16) {
-      return 0;
+    long usedBytes = HEAP.totalMemory() - HEAP.freeMemory();
+    long bytes = Math.min(lastBytes - bytesBeforeCall, usedBytes);
+    boolean crowded = crowds;
+    crowds |= bytes >= CROWDING_BYTES && usedBytes > HEAP.maxMemory() / 2;
+    if (crowds == crowded && bytes < Math.max(NOTABLE_BYTES, toldBytes + toldBytes / 16)) {
+      return null;
     }
     toldBytes = bytes;
-    return (int) Math.ceilDiv(bytes, 1 << 20);
+    return FromWorker.Hunger.newBuilder()
+        .setMib((int) Math.ceilDiv(bytes, 1 << 20))
+        .setCrowds(crowds);
+  }
+
+  /** The run was cancelled. What it leaves must not make the next task seem to crowd the heap. */
+  void abandon() {
+    if (crowds) {
+      System.gc();
+    }
   }
 }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.jar.Attributes;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
@@ -13,19 +14,31 @@ import quarry.runtime.engine.Limits;
 import quarry.runtime.engine.Program;
 import quarry.runtime.job.SequentialRun;
 import quarry.runtime.sandbox.Refusal;
-import quarry.warmup.Count;
+import quarry.warmup.Practice;
 import quarry.wire.Task;
 
-/** Loads and runs a tiny job, since the first that a JVM loads takes a quarter of a second more. */
-final class WarmUp {
+/**
+ * Loads and runs a tiny job. The first that a JVM loads takes a third of a second more, and the
+ * next few still run the rewriter in the interpreter.
+ */
+public final class WarmUp {
+  private static final int ROUNDS = 8;
+
   private WarmUp() {}
 
+  /** Call it on a step thread. It gives way to real work. */
+  static void repeatUntil(BooleanSupplier hasWork) {
+    for (int round = 0; round < ROUNDS && !hasWork.getAsBoolean(); round++) {
+      run();
+    }
+  }
+
   /** Call it on a step thread. */
-  static void run() {
+  public static void run() {
     try {
       Program program = Program.load(jar(), Map.of());
-      Class<?> count = program.code().mainClass();
-      Task root = program.setUp(() -> program.root(count.getConstructor(int.class).newInstance(4)));
+      Class<?> main = program.code().mainClass();
+      Task root = program.setUp(() -> program.root(main.getConstructor().newInstance()));
       SequentialRun.run(program, root, Limits.NO_INLINING, System.err);
     } catch (IOException | Refusal | ReflectiveOperationException e) {
       throw new IllegalStateException("the worker cannot run its own job", e);
@@ -35,11 +48,11 @@ final class WarmUp {
   private static byte[] jar() throws IOException {
     Manifest manifest = new Manifest();
     manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
-    manifest.getMainAttributes().put(Attributes.Name.MAIN_CLASS, Count.class.getName());
-    String file = Count.class.getName().replace('.', '/') + ".class";
+    manifest.getMainAttributes().put(Attributes.Name.MAIN_CLASS, Practice.class.getName());
+    String file = Practice.class.getName().replace('.', '/') + ".class";
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (JarOutputStream jar = new JarOutputStream(bytes, manifest);
-        InputStream in = Objects.requireNonNull(Count.class.getResourceAsStream("/" + file))) {
+        InputStream in = Objects.requireNonNull(Practice.class.getResourceAsStream("/" + file))) {
       jar.putNextEntry(new JarEntry(file));
       in.transferTo(jar);
     }

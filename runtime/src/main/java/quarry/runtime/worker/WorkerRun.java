@@ -60,7 +60,7 @@ final class WorkerRun implements Host {
 
   /** Loads the native libraries behind its gauges, while the process still may. */
   static void prepare() {
-    new MemoryGauge().newsMiB(0);
+    new MemoryGauge().news(0);
     THREADS.getCurrentThreadCpuTime();
   }
 
@@ -78,6 +78,8 @@ final class WorkerRun implements Host {
     } catch (StepStopped stopped) {
       // Its data is missing, or else the peer has cancelled it and ignores this.
       send(StepReport.newBuilder().setTrouble(String.valueOf(stopped.getMessage())).build());
+      end();
+      memory.abandon();
     } catch (IOException | InterruptedException | StackOverflowError e) {
       send(StepReport.newBuilder().setTrouble(e.toString()).build());
     } finally {
@@ -99,10 +101,10 @@ final class WorkerRun implements Host {
   }
 
   private void tellHunger(StepRunner running) {
-    int mib = memory.newsMiB(running.callNumber());
-    if (mib > 0) {
-      FromWorker.Hunger.Builder hunger = FromWorker.Hunger.newBuilder().setRun(first.getRun());
-      peer.send(FromWorker.newBuilder().setHunger(hunger.setMib(mib).setTask(running.taskName())));
+    FromWorker.Hunger.Builder hunger = memory.news(running.callNumber());
+    if (hunger != null) {
+      hunger.setRun(first.getRun()).setTask(running.taskName());
+      peer.send(FromWorker.newBuilder().setHunger(hunger));
     }
   }
 
