@@ -15,7 +15,7 @@ rem These run job code, and -jar also starts the agent that makes hash tables re
 if "%~1"=="run" set "quarry_from=-jar"
 if "%~1"=="replay" set "quarry_from=-jar"
 if "%quarry_from%"=="-jar" set "quarry_class="
-if "%quarry_from%"=="-jar" set "quarry_tuning=-XX:+TieredCompilation"
+if "%quarry_from%"=="-jar" set "quarry_tuning=@%quarry_lib%\run.flags"
 if "%~1"=="peer" set "quarry_tuning=@%quarry_lib%\peer.flags"
 "%quarry_home%\runtime\bin\java.exe" "@%quarry_lib%\java.flags" "%quarry_tuning%" "-XX:SharedArchiveFile=%quarry_lib%\quarry.jsa" "-Djava.library.path=%quarry_lib%" %QUARRY_JAVA_OPTS% %quarry_from% "%quarry_lib%\quarry.jar" %quarry_class% %*
 exit /b %errorlevel%

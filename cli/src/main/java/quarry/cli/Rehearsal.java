@@ -18,6 +18,7 @@ import quarry.peer.NativeLibraries;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Invitation;
+import quarry.runtime.sandbox.Meter;
 import quarry.runtime.sandbox.StepThread;
 import quarry.runtime.worker.WarmUp;
 
@@ -34,6 +35,7 @@ public final class Rehearsal {
   public static void main(String[] args) throws IOException, InterruptedException {
     Path build = Path.of(args[0]);
     Files.write(build.resolve("peer.flags"), JvmFlags.forPeer());
+    Files.write(build.resolve("run.flags"), Meter.JVM_FLAGS);
     NativeLibraries.unpack(build);
     try (Scratch scratch = new Scratch("quarry-rehearsal")) {
       Thread worker = new StepThread(WarmUp::run, "warm-up");

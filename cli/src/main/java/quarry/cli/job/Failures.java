@@ -50,7 +50,7 @@ final class Failures {
     StringBuilder text = new StringBuilder(JobJson.headline(failure));
     if (!thrown.isEmpty()) {
       Trace first = thrown.getFirst();
-      // The JVM's own messages, such as an array index, are not part of a signed failure.
+      // The JVM's message for a null pointer is not part of a signed failure.
       if (failure.getMessage().isEmpty() && first.type().equals(failure.getKind())) {
         text = new StringBuilder(first.headline());
       }

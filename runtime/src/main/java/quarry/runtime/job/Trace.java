@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import quarry.runtime.sandbox.JobCode;
 import quarry.runtime.sandbox.StepStopped;
 
 /**
@@ -78,7 +79,10 @@ public record Trace(String type, String message, List<String> frames) {
 
   private static String withoutLoader(StackTraceElement frame) {
     return new StackTraceElement(
-            frame.getClassName(), frame.getMethodName(), frame.getFileName(), frame.getLineNumber())
+            frame.getClassName(),
+            JobCode.sourceName(frame.getMethodName()),
+            frame.getFileName(),
+            frame.getLineNumber())
         .toString();
   }
 }

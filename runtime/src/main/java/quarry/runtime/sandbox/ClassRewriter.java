@@ -99,6 +99,14 @@ final class ClassRewriter {
             builder.withCode(code -> writeCode(method, code));
           }
         });
+    FuelPlan twin = method.code().isEmpty() ? null : planner.of(method).twin();
+    if (twin != null) {
+      out.withMethodBody(
+          method.name + JobClass.RESERVED,
+          method.type,
+          (flags & ClassFile.ACC_STATIC) | ClassFile.ACC_PRIVATE | ClassFile.ACC_SYNTHETIC,
+          code -> new MethodRewriter(method, reach, twin, statics, staticPlan, code).write());
+    }
   }
 
   private void writeCode(JobClass.Method method, CodeBuilder code) {

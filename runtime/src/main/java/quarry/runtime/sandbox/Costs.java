@@ -25,18 +25,29 @@ public final class Costs {
   static final int REFERENCE_BYTES = 4;
   private static final int STREAM_ELEMENT_FUEL = 10;
 
+  private static final int COVERED_FACTOR_BYTES = 64;
   private static final int MAX_PREPAID_ELEMENTS = 1 << 25;
 
   private Costs() {}
 
   /** The call reads or makes all of this. */
   public static void ofSize(@Nullable Object operand) {
-    Meter.current().allocate(bytes(operand));
+    Meter.allocate(bytes(operand));
     if (operand instanceof BigDecimal number) {
       ofDigits(number.scale());
     } else if (operand instanceof MathContext context) {
       ofDigits(context.getPrecision());
     }
+  }
+
+  // The same for operands whose type is known, which spares the commonest calls a search for it.
+
+  public static void ofSize(@Nullable String text) {
+    Meter.allocate(text == null ? 0 : text.length());
+  }
+
+  public static void ofSize(@Nullable BigInteger number) {
+    Meter.allocate(number == null ? 0 : number.bitLength() / 8);
   }
 
   /** The call may raise ten to this power. */
@@ -46,7 +57,7 @@ public final class Costs {
 
   /** The call reads or makes this many elements. */
   public static void ofCount(long count, int elementBytes) {
-    Meter.current().allocate(Math.clamp(count, 0, Integer.MAX_VALUE) * (long) elementBytes);
+    Meter.allocate(Math.clamp(count, 0, Integer.MAX_VALUE) * (long) elementBytes);
   }
 
   /** The call searches a collection, which is quick only in a set. */
@@ -58,7 +69,7 @@ public final class Costs {
 
   /** The call moves the elements of a list from this index on. */
   public static void ofShift(List<?> list, int index) {
-    Meter.current().charge((list.size() - (long) index) / 2);
+    Meter.allocate(Math.min(list.size() - (long) index, Meter.MAX_ALLOCATION_BYTES));
   }
 
   /** The call sorts an array or a list. */
@@ -75,7 +86,14 @@ public final class Costs {
     ofMultiplying(bytes(a), bytes(b));
   }
 
+  public static void ofArithmetic(@Nullable BigInteger a, @Nullable BigInteger b) {
+    ofMultiplying(a == null ? 0 : a.bitLength() / 8, b == null ? 0 : b.bitLength() / 8);
+  }
+
   static void ofMultiplying(long bytesA, long bytesB) {
+    if (bytesA + bytesB <= COVERED_FACTOR_BYTES) {
+      return;
+    }
     limit(bytesA + bytesB);
     long shorter = bytesB == 0 ? bytesA : Math.min(bytesA, bytesB);
     Meter.current().charge((bytesA + bytesB) * (1 + (long) Math.sqrt((double) shorter)));
@@ -110,7 +128,7 @@ public final class Costs {
   /** Stops the step if something of this size is too large, and charges nothing. */
   static void limit(long bytes) {
     if (bytes > Meter.MAX_ALLOCATION_BYTES) {
-      Meter.current().allocate(bytes);
+      Meter.allocate(bytes);
     }
   }
 

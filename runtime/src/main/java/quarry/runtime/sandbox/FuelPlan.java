@@ -24,6 +24,9 @@ final class FuelPlan {
   private static final int MAX_UNCOUNTED_DEPTH = 16;
   private static final int CALL_FUEL = 6;
 
+  /** What a caller pays for a method that may not settle its tab. */
+  private static final int FLAT_FUEL = 64;
+
   /** Makes and remembers the plans of one job's methods. */
   static final class Planner {
     private final Reach reach;
@@ -40,7 +43,10 @@ final class FuelPlan {
       FuelPlan plan = plans.get(method);
       if (plan == null) {
         planning.add(method);
-        plan = new FuelPlan(method, this);
+        plan = new FuelPlan(method, this, false, null);
+        if (plan.suitsTwin(method)) {
+          plan = new FuelPlan(method, this, false, new FuelPlan(method, this, true, null));
+        }
         planning.remove(method);
         plans.put(method, plan);
       }
@@ -66,37 +72,57 @@ final class FuelPlan {
   private boolean countsDepth;
   private boolean mayCallBack;
   private boolean recurses;
+  private boolean paysFlatPrices;
 
   /** The longest chain of calls below it. */
   private int height;
 
   private final boolean metered;
+  private final boolean waivesSmallTab;
   private final int totalFuel;
   private final @Nullable BaseCase baseCase;
 
-  private FuelPlan(JobClass.Method method, Planner planner) {
+  private final @Nullable FuelPlan twin;
+
+  /** The direct calls to its own method. */
+  private final BitSet selfCalls = new BitSet();
+
+  private FuelPlan(
+      JobClass.Method method, Planner planner, boolean isTwin, @Nullable FuelPlan twin) {
+    this.twin = twin;
     code = method.code();
     flow = new Flow(code);
     ticks = flow.heads();
     ahead = new int[code.size() + 1];
-    boolean fromOutside = planner.reach.isCalledFromOutside(method);
+    boolean fromOutside = !isTwin && planner.reach.isCalledFromOutside(method);
     int total = 0;
     for (int at = 0; at < code.size(); at++) {
       if (code.get(at) instanceof Instruction instruction) {
         ahead[at] = fuelOf(instruction, planner);
+        if (callsItself(at, method, planner)
+            && ((InvokeInstruction) instruction).owner().name().equalsString(method.owner.name)) {
+          selfCalls.set(at);
+          ahead[at] = twin == null ? ahead[at] : Math.min(twin.priceForCallers(), FLAT_FUEL);
+        }
         total += ahead[at];
       }
     }
     totalFuel = total;
     // Recursion through the JDK always passes a method that the JDK can call.
     countsDepth |= (fromOutside && mayCallBack) || height > MAX_UNCOUNTED_DEPTH;
+    countsDepth &= !isTwin;
     BitSet loopConditions = loopConditions();
     boolean lostTicks =
-        countsDepth && total <= MAX_UNMETERED_FUEL && unmarkRecursiveLoops(method, planner);
+        countsDepth
+            && twin == null
+            && total <= MAX_UNMETERED_FUEL
+            && unmarkRecursiveLoops(method, planner);
     // The JDK pays for no call, and nor does a loop that has just lost its tick.
     baseCase = countsDepth && !fromOutside && !lostTicks ? BaseCase.match(opening()) : null;
     BitSet loops = (BitSet) ticks.clone();
     metered = fromOutside || countsDepth || !ticks.isEmpty() || total > MAX_UNMETERED_FUEL;
+    // A flat price is too low by a bounded factor, which must not compound from call to call.
+    waivesSmallTab = metered && !fromOutside && !countsDepth && !paysFlatPrices;
     sumAhead(loopConditions);
     // In a loop without a tick at its head, nothing else limits the ticks on its branches.
     repeating = lostTicks ? (BitSet) ticks.clone() : loops;
@@ -111,6 +137,23 @@ final class FuelPlan {
 
   boolean isMetered() {
     return metered;
+  }
+
+  /** Whether its callers pay a flat price, so that a short call need not touch the meter. */
+  boolean waivesSmallTab() {
+    return waivesSmallTab;
+  }
+
+  /**
+   * The plan for a copy of a small recursive method, if it has one. The two call each other in
+   * turn, and the method pays and counts depth for both.
+   */
+  @Nullable FuelPlan twin() {
+    return twin;
+  }
+
+  boolean callsTwin(int at) {
+    return twin != null && selfCalls.get(at);
   }
 
   /** The fuel of all its instructions, each run once. */
@@ -243,7 +286,7 @@ final class FuelPlan {
       case Checker.OwnCall(JobClass.Method named) -> {
         List<JobClass.Method> callees = planner.callees.of(named, instruction.opcode());
         countsDepth |= callees.isEmpty();
-        int fuel = callees.isEmpty() ? CALL_FUEL : 0;
+        int fuel = callees.isEmpty() ? FLAT_FUEL : 0;
         for (JobClass.Method callee : callees) {
           fuel = Math.max(fuel, fuelOfCall(planner.ofCallee(callee)));
         }
@@ -263,10 +306,23 @@ final class FuelPlan {
     if (callee == null || callee.countsDepth || (callee.metered && callee.mayCallBack)) {
       countsDepth = true;
       recurses |= callee == null;
-      return CALL_FUEL;
+      return callee != null && callee.waivesSmallTab ? FLAT_FUEL : CALL_FUEL;
     }
     mayCallBack |= callee.mayCallBack;
     height = Math.max(height, callee.height + 1);
-    return callee.metered ? CALL_FUEL : 1 + callee.ahead[callee.flow.first()];
+    paysFlatPrices |= callee.metered ? callee.waivesSmallTab : callee.paysFlatPrices;
+    return callee.priceForCallers();
+  }
+
+  private int priceForCallers() {
+    return !metered ? 1 + ahead[flow.first()] : waivesSmallTab ? FLAT_FUEL : CALL_FUEL;
+  }
+
+  private boolean suitsTwin(JobClass.Method method) {
+    return !selfCalls.isEmpty()
+        && totalFuel <= MAX_UNMETERED_FUEL
+        && !paysFlatPrices
+        && !flow.hasHandlers()
+        && !method.name.matches("<.*|equals|hashCode");
   }
 }

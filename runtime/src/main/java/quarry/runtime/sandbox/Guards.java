@@ -53,7 +53,7 @@ public final class Guards {
   }
 
   public static void newArray(int length, int elementBytes) {
-    Meter.current().allocate(ARRAY_HEADER_BYTES + (long) length * elementBytes);
+    Meter.allocate(ARRAY_HEADER_BYTES + (long) length * elementBytes);
   }
 
   public static void newArrays(int[] lengths, int elementBytes) {
@@ -64,7 +64,7 @@ public final class Guards {
       bytes += arrays * (ARRAY_HEADER_BYTES + (double) lengths[i] * width);
       arrays *= Math.max(0, lengths[i]);
     }
-    Meter.current().allocate((long) bytes);
+    Meter.allocate((long) bytes);
   }
 
   public static void writing(int[] array) {

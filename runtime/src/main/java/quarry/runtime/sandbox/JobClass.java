@@ -168,7 +168,7 @@ final class JobClass {
   static String place(String className, String method, @Nullable String file, int line) {
     boolean generated = method.startsWith("lambda$") || method.startsWith(Desugar.HELPER);
     return className
-        + (generated ? "" : "." + method)
+        + (generated ? "" : "." + JobCode.sourceName(method))
         + (line > 0 ? " (" + (file == null ? "line " : file + ":") + line + ")" : "");
   }
 

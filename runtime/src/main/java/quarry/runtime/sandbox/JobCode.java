@@ -56,6 +56,11 @@ public final class JobCode {
     return Optional.ofNullable(byName.get(name));
   }
 
+  /** The name that a running method has in the source. A copy of a recursive one has another. */
+  public static String sourceName(String method) {
+    return method.replace(JobClass.RESERVED, "");
+  }
+
   /** Whether the class is one of this job's own. */
   public boolean owns(Class<?> type) {
     return type.equals(byName.get(type.getName()));

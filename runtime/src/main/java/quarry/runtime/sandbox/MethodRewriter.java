@@ -7,6 +7,7 @@ import java.lang.classfile.Label;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.instruction.ExceptionCatch;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LineNumber;
 import java.lang.classfile.instruction.LocalVariable;
@@ -67,7 +68,10 @@ final class MethodRewriter {
     instructions =
         new InstructionRewriter(method, reach, statics, staticPlan, code, usedSlot + 2 + Tab.SLOTS);
     int stack = method.model.code().map(c -> ((CodeAttribute) c).maxStack()).orElse(0);
-    frames = plan.countsDepth() ? 1 + (depthSlot + stack) / SLOTS_PER_FRAME : 0;
+    frames =
+        !plan.countsDepth()
+            ? 0
+            : (plan.twin() == null ? 1 : 2) * (1 + (depthSlot + stack) / SLOTS_PER_FRAME);
   }
 
   void write() {
@@ -81,7 +85,16 @@ final class MethodRewriter {
           if (instruction instanceof ReturnInstruction) {
             writeExit();
           }
-          instructions.write(tab.redirect(instruction, at), at, line);
+          if (instruction instanceof InvokeInstruction call && plan.callsTwin(at)) {
+            code.invoke(
+                call.opcode(),
+                call.owner().asSymbol(),
+                method.name + JobClass.RESERVED,
+                method.type,
+                call.isInterface());
+          } else {
+            instructions.write(tab.redirect(instruction, at), at, line);
+          }
         }
         case LineNumber number -> {
           line = number.line();

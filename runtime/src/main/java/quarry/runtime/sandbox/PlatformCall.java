@@ -16,6 +16,7 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.Method;
+import java.math.BigInteger;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.AbstractMap;
@@ -35,6 +36,7 @@ final class PlatformCall {
       Map.of(
           Platform.describe(HashMap.class), Platform.describe(HashTables.OfKeys.class),
           Platform.describe(HashSet.class), Platform.describe(HashTables.OfElements.class));
+  private static final ClassDesc BIG_INTEGER = Platform.describe(BigInteger.class);
   private static final Set<String> TAGS_THAT_NEED_NO_OPERANDS =
       Set.of("plain", "fuel", "via", "as", "result", "stream");
 
@@ -90,7 +92,7 @@ final class PlatformCall {
   void write() {
     String name = call.name().stringValue();
     if (call.owner().asSymbol().isArray() && name.equals("clone")) {
-      Support.call(code.dup(), Costs.class, "ofSize");
+      chargeSize(code.dup(), call.owner().asSymbol());
     }
     Method substitute = use.substitute();
     boolean packs = substitute != null && !AllowList.accepts(substitute, operands);
@@ -159,7 +161,7 @@ final class PlatformCall {
       Support.call(load(firstArgument + rule.number("writes")), Guards.class, "writingArgument");
     }
     if (rule.has("this") && firstArgument == 1) {
-      Support.call(load(0), Costs.class, "ofSize");
+      chargeSize(load(0), operands.getFirst());
     }
     if (rule.has("search")) {
       Support.call(load(0), Costs.class, "ofSearch");
@@ -183,7 +185,10 @@ final class PlatformCall {
           code.aconst_null();
         }
       }
-      Support.call(code, Costs.class, "ofArithmetic");
+      boolean whole =
+          operands.stream().limit(2).allMatch(t -> t.isPrimitive() || t.equals(BIG_INTEGER));
+      ClassDesc number = whole ? BIG_INTEGER : CD_Object;
+      Support.call(code, Costs.class, "ofArithmetic", number, number);
     }
     if (rule.has("sort") && loadLengthOfPart(0)) {
       Support.call(code, Costs.class, "ofSorting");
@@ -194,8 +199,25 @@ final class PlatformCall {
       if (loadLengthOfPart(i)) {
         Support.call(code.loadConstant(elementBytes(operands.get(i))), Costs.class, "ofCount");
       } else if (maySize(i)) {
-        Support.call(load(i), Costs.class, "ofSize");
+        chargeSize(load(i), operands.get(i));
       }
+    }
+  }
+
+  private static void chargeSize(CodeBuilder code, ClassDesc type) {
+    if (type.isArray()) {
+      code.dup()
+          .ifThenElse(
+              Opcode.IFNONNULL,
+              array ->
+                  Support.call(
+                      array.arraylength().i2l().loadConstant(elementBytes(type)),
+                      Costs.class,
+                      "ofCount"),
+              CodeBuilder::pop);
+    } else {
+      boolean known = type.equals(CD_String) || type.equals(BIG_INTEGER);
+      Support.call(code, Costs.class, "ofSize", known ? type : CD_Object);
     }
   }
 
@@ -276,7 +298,7 @@ final class PlatformCall {
       return;
     }
     if (rule.has("result")) {
-      Support.call(code.dup(), Costs.class, "ofSize");
+      chargeSize(code.dup(), type.returnType());
     }
     if (rule.has("stream")) {
       Support.call(code, Costs.class, "metered").checkcast(type.returnType());

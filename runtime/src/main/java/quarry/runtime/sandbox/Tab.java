@@ -1,6 +1,5 @@
 package quarry.runtime.sandbox;
 
-import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 
 import java.lang.classfile.CodeBuilder;
@@ -28,6 +27,8 @@ final class Tab {
 
   /** For a tab that a throw leaves unpaid. {@link Meter#caught} charges a flat price for those. */
   private static final int SMALL_FUEL = 32_000;
+
+  private static final int WAIVED_FUEL = 2048;
 
   /** These two keep the tab within an int, and each addition within an {@code iinc}. */
   private static final int MAX_TICKS = 500;
@@ -104,10 +105,22 @@ final class Tab {
     return BranchInstruction.of(branch.opcode(), stretchEnd != null ? stretchEnd : targetOf(at));
   }
 
+  /** Precedes a return. */
   void settle() {
-    if (isOpen) {
-      Support.call(Support.meter(code).iload(owedSlot), Meter.class, "tick");
+    if (isOpen && plan.waivesSmallTab()) {
+      // A branch that is never taken leaves no call in the compiled code, nor in its callers'
+      // loops.
+      Label waived = code.newLabel();
+      code.iload(owedSlot).loadConstant(WAIVED_FUEL).if_icmple(waived);
+      pay();
+      code.labelBinding(waived);
+    } else if (isOpen) {
+      pay();
     }
+  }
+
+  private void pay() {
+    Support.call(Support.meter(code).iload(owedSlot), Meter.class, "tick");
   }
 
   /** Follows the last of the method's own instructions and handlers. */
@@ -144,7 +157,7 @@ final class Tab {
     }
     detours.add(() -> {
       code.labelBinding(again);
-      settle();
+      pay();
       code.iconst_0().istore(owedSlot).goto_(outer);
     });
   }
@@ -152,8 +165,16 @@ final class Tab {
   private void startCountedLoop(int head, CountedLoop loop, Label again) {
     int rounds = Math.max(1, maxOwedFuel / plan.ticksWithin(head, loop.last()));
     loop.limit().forEach(code::with);
-    min(code.iload(loop.counter()).loadConstant(Integer.MAX_VALUE - rounds));
-    min(code.loadConstant(rounds).iadd()).istore(stopSlot);
+    // A branch and not a minimum, so that the JIT sees the loop's own limit while loops are short.
+    Label fits = code.newLabel();
+    code.dup().istore(stopSlot).i2l().iload(loop.counter()).i2l().lsub();
+    code.loadConstant((long) rounds).lcmp().ifle(fits);
+    code.iload(loop.counter())
+        .loadConstant(rounds)
+        .iadd()
+        .istore(stopSlot)
+        .labelBinding(fits)
+        .nop();
     latches.put(head, code.newBoundLabel());
     Label stretchEnd = code.newLabel();
     stretchEnds.put(loop.test(), stretchEnd);
@@ -180,9 +201,5 @@ final class Tab {
 
   private CodeBuilder ifLarge(Label target) {
     return code.iload(owedSlot).loadConstant(maxOwedFuel).if_icmpgt(target);
-  }
-
-  private static CodeBuilder min(CodeBuilder code) {
-    return Support.call(code, Math.class, "min", CD_int, CD_int);
   }
 }

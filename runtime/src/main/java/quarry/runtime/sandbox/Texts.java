@@ -75,7 +75,7 @@ public final class Texts {
     int depth = meter.enter(1);
     String text = textOfContents(object);
     meter.leave(depth);
-    meter.allocate(text.length());
+    Meter.allocate(text.length());
     return text;
   }
 
@@ -176,12 +176,12 @@ public final class Texts {
       Object value = arguments[i];
       if (value instanceof Number) {
         Costs.ofSize(value);
-        Costs.ofArithmetic(value, null);
+        Costs.ofArithmetic(value, (Object) null);
       }
       shown[i] = value == null || Identity.isPlainValue(value) ? value : new Shown(value);
     }
     String text = String.format(Locale.ROOT, portable, shown);
-    meter.allocate(text.length());
+    Meter.allocate(text.length());
     return text;
   }
 
@@ -194,7 +194,7 @@ public final class Texts {
     for (int group = 1; group <= 2; group++) {
       String digits = specifier.group(group);
       if (digits != null && !digits.isEmpty()) {
-        Meter.current().allocate((long) Double.parseDouble(digits));
+        Meter.allocate((long) Double.parseDouble(digits));
       }
     }
     if (specifier.group(3).equalsIgnoreCase("t")) {
@@ -216,7 +216,7 @@ public final class Texts {
   }
 
   public static String repeat(String text, int count) {
-    Meter.current().allocate((long) text.length() * count);
+    Meter.allocate((long) text.length() * count);
     return text.repeat(count);
   }
 
@@ -228,7 +228,7 @@ public final class Texts {
       growth += to.length();
       at = text.indexOf(from, at + Math.max(1, from.length()));
     }
-    Meter.current().allocate(text.length() + growth);
+    Meter.allocate(text.length() + growth);
     return text.replace(from, to);
   }
 

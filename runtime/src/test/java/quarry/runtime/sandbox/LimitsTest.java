@@ -27,6 +27,9 @@ class LimitsTest {
       FUEL return fib(90);
       FUEL return fan(60);
       FUEL return skip(1);
+      FUEL for (;;) sumTo(100);
+      FUEL return tower(60).size();
+      CALL_DEPTH return tower(1_000_000);
       FUEL return stay(1);
       FUEL for (;;) { try { fall(1000); } catch (IllegalStateException e) {} }
       FUEL for (;;) for (int i = 0; i < 3; i++) if (name == null) break;
@@ -100,7 +103,7 @@ class LimitsTest {
       static void fallAfter(int n) { for (int i = 0; i < 2 * n; i++) sumTo(1 / (n - i)); }
       static class Shape { int side() { return 1; } int area() { return side() * side(); } }
       static class Ring extends Shape { int side() { return area(); } }
-      record Twins(Twins left, Twins right) {}
+      record Twins(Twins left, Twins right) { long size() { return left == null ? 1 : left.size() + right.size(); } }
       static Twins tower(int height) { Twins below = height == 0 ? null : tower(height - 1); return new Twins(below, below); }
       static long fib(int n) { return n < 2 ? n : fib(n - 1) + fib(n - 2); }
       """;

@@ -62,16 +62,35 @@ class LoopTest {
               .formatted(i, "if (n > 0) { " + loops.get(i) + " } return t;"));
     }
     JobCode code = Jobs.load(cases + "} catch (ArithmeticException e) {} return 0;", "" + methods);
+    // The caller's flat price covers a few rounds.
     for (int i = 0; i < loops.size(); i++) {
-      long one = Jobs.run(code, i + "0000001").fuel();
-      long perRound = Jobs.run(code, i + "0000002").fuel() - one;
+      long one = Jobs.run(code, i + "0001000").fuel();
+      long perRound = Jobs.run(code, i + "0001001").fuel() - one;
       assertThat(perRound).as(loops.get(i)).isBetween(5L, 50L);
       for (int more : new int[] {1000, 1_000_000}) {
-        assertThat(Jobs.run(code, i + "%07d".formatted(1 + more)).fuel() - one)
+        assertThat(Jobs.run(code, i + "%07d".formatted(1000 + more)).fuel() - one)
             .as(loops.get(i))
             .isBetween(more * perRound, more * perRound + more / 100);
       }
     }
+  }
+
+  /** Or a step could run for long between two looks at whether it should pause. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b", "c", "deep"})
+  void flatPricesDoNotCompound(String method) throws Refusal {
+    String members =
+        """
+        static int rounds = 0;
+        static void a(int n) { for (int i = 0; i < n; i++) rounds++; }
+        static void b(int n) { for (int i = 0; i < n; i++) a(n); }
+        static void c(int n) { for (int i = 0; i < n; i++) b(n); }
+        static void deep(int n) { for (int i = 0; i < 25; i++) if (n > 22) deep(n - 1); else rounds++; }
+        """;
+    JobCode code =
+        Jobs.load("for (int i = 0; i < 99; i++) " + method + "(25); return rounds;", members);
+    Jobs.Run run = Jobs.run(code, "");
+    assertThat(run.fuel()).isGreaterThan(Long.parseLong(run.text()));
   }
 
   /** Each round costs over 200, mostly in a tick of its own, and so all of them over 2^31. */

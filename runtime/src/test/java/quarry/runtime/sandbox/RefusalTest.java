@@ -108,7 +108,7 @@ class RefusalTest {
       textBlock =
           """
           static { if (true) throw new IllegalStateException("no table"); } | IllegalStateException no table
-          static { for (int i = 0; i >= 0; ) Math.pow(i, 0); } | about 10 s
+          static { for (int i = 0; i >= 0; ) StrictMath.pow(i, 0); } | about 10 s
           static final long[] HUGE = new long[1 << 30]; | 512 MiB
           """)
   void aFailingInitialiserRefusesTheJob(String initialiser, String why) {
