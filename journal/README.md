@@ -10,7 +10,7 @@ To see why the design is as it is, begin with [prior art](prior-art.md), [checki
 | Jobs and steps | [The job API](job-api.md), [inline steps](inline-steps.md), [the encoding](encoding.md), [identity and order in travel](identity.md), [the worker process](worker-process.md) |
 | The sandbox | [The bytecode check](bytecode-check.md), [metering](metering.md), [static fields](static-state.md), [repeatable collections](repeatable-collections.md) |
 | Right answers | [Checking](checking.md), [who may vote](electorate.md), [what one liar could do](liars.md), [liars who agree](agreeing-liars.md), [audits at f = 0](audits.md), [a long critical path](critical-path.md) |
-| Keeping jobs | [Saving a job](saving-a-job.md), [half-saved jobs](half-saved-jobs.md), [finding a job](finding-a-job.md), [denied jobs](denied-jobs.md), [a restarted keeper](keeper-catch-up.md), [tombstones](tombstones.md), [large results](large-results.md), [a damaged database](damaged-disks.md) |
+| Keeping jobs | [Saving a job](saving-a-job.md), [half-saved jobs](half-saved-jobs.md), [finding a job](finding-a-job.md), [denied jobs](denied-jobs.md), [a restarted keeper](keeper-catch-up.md), [tombstones](tombstones.md), [the night](night.md), [large results](large-results.md), [a damaged database](damaged-disks.md) |
 | Losing little | [Prior art](prior-art.md), [recovery](recovery.md), [backups](backups.md), [two holders of one task](rivals.md) |
 | Scheduling | [Finding work](finding-work.md), [fair shares](fair-shares.md), [small jobs](small-jobs.md), [speculation](speculation.md) |
 | Members | [The cost of gossip](gossip-cost.md), [false deaths](false-deaths.md), [the order of owners](member-order.md), [working without the list](working-without-the-list.md) |

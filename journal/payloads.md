@@ -29,6 +29,10 @@ Each row is one run. The heap is the sender's and the receiver's after about 600
 | BoringSSL's SHA-256, windows of 1.25 MB | 32 | 1,115 MB/s | 258 MB/s | 1.3 s | 342 and 521 MB |
 | bytes wait outside the heap | 54 | 1,038 MB/s | 142 MB/s | 1.5 s | 223 and 152 MB |
 
+In the last state a payload of 32 KB took 3.5 ms at the median, and 8 ms beside a fetch of 256 MB; 2 MB took 21 ms; and 3 MB reached eight peers
+in 0.1 s, or 0.24 s in processes that had moved nothing yet (load 46). No run had an idle machine. On a grid of eight, after jobs that left about 150 MB of
+payloads on each, no peer had used over 185 MB of memory.
+
 **Hashing.** Without the optimising compiler the JDK hashes 150 MB/s, and with it 1,600. A compiler directive that lets it
 compile only the digest also gave 1,600, but needs a file at launch and sends all other code through the profiling tier. Netty's
 BoringSSL exports no digest. Conscrypt does, for the same five platforms, at 7 MB in the archive. Loading it held up the first 3 MB

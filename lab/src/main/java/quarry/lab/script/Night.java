@@ -38,7 +38,17 @@ final class Night {
       author.script.faults().add(new Fault(atMs, Kind.PAUSE, peer, setup.durationMs() - atMs));
     }
 
-    Campus.orders(author, 0.4);
+    // As much work arrives as the peers that are awake can do.
+    long gapMs = eighthMs / 8;
+    for (long atMs = 0; atMs < 7 * eighthMs; atMs += gapMs) {
+      double awake =
+          1
+              - (double) sleepers
+                  / setup.peers()
+                  * Math.clamp((atMs - 3.0 * eighthMs) / (2 * eighthMs), 0, 1);
+      author.order(
+          atMs, author.random.nextInt(8), setup.treeThatFills(Math.round(awake * (double) gapMs)));
+    }
     author.note(
         "%d peers are always on. %d sleep, from the run's fourth or fifth eighth to its end."
             .formatted(alwaysOn, sleepers));

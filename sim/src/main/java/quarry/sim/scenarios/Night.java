@@ -32,7 +32,9 @@ import quarry.sim.world.World;
 public final class Night {
   private static final int USUAL_PEERS = 160;
 
-  /** From this size on, the hours are shortened to keep the run within one. */
+  /** From these sizes on, the hours are shortened to keep the run within one. */
+  private static final int MEDIUM_PEERS = 1000;
+
   private static final int LARGE_PEERS = 5000;
 
   /** Of every hundred machines. */
@@ -56,7 +58,8 @@ public final class Night {
   /** How long the grid takes to fill, and how long a calm stretch, a break and the evening last. */
   record Hours(long fillMs, long calmMs, long lectureMs, long eveningMs) {
     static final Hours FULL = new Hours(120_000, 300_000, 60_000, 3_600_000);
-    static final Hours SHORT = new Hours(60_000, 40_000, 60_000, 240_000);
+    static final Hours MEDIUM = new Hours(90_000, 90_000, 60_000, 600_000);
+    static final Hours SHORT = new Hours(40_000, 20_000, 60_000, 120_000);
   }
 
   private final Hours hours;
@@ -75,7 +78,9 @@ public final class Night {
   private Night(Settings settings, boolean attested, Hours hours) {
     this.hours = hours;
     int peers = settings.peersOr(USUAL_PEERS);
-    Fleet fleet = Fleet.volunteers(peers);
+    // A laptop gives a quarter of its cores.
+    Fleet usual = Fleet.volunteers(peers);
+    Fleet fleet = new Fleet(peers, usual.campuses(), 1, 2, usual.speedSpread());
     // Machines are dealt to the campuses in turn, so the first ones are spread evenly.
     IntPredicate staysOn = index -> index < peers * ALWAYS_ON / 100;
     grid = Grid.fast(settings.seed(), fleet, attested ? staysOn : _ -> false);
@@ -101,7 +106,10 @@ public final class Night {
   }
 
   private static Hours hoursFor(Settings settings) {
-    return settings.peers() < LARGE_PEERS ? Hours.FULL : Hours.SHORT;
+    if (settings.peers() < MEDIUM_PEERS) {
+      return Hours.FULL;
+    }
+    return settings.peers() < LARGE_PEERS ? Hours.MEDIUM : Hours.SHORT;
   }
 
   static Report run(String name, Settings settings, boolean attested, Hours hours) {
@@ -114,7 +122,12 @@ public final class Night {
             "jobs_that_waited_for_keepers",
             night.waitedMs.values().stream().filter(ms -> ms > LONG_WAIT_MS).count())
         .put("jobs_kept_by_two_pretenders", night.captured.size())
-        .put("keeper_handovers", night.world.log().count("keepers_handovers"))
+        .put(
+            "keeper_handovers",
+            night.grid.orders().stream()
+                .filter(Order::isSaved)
+                .mapToInt(order -> order.chain().epoch())
+                .sum())
         .note(
             "The evening lasts %d s, and the laptops sleep until every job has ended. Tasks take 2 to 30 s."
                 .formatted(hours.eveningMs() / 1000));
