@@ -13,6 +13,14 @@ public final class Form {
     FIRST
   }
 
+  /** What a search is for. */
+  public enum Goal {
+    MINIMUM,
+    MAXIMUM,
+    SCORE,
+    BEST_MOVE
+  }
+
   public static @Nullable Step<?> source(Slot<?> slot) {
     return slot.source;
   }
@@ -71,6 +79,21 @@ public final class Form {
     Formula(Gate gate, Object[] steps) {
       this.gate = gate;
       this.steps = steps;
+    }
+  }
+
+  /** A search of a {@link BranchAndBound} or a {@link Minimax}. */
+  public static final class Search<T> extends Step<T> {
+    public final Goal goal;
+    public final Object problem;
+    public final Object start;
+    public final double limit;
+
+    Search(Goal goal, Object problem, Object start, double limit) {
+      this.goal = goal;
+      this.problem = problem;
+      this.start = start;
+      this.limit = limit;
     }
   }
 

@@ -19,7 +19,14 @@ import java.util.function.IntFunction;
  * @param <T> the type of the value
  */
 public abstract sealed class Step<T>
-    permits Slot, Form.Done, Form.Spawn, Form.Fork, Form.Indexed, Form.Formula, Form.Then {
+    permits Slot,
+        Form.Done,
+        Form.Spawn,
+        Form.Fork,
+        Form.Indexed,
+        Form.Formula,
+        Form.Then,
+        Form.Search {
   Step() {}
 
   /** The value is known. */
@@ -86,6 +93,38 @@ public abstract sealed class Step<T>
   /** Like {@link #first(List)}, over slots or other steps. */
   public static <A> Step<Optional<A>> firstOf(List<? extends Step<Optional<A>>> steps) {
     return new Form.Formula<>(Form.Gate.FIRST, steps.toArray());
+  }
+
+  /** The solution of least cost below {@code start}, the leftmost on a tie. */
+  public static <N> Step<Optional<Solution<N>>> minimum(BranchAndBound<N> problem, N start) {
+    return minimum(problem, start, Double.POSITIVE_INFINITY);
+  }
+
+  /** The same among the solutions that cost no more than {@code limit}, such as a quick guess. */
+  public static <N> Step<Optional<Solution<N>>> minimum(
+      BranchAndBound<N> problem, N start, double limit) {
+    return new Form.Search<>(Form.Goal.MINIMUM, problem, start, limit);
+  }
+
+  /** The solution of greatest worth below {@code start}, the leftmost on a tie. */
+  public static <N> Step<Optional<Solution<N>>> maximum(BranchAndBound<N> problem, N start) {
+    return maximum(problem, start, Double.NEGATIVE_INFINITY);
+  }
+
+  /** The same among the solutions that are worth at least {@code limit}. */
+  public static <N> Step<Optional<Solution<N>>> maximum(
+      BranchAndBound<N> problem, N start, double limit) {
+    return new Form.Search<>(Form.Goal.MAXIMUM, problem, start, limit);
+  }
+
+  /** The score of the player who is to move, if both play perfectly. */
+  public static <P> Step<Integer> score(Minimax<P> game, P position) {
+    return new Form.Search<>(Form.Goal.SCORE, game, position, 0);
+  }
+
+  /** That score, and the first move that gets it. Proving which is first takes more search. */
+  public static <P> Step<BestMove<P>> bestMove(Minimax<P> game, P position) {
+    return new Form.Search<>(Form.Goal.BEST_MOVE, game, position, 0);
   }
 
   /** A waiting task that needs two values, which may be of different types. */

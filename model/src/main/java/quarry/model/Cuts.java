@@ -34,6 +34,15 @@ public final class Cuts {
 
   private Cuts() {}
 
+  /**
+   * A step that draws on a table has no such limit, since it may cost its checker far more than its
+   * host. A check that has come this far gives no result, and the next one starts with a fuller
+   * table. A few calls may each be very long.
+   */
+  public static boolean isTooLongToCheck(long fuel, long calls) {
+    return fuel > 16 * MAX_FUEL && calls > 50_000;
+  }
+
   /** The cut just before the call that follows so many. */
   public static ByteString after(long calls) {
     return ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(calls).flip());

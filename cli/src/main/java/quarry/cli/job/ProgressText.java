@@ -23,6 +23,9 @@ final class ProgressText {
     if (progress.getMsSinceProgress() >= JobTimes.STALLED_MS) {
       parts.add("no progress for " + Units.time(progress.getMsSinceProgress()));
     }
+    if (!status.bestSoFar().isEmpty()) {
+      parts.add("best so far (provisional): " + status.bestSoFar());
+    }
     if (!share(status).isEmpty()) {
       parts.add(share(status));
     }

@@ -55,6 +55,9 @@ public final class StatusCommand implements Callable<Integer> {
     if (elapsed != null) {
       table.row(chain.hasEnded() ? "Took" : "Elapsed", Units.time(elapsed.toMillis()));
     }
+    if (!status.bestSoFar().isEmpty()) {
+      table.row("Best so far", status.bestSoFar() + " (provisional)");
+    }
     if (!chain.hasEnded()) {
       ProgressText.addRows(status, table);
     }

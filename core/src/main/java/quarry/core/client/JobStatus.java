@@ -15,4 +15,11 @@ public record JobStatus(Chain chain, Progress progress, int keepersAnswering) {
   public boolean isStranded() {
     return !chain.hasEnded() && keepersAnswering < chain.committee().shape().quorum();
   }
+
+  /**
+   * What a search that is running, or was cancelled, has found. It is unchecked, and may be empty.
+   */
+  public String bestSoFar() {
+    return chain.outcome() == null ? Errand.plain(progress.getBest().getText()) : "";
+  }
 }

@@ -10,6 +10,7 @@ public final class Account {
 
   final Job job;
   final TreeSet<Turn> queue = new TreeSet<>(Turn.IN_ORDER);
+  private final Leads leads = new Leads();
   int users;
   int fetching;
   private long attainedMicros;
@@ -21,6 +22,10 @@ public final class Account {
 
   public Job job() {
     return job;
+  }
+
+  public Leads leads() {
+    return leads;
   }
 
   /** The least CPU time that the job is known to have had in the whole grid. */

@@ -12,6 +12,7 @@ import quarry.core.kernel.Env;
 import quarry.core.payloads.Payloads;
 import quarry.model.Hash;
 import quarry.wire.Payload;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 
 /**
@@ -203,12 +204,13 @@ public final class Scheduler {
       turn.hold = payloads.hold(job, turn.payloads);
     }
     slots.add(turn);
+    StepOrder order = turn.account.leads().addTo(turn.errand.start());
     turn.started(
-        env.workers().run(job, turn.errand.start(), report -> stepped(turn, report)),
-        env.clock().nowMs());
+        env.workers().run(job, order, report -> stepped(turn, order, report)), env.clock().nowMs());
   }
 
-  private void stepped(Turn turn, StepReport report) {
+  private void stepped(Turn turn, StepOrder order, StepReport report) {
+    turn.account.leads().stepped(order, report);
     List<Payload> made = Facts.payloads(report.getOutcome(), report.getGraph());
     if (!made.isEmpty()) {
       // The cache then knows whose they are, and serves them until it needs the room.

@@ -1,10 +1,13 @@
 package quarry.core.graph;
 
+import quarry.wire.Lead;
 import quarry.wire.Progress;
 import quarry.wire.ProgressOrBuilder;
 
 /** Adds up what peers report of their work. */
 public final class Tally {
+  private static final int MAX_LEAD_BYTES = 512;
+
   private Tally() {}
 
   /** Adds the totals, which are the figures that only grow. */
@@ -20,5 +23,15 @@ public final class Tally {
         .setWorkDone(
             sum.getWorkDone() + (Double.isFinite(work.getWorkDone()) ? work.getWorkDone() : 0))
         .setRecoveries(sum.getRecoveries() + work.getRecoveries());
+    if (work.hasBest() && work.getBest().getSerializedSize() <= MAX_LEAD_BYTES) {
+      sum.setBest(sum.hasBest() ? better(sum.getBest(), work.getBest()) : work.getBest());
+    }
+  }
+
+  /** The first, unless the second has got further in the same search. */
+  public static Lead better(Lead first, Lead second) {
+    return first.getSearch() == second.getSearch() && second.getRank() < first.getRank()
+        ? second
+        : first;
   }
 }

@@ -146,6 +146,7 @@ final class Loans implements Lent {
             .setExhaustive(placement.graph.search().isExhaustive())
             .setDecisive(node.isDecisive())
             .addAllSuspects(site.suspects().toTell())
+            .addAllLeads(site.account().leads().toTell())
             .addAllStock(site.services().payloads().stock(node.task().getPayloadsList()));
     // A successor that cut these tasks elsewhere might never come to this one.
     Node above = node.isRoot() ? null : node.parent();

@@ -19,6 +19,7 @@ import quarry.core.homes.Deposits;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Timings;
 import quarry.core.loans.Deadline;
+import quarry.core.loans.Loan;
 import quarry.wire.Fact;
 import quarry.wire.LoanMessage;
 import quarry.wire.Progress;
@@ -149,6 +150,14 @@ public final class Placement implements TaskGraph.Placer {
   /** Whether cores are idle, here or at peers that are waiting for a task from here. */
   public boolean isHungry() {
     return demand() > shelf.ready();
+  }
+
+  /** The peers that have borrowed a task here, and have no outcome for it yet. */
+  public List<PeerId> holdersAtWork() {
+    return places.values().stream()
+        .filter(place -> place.node.outcome() == null && !place.loans.isEmpty())
+        .flatMap(place -> place.loans.lending().loans().stream().map(Loan::holder))
+        .toList();
   }
 
   public boolean isRunning(Node node) {

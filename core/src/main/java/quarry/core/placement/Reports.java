@@ -10,6 +10,7 @@ import quarry.core.graph.Tally;
 import quarry.core.kernel.Timings;
 import quarry.core.loans.Loan;
 import quarry.model.Hash;
+import quarry.wire.Lead;
 import quarry.wire.Payload;
 import quarry.wire.Progress;
 import quarry.wire.Task;
@@ -57,7 +58,8 @@ public final class Reports {
                 : sum.getWaitReason());
       }
     }
-    return sum;
+    Lead own = placement.site.account().leads().latest();
+    return own == null ? sum : sum.setBest(Tally.better(own, sum.getBest()));
   }
 
   /** Adds what a holder has reported, and names it as a part with so many levels of its own. */
@@ -98,7 +100,7 @@ public final class Reports {
   }
 
   private static Progress trimmed(Progress progress, int levels) {
-    Progress.Builder trimmed = progress.toBuilder().clearParts().clearWaits();
+    Progress.Builder trimmed = progress.toBuilder().clearParts().clearWaits().clearBest();
     for (int i = 0; levels > 0 && i < Math.min(MAX_PARTS, progress.getPartsCount()); i++) {
       Progress.Part part = progress.getParts(i);
       trimmed.addParts(part.toBuilder().setProgress(trimmed(part.getProgress(), levels - 1)));

@@ -135,6 +135,13 @@ final class Holdings {
     WorkMessages.send(env, lender.peer(), LoanMessage.newBuilder().setReport(report));
   }
 
+  void hear(Identity from, LoanMessage.Leads leads) {
+    Share share = shares.get(leads.getJob());
+    if (share != null && share.job.reliesOn(from, env.trust())) {
+      share.site.account().leads().hear(from.peer(), leads.getLeadsList());
+    }
+  }
+
   void release(LoanMessage.Release release) {
     for (long ticket : release.getTicketsList()) {
       Holding holding = byTicket.get(ticket);
@@ -183,6 +190,7 @@ final class Holdings {
     Site site = share.site;
     site.times().heard(Integer.toUnsignedLong(lend.getLongestStepMs()));
     site.suspects().hear(lend.getSuspectsList());
+    site.account().leads().hear(lender.peer(), lend.getLeadsList());
     if (lend.getExhaustive()) {
       share.graph.search().assumeExhaustive();
     }

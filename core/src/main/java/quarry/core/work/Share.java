@@ -1,22 +1,27 @@
 package quarry.core.work;
 
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import quarry.core.certification.Batcher;
 import quarry.core.checks.Certifier;
 import quarry.core.facts.FactStore;
 import quarry.core.facts.Provenance;
 import quarry.core.graph.TaskGraph;
+import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
+import quarry.core.kernel.WorkMessages;
 import quarry.core.loans.Suspects;
 import quarry.core.placement.Placement;
 import quarry.core.placement.Site;
 import quarry.core.placement.StepTimes;
 import quarry.model.Hash;
+import quarry.wire.LoanMessage;
 import quarry.wire.Progress;
 
 /** This peer's share of one job: its graph, and the parts that work on that. */
@@ -64,9 +69,30 @@ final class Share {
 
   /** Ends an event, before cores are filled. */
   void settle() {
+    if (site.account().leads().takeNews()) {
+      spreadLeads();
+    }
     placement.settle();
     batcher.flush(placement.isBusy(), placement.isHungry());
     site.account().setThrottled(certifier.isFarAhead(site.account()));
+  }
+
+  /** The loans that are still being worked on join all who can use a lead. */
+  private void spreadLeads() {
+    Env env = site.services().env();
+    Set<PeerId> neighbours = new LinkedHashSet<>(placement.holdersAtWork());
+    for (Holding holding : holdings.values()) {
+      if (holding.node().outcome() == null) {
+        holding.claims.all().forEach(claim -> neighbours.add(claim.lender()));
+      }
+    }
+    neighbours.remove(env.self().peer());
+    var leads =
+        LoanMessage.Leads.newBuilder()
+            .setJob(job.id().a())
+            .addAllLeads(site.account().leads().toTell());
+    neighbours.forEach(
+        peer -> WorkMessages.send(env, peer, LoanMessage.newBuilder().setLeads(leads)));
   }
 
   void tick() {

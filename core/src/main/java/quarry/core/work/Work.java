@@ -159,6 +159,7 @@ public final class Work {
       case LEND -> holdings.borrow(from, message.getLend(), finder());
       case RENEW -> holdings.renew(from, message.getRenew());
       case RELEASE -> holdings.release(message.getRelease());
+      case LEADS -> holdings.hear(from, message.getLeads());
       case TAKE_OVER -> handover.takeOver(from.peer(), message.getTakeOver().getTicket());
       case REPORT -> lender.reported(from, message.getReport());
       case RESULT -> lender.returned(from, message.getResult());

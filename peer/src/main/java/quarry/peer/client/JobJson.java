@@ -79,6 +79,9 @@ public final class JobJson {
       object.put("resumes", HexFormat.of().formatHex(job.getResumes().toByteArray()));
     }
     putSeconds(object, "elapsed_s", times.elapsed());
+    if (!status.bestSoFar().isEmpty()) {
+      object.put("provisional_best", status.bestSoFar());
+    }
     if (!status.chain().hasEnded()) {
       object.put("keepers", status.chain().committee().shape().size());
       object.put("keepers_answering", status.keepersAnswering());

@@ -47,6 +47,7 @@ function drawJob(job, trouble) {
       isRunning && cancellation.trouble && failure(cancellation.trouble),
       trouble && warning(hasStatus ? `This may be out of date: ${trouble}` : trouble),
     ),
+    job.provisional_best && html("p", { id: "job-best" }, `Best so far (provisional): ${job.provisional_best}`),
     hasStatus && html("div", { id: `detail-${job.id}` }, isRunning ? drawProgress(job) : drawEnd(job)),
     job.profile && html("div", { id: "profile" }, drawProfile(job.profile)),
   ];

@@ -20,6 +20,7 @@ import java.util.Queue;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
+import quarry.api.SharedTask;
 import quarry.api.Task;
 import quarry.api.Witnessed;
 import quarry.model.Malformed;
@@ -73,7 +74,10 @@ public final class Codec {
           SortedMap.class,
           Map.Entry.class,
           Task.class,
+          SharedTask.class,
           Witnessed.class);
+
+  public final boolean hasSharedTasks;
 
   final Constants constants;
   final SmallTrees small = new SmallTrees(this);
@@ -100,6 +104,7 @@ public final class Codec {
         }
       }
     }
+    hasSharedTasks = classes.stream().anyMatch(SharedTask.class::isAssignableFrom);
     constants = new Constants(code);
     for (Class<?> type : classes) {
       if (type.isRecord()) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -38,6 +39,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import quarry.api.BestMove;
+import quarry.api.Solution;
 import quarry.runtime.sandbox.HashTables;
 import quarry.runtime.sandbox.JobObject;
 
@@ -100,7 +103,10 @@ enum Kind {
   COMPARATOR(Comparator.class, Orders::build),
   /** A class of the job's, as for {@code new Comparator<>() {...}}: the class, then its fields. */
   OWN_COMPARATOR(Comparator.class, Orders::buildOwn),
-  ATOMIC_BOOLEAN(AtomicBoolean.class, parts -> new AtomicBoolean((boolean) parts.getFirst()));
+  ATOMIC_BOOLEAN(AtomicBoolean.class, parts -> new AtomicBoolean((boolean) parts.getFirst())),
+  SOLUTION(Solution.class, parts -> new Solution<>((double) parts.get(0), (List<?>) parts.get(1))),
+  BEST_MOVE(
+      BestMove.class, parts -> new BestMove<>((int) parts.get(0), (Optional<?>) parts.get(1)));
 
   static final List<Kind> ALL = List.of(values());
 
@@ -125,7 +131,9 @@ enum Kind {
           ATOMIC_INT,
           ATOMIC_LONG,
           ATOMIC_REFERENCE,
-          PRECISION);
+          PRECISION,
+          SOLUTION,
+          BEST_MOVE);
 
   private static final ClassValue<@Nullable Kind> BY_CLASS =
       new ClassValue<>() {
@@ -198,6 +206,7 @@ enum Kind {
     return switch (this) {
       case READ_ONLY_LIST, READ_ONLY_SET, READ_ONLY_TREE_SET, READ_ONLY_MAP -> false;
       case READ_ONLY_TREE_MAP, READ_ONLY_ENTRY, PRECISION, COMPARATOR, OWN_COMPARATOR -> false;
+      case SOLUTION, BEST_MOVE -> false;
       default -> true;
     };
   }
@@ -248,6 +257,8 @@ enum Kind {
       case AtomicInteger number -> List.of(number.get());
       case AtomicLong number -> List.of(number.get());
       case AtomicReference<?> reference -> Collections.singletonList(reference.get());
+      case Solution<?> solution -> Arrays.asList(solution.cost(), solution.path());
+      case BestMove<?> best -> Arrays.asList(best.score(), best.move());
       case MathContext context -> List.of(context.getPrecision(), context.getRoundingMode());
       case JobObject own -> Orders.partsOfOwn(own);
       default -> Orders.parts((Comparator<?>) object);

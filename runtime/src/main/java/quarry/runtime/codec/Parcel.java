@@ -22,7 +22,7 @@ public final class Parcel {
   record Span(int from, int to) {}
 
   /** The class of what was packed, if that happened here. */
-  final @Nullable Class<?> type;
+  public final @Nullable Class<?> type;
 
   private final int size;
   private final List<Span> spans;

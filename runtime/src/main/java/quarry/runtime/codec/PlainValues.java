@@ -2,6 +2,7 @@ package quarry.runtime.codec;
 
 import com.google.protobuf.ByteString;
 import java.lang.reflect.Array;
+import java.lang.reflect.RecordComponent;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -84,6 +85,14 @@ public final class PlainValues extends Reader {
       return map(kind == Kind.HASH_MAP ? inOrder(rest, 2) : rest);
     } else if (kind == Kind.HASH_SET) {
       return inOrder(rest, 1);
+    } else if (kind.arrivesAs.isRecord()) {
+      RecordComponent[] components = kind.arrivesAs.getRecordComponents();
+      Malformed.unless(rest.size() == components.length, "a value is cut short");
+      Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+      for (int i = 0; i < components.length; i++) {
+        fields.put(components[i].getName(), rest.get(i));
+      }
+      return fields;
     }
     return !kind.isCollection() && rest.size() == 1 ? rest.getFirst() : rest;
   }

@@ -34,6 +34,9 @@ record Body(byte kind, Parcel parcel) {
   /** The continuation of a vertex that {@linkplain quarry.wire.Vertex#getPacks packs}. */
   static final byte PACK = 10;
 
+  /** See {@link Searches}. */
+  static final byte SEARCH = 11;
+
   static final Rope PACKING = Rope.of(ByteString.copyFrom(new byte[] {PACK}));
 
   static Body parse(Rope rope) {
@@ -54,6 +57,11 @@ record Body(byte kind, Parcel parcel) {
 
   static boolean isChecked(Object call) {
     return call instanceof Body body && body.kind == CHECKED;
+  }
+
+  /** Whoever checked a step that had inlined it would have to solve it, or search with no hints. */
+  static boolean isNeverInlined(Object call) {
+    return call instanceof Body body && (body.kind == CHECKED || body.kind == SEARCH);
   }
 
   Rope rope() {

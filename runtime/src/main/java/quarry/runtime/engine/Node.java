@@ -68,6 +68,10 @@ final class Node {
   long chainFuelBefore;
   long chainFuelAfter;
 
+  // With shared tasks: the one that it is the result of, and the fuel that no kept value held then.
+  Sharing.@Nullable Open keptAs;
+  long unsavedFuel;
+
   /** Its place in the frontier's graph, once it has one. */
   int vertex = -1;
 

@@ -181,6 +181,9 @@ final class Planner {
         inputs[i] = node(formula.steps[i]);
       }
       return formula(kind(formula.gate), inputs);
+    } else if (step instanceof Form.Search<?> search) {
+      Body body = Searches.first(search, this);
+      return new Node(Vertex.Kind.SPAWN, new Object[] {body}, depth);
     } else if (step instanceof Slot<?> slot) {
       Step<?> source = Form.source(slot);
       if (source == null || Form.isFilledTwice(slot)) {
@@ -281,7 +284,7 @@ final class Planner {
     add(more, more);
   }
 
-  private void add(long more, long moreInGraph) {
+  void add(long more, long moreInGraph) {
     bytes += more;
     graphBytes += moreInGraph;
     if (bytes > Limits.MAX_SPAWNED_BYTES) {

@@ -18,10 +18,11 @@ import quarry.runtime.sandbox.JobCode;
 import quarry.runtime.sandbox.Meter;
 import quarry.runtime.sandbox.Refusal;
 import quarry.runtime.sandbox.StepStopped;
+import quarry.runtime.search.Memory;
 import quarry.wire.Task;
 
 /** A job's loaded code and its inputs. Any number of steps may share it. */
-public record Program(JobCode code, Codec codec, SortedMap<String, byte[]> inputs) {
+public record Program(JobCode code, Codec codec, SortedMap<String, byte[]> inputs, Memory memory) {
   /** Changes whenever the encoding, the fuel or the limits do. */
   public static final int REVISION = 2;
 
@@ -39,7 +40,7 @@ public record Program(JobCode code, Codec codec, SortedMap<String, byte[]> input
     JobCode code =
         ScopedValue.where(Inputs.SOURCE, new Source(sorted, true)).call(() -> JobCode.load(jar));
     setupMeter(code);
-    return new Program(code, new Codec(code), sorted);
+    return new Program(code, new Codec(code), sorted, new Memory());
   }
 
   /** Runs a little of the job's code outside any step, such as its root's constructor. */

@@ -29,6 +29,8 @@ public final class StepRunner {
   /** A failure's path is rewritten at each task that it passes. */
   private static final long FUEL_PER_PATH_ENTRY = Meter.FUEL_PER_MILLI / 200;
 
+  private static final long FUEL_PER_LOOKUP = 200;
+
   private final Program program;
   private final Codec codec;
   private final Limits limits;
@@ -37,6 +39,10 @@ public final class StepRunner {
   private final Caller caller;
   private final Pace pace;
   private final Cargo cargo;
+
+  // Both are null unless the job has shared tasks.
+  private final @Nullable Sharing sharing;
+  private final @Nullable Line line;
 
   private long maxCalls;
   private long maxFuel;
@@ -76,6 +82,8 @@ public final class StepRunner {
     caller = new Caller(codec, meter, limits);
     pace = new Pace(host);
     cargo = new Cargo(codec, depot);
+    sharing = codec.hasSharedTasks ? new Sharing(program) : null;
+    line = sharing == null ? null : new Line(sharing);
   }
 
   /**
@@ -92,7 +100,7 @@ public final class StepRunner {
     caller.vouched = false;
     outOfFuel = false;
     try {
-      return timed(program.withInputs(() -> evaluate(order.getTask())), 1);
+      return timed(program.withInputs(() -> evaluate(order)), 1);
     } catch (StepStopped stop) {
       if (!outOfFuel) {
         throw stop;
@@ -132,19 +140,29 @@ public final class StepRunner {
     fuel = 0;
     tasks = 0;
     workDone = 0;
+    if (sharing != null) {
+      sharing.startStep();
+    }
   }
 
   private void obey(StepOrder order) {
-    long orderedCalls = Cuts.callsBefore(order.getCut());
+    long orderedCalls = line == null ? Cuts.callsBefore(order.getCut()) : Long.MAX_VALUE;
+    if (line != null) {
+      line.follow(order.getCut());
+    }
     maxCalls = Math.min(orderedCalls, limits.stepCalls());
     maxFuel = order.hasMaxFuel() ? order.getMaxFuel() : Long.MAX_VALUE;
-    pace.obey(order, orderedCalls != Long.MAX_VALUE);
+    pace.obey(order, orderedCalls != Long.MAX_VALUE || (line != null && line.isGiven()));
     lacksOrder = false;
   }
 
-  private StepReport.Builder evaluate(Task task) {
+  private StepReport.Builder evaluate(StepOrder order) {
+    Task task = order.getTask();
     cargo.startStep(task);
     Body body = Body.parse(cargo.unload(task.getBody()));
+    if (body.kind() == Body.SEARCH) {
+      return new Searches(program, host, caller, cargo, task).run(body, order);
+    }
     Object current =
         call(body, Body.RUN, task.getDepth(), Parcel.of(cargo.unload(task.getInput())));
     while (true) {
@@ -163,11 +181,13 @@ public final class StepRunner {
         current = pop(node);
         continue;
       }
-      if (pace.cutsBefore(node, fuel, calls)) {
+      if (pace.cutsBefore(node, fuel, calls) && (line == null || !line.isBetterLeftWhole(fuel))) {
         maxCalls = calls;
       }
-      if (mustStop(node)) {
-        return report(new Frontier(node, cargo));
+      StepReport.Builder cut =
+          line != null ? cutOnLine(node, line) : mustStop(node) ? reportAt(node) : null;
+      if (cut != null) {
+        return cut;
       } else if (fuel > maxFuel) {
         return outOfFuel(fuel);
       }
@@ -178,21 +198,59 @@ public final class StepRunner {
     }
   }
 
-  /**
-   * A checked task is never inlined, since then whoever checks this step would have to solve it.
-   */
   private boolean mustStop(Node node) {
-    if (frames > Limits.FRONTIER_FRAMES
-        || frontierBytes + sharedBytes > Limits.FRONTIER_BYTES
-        || node.next == node.inputs.length) {
-      return true;
-    }
-    Object input = node.inputs[node.next];
-    boolean isDue = calls >= maxCalls || fuel >= Cuts.MAX_FUEL;
-    return (isDue && !(input instanceof Node)) || Body.isChecked(input);
+    return isCrowded() || isStuck(node) || isDue(node);
   }
 
+  /** Whether a frontier could hold no more. */
+  private boolean isCrowded() {
+    return frames > Limits.FRONTIER_FRAMES || frontierBytes + sharedBytes > Limits.FRONTIER_BYTES;
+  }
+
+  private static boolean isStuck(Node node) {
+    return node.next == node.inputs.length || Body.isNeverInlined(node.inputs[node.next]);
+  }
+
+  private boolean isDue(Node node) {
+    return (calls >= maxCalls || fuel >= Cuts.MAX_FUEL)
+        && !(node.inputs[node.next] instanceof Node);
+  }
+
+  /** A check stops only where it was told to. Whether it meets a limit depends on its table. */
+  private StepReport.@Nullable Builder cutOnLine(Node node, Line line) {
+    if (line.endsAt(node, frames)) {
+      return reportAt(node);
+    } else if (maxFuel != Long.MAX_VALUE) {
+      return isStuck(node) || Cuts.isTooLongToCheck(fuel, calls) ? outOfFuel(fuel) : null;
+    }
+    boolean stops = line.isOverdue(frames, isCrowded(), fuel) || isStuck(node) || isDue(node);
+    return stops ? reportAt(line.choose(node, frames, fuel)) : null;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
   private @Nullable Object call(Object call, byte use, int depth, @Nullable Object input) {
+    if (sharing == null || line == null) {
+      return invoke(call, use, depth, input);
+    }
+    Object result = sharing.find(call, use, depth, fuel, !line.passesThrough(frames));
+    if (result != Sharing.UNKNOWN) {
+      bytes = sharing.bytes;
+      fuel += FUEL_PER_LOOKUP + bytes;
+      calls++;
+      return result;
+    }
+    Sharing.Open task = sharing.missed;
+    result = invoke(call, use, depth, input);
+    if (result instanceof Node node) {
+      node.keptAs = task;
+      node.unsavedFuel = fuel - caller.fuel - sharing.savedFuel;
+    } else if (task != null) {
+      sharing.keep(task, result, bytes, fuel);
+    }
+    return result;
+  }
+
+  private @Nullable Object invoke(Object call, byte use, int depth, @Nullable Object input) {
     Object result = caller.call(call, use, depth, input);
     bytes = caller.bytes;
     calls++;
@@ -232,6 +290,9 @@ public final class StepRunner {
       node.owner = null;
       fuel += FUEL_PER_PATH_ENTRY;
     }
+    if (node.keptAs != null && sharing != null) {
+      sharing.keep(node.keptAs, node.value, node.bytes, fuel);
+    }
     top = node.parent;
     frames--;
     frontierBytes = node.frontierBytesBelow;
@@ -246,11 +307,18 @@ public final class StepRunner {
   }
 
   private StepReport.Builder report() {
-    return StepReport.newBuilder().setFuel(fuel).setTasks(tasks).setWorkDone(workDone);
+    long toCheck = sharing == null ? fuel : sharing.fuelToReport(fuel, maxFuel != Long.MAX_VALUE);
+    return StepReport.newBuilder().setFuel(toCheck).setTasks(tasks).setWorkDone(workDone);
   }
 
-  private StepReport.Builder report(Frontier frontier) {
-    return report().setGraph(frontier.graph()).setCut(Cuts.after(calls));
+  private StepReport.Builder reportAt(Node node) {
+    return report(new Frontier(node, cargo), node);
+  }
+
+  private StepReport.Builder report(Frontier frontier, Node at) {
+    return report()
+        .setGraph(frontier.graph())
+        .setCut(line == null ? Cuts.after(calls) : Line.to(at));
   }
 
   private static StepReport.Builder outOfFuel(long usedFuel) {
@@ -280,10 +348,10 @@ public final class StepRunner {
       outOfFuel = true;
       throw new StepStopped(StepStopped.Reason.CANCELLED, "out of fuel");
     }
-    if (pace.cutsInside(top, fuel + usedFuel, calls) && top != null) {
+    if (pace.cutsInside(top, fuel + usedFuel, calls) && top != null && !isCrowded()) {
       Frontier frontier = new Frontier(top, cargo);
       StepReport report =
-          timed(report(frontier).setBegun(frontier.nextCall()), pace.shareBeforeCall());
+          timed(report(frontier, top).setBegun(frontier.nextCall()), pace.shareBeforeCall());
       host.begun(report);
       cargo.startStep(Join.begunTask(report));
       startStep();

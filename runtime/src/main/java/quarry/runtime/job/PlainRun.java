@@ -104,6 +104,9 @@ public final class PlainRun {
       return join(fork.gate, fork.tasks.length, clock, i -> valueOf(fork.tasks[i], clock));
     } else if (step instanceof Form.Spawn<?> spawn) {
       return valueOf(spawn.task, clock);
+    } else if (step instanceof Form.Search) {
+      throw new UnsupportedOperationException(
+          "only the runtime can search: time a plain solver instead");
     } else if (step instanceof Form.Indexed<?> range) {
       IntFunction<?> maker = (IntFunction<?>) range.maker;
       return join(range.gate, range.count, clock, i -> valueOf(maker.apply(i), clock));

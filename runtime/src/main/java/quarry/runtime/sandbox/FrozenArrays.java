@@ -12,7 +12,7 @@ import java.util.Set;
  */
 final class FrozenArrays {
   private static final int BUCKETS = 256;
-  private static final int MAX_SCAN = 16;
+  private static final int MAX_SCAN = 64;
   private static final int FEW = 4;
 
   private final Set<Object> all = Collections.newSetFromMap(new IdentityHashMap<>());

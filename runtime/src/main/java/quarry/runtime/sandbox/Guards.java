@@ -118,6 +118,10 @@ public final class Guards {
       throw forbiddenHere(
           "writes to an array that a static field holds, by way of another object; write to a"
               + " clone() of it, or pass the data between tasks as values");
+    } else if (ProblemArrays.has(array, length)) {
+      throw forbiddenHere(
+          "writes to an array of a search's problem, which is read-only; make scratch arrays"
+              + " inside the method that uses them");
     }
   }
 }

@@ -51,7 +51,11 @@ public final class Meter {
   }
 
   final Statics statics;
-  final long frozenLengthBits;
+
+  /** Bit {@code n % 64} is set if an array of length {@code n} is read-only. */
+  long frozenLengthBits;
+
+  @Nullable ProblemArrays problem;
 
   /** The task has made a NaN that carries bits of its own. */
   boolean madeOddNan;
@@ -121,6 +125,12 @@ public final class Meter {
     madeOddNan = false;
     isFirstTask = false;
     stopped = null;
+  }
+
+  /** Makes the arrays of a search's problem read-only, in place of the last ones. */
+  public void freeze(List<Object> arrays) {
+    problem = arrays.isEmpty() ? null : new ProblemArrays(arrays);
+    frozenLengthBits = statics.tables.lengthBits() | (problem == null ? 0 : problem.lengthBits());
   }
 
   /** Says who knows where this thread's steps get their objects from. */

@@ -11,12 +11,19 @@ final class StaticTypes {
   private static final Set<String> IMMUTABLE =
       Set.of("Ljava/lang/String;", "Ljava/math/BigInteger;", "Ljava/math/BigDecimal;");
 
+  private static final Set<String> PROBLEMS =
+      Set.of("quarry/api/BranchAndBound", "quarry/api/Minimax");
+
   private final JobClasses classes;
   private final Set<TypeKind> tableKinds = EnumSet.noneOf(TypeKind.class);
 
   StaticTypes(Reach reach) {
     classes = reach.classes;
     for (JobClass type : reach.present()) {
+      // A search's problem is read-only in the same way, and may hold any array.
+      if (type.interfaceNames.stream().anyMatch(PROBLEMS::contains)) {
+        tableKinds.addAll(EnumSet.allOf(TypeKind.class));
+      }
       for (JobClass.Field field : type.fields.values()) {
         if (field.is(AccessFlag.STATIC) || classes.isEnum(type)) {
           addTablesIn(field.model().fieldTypeSymbol());

@@ -132,7 +132,9 @@ public final class Statics {
   }
 
   static boolean isFrozen(Object array) {
-    return Meter.current().statics.tables.contains(array, Costs.arrayLength(array));
+    int length = Costs.arrayLength(array);
+    return Meter.current().statics.tables.contains(array, length)
+        || ProblemArrays.has(array, length);
   }
 
   /** Whether plain Java would show this task the field as the initialisers left it. */

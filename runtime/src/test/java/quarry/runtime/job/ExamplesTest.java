@@ -35,6 +35,12 @@ class ExamplesTest {
     "ConnectFour, 5 4, DRAW",
     "ConnectFour, 6 4, SECOND_PLAYER_WINS",
     "SubsetSum, 28, true",
+    "Tsp, 1 1, 0",
+    "Tsp, 22 3, 3700",
+    "Score, 5 4 -, 0",
+    "Score, 7 6 4453211244, -3",
+    "Score, 7 6 112233, 18",
+    "Perft, 9, 39394572",
   })
   void givesTheKnownAnswer(String name, String args, String answer) throws Exception {
     assertThat(answerOf(example(name, args))).hasToString(answer);

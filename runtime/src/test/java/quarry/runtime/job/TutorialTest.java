@@ -10,8 +10,9 @@ import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.wire.Outcome;
 
 /** Saves each program in the tutorial, and runs the commands that follow it. */
@@ -21,9 +22,10 @@ class TutorialTest {
 
   @TempDir Path folder;
 
-  @Test
-  void everyProgramGivesWhatTheTutorialShows() throws Exception {
-    String tutorial = Files.readString(TestJobs.ROOT.resolve("docs/writing-jobs.md"));
+  @ParameterizedTest
+  @ValueSource(strings = {"writing-jobs.md", "search.md"})
+  void everyProgramGivesWhatTheTutorialShows(String chapter) throws Exception {
+    String tutorial = Files.readString(TestJobs.ROOT.resolve("docs/" + chapter));
     int programs = 0;
     int runs = 0;
     for (MatchResult block : BLOCK.matcher(tutorial).results().toList()) {

@@ -1,0 +1,114 @@
+package quarry.runtime.engine;
+
+import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+import quarry.runtime.sandbox.Meter;
+import quarry.runtime.search.Paths;
+
+/**
+ * Names the cuts of a job that has shared tasks. How many calls come before a cut depends on what
+ * the worker knew, so it is named by the input that each node on the stack has come to. A task on
+ * that line is run even if its value is known. Beside the line no limit on the frontier applies,
+ * since nothing there is part of the graph.
+ */
+final class Line {
+  /** Lower nodes are left out of a cut if what they have found is kept anyway. */
+  private static final int USUAL_FRAMES = 32;
+
+  private static final int MAX_FRAMES = 20_000;
+  private static final long MAX_UNSAVED_FUEL = Meter.FUEL_PER_MILLI;
+
+  /** Parts that have much in common are split only once they have taken some 100 ms. */
+  private static final long WHOLE_FUEL = 100 * Meter.FUEL_PER_MILLI;
+
+  private static final int MISSES_PER_HIT = 8;
+
+  private final Sharing sharing;
+  private int[] given = {};
+
+  /** How many nodes at the bottom of the stack are at the given inputs. */
+  private int followed;
+
+  /** The first node that a frontier could not hold, while it is on the stack. */
+  private int crowdedFrames = Integer.MAX_VALUE;
+
+  private long unsavedWhenCrowded;
+
+  Line(Sharing sharing) {
+    this.sharing = sharing;
+  }
+
+  /** Bytes that name no line ask for the outcome. */
+  void follow(ByteString cut) {
+    given = Paths.parse(cut, MAX_FRAMES + 1);
+    followed = 0;
+    crowdedFrames = Integer.MAX_VALUE;
+  }
+
+  boolean isGiven() {
+    return given.length > 0;
+  }
+
+  /** Whether the next call, with so many nodes on the stack, is on the given line. */
+  boolean passesThrough(int frames) {
+    return isGiven() && followed == frames;
+  }
+
+  /** Precedes each input of the top node, and says whether the given line ends there. */
+  boolean endsAt(Node top, int frames) {
+    int level = frames - 1;
+    followed = Math.min(followed, level);
+    if (followed == level && level < given.length && given[level] == top.next) {
+      followed++;
+    }
+    return isGiven() && followed == given.length;
+  }
+
+  /** Whether another peer would mostly have to find what this worker has in its table. */
+  boolean isBetterLeftWhole(long fuel) {
+    return fuel < WHOLE_FUEL && sharing.hits * MISSES_PER_HIT > sharing.misses;
+  }
+
+  /** Whether a host should stop, as it is doing much that a cut would have to throw away. */
+  boolean isOverdue(int frames, boolean isCrowded, long fuel) {
+    long unsaved = fuel - sharing.savedFuel;
+    if (!isCrowded || frames < crowdedFrames) {
+      crowdedFrames = isCrowded ? frames : Integer.MAX_VALUE;
+      unsavedWhenCrowded = unsaved;
+    }
+    return frames > MAX_FRAMES
+        || unsaved - unsavedWhenCrowded > Math.max(MAX_UNSAVED_FUEL, fuel / 2);
+  }
+
+  /** The node at which a host that stops now cuts its stack. */
+  Node choose(Node top, int frames, long fuel) {
+    Node chosen = top;
+    boolean fits = frames < crowdedFrames;
+    long unsaved = fuel - sharing.savedFuel;
+    Node above = top;
+    for (Node node = top.parent; node != null; above = node, node = node.parent) {
+      frames--;
+      // The nodes of one run share slots, so a cut lies only where one run called another.
+      if (node.inputs[node.next] instanceof Node) {
+        continue;
+      } else if (fits && (frames < USUAL_FRAMES || unsaved - above.unsavedFuel > fuel / 16)) {
+        break;
+      }
+      chosen = node;
+      fits = frames < crowdedFrames;
+    }
+    return chosen;
+  }
+
+  static ByteString to(Node top) {
+    int frames = 0;
+    for (@Nullable Node node = top; node != null; node = node.parent) {
+      frames++;
+    }
+    int[] line = new int[frames];
+    for (@Nullable Node node = top; node != null; node = node.parent) {
+      line[--frames] = node.next;
+    }
+    return Paths.wire(line).toByteString();
+  }
+}

@@ -1,0 +1,106 @@
+package quarry.runtime.engine;
+
+import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import quarry.api.Form;
+import quarry.model.Rope;
+import quarry.runtime.codec.Baggage;
+import quarry.runtime.codec.Parcel;
+import quarry.runtime.codec.Style;
+import quarry.runtime.codec.TaskFailure;
+import quarry.runtime.search.Engine;
+import quarry.runtime.search.SearchStep;
+import quarry.wire.Outcome;
+import quarry.wire.SearchTask;
+import quarry.wire.StepOrder;
+import quarry.wire.StepReport;
+import quarry.wire.Task;
+
+/** Carries a search's tasks. Such a body holds a {@link SearchTask}, and then the problem. */
+final class Searches implements Engine {
+  private final Program program;
+  private final Host host;
+  private final Caller caller;
+  private final Cargo cargo;
+  private final Task running;
+  private Rope problem = Rope.EMPTY;
+
+  Searches(Program program, Host host, Caller caller, Cargo cargo, Task running) {
+    this.program = program;
+    this.host = host;
+    this.caller = caller;
+    this.cargo = cargo;
+    this.running = running;
+  }
+
+  /** The task that does the whole of a search that a run returned. */
+  static Body first(Form.Search<?> search, Planner planner) {
+    if (!(search.problem instanceof Record)) {
+      throw TaskFailure.mistake("a search's problem or game cannot travel unless it is a record");
+    }
+    Parcel problem = planner.encode(search.problem, Body.RUN).parcel();
+    SearchTask task = SearchStep.first(search, planner.codec);
+    int size = task.getSerializedSize();
+    planner.add(size + problem.size(), size + problem.namedSize());
+    return body(task, problem.rope());
+  }
+
+  StepReport.Builder run(Body body, StepOrder order) {
+    Rope rope = body.parcel().rope();
+    SearchTask task;
+    try {
+      CodedInputStream in = rope.head().newCodedInput();
+      task = SearchTask.parseFrom(in.readBytes());
+      problem = rope.from(in.getTotalBytesRead());
+    } catch (IOException e) {
+      task = SearchTask.getDefaultInstance();
+    }
+    return new SearchStep(this, program.codec(), program.memory(), task, problem.wire()).run(order);
+  }
+
+  @Override
+  public @Nullable Object problem() {
+    return new Baggage(program.codec()).begin(Parcel.of(problem), false);
+  }
+
+  @Override
+  public @Nullable Object input() {
+    return new Baggage(program.codec()).value(Parcel.of(cargo.unload(running.getInput())), 0);
+  }
+
+  @Override
+  public Task task(SearchTask task, int deeper) {
+    Rope needed = SearchStep.needsProblem(task) ? problem : Rope.EMPTY;
+    return cargo.task(body(task, needed).rope(), running.getDepth() + deeper);
+  }
+
+  @Override
+  public Outcome outcome(@Nullable Object value) {
+    return cargo.outcome(program.codec().pack(value, Style.VALUE));
+  }
+
+  @Override
+  public Outcome failure(Throwable thrown, @Nullable Object node, SearchTask shows) {
+    caller.thrown = thrown;
+    Rope input =
+        shows.hasProbe() || shows.hasExplore() ? Rope.EMPTY : cargo.unload(running.getInput());
+    return cargo.outcome(
+        Failures.carrying(Failures.of(thrown, node), body(shows, problem).rope(), 0, input));
+  }
+
+  @Override
+  public long nanos() {
+    return host.nanos();
+  }
+
+  @Override
+  public boolean isHurried() {
+    return host.isHurried();
+  }
+
+  private static Body body(SearchTask task, Rope problem) {
+    Rope.Builder rope = new Rope.Builder().add(Range.varints(task.getSerializedSize()));
+    return new Body(Body.SEARCH, Parcel.of(rope.add(task.toByteString()).add(problem).build()));
+  }
+}

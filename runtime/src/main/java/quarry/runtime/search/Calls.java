@@ -1,0 +1,117 @@
+package quarry.runtime.search;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quarry.runtime.codec.Baggage;
+import quarry.runtime.codec.Codec;
+import quarry.runtime.codec.Fingerprint;
+import quarry.runtime.codec.Style;
+import quarry.runtime.codec.TaskFailure;
+import quarry.runtime.sandbox.JobRecord;
+import quarry.runtime.sandbox.Meter;
+import quarry.runtime.sandbox.StepStopped;
+
+/**
+ * Runs the author's code on one node at a time. Each visit is like a task: it has its own fuel,
+ * static fields and copy of the node, so it cannot tell which nodes were visited before it. Between
+ * visits a node is held as itself if it cannot change, and otherwise as its encoding.
+ */
+final class Calls {
+  private static final long FIRST_ALLOWANCE = 250_000;
+
+  /** The runtime's own work for a visit. */
+  private static final long VISIT_FUEL = 100;
+
+  private static final int MAX_NODE_BYTES = 64 << 10;
+  private static final int MAX_BRANCHES = 1 << 20;
+
+  final Fingerprint print;
+
+  /** Of all visits that have ended. */
+  long fuel;
+
+  long visits;
+
+  private final Codec codec;
+  private final Baggage copier;
+  private final Meter meter = Meter.current();
+
+  Calls(Codec codec, Memory memory) {
+    this.codec = codec;
+    copier = new Baggage(codec);
+    print = memory.fingerprint(codec);
+  }
+
+  void begin() {
+    meter.begin(FIRST_ALLOWANCE);
+    visits++;
+  }
+
+  /** A copy of a held node, for the visit that has begun. */
+  @SuppressWarnings("NullAway") // A job's nodes may be null.
+  Object open(Object held) {
+    return held instanceof JobRecord record
+        ? record.quarry$copy(copier)
+        : codec.decode((ByteString) held, Style.TASK);
+  }
+
+  Object[] holdAll(@Nullable List<?> nodes) {
+    if (nodes == null || nodes.size() > MAX_BRANCHES) {
+      throw TaskFailure.mistake("a search needs a list of at most 1,048,576 branches or moves");
+    }
+    Object[] held = nodes.toArray(new Object[nodes.size()]);
+    for (int i = 0; i < held.length; i++) {
+      if (!print.isFlat(held[i])) {
+        held[i] = hold(held[i]);
+      }
+    }
+    return held;
+  }
+
+  /** Holds a node in the one way that its contents call for. */
+  Object hold(@Nullable Object node) {
+    if (node instanceof JobRecord && codec.smallBytes(node, Style.TASK) >= 0) {
+      return node;
+    }
+    ByteString bytes = encode(node, codec);
+    meter.charge(bytes.size());
+    return bytes;
+  }
+
+  ByteString bytesOf(Object held) {
+    return held instanceof ByteString bytes ? bytes : codec.encode(held, Style.TASK);
+  }
+
+  static ByteString encode(@Nullable Object node, Codec codec) {
+    ByteString bytes = codec.encode(node, Style.TASK);
+    if (bytes.size() > MAX_NODE_BYTES) {
+      throw TaskFailure.limit(
+          "a search's node or position takes more than 64 KiB: keep fixed data in the problem");
+    }
+    return bytes;
+  }
+
+  /** Ends a visit, or throws why it fails. */
+  void end() {
+    meter.endTask(true);
+    meter.throwIfStopped();
+    fuel += VISIT_FUEL + meter.used();
+  }
+
+  /** Ends a visit that threw, and gives the cause. Throws what is this machine's own trouble. */
+  Throwable failed(Throwable caught) {
+    Throwable cause = caught;
+    try {
+      meter.throwIfStopped();
+    } catch (StepStopped stop) {
+      cause = stop;
+    }
+    if (cause instanceof VirtualMachineError
+        || (cause instanceof StepStopped stop && stop.reason() == StepStopped.Reason.CANCELLED)) {
+      throw (Error) cause;
+    }
+    fuel += VISIT_FUEL + meter.used();
+    return cause;
+  }
+}

@@ -1,0 +1,240 @@
+package quarry.runtime.search;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import quarry.api.BranchAndBound;
+import quarry.runtime.codec.Names;
+import quarry.runtime.codec.TaskFailure;
+import quarry.runtime.search.Incumbent.Best;
+import quarry.wire.SearchTask;
+
+/**
+ * Walks a tree of partial solutions depth first, and passes over what the best leaf so far beats. A
+ * node's bound is at least that of its parent. A node whose code fails is a leaf that costs its
+ * bound: the search fails if that leaf is the best, since it may hide the answer.
+ */
+final class Descent {
+  private static final int MAX_DEPTH = 10_000;
+  private static final Object[] NONE = {};
+
+  /** How many branches of a node are looked at before it is split. */
+  private static final int MAX_LOOK_AHEAD = 256;
+
+  /** Nodes that take longer are not visited twice just to split well. */
+  private static final long LOOK_AHEAD_FUEL = 200_000;
+
+  /** What the latest visit threw, and the node that it had. */
+  @Nullable Throwable thrown;
+
+  @Nullable Object node;
+
+  /** The best leaf that the latest walk came to. */
+  @Nullable Best found;
+
+  private final BranchAndBound<Object> problem;
+  private final Object start;
+  private final Calls calls;
+  private final double sign;
+  private final double limit;
+  private final Incumbent incumbent;
+
+  // For each node on the path: its bound, its branches, the one taken, and the fuel up to there.
+  private double[] bounds = new double[64];
+  private Object[][] branches = new Object[64][];
+  private int[] path = new int[64];
+  private long[] pathFuel = new long[64];
+  private int depth;
+
+  Descent(
+      BranchAndBound<Object> problem,
+      Object start,
+      SearchTask.Explore goal,
+      Calls calls,
+      Incumbent incumbent) {
+    this.problem = problem;
+    this.start = start;
+    this.calls = calls;
+    this.incumbent = incumbent;
+    sign = goal.getMaximise() ? -1 : 1;
+    limit = goal.getLimit();
+  }
+
+  /** The cost as the author gave it. */
+  double unsigned(double cost) {
+    return sign * cost + 0.0;
+  }
+
+  /** The leaf at that path, if there is one within the limit. {@code nodes} gets the held nodes. */
+  @Nullable Best follow(int[] choices, List<Object> nodes) {
+    Object held = start;
+    for (depth = 0; ; depth++) {
+      nodes.add(held);
+      Best leaf = visit(held, null);
+      if (leaf != null || depth == choices.length) {
+        return depth == choices.length ? leaf : null;
+      } else if (choices[depth] < 0 || choices[depth] >= branches[depth].length) {
+        return null;
+      }
+      path[depth] = choices[depth];
+      held = branches[depth][path[depth]];
+    }
+  }
+
+  /** Goes down to the first node that is not before {@code from}, ready to {@link #walk} on. */
+  void enter(int[] from) {
+    found = null;
+    depth = 0;
+    note(visit(start, incumbent.get()));
+    path[0] = 0;
+    for (int level = 0; level < from.length; level++) {
+      path[depth] = Math.max(0, from[level]);
+      if (level == from.length - 1 || path[depth] >= branches[depth].length) {
+        return;
+      }
+      descend();
+    }
+  }
+
+  /**
+   * Visits the nodes before {@code to}. Says whether it got there, or was told to stop just before
+   * the node at {@link #here}.
+   */
+  boolean walk(int[] to, BooleanSupplier stop) {
+    while (true) {
+      if (path[depth] >= branches[depth].length
+          || isBeaten(bounds[depth], incumbent.get(), depth + 1)) {
+        if (depth == 0) {
+          return true;
+        }
+        path[--depth]++;
+      } else if (depth < to.length && !isBefore(depth + 1, to)) {
+        return true;
+      } else if (stop.getAsBoolean()) {
+        return false;
+      } else {
+        descend();
+      }
+    }
+  }
+
+  int[] here() {
+    return Arrays.copyOf(path, depth + 1);
+  }
+
+  /**
+   * The nodes after {@link #here} and before {@code to} that are worth a task of their own, from
+   * the shallowest level that has any.
+   */
+  List<int[]> spare(int[] to) {
+    boolean looksAhead = calls.fuel / calls.visits < LOOK_AHEAD_FUEL;
+    int[] here = here();
+    List<int[]> spare = new ArrayList<>();
+    for (int level = 0; level < here.length && spare.isEmpty(); level++) {
+      Object[] siblings = branches[level];
+      int visited = 0;
+      for (int i = here[level] + 1; i < siblings.length; i++) {
+        path[level] = i;
+        if (to.length > 0 && !isBefore(level + 1, to)) {
+          break;
+        }
+        depth = level + 1;
+        if (!looksAhead || ++visited > MAX_LOOK_AHEAD || hasBranches(siblings[i])) {
+          spare.add(Arrays.copyOf(path, level + 1));
+        }
+      }
+      path[level] = here[level];
+    }
+    return spare;
+  }
+
+  /** Leaves the frame of the path's own node as it was. */
+  private boolean hasBranches(Object held) {
+    makeRoom();
+    double bound = bounds[depth];
+    Object[] own = branches[depth];
+    visit(held, incumbent.get());
+    boolean any = branches[depth].length > 0;
+    bounds[depth] = bound;
+    branches[depth] = own;
+    return any;
+  }
+
+  private void descend() {
+    Object held = branches[depth][path[depth]];
+    depth++;
+    note(visit(held, incumbent.get()));
+    path[depth] = 0;
+  }
+
+  private void note(@Nullable Best leaf) {
+    if (leaf != null) {
+      found = leaf.beats(found) ? leaf : found;
+      incumbent.offer(leaf);
+    }
+  }
+
+  /** Fills the frame at this depth, and gives the node if it is a leaf that is not beaten. */
+  private @Nullable Best visit(Object held, @Nullable Best best) {
+    makeRoom();
+    double bound = depth == 0 ? Double.NEGATIVE_INFINITY : bounds[depth - 1];
+    Object[] below = NONE;
+    Object copy = null;
+    Throwable failure = null;
+    boolean isLeaf = false;
+    long fuelBefore = calls.fuel;
+    calls.begin();
+    try {
+      copy = calls.open(held);
+      double own = sign * problem.bound(copy) + 0.0;
+      if (Double.isNaN(own)) {
+        throw TaskFailure.mistake("a bound is not a number");
+      }
+      bound = Math.max(bound, own);
+      if (!isBeaten(bound, best, depth)) {
+        isLeaf = problem.isSolution(copy);
+        if (!isLeaf && depth == MAX_DEPTH) {
+          throw TaskFailure.limit("a search goes more than 10,000 branches deep");
+        }
+        below = isLeaf ? NONE : calls.holdAll(problem.branches(copy));
+      }
+      calls.end();
+    } catch (Throwable e) {
+      failure = calls.failed(e);
+      below = NONE;
+      isLeaf = !isBeaten(bound, best, depth);
+    }
+    bounds[depth] = bound;
+    branches[depth] = below;
+    pathFuel[depth] = (depth == 0 ? 0 : pathFuel[depth - 1]) + calls.fuel - fuelBefore;
+    return isLeaf ? leaf(bound, copy, failure) : null;
+  }
+
+  private Best leaf(double cost, @Nullable Object copy, @Nullable Throwable failure) {
+    thrown = failure;
+    node = copy;
+    double shown = unsigned(cost);
+    String number = shown == (long) shown ? String.valueOf((long) shown) : String.valueOf(shown);
+    String text = failure == null ? number + ", at " + Names.of(copy) : "";
+    return new Best(cost, Arrays.copyOf(path, depth), text, pathFuel[depth]);
+  }
+
+  private boolean isBeaten(double bound, @Nullable Best best, int length) {
+    return bound > limit || (best != null && best.beats(bound, path, length));
+  }
+
+  private boolean isBefore(int length, int[] other) {
+    return Arrays.compare(path, 0, length, other, 0, other.length) < 0;
+  }
+
+  private void makeRoom() {
+    if (depth == path.length) {
+      bounds = Arrays.copyOf(bounds, 2 * depth);
+      branches = Arrays.copyOf(branches, 2 * depth);
+      path = Arrays.copyOf(path, 2 * depth);
+      pathFuel = Arrays.copyOf(pathFuel, 2 * depth);
+    }
+  }
+}

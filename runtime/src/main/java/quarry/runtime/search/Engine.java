@@ -1,0 +1,33 @@
+package quarry.runtime.search;
+
+import org.jspecify.annotations.Nullable;
+import quarry.wire.Outcome;
+import quarry.wire.SearchTask;
+import quarry.wire.Task;
+
+/** What one step of a search needs from the engine that runs it. */
+public interface Engine {
+  /** A new copy of the author's problem. It needs a meter. */
+  @Nullable Object problem();
+
+  /** The value that the task waited for. */
+  @Nullable Object input();
+
+  /** Another task of the same search, so many levels deeper than this one. */
+  Task task(SearchTask task, int deeper);
+
+  Outcome outcome(@Nullable Object value);
+
+  /**
+   * Throws what says something about this machine, and nothing about the job.
+   *
+   * @param shows a task that fails in the same way, given this step's input
+   */
+  Outcome failure(Throwable thrown, @Nullable Object node, SearchTask shows);
+
+  /** The host's clock. It blocks while the step is paused. */
+  long nanos();
+
+  /** Whether others have come to want work since the step was ordered. */
+  boolean isHurried();
+}

@@ -1,0 +1,307 @@
+package quarry.runtime.search;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import quarry.api.Minimax;
+import quarry.model.Cuts;
+import quarry.model.Hash;
+import quarry.model.Malformed;
+import quarry.runtime.search.Setbacks.Question;
+import quarry.wire.Outcome;
+import quarry.wire.SearchTask;
+import quarry.wire.StepOrder;
+import quarry.wire.StepReport;
+import quarry.wire.Vertex;
+
+/**
+ * Finds whether a position's score is above a number: alpha-beta with a null window. As under
+ * {@code any}, it is true if one move makes it so, and otherwise fails if one move fails. The table
+ * holds only what this worker has proved, so it changes no answer.
+ *
+ * <p>A cut is a line of moves. Those to its left are searched, and the rest become tasks. The table
+ * is not asked about positions on the line, so every worker leaves the same tasks.
+ */
+final class Probing {
+  // What a search gives in place of a bound on the score.
+  private static final int FAILED = Integer.MIN_VALUE;
+  private static final int STOPPED = Integer.MIN_VALUE + 1;
+
+  /** Moving a smaller task costs more than running it, since the table stays behind. */
+  private static final long EAGER_MS = 10;
+
+  private static final int MAX_TASKS_PER_PLY = 8;
+  private static final int MAX_CUT_PLIES = 64;
+
+  /** A position whose moves are being searched. */
+  private static final class Frame {
+    Object position = this;
+    int above;
+    int first;
+    int move;
+    int end;
+    long openedFuel;
+
+    /** The leftmost among the moves so far. */
+    @Nullable Outcome failure;
+  }
+
+  private final SearchStep step;
+  private final Engine engine;
+  private final Calls calls;
+  private final StepOrder order;
+  private final SearchTask.Probe probe;
+  private final Visit visit;
+  private final Timer timer;
+  private final Table.Cursor table;
+  private final Hash salt;
+  private final Frame[] frames = new Frame[Visit.MAX_PLIES + 2];
+  private final Setbacks setbacks;
+
+  /** The given cut, or null if the clock is to choose one. */
+  private int @Nullable [] line;
+
+  /** Once it has stopped: how many frames the cut has, or 0 if there is no result. */
+  private int cutPlies;
+
+  // Of the latest search: its failure, or how many plies below it its proof goes.
+  private @Nullable Outcome failure;
+  private int height;
+
+  Probing(SearchStep step, Minimax<Object> game, StepOrder order) {
+    this.step = step;
+    this.order = order;
+    engine = step.engine;
+    calls = step.calls;
+    probe = step.task.getProbe();
+    visit = new Visit(game, calls);
+    timer = new Timer(engine, calls, order);
+    table = step.memory.table().cursor();
+    setbacks = step.memory.setbacks;
+    salt = step.named().hash();
+  }
+
+  static StepReport.Builder negate(Engine engine) {
+    if (!(engine.input() instanceof Boolean isAbove)) {
+      throw new Malformed("a probe gave no truth");
+    }
+    return StepReport.newBuilder().setOutcome(engine.outcome(!isAbove));
+  }
+
+  StepReport.Builder run() {
+    Malformed.unless(
+        Math.abs((long) probe.getAbove()) <= Minimax.MAX_SCORE + 1, "a probe is out of range");
+    Malformed.unless(probe.getFrom() >= 0 && probe.getPly() >= 0, "a probe is out of range");
+    Object start = step.start();
+    StepReport.Builder report = null;
+    if (order.hasMaxFuel() || !order.getCut().isEmpty()) {
+      line = Paths.parse(order.getCut(), MAX_CUT_PLIES);
+      report = attempt(start);
+    }
+    if (report == null && !order.hasMaxFuel()) {
+      line = null;
+      timer.restart();
+      report = attempt(start);
+    }
+    return (report == null ? StepReport.newBuilder().setOutOfFuel(true) : report)
+        .setTasks(calls.visits)
+        .setFuel(step.memory.fuelToReport(calls.fuel, order.hasMaxFuel()));
+  }
+
+  private StepReport.@Nullable Builder attempt(Object start) {
+    boolean onLine = line != null && line.length > 0;
+    int bound;
+    if (probe.getTo() == 0) {
+      bound = search(start, probe.getAbove(), 0, onLine);
+    } else if (visit.moves(start)) {
+      int end = Math.min(probe.getTo(), visit.moves.length);
+      bound = searchMoves(start, probe.getAbove(), 0, onLine, probe.getFrom(), end);
+    } else {
+      bound = failed(start, probe.getAbove(), 0);
+    }
+    if (bound == STOPPED) {
+      return cutPlies == 0 ? null : rest();
+    }
+    return StepReport.newBuilder()
+        .setOutcome(
+            bound == FAILED
+                ? Objects.requireNonNull(failure)
+                : engine.outcome(bound > probe.getAbove()));
+  }
+
+  /**
+   * Gives a number above {@code above} that the score reaches, or else one that it does not pass.
+   */
+  private int search(Object position, int above, int level, boolean onLine) {
+    int ply = probe.getPly() + level;
+    if (!visit.bounds(position, ply)) {
+      return failed(position, above, level);
+    }
+    int least = visit.least;
+    int most = visit.most;
+    height = 0;
+    if (least > above || most <= above) {
+      return least > above ? least : most;
+    }
+    calls.print.take(position, salt.a(), salt.b());
+    long high = calls.print.high;
+    long low = calls.print.low;
+    int knownHeight = 0;
+    if (!onLine && table.find(high, low) && ply + table.height <= Visit.MAX_PLIES) {
+      knownHeight = table.height;
+      least = (int) (table.value >> Integer.SIZE);
+      most = (int) table.value;
+      if (least > above || most <= above) {
+        height = knownHeight;
+        return least > above ? least : most;
+      }
+    }
+    if (!onLine && setbacks.any()) {
+      failure = setbacks.get(new Question(high, low, above, ply));
+      if (failure != null) {
+        return FAILED;
+      }
+    }
+    long visitsBefore = calls.visits;
+    if (!visit.moves(position)) {
+      return failed(position, above, level);
+    } else if (visit.moves.length == 0) {
+      return Math.clamp(visit.score, least, most);
+    }
+    int bound = searchMoves(position, above, level, onLine, 0, visit.moves.length);
+    if (bound == FAILED) {
+      setbacks.put(new Question(high, low, above, ply), Objects.requireNonNull(failure));
+    } else if (bound != STOPPED) {
+      bound = Math.clamp(bound, least, most);
+      height = Math.max(height, knownHeight);
+      long range = bound > above ? range(bound, most) : range(least, bound);
+      table.put(high, low, range, 0, height, calls.visits - visitsBefore);
+    }
+    return bound;
+  }
+
+  private static long range(int least, int most) {
+    return ((long) least << Integer.SIZE) | Integer.toUnsignedLong(most);
+  }
+
+  /** Searches some of the moves of the latest visit. */
+  private int searchMoves(
+      Object position, int above, int level, boolean onLine, int first, int end) {
+    Object[] moves = visit.moves;
+    Frame frame = open(position, above, level, first, end);
+    int best = -Minimax.MAX_SCORE - 1;
+    int highest = 0;
+    for (int move = first; move < end; move++) {
+      frame.move = move;
+      boolean staysOnLine = onLine && Objects.requireNonNull(line)[level] == move;
+      if (staysOnLine && level + 1 == Objects.requireNonNull(line).length) {
+        cutPlies = level + 1;
+        return STOPPED;
+      } else if (timer.ticks() && stops(level)) {
+        return STOPPED;
+      }
+      int reply = search(moves[move], -above - 1, level + 1, staysOnLine);
+      if (reply == STOPPED) {
+        return STOPPED;
+      } else if (reply == FAILED) {
+        frame.failure = frame.failure == null ? failure : frame.failure;
+      } else if (-reply > above) {
+        height++;
+        return -reply;
+      } else {
+        best = Math.max(best, -reply);
+        highest = Math.max(highest, height);
+      }
+    }
+    height = highest + 1;
+    if (frame.failure != null) {
+      failure = frame.failure;
+      return FAILED;
+    }
+    return best;
+  }
+
+  private Frame open(Object position, int above, int level, int first, int end) {
+    Frame frame = frames[level];
+    if (frame == null) {
+      frame = new Frame();
+      frames[level] = frame;
+    }
+    frame.position = position;
+    frame.above = above;
+    frame.first = first;
+    frame.end = end;
+    frame.openedFuel = calls.fuel;
+    frame.failure = null;
+    return frame;
+  }
+
+  private int failed(Object position, int above, int level) {
+    failure = visit.failure(engine, taskAt(position, above, level).build());
+    return FAILED;
+  }
+
+  /**
+   * Whether to stop here. The cut is made at the deepest position that has taken much of the step,
+   * so that the tasks beside the line are large. What was found below it stays in the table.
+   */
+  private boolean stops(int level) {
+    cutPlies = 0;
+    if (line != null) {
+      return timer.givesUp();
+    }
+    long dueMs = timer.isEager() && !setbacks.any() ? EAGER_MS : Cuts.LAST_TASK_MS;
+    if (timer.ageNanos < dueMs * Timer.MS) {
+      return false;
+    }
+    long halfFuel = (calls.fuel + frames[0].openedFuel) / 2;
+    boolean advances = false;
+    int plies = 0;
+    while (plies <= level && plies < MAX_CUT_PLIES && frames[plies].openedFuel <= halfFuel) {
+      Frame frame = frames[plies++];
+      advances |= frame.end - frame.first > 1 || plies > 1;
+    }
+    cutPlies = advances ? plies : 0;
+    return advances;
+  }
+
+  /** The graph of what is left, from the bottom of the line to its top. */
+  private StepReport.Builder rest() {
+    Sketch graph = new Sketch(engine);
+    int[] moves = new int[cutPlies];
+    int below = -1;
+    for (int level = cutPlies - 1; level >= 0; level--) {
+      Frame frame = frames[level];
+      moves[level] = frame.move;
+      List<Integer> inputs = new ArrayList<>();
+      // Moves wait for the first one, which most often makes them needless. This says that it did
+      // not.
+      if (frame.move > 0) {
+        inputs.add(graph.done(frame.failure == null ? engine.outcome(false) : frame.failure));
+      }
+      int next = frame.move;
+      if (below >= 0) {
+        SearchTask.Builder negation = taskAt(frame.position, frame.above, level);
+        inputs.add(graph.waiting(Vertex.Kind.THEN, below, negation.setNegate(negation.getProbe())));
+        next++;
+      }
+      for (int tasks = MAX_TASKS_PER_PLY; next < frame.end; tasks--) {
+        int end = next + (tasks > 2 ? 1 : Math.ceilDiv(frame.end - next, tasks));
+        SearchTask.Builder part = taskAt(frame.position, frame.above, level);
+        part.getProbeBuilder().setFrom(next).setTo(end);
+        // A host runs its deepest task next, and lends its shallowest.
+        inputs.add(graph.spawn(part, level + (below < 0 && next == frame.move ? 2 : 1)));
+        next = end;
+      }
+      below = graph.gate(Vertex.Kind.ANY, inputs);
+    }
+    return graph.report().setCut(Paths.wire(moves).toByteString());
+  }
+
+  private SearchTask.Builder taskAt(Object position, int above, int level) {
+    return SearchTask.newBuilder()
+        .setStart(calls.bytesOf(position))
+        .setProbe(SearchTask.Probe.newBuilder().setAbove(above).setPly(probe.getPly() + level));
+  }
+}

@@ -1,0 +1,46 @@
+package quarry.runtime.search;
+
+import java.util.List;
+import quarry.wire.Graph;
+import quarry.wire.Outcome;
+import quarry.wire.SearchTask;
+import quarry.wire.StepReport;
+import quarry.wire.Vertex;
+
+/**
+ * Writes the graph that a search's step leaves. Each method adds a vertex, and gives its number.
+ */
+final class Sketch {
+  private final Engine engine;
+  private final Graph.Builder graph = Graph.newBuilder();
+
+  Sketch(Engine engine) {
+    this.engine = engine;
+  }
+
+  int done(Outcome outcome) {
+    return add(Vertex.newBuilder().setKind(Vertex.Kind.DONE).setOutcome(outcome));
+  }
+
+  int spawn(SearchTask.Builder task, int deeper) {
+    return add(
+        Vertex.newBuilder().setKind(Vertex.Kind.SPAWN).setTask(engine.task(task.build(), deeper)));
+  }
+
+  int gate(Vertex.Kind kind, List<Integer> inputs) {
+    return add(Vertex.newBuilder().setKind(kind).addAllInputs(inputs));
+  }
+
+  int waiting(Vertex.Kind kind, int input, SearchTask.Builder task) {
+    return add(
+        Vertex.newBuilder().setKind(kind).addInputs(input).setTask(engine.task(task.build(), 1)));
+  }
+
+  StepReport.Builder report() {
+    return StepReport.newBuilder().setGraph(graph);
+  }
+
+  private int add(Vertex.Builder vertex) {
+    return graph.addVertices(vertex).getVerticesCount() - 1;
+  }
+}

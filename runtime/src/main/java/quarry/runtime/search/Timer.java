@@ -1,0 +1,54 @@
+package quarry.runtime.search;
+
+import quarry.model.Cuts;
+import quarry.wire.StepOrder;
+
+/** Says when a search's step should end. It bears on no result, since the cut says where it did. */
+final class Timer {
+  static final long MS = 1_000_000;
+
+  /** Some tens of microseconds of work. */
+  private static final long READ_FUEL = 200_000;
+
+  private final Engine engine;
+  private final Calls calls;
+  private final StepOrder order;
+  private long startNanos;
+  private long nextReadFuel;
+
+  /** At the latest reading. */
+  long ageNanos;
+
+  Timer(Engine engine, Calls calls, StepOrder order) {
+    this.engine = engine;
+    this.calls = calls;
+    this.order = order;
+    restart();
+  }
+
+  void restart() {
+    startNanos = engine.nanos();
+    ageNanos = 0;
+  }
+
+  /** Reads the clock if enough work has been done since the last time, and says whether it did. */
+  boolean ticks() {
+    if (calls.fuel < nextReadFuel) {
+      return false;
+    }
+    nextReadFuel = calls.fuel + READ_FUEL;
+    ageNanos = engine.nanos() - startNanos;
+    return true;
+  }
+
+  boolean isEager() {
+    return order.getEager() || engine.isHurried();
+  }
+
+  /** Whether following a given cut has taken more than a check may, or than a host should. */
+  boolean givesUp() {
+    return order.hasMaxFuel()
+        ? calls.fuel > order.getMaxFuel() || Cuts.isTooLongToCheck(calls.fuel, calls.visits)
+        : ageNanos > 4 * Cuts.LONGEST_MS * MS;
+  }
+}

@@ -1,0 +1,76 @@
+package quarry.runtime.search;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import quarry.api.Minimax;
+import quarry.runtime.codec.TaskFailure;
+import quarry.wire.Outcome;
+import quarry.wire.SearchTask;
+
+/**
+ * Asks a game's rules about one position. Each method says whether the author's code ran through.
+ */
+final class Visit {
+  /** A longer line fails, so that a game which can go round in circles still has an outcome. */
+  static final int MAX_PLIES = 1000;
+
+  int least;
+  int most;
+  Object[] moves = {};
+
+  /** If there are no moves. */
+  int score;
+
+  private final Minimax<Object> game;
+  private final Calls calls;
+  private @Nullable Throwable thrown;
+  private @Nullable Object failed;
+
+  Visit(Minimax<Object> game, Calls calls) {
+    this.game = game;
+    this.calls = calls;
+  }
+
+  boolean bounds(Object held, int ply) {
+    Object position = null;
+    calls.begin();
+    try {
+      position = calls.open(held);
+      if (ply > MAX_PLIES || ply < 0) {
+        throw TaskFailure.limit(
+            "the score depends on a line of more than 1,000 moves: if positions can repeat, count"
+                + " the moves in the position and end the game at some number");
+      }
+      least = Math.clamp(game.atLeast(position), -Minimax.MAX_SCORE, Minimax.MAX_SCORE);
+      most = Math.clamp(game.atMost(position), least, Minimax.MAX_SCORE);
+      calls.end();
+      return true;
+    } catch (Throwable e) {
+      return fail(e, position);
+    }
+  }
+
+  boolean moves(Object held) {
+    Object position = null;
+    calls.begin();
+    try {
+      position = calls.open(held);
+      moves = calls.holdAll(game.moves(position));
+      score = moves.length == 0 ? game.score(position) : 0;
+      calls.end();
+      return true;
+    } catch (Throwable e) {
+      return fail(e, position);
+    }
+  }
+
+  Outcome failure(Engine engine, SearchTask shows) {
+    return engine.failure(Objects.requireNonNull(thrown), failed, shows);
+  }
+
+  private boolean fail(Throwable caught, @Nullable Object position) {
+    thrown = calls.failed(caught);
+    failed = position;
+    return false;
+  }
+}

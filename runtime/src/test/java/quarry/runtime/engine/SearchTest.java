@@ -1,0 +1,131 @@
+package quarry.runtime.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quarry.runtime.job.JobPackage;
+import quarry.runtime.job.SequentialRun;
+import quarry.runtime.job.TestJobs;
+import quarry.wire.Failure;
+import quarry.wire.Outcome;
+import quarry.wire.Task;
+
+class SearchTest {
+  private static final int SEEDS = Integer.getInteger("search.seeds", 1);
+
+  @ParameterizedTest
+  @CsvSource({"TREE, 60, 3", "GAME, 30, 6", "CYCLIC_GAME, 12, 6", "SHARED, 40, 150"})
+  void anyCrowdFindsWhatBruteForceDoes(String kind, int seeds, long tickMs) throws Exception {
+    Program program = TestJobs.load(TestJobs.resource("Woods", kind, "0", "true"));
+    Set<Boolean> failed = new HashSet<>();
+    int steps = 0;
+    int confirmed = 0;
+    for (long seed = 0; seed < (long) seeds * SEEDS; seed++) {
+      String expected = (String) TestJobs.answerOf(alone(program, root(program, kind, seed, true)));
+      Task root = root(program, kind, seed, false);
+      Outcome outcome = alone(program, root);
+      if (outcome.hasValue() || kind.equals("TREE")) {
+        Object answer =
+            outcome.hasValue() ? TestJobs.answerOf(outcome) : outcome.getFailure().getMessage();
+        assertThat(answer).as("seed %d", seed).isEqualTo(expected);
+      } else {
+        assertThat(expected).as("seed %d: %s", seed, outcome).isEqualTo("failed");
+      }
+      Crowd crowd = new Crowd(program, seed, tickMs * 1_000_000);
+      Outcome together = TestJobs.with(program, _ -> crowd.solve(root));
+      assertThat(together).as("seed %d", seed).isEqualTo(outcome);
+      failed.add(outcome.hasFailure());
+      steps += crowd.steps;
+      confirmed += crowd.spoiltCutsConfirmed;
+    }
+    assertThat(failed).hasSize(2);
+    assertThat(steps).isGreaterThan(8 * seeds);
+    assertThat(confirmed).isPositive();
+  }
+
+  @Test
+  void aSolutionAndABestMoveAreValuesWithNamedParts() throws Exception {
+    JobPackage job =
+        TestJobs.source(
+            """
+            public record Job() implements Task<List<Object>> {
+              record Nim() implements Minimax<Integer>, BranchAndBound<Integer> {
+                public List<Integer> moves(Integer n) { return n > 1 ? List.of(n - 1, n - 2) : n > 0 ? List.of(0) : List.of(); }
+                public int score(Integer n) { return -1; }
+                public double bound(Integer n) { return n == 0 ? 2.5 : 0; }
+                public boolean isSolution(Integer n) { return n == 0; }
+                public List<Integer> branches(Integer n) { return moves(n); }
+              }
+              public Step<List<Object>> run() {
+                return Step.allOf(List.<Step<?>>of(
+                    Step.bestMove(new Nim(), 500), Step.score(new Nim(), 300), Step.minimum(new Nim(), 2)));
+              }
+            }
+            """);
+    assertThat(TestJobs.answerOf(job))
+        .isEqualTo(
+            List.of(
+                Map.of("score", 1, "move", 498),
+                -1,
+                Map.of("cost", 2.5, "path", List.of(2, 1, 0))));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          int[][] it       | new int[2][2]       | it[1][0]++                             | read-only
+          int[] it         | new int[2]          | Arrays.fill(it, 1)                     | read-only
+          List<long[]> it  | List.of(new long[1])| it.get(0)[0] = 1                       | read-only
+          List<Integer> it | new ArrayList<>()   | it.add(1)                              | List.copyOf
+          Object it        | null                | if (n > 3) return Double.NaN           | not a number
+          Object it        | null                | n++                                    | 10,000 branches deep
+          """)
+  void aMistakeFailsWithItsCause(String field, String data, String statement, String message)
+      throws Exception {
+    JobPackage job =
+        TestJobs.source(
+            """
+            public record Job() implements Task<Object> {
+              record Problem(%s) implements BranchAndBound<Integer> {
+                public double bound(Integer n) { %s; return 0; }
+                public boolean isSolution(Integer n) { return false; }
+                public List<Integer> branches(Integer n) { return List.of(n + 1, n + 1); }
+              }
+              public Step<Object> run() { return Step.minimum(new Problem(%s), 0).then(Step::done); }
+            }
+            """
+                .formatted(field, statement, data));
+    Failure failure = SequentialRun.run(job, TestJobs.SILENT).outcome().getFailure();
+    assertThat(failure.getMessage()).contains(message);
+    assertThat(alone(TestJobs.load(job), failure.getTask()).getFailure().getMessage())
+        .isEqualTo(failure.getMessage());
+  }
+
+  private static Task root(Program program, String kind, long seed, boolean brute)
+      throws Exception {
+    return TestJobs.with(
+        program,
+        _ -> {
+          Object[] kinds = program.code().find("Woods$Kind").orElseThrow().getEnumConstants();
+          Object constant =
+              List.of(kinds).stream()
+                  .filter(it -> it.toString().equals(kind))
+                  .findAny()
+                  .orElseThrow();
+          return program.root(TestJobs.record(program, "Woods", constant, seed, brute));
+        });
+  }
+
+  private static Outcome alone(Program program, Task root) throws Exception {
+    return TestJobs.with(
+        program, _ -> SequentialRun.run(program, root, Limits.STANDARD, TestJobs.SILENT).outcome());
+  }
+}
