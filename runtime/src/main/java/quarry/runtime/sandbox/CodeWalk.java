@@ -56,10 +56,15 @@ final class CodeWalk {
     List<JobClass.Method> entries = walk.entriesOf(main);
     entries.stream().filter(m -> m.name.matches("run|solve")).forEach(m -> walk.enter(m, true));
     entries.forEach(entry -> walk.enter(entry, false));
-    // Initialisers make objects too, but their lambdas mostly fill tables there and then.
-    reach.present().stream()
-        .filter(type -> !type.name.contains(Lambdas.NAME_PART))
-        .forEach(type -> walk.entriesOf(type).forEach(entry -> walk.enter(entry, false)));
+    // What initialisers make may be called later too, but for lambdas that the JDK runs at once.
+    for (JobClass type : reach.present()) {
+      if (!type.name.contains(Lambdas.NAME_PART)) {
+        walk.entriesOf(type).forEach(entry -> walk.enter(entry, false));
+      }
+      type.methods.values().stream()
+          .filter(method -> reach.isReached(method) && !walk.covers(method))
+          .forEach(walk::enterKeptLambdas);
+    }
     return walk;
   }
 
@@ -129,19 +134,31 @@ final class CodeWalk {
       if (wide || reach.classes.isAuthors(target.owner.name)) {
         callers.computeIfAbsent(target, _ -> new ArrayList<>()).add(site);
         enter(target, certain && targets.size() == 1);
-        if (!wide && target.owner.name.contains(Lambdas.NAME_PART) && goesToTheJdk(site)) {
+        if (!wide && target.owner.name.contains(Lambdas.NAME_PART) && goesToTheJdk(site, true)) {
           entriesOf(target.owner).forEach(entry -> enter(entry, false));
         }
       }
     }
   }
 
-  private boolean goesToTheJdk(Site lambda) {
+  private void enterKeptLambdas(JobClass.Method method) {
+    for (int at = 0; at < method.code().size(); at++) {
+      if (method.code().get(at) instanceof InvokeInstruction call
+          && call.name().equalsString(Lambdas.FACTORY)
+          && !goesToTheJdk(new Site(method, at), false)) {
+        visit(new Site(method, at), false);
+      }
+    }
+  }
+
+  /** {@code evenIfKept} includes the JDK's methods that make another function of it. */
+  private boolean goesToTheJdk(Site lambda, boolean evenIfKept) {
     DataFlow values = lambda.method().values();
     return values.usersOf(lambda.at()).stream()
         .anyMatch(user ->
             values.instruction(user.at()) instanceof InvokeInstruction call
-                && reach.checker.check(call) instanceof Checker.Call
+                && reach.checker.check(call) instanceof Checker.Call jdk
+                && (evenIfKept || !jdk.rule().has("composes"))
                 && call.typeSymbol().parameterList().stream()
                     .anyMatch(type -> type.descriptorString().startsWith("Ljava/util/function/")));
   }

@@ -32,7 +32,7 @@ public final class Costs {
 
   /** The call reads or makes all of this. */
   public static void ofSize(@Nullable Object operand) {
-    Meter.allocate(bytes(operand));
+    Meter.current().allocateAll(bytes(operand));
     if (operand instanceof BigDecimal number) {
       ofDigits(number.scale());
     } else if (operand instanceof MathContext context) {
@@ -48,6 +48,14 @@ public final class Costs {
 
   public static void ofSize(@Nullable BigInteger number) {
     Meter.allocate(number == null ? 0 : number.bitLength() / 8);
+  }
+
+  public static void ofSize(@Nullable StringBuilder text) {
+    Meter.allocate(text == null ? 0 : text.length());
+  }
+
+  public static void ofSize(@Nullable BitSet bits) {
+    Meter.allocate(bits == null ? 0 : bits.length() / 8);
   }
 
   /** The call may raise ten to this power. */

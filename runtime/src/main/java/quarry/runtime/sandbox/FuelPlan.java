@@ -25,7 +25,7 @@ final class FuelPlan {
   private static final int CALL_FUEL = 6;
 
   /** What a caller pays for a method that may not settle its tab. */
-  private static final int FLAT_FUEL = 64;
+  private static final int FLAT_FUEL = 128;
 
   /** Makes and remembers the plans of one job's methods. */
   static final class Planner {

@@ -36,6 +36,8 @@ import java.util.stream.IntStream;
 final class Lambdas {
   static final String NAME_PART = "$$Lambda$";
 
+  static final String FACTORY = Desugar.HELPER + "new";
+
   private static final ClassDesc RECORD = Platform.describe(Record.class);
   private final ClassModel host;
   private final ClassDesc self;
@@ -77,7 +79,7 @@ final class Lambdas {
   }
 
   void writeCreation(CodeBuilder code) {
-    code.invokestatic(self, Desugar.HELPER + "new", factory);
+    code.invokestatic(self, FACTORY, factory);
   }
 
   void writeBridge(CodeBuilder code) {
@@ -157,7 +159,7 @@ final class Lambdas {
           code.return_();
         });
     out.withMethodBody(
-        Desugar.HELPER + "new",
+        FACTORY,
         factory,
         ClassFile.ACC_STATIC,
         code -> {

@@ -12,6 +12,7 @@ import java.lang.reflect.AccessFlag;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -178,11 +179,16 @@ final class Memo {
         remembered.addAll(values.operandsOf(at).getLast());
       }
     }
-    // A constant that marks a key as seen is no result.
-    var results = new Formulas(values, remembered);
+    Set<Integer> alike = new HashSet<>(remembered);
+    region.stream().filter(at -> formulas.of(at) == formulas.of(stored)).forEach(alike::add);
+    var results = new Formulas(values, alike);
+    Set<Integer> onHit = new HashSet<>(remembered);
+    onHit.removeIf(origin ->
+        origin < 0 || miss.get(origin) || (stored.contains(origin) && !found.contains(origin)));
     miss.and(after(store.site().at(), test));
     return results(hit, results).equals(results(miss, results))
-        && region.stream().allMatch(at -> remembered.contains(at) || staysInRegion(at));
+        && region.stream()
+            .allMatch(at -> leavesOnlyAs(at, remembered.contains(at) ? onHit : Set.of()));
   }
 
   private Set<Integer> results(BitSet side, Formulas results) {
@@ -194,8 +200,12 @@ final class Memo {
         .collect(Collectors.toSet());
   }
 
-  private boolean staysInRegion(int origin) {
-    return values.usersOf(origin).stream().allMatch(user -> region.get(user.at()));
+  /** Whether code after the region takes this value only where it could take one of the others. */
+  private boolean leavesOnlyAs(int origin, Set<Integer> others) {
+    return values.usersOf(origin).stream()
+        .allMatch(user ->
+            region.get(user.at())
+                || !Collections.disjoint(values.operandsOf(user.at()).get(user.index()), others));
   }
 
   /** What can run from {@code start} on, until the test is made again. */

@@ -36,7 +36,7 @@ public final class Meter {
   private static final long CANCEL_POLL_FUEL = FUEL_PER_MILLI;
   private static final long EMPTY_TANK = Long.MIN_VALUE / 4;
   private static final long MAX_CHARGE_FUEL = 1L << 50;
-  private static final int COVERED_BYTES = 512;
+  private static final int COVERED_BYTES = 256;
   private static final int CATCH_FUEL = 500;
   private static final long FREE_EQUALS_FUEL = 100_000;
   private static final long NESTED_EQUALS = Long.MIN_VALUE;
@@ -259,11 +259,11 @@ public final class Meter {
   /** Pays for making or reading this much. The price of the instruction covers a little. */
   static void allocate(long bytes) {
     if (bytes > COVERED_BYTES) {
-      current().allocateMuch(bytes);
+      current().allocateAll(bytes);
     }
   }
 
-  private void allocateMuch(long bytes) {
+  void allocateAll(long bytes) {
     if (bytes > MAX_ALLOCATION_BYTES) {
       throw stop(
           Reason.ALLOCATION,

@@ -22,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,6 +38,12 @@ final class PlatformCall {
           Platform.describe(HashMap.class), Platform.describe(HashTables.OfKeys.class),
           Platform.describe(HashSet.class), Platform.describe(HashTables.OfElements.class));
   private static final ClassDesc BIG_INTEGER = Platform.describe(BigInteger.class);
+  private static final Set<ClassDesc> SIZED =
+      Set.of(
+          CD_String,
+          BIG_INTEGER,
+          Platform.describe(StringBuilder.class),
+          Platform.describe(BitSet.class));
   private static final Set<String> TAGS_THAT_NEED_NO_OPERANDS =
       Set.of("plain", "fuel", "via", "as", "result", "stream");
 
@@ -216,8 +223,7 @@ final class PlatformCall {
                       "ofCount"),
               CodeBuilder::pop);
     } else {
-      boolean known = type.equals(CD_String) || type.equals(BIG_INTEGER);
-      Support.call(code, Costs.class, "ofSize", known ? type : CD_Object);
+      Support.call(code, Costs.class, "ofSize", SIZED.contains(type) ? type : CD_Object);
     }
   }
 

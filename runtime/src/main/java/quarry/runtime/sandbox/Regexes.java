@@ -5,6 +5,7 @@ import java.util.regex.Pattern;
 
 /** Regular expressions for jobs. Backtracking can be exponential, so each look at the text pays. */
 public final class Regexes {
+  private static final String SPECIAL = ".$|()[{^?*+\\";
   private static final int LOOK_FUEL = 20;
   private static final int COMPILE_FUEL_PER_CHAR = 500;
 
@@ -63,7 +64,18 @@ public final class Regexes {
   }
 
   public static String[] split(String text, String regex, int limit) {
-    return split(compile(regex), text, limit);
+    if (!isOneCharacter(regex)) {
+      return split(compile(regex), text, limit);
+    }
+    // The JDK compiles nothing for these.
+    Meter.current().charge((long) LOOK_FUEL * text.length());
+    return text.split(regex, limit);
+  }
+
+  private static boolean isOneCharacter(String regex) {
+    return regex.length() == 1
+        ? !SPECIAL.contains(regex)
+        : regex.length() == 2 && regex.charAt(0) == '\\' && SPECIAL.indexOf(regex.charAt(1)) >= 0;
   }
 
   public static String[] split(Pattern pattern, CharSequence text) {

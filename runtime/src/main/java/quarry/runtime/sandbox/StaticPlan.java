@@ -3,6 +3,7 @@ package quarry.runtime.sandbox;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
@@ -151,7 +152,7 @@ final class StaticPlan {
     Site site = use.site();
     if (!use.kind().writes() && (isVariable || !use.direct())) {
       return true;
-    } else if (use.direct() && forgets(use)) {
+    } else if (use.direct() && (forgets(use) || decidesToClear(use))) {
       return true;
     }
     return memos.stream()
@@ -165,6 +166,19 @@ final class StaticPlan {
     int value = use.site().instruction().opcode() == Opcode.PUTFIELD ? 1 : 0;
     return use.called().equals("clear")
         || (use.kind() == Kind.ASSIGN && FieldUses.isZero(use.site(), value));
+  }
+
+  /** As in {@code if (MEMO.size() > LIMIT) MEMO.clear()}. */
+  private static boolean decidesToClear(Use use) {
+    DataFlow values = use.site().method().values();
+    return use.called().equals("size")
+        && values.usersOf(use.site().at()).stream()
+            .allMatch(test -> {
+              int call = values.flow.following(values.flow.following(test.at()));
+              return values.flow.successors(test.at()).contains(values.flow.following(call))
+                  && values.instruction(call) instanceof InvokeInstruction invoke
+                  && invoke.name().equalsString("clear");
+            });
   }
 
   private static boolean fitsKeyed(Use use, Memo memo) {

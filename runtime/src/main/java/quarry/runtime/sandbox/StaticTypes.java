@@ -1,12 +1,18 @@
 package quarry.runtime.sandbox;
 
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.ArrayLoadInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
-import java.lang.reflect.AccessFlag;
 import java.util.EnumSet;
 import java.util.Set;
 
-/** What the declared types of a job's static fields rule out, which spares most code its guards. */
+/**
+ * What the types and the uses of a job's static fields rule out, which spares most code its guards.
+ */
 final class StaticTypes {
   private static final Set<String> IMMUTABLE =
       Set.of("Ljava/lang/String;", "Ljava/math/BigInteger;", "Ljava/math/BigDecimal;");
@@ -24,15 +30,17 @@ final class StaticTypes {
       if (type.interfaceNames.stream().anyMatch(PROBLEMS::contains)) {
         tableKinds.addAll(EnumSet.allOf(TypeKind.class));
       }
-      for (JobClass.Field field : type.fields.values()) {
-        if (field.is(AccessFlag.STATIC) || classes.isEnum(type)) {
-          addTablesIn(field.model().fieldTypeSymbol());
-        }
-      }
+      type.methods.values().stream()
+          .filter(method -> reach.isReached(method) && !method.name.equals("<clinit>"))
+          .forEach(method -> addTablesReadBy(method, reach.checker));
+      // Any other object may hold any array.
+      type.fields.values().stream()
+          .filter(field -> isShared(field) && mayBeMutable(field.type(), classes))
+          .forEach(_ -> tableKinds.addAll(EnumSet.allOf(TypeKind.class)));
     }
   }
 
-  /** Whether an array with this kind of element may be a constant table. */
+  /** Whether an array with this kind of element that is stored to may be a constant table. */
   boolean mayHaveTables(TypeKind element) {
     return tableKinds.contains(element);
   }
@@ -47,10 +55,38 @@ final class StaticTypes {
             || classes.isEnum(type));
   }
 
-  private void addTablesIn(ClassDesc type) {
-    if (mayBeMutable(type, classes)) {
-      tableKinds.addAll(EnumSet.allOf(TypeKind.class));
+  private boolean isShared(JobClass.Field field) {
+    return field.isStatic() || classes.isEnum(field.owner());
+  }
+
+  private void addTablesReadBy(JobClass.Method method, Checker checker) {
+    for (int at = 0; at < method.code().size(); at++) {
+      if (method.code().get(at) instanceof FieldInstruction access
+          && checker.check(access) instanceof Checker.OwnField(JobClass.Field field)
+          && isShared(field)
+          && !isOnlyIndexed(method, at, field.type())) {
+        addTablesIn(field.type());
+      }
     }
+  }
+
+  /** Whether no store can get at this array, or at one of its rows, by way of this value. */
+  private static boolean isOnlyIndexed(JobClass.Method method, int origin, ClassDesc type) {
+    return !type.isArray()
+        || method.values().usersOf(origin).stream()
+            .allMatch(user ->
+                switch (method.values().instruction(user.at())) {
+                  case ArrayLoadInstruction _ ->
+                      isOnlyIndexed(method, user.at(), type.componentType());
+                  case InvokeInstruction call ->
+                      call.owner().asSymbol().isArray()
+                          && call.name().equalsString("clone")
+                          && !type.componentType().isArray();
+                  case Instruction other -> other.opcode() == Opcode.ARRAYLENGTH;
+                });
+  }
+
+  private void addTablesIn(ClassDesc type) {
     for (ClassDesc array = type; array.isArray(); array = array.componentType()) {
       TypeKind kind = TypeKind.from(array.componentType());
       tableKinds.add(kind == TypeKind.BOOLEAN ? TypeKind.BYTE : kind);

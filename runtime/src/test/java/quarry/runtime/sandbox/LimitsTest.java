@@ -137,6 +137,24 @@ class LimitsTest {
     assertThat(Jobs.run(code, "tables").text()).isEqualTo("[3, 2, 1][0, 0]w");
   }
 
+  /** Each is a job of its own, since one way to a table puts guards on all stores of its kind. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Optional.of(ROWS[0]).get()",
+        "ROWS.clone()[0]",
+        "new int[][] {ROWS[0]}[0]",
+        "Optional.of(Side.TOP.cells).get()",
+        "((Supplier<int[]>) () -> ROWS[0]).get()"
+      })
+  void aTableIsGuardedHoweverItIsReached(String table) throws Refusal {
+    JobCode job =
+        Jobs.load(
+            "return " + table + "[0]++;",
+            "static final int[][] ROWS = {{1}}; enum Side { TOP; final int[] cells = {1}; }");
+    assertThat(Jobs.runAmongOthers(job, "", FUEL).text()).startsWith("FORBIDDEN: ");
+  }
+
   @Test
   void viewsOfConstantTablesAreReadOnly() {
     assertThat(Jobs.run(code, "views").text()).contains("UnsupportedOperationException");

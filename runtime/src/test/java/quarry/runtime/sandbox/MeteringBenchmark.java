@@ -31,11 +31,17 @@ final class MeteringBenchmark {
   private static final int WARM_UPS = 5;
   private static final int RUNS = 11;
 
+  /**
+   * As in the script. First touches of memory would count as CPU time, by chance on either side.
+   */
+  private static final List<String> HEAP = List.of("-Xms400m", "-Xmx400m", "-XX:+AlwaysPreTouch");
+
   private MeteringBenchmark() {}
 
   static void main(String[] arguments) throws IOException {
     List<String> flags = new ArrayList<>(Meter.JVM_FLAGS);
     flags.addAll(List.of("-XX:+UseCompactObjectHeaders", "--sun-misc-unsafe-memory-access=allow"));
+    flags.addAll(HEAP);
     Process child =
         ChildJvm.builder(flags, Metered.class, arguments)
             .redirectError(ProcessBuilder.Redirect.INHERIT)
