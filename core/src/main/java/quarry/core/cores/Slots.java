@@ -22,10 +22,16 @@ public final class Slots {
   /** Paused steps keep their memory. */
   private static final int MAX_STEPS_PER_SLOT = 4;
 
+  /** First turns get a fifth of the slots' time, after a burst of a second. */
+  private static final int FIRST_TURN_COST = 5;
+
+  private static final long FIRST_TURNS_DEBT_MS = 5_000;
+
   private final Clock clock;
   private final HeadStarts headStarts;
   private final List<Turn> steps = new ArrayList<>();
   private int count;
+  private long firstTurnsPaidMs = Long.MIN_VALUE;
   private boolean turnIsTimed;
 
   Slots(Clock clock) {
@@ -145,7 +151,12 @@ public final class Slots {
   }
 
   void remove(Turn step) {
-    steps.remove(step);
+    if (steps.remove(step) && steps.size() >= count && isSmall(step)) {
+      long nowMs = clock.nowMs();
+      long costMs =
+          FIRST_TURN_COST * Math.min(step.ranMs(nowMs), Timings.TURN_MS) / Math.max(1, count);
+      firstTurnsPaidMs = Math.clamp(firstTurnsPaidMs, nowMs, nowMs + FIRST_TURNS_DEBT_MS) + costMs;
+    }
   }
 
   void charge(Account account, long micros) {
@@ -159,7 +170,9 @@ public final class Slots {
     long nowMs = clock.nowMs();
     boolean crowded = steps.size() > count;
     if (crowded) {
-      steps.sort(Comparator.comparingLong(step -> step.rank(nowMs)));
+      steps.sort(
+          Comparator.comparingLong(step ->
+              goesFirst(step, nowMs) ? Long.MIN_VALUE + step.sizeMicros(nowMs) : step.rank(nowMs)));
     }
     int active = 0;
     for (Turn step : steps) {
@@ -170,6 +183,20 @@ public final class Slots {
       turnIsTimed = true;
       clock.after(Timings.TURN_MS, () -> turnIsTimed = false);
     }
+  }
+
+  /**
+   * A small job's step has its first turn at once, or it would wait behind two paused steps, which
+   * are always owed every turn. That is rationed, so that they can make the time up.
+   */
+  private boolean goesFirst(Turn step, long nowMs) {
+    return step.ranMs(nowMs) < Timings.TURN_MS
+        && firstTurnsPaidMs < nowMs + FIRST_TURNS_DEBT_MS
+        && isSmall(step);
+  }
+
+  private boolean isSmall(Turn step) {
+    return hasHeadStart(step.account.job.owner(), step.account.attainedMicros());
   }
 
   private boolean yields(Predicate<Turn> givesWay) {

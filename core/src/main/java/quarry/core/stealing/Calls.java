@@ -35,10 +35,18 @@ final class Calls {
 
   private static final long LONGEST_GAP_MS = 4_000;
 
+  private static final long CALL_MS = 10;
+  private static final int BURST = 2 * Lifelines.SMALL_GRID;
+
   private static final class Cause {
+    final long sinceMs;
     boolean hasRoot;
     long gapMs = FIRST_GAP_MS;
     long calledMs = Long.MIN_VALUE;
+
+    Cause(long sinceMs) {
+      this.sinceMs = sinceMs;
+    }
   }
 
   private final Env env;
@@ -47,6 +55,7 @@ final class Calls {
   private final Crew crew;
   private final Alarm alarm;
   private final Lru<Hash, Cause> causes = new Lru<>(MAX_JOBS);
+  private long paidMs = Long.MIN_VALUE;
 
   Calls(Env env, Members members, Lifelines lifelines, Crew crew, Runnable wake) {
     this.env = env;
@@ -64,7 +73,7 @@ final class Calls {
   }
 
   void gather(Demand demand) {
-    Cause cause = causes.computeIfAbsent(demand.job().id(), _ -> new Cause());
+    Cause cause = causeOf(demand.job());
     if (!cause.hasRoot) {
       cause.hasRoot = true;
       Call.Builder call = describe(demand, cause);
@@ -77,13 +86,21 @@ final class Calls {
 
   /** This peer has made room for the job, so others may as well. */
   void joined(Job job) {
-    causes.computeIfAbsent(job.id(), _ -> new Cause()).gapMs = FIRST_GAP_MS;
+    causeOf(job).gapMs = FIRST_GAP_MS;
   }
 
-  /** The census shows cores on later jobs of the researcher's, which these tasks should have. */
-  void overtakes(Job job) {
-    Cause cause = causes.computeIfAbsent(job.id(), _ -> new Cause());
-    cause.gapMs = Math.min(cause.gapMs, LONGEST_GAP_MS / 4);
+  /**
+   * A new census has come. Calls go on for a job whose researcher's cores are on much later ones.
+   */
+  void counted(List<Surplus> surplus, Shares shares) {
+    surplus.stream()
+        .filter(spare -> spare.tasks() > 0 && shares.isHeldUp(spare.demand()))
+        .map(Surplus::demand)
+        .min(Demand.IN_TURN)
+        .ifPresent(demand -> {
+          Cause cause = causeOf(demand.job());
+          cause.gapMs = Math.min(cause.gapMs, LONGEST_GAP_MS / 4);
+        });
   }
 
   /** A busy peer has offered to make room for the job. */
@@ -108,12 +125,29 @@ final class Calls {
     }
   }
 
-  private static Call.Builder describe(Demand demand, Cause cause) {
+  /** How many of so many calls may go now. A peer may host hundreds of young jobs at once. */
+  private long afford(int count) {
+    long nowMs = env.clock().nowMs();
+    paidMs = Math.max(paidMs, nowMs - BURST * CALL_MS);
+    long afforded = Math.min(count, (nowMs - paidMs) / CALL_MS);
+    paidMs += afforded * CALL_MS;
+    return afforded;
+  }
+
+  private Cause causeOf(Job job) {
+    return causes.computeIfAbsent(job.id(), _ -> new Cause(env.clock().nowMs()));
+  }
+
+  /**
+   * A job whose long steps have yet to end has had more than it knows: one core's time at least.
+   */
+  private Call.Builder describe(Demand demand, Cause cause) {
+    long ageMicros = 1000 * (env.clock().nowMs() - cause.sinceMs);
     return Call.newBuilder()
         .setJobId(demand.job().id().bytes())
         .setResearcher(demand.researcher().bytes())
         .setPriority(demand.priority())
-        .setAttainedMicros(demand.attainedMicros())
+        .setAttainedMicros(Math.max(ageMicros, demand.attainedMicros()))
         .setMemoryMib(demand.job().body().getMemoryMib())
         .setHasRoot(cause.hasRoot);
   }
@@ -131,7 +165,7 @@ final class Calls {
     StealingMessage.Builder message = StealingMessage.newBuilder().setCall(call);
     called.stream()
         .filter(peer -> !crew.has(peer))
-        .limit(count)
+        .limit(afford(count))
         .forEach(peer -> Wire.send(env, peer, message));
   }
 }

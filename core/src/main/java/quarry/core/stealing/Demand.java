@@ -17,7 +17,7 @@ public record Demand(Job job, long attainedMicros) {
           .thenComparingLong(Demand::attainedMicros);
 
   /** Jobs that have had less than this are alike to the census. */
-  private static final long YOUNG_MICROS = 4_000_000;
+  static final long YOUNG_MICROS = 4_000_000;
 
   public OwnerId researcher() {
     return job.owner();

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
@@ -106,7 +107,8 @@ final class Lifelines {
    *
    * @param quick only one whose link is open, as a loan that comes late finds its core taken
    */
-  @Nullable PeerId draw(long idleSinceMs, boolean quick, boolean nearFirst, Set<PeerId> except) {
+  @Nullable PeerId draw(
+      long idleSinceMs, boolean quick, boolean nearFirst, Predicate<PeerId> except) {
     long nowMs = env.clock().nowMs();
     boolean small = isSmallGrid();
     long staleMs = Math.max(idleSinceMs - PARKED_MS, small ? nowMs - RENEW_MS : Long.MIN_VALUE);
@@ -119,7 +121,7 @@ final class Lifelines {
       if (lifeline.parkedMs <= staleMs
           && (isNear || !near)
           && (!quick || small || lifeline.heardMs > nowMs - LINK_MS)
-          && !except.contains(entry.getKey())) {
+          && !except.test(entry.getKey())) {
         open = isNear == near ? open + 1 : 1;
         near = isNear;
         drawn = env.random().nextInt(open) == 0 ? entry.getKey() : drawn;

@@ -5,6 +5,7 @@ import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Lru;
+import quarry.model.Hash;
 import quarry.wire.StealingMessage;
 import quarry.wire.StealingMessage.Call;
 import quarry.wire.StealingMessage.Pledge;
@@ -15,12 +16,18 @@ import quarry.wire.StealingMessage.Pledge;
  */
 final class Pledges {
   /** The least time between two rises, so that a crew's cores cannot flood their patron. */
-  private static final long RISE_GAP_MS = 25;
+  private static final long RISE_GAP_MS = 100;
 
   private static final long PATRON_MS = 10_000;
 
   /** Anyone can call, and loading a job's code takes about this long. */
   private static final long PREPARE_GAP_MS = 250;
+
+  /**
+   * Once a job is no longer young, its service counts this many times over when it asks for another
+   * peer's core. Or large jobs of about one size would keep displacing each other.
+   */
+  private static final int MOVING_COST = 4;
 
   private static final int MAX_YIELDS = 8;
 
@@ -56,7 +63,12 @@ final class Pledges {
     } else if (idle) {
       thief.offered(caller, StealingMessage.Offer.newBuilder().setTasks(1).build());
     } else if (yieldsTo(call)) {
-      int cores = Math.min(workload.running().size(), Thief.MAX_TASKS_ASKED);
+      // A guess, since the scheduler decides for each loan. What does not fit travels back.
+      long larger =
+          workload.running().stream()
+              .filter(step -> step.attainedMicros() / MOVING_COST > weighed(call))
+              .count();
+      int cores = Math.clamp(larger, 1, Thief.MAX_TASKS_ASKED);
       Call brief = call.toBuilder().clearSubmission().build();
       yields.put(caller, new Yield(brief, cores, env.clock().nowMs() + 2 * Crew.YIELD_MS));
       send(caller, Pledge.newBuilder().setCores(cores).setJobId(call.getJobId()));
@@ -77,8 +89,7 @@ final class Pledges {
       return;
     }
     if (nowMs >= (pledged > 0 ? risenMs + Crew.PLEDGE_MS : patronUntilMs)) {
-      patron = null;
-      setPledged(0);
+      setPatron(null);
       return;
     }
     int cores = Math.clamp(thief.unclaimedSlots(), 0, Thief.MAX_TASKS_ASKED);
@@ -115,8 +126,7 @@ final class Pledges {
 
   void unreachable(PeerId peer) {
     if (peer.equals(patron)) {
-      patron = null;
-      setPledged(0);
+      setPatron(null);
     }
   }
 
@@ -125,8 +135,13 @@ final class Pledges {
       // Even the same patron is told afresh: it calls only those of whom it has no pledge.
       send(patron, Pledge.newBuilder().setCores(-pledged));
     }
-    patron = caller;
+    setPatron(caller);
     patronUntilMs = env.clock().nowMs() + PATRON_MS;
+  }
+
+  private void setPatron(@Nullable PeerId peer) {
+    patron = peer;
+    thief.setPatron(peer);
     setPledged(0);
   }
 
@@ -135,9 +150,17 @@ final class Pledges {
     thief.setPledged(cores > 0);
   }
 
+  /** A job never makes room for itself. */
   private boolean yieldsTo(Call call) {
-    return workload.yieldsTo(
-        OwnerId.from(call.getResearcher()), call.getPriority(), call.getAttainedMicros());
+    Hash job = Hash.from(call.getJobId());
+    return workload.running().stream().anyMatch(step -> !step.job().id().equals(job))
+        && workload.yieldsTo(OwnerId.from(call.getResearcher()), call.getPriority(), weighed(call));
+  }
+
+  private static long weighed(Call call) {
+    long micros = call.getAttainedMicros();
+    long olderMicros = Math.clamp(micros - Demand.YOUNG_MICROS, 0, Long.MAX_VALUE / 64);
+    return Math.min(micros, Demand.YOUNG_MICROS) + MOVING_COST * olderMicros;
   }
 
   private void send(PeerId to, Pledge.Builder pledge) {

@@ -164,10 +164,10 @@ final class Shares {
         coresUpTo(researcher, turn), allCores(researcher) - OVERDRAFT * Math.max(0, level()));
   }
 
-  /** Whether its researcher's later jobs have a part of their cores that is worth moving. */
+  /** Whether its researcher's much later jobs have a part of their cores that is worth moving. */
   boolean isHeldUp(Demand demand) {
     double all = allCores(demand.researcher());
-    return all - coresUpTo(demand.researcher(), demand.turn()) > 0.5 + all / 10;
+    return all - coresUpTo(demand.researcher(), demand.turn() + 1) > 0.5 + all / 10;
   }
 
   double allCores(OwnerId researcher) {

@@ -289,11 +289,7 @@ public final class Stealing implements Finder {
       if (notice.hasUsage()) {
         shares.heard(tree, notice.getUsage());
         claims.counted(victim.findsIdlePeers());
-        for (Surplus spare : workload.surplus()) {
-          if (spare.tasks() > 0 && shares.isHeldUp(spare.demand())) {
-            calls.overtakes(spare.demand().job());
-          }
-        }
+        calls.counted(workload.surplus(), shares);
       }
     }
   }

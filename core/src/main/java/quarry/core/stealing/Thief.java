@@ -30,7 +30,7 @@ final class Thief {
   private static final long GUESS_MS = 80;
 
   /** So many of the first guesses go to this campus, where a miss costs little time. */
-  private static final int NEAR_GUESSES = 3;
+  private static final int NEAR_GUESSES = 6;
 
   /** Watches are this far apart, or a part of the spell's age: by then the boards are at work. */
   private static final long WATCH_GAP_MS = 30;
@@ -63,6 +63,7 @@ final class Thief {
   private final Map<PeerId, Pending> pending = new LinkedHashMap<>(4);
   private final Lru<PeerId, Pending> welcome = new Lru<>(Lifelines.SMALL_GRID);
   private int guesses;
+  private @Nullable PeerId patron;
   private boolean pledged;
   private long idleSinceMs = NEVER;
   private long watchAtMs = Long.MIN_VALUE;
@@ -85,6 +86,11 @@ final class Thief {
 
   boolean hasUnclaimedSlot() {
     return unclaimedSlots() > 0;
+  }
+
+  /** The patron hears of idle cores anyway, and has enough requests from its crew. */
+  void setPatron(@Nullable PeerId patron) {
+    this.patron = patron;
   }
 
   /** While cores are pledged it asks nobody on a guess, or the tasks on their way would go back. */
@@ -111,7 +117,7 @@ final class Thief {
     }
     PeerId guess =
         !pledged && nowMs < idleSinceMs + GUESS_MS
-            ? lifelines.draw(idleSinceMs, true, guesses < NEAR_GUESSES, pending.keySet())
+            ? lifelines.draw(idleSinceMs, true, guesses < NEAR_GUESSES, this::isCovered)
             : null;
     if (guess != null) {
       guesses++;
@@ -119,7 +125,7 @@ final class Thief {
     } else if (nowMs < watchAtMs) {
       alarm.ringBy(watchAtMs);
     } else {
-      Optional.ofNullable(lifelines.draw(idleSinceMs, false, true, pending.keySet()))
+      Optional.ofNullable(lifelines.draw(idleSinceMs, false, true, this::isCovered))
           .ifPresent(this::watch);
     }
   }
@@ -142,12 +148,15 @@ final class Thief {
     if (!offer.getOnlyBackups() && (idleSlots() > 0 || lifelines.has(victim))) {
       lifelines.keep(victim);
     }
+    boolean crossesPledge = pledged && victim.equals(patron) && !offer.getOnlyBackups();
     if (hasUnclaimedSlot()
+        && !crossesPledge
         && !pending.containsKey(victim)
         && (!offer.getOnlyBackups() || takesBackups())) {
       ask(victim);
     } else {
       if (idleSlots() > 0
+          && !crossesPledge
           && !offer.getOnlyBackups()
           && (passedUp == null || offer.getTasks() >= passedUp.tasks())) {
         passedUp = new Passed(victim, offer.getTasks());
@@ -190,6 +199,10 @@ final class Thief {
   void unreachable(PeerId peer) {
     lifelines.drop(peer);
     pending.remove(peer);
+  }
+
+  private boolean isCovered(PeerId peer) {
+    return pending.containsKey(peer) || peer.equals(patron);
   }
 
   private void endSpell() {
