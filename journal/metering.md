@@ -197,6 +197,52 @@ same kind, the examples stayed within their spread (ConnectFour 1.08-1.14, Uts 1
 stream kernel went from 1.02-1.15 to 1.78-2.18, and binary trees from 1.92-1.95 to 1.59-1.66. The sides no longer share
 a profile of the JDK's code, and the default collector is G1; which of these moved them was not measured.
 
+## Fourth round: fuel is only a limit
+
+Steps are now cut by the clock, so fuel need only be repeatable and within a bounded factor of the work. The aims were a geometric mean
+of 1.08 on untuned programs, and `pow` within 1.3. Figures are medians of 11 alternating turns, from one pair of JVMs unless stated, on
+cores whose machine had a load of 20 to 60. One program varies by 0.2 between starts, so only the means say much.
+
+| Set | Before | After |
+|---|---|---|
+| 16 programs written first and kept back (`solvers`) | 1.20 | 1.08, before the last two changes below, which they then suggested |
+| 16 more, written and run last (`untuned`; two pairs after) | 1.27 | **0.96** |
+| the same without `metropolis`, where the JIT now lifts `log` out of a loop (0.17) | 1.28 | 1.07 |
+| the 13 of them that call no `pow`, `log` or `sin` | 1.18 | **1.16** |
+| `pow`; `exp`; `log`; `sin` and `cos` | 6.1; 1.41; 1.18; 1.11 | 1.03; 0.67; 0.82; 0.80 |
+| the inner loops of a cubature with `pow`, `exp`, `sin` | | 1.12, 0.87, 0.87 |
+| that job whole, under `quarry run` | 31.8 s | 10.7 and 11.6 s |
+
+So the mean is met, and the functions meet it. Code without them gained little on the last set. Its worst are a trie of small hash maps
+(1.6), knight's tours (1.46), a `BigDecimal` series (1.43) and page rank (1.38). They were not profiled, so that the set stays untuned.
+
+| Change | Kernel or program | Before | After |
+|---|---|---|---|
+| A method whose tab is under 2,048 does not settle it, and its caller pays 128. A loop's limit is lowered by a branch, not a minimum | short loops | 1.89 | 1.19 |
+| Up to 256 bytes are covered by the instruction's price (with the row above; 512 when measured) | Runge-Kutta | 2.68 | 1.02 |
+| A small recursive method has an unmetered twin, and the two call each other in turn | `fib`; binary trees; expressions | 1.33; 1.45; 1.33 | 1.09; 1.10; 0.99 |
+| No store guard for a kind of array whose tables are only ever indexed | not measured alone | | |
+| `split` at one character compiles no pattern | not measured again; parsing was 2.3 to 3.0 | | |
+
+- What a tick costs is its call to `refill`, once that has been taken. A branch that is never taken compiles to a trap, and leaves the
+  caller's loop alone. That is the reasoning behind the waived tab; the machine code was not read this time.
+- Flat prices must not nest, or the error grows by 16 times a level. A method that pays one waives nothing itself, and has no twin.
+- For recursion, `-XX:MaxRecursiveInlineLevel=2` was tried first: 1.41 against 1.34 over eight programs, so no gain. Twins gave 1.22 on the same eight. They do
+  nothing for recursion through an interface (1.66), nor for a loop around the call (permutations, 1.66), whose twin still keeps a tab.
+- Prepaying a loop was rejected again. A search that stops early would reach the ten-minute limit in milliseconds.
+- The slowest burn seen is 0.2 million fuel a millisecond (`gcd` of large numbers), and 0.5 otherwise. That sets how soon a step notices a pause.
+- First touches of a growing heap count as CPU time, and made plain Java twice as slow in some turns. Both sides now touch their heaps first.
+
+### Functions, again
+
+The third round kept `StrictMath`'s bits, and its `pow` cannot be quick. But `Math` only promises one ulp. `TableMath` and `TableSines` use
+128 or 256 table entries and short Taylor series, in plain additions and multiplications, so the bits are the same everywhere. A fused
+multiply-add would be quicker, but the JVM emulates it with `BigDecimal` on processors without one. Against 60-digit arithmetic, the worst of 200,000
+arguments each for `exp`, `log` and `pow` was 0.511 ulp, and 50,000 sines and cosines stayed under the test's 0.55. `QuickMath` is gone: its sine looked as quick as
+the JVM's in a kernel, and was 1.78 in the cubature, probably by its branches. `StrictMath.pow` is itself over one ulp off for some exponents above 2^31.
+
+`BigInteger` needed no new arithmetic: a job that works out pi was 1.0 to 1.1 before. Small operands now skip the pricing (1.15 before, 1.09 after).
+
 ## Wrong guesses
 
 - That a subtraction and a branch per round were nearly free. They are in Tree, whose rounds wait on

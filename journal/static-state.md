@@ -72,3 +72,7 @@ counter, a wavefront, a key without the task's own field, a count of misses. It 
 
 Initialisers had run in name order. Running them lazily in each task would be exact for one task and wrong for the second, at the price of
 every table. They now run in the order of first use in the walk, and the three ways in which order can matter are refused unless that order is certain.
+
+A second batch of 17 jobs, written after the design was fixed, found one wrong value and six needless failures. The wrong value: a tally
+counted as never read, because its only reader was a lambda in a static field, which the walk had left out. Three of the failures were mended.
+Three stay, and are in the test: a table filled up to a static counter, a scratch object with fields, and two rows that swap.
