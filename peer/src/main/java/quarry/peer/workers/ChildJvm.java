@@ -21,6 +21,8 @@ public final class ChildJvm {
   private static final List<String> JVM_FLAGS =
       List.of(
           "-XX:NewSize=5m",
+          // Or loading the first few jobs would set off a full collection.
+          "-XX:MetaspaceSize=64m",
           // Steps would otherwise write the same lines of the card table, and slow each other.
           "-XX:+UseCondCardMark",
           // Each job's first step waits for the rewriter, most of which runs only now and then.

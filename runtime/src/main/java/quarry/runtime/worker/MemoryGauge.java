@@ -1,5 +1,6 @@
 package quarry.runtime.worker;
 
+import java.util.function.LongConsumer;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +16,17 @@ final class MemoryGauge {
   private static final long NOTABLE_BYTES = HEAP.maxMemory() / 64;
   private static final long CROWDING_BYTES = HEAP.maxMemory() / 16;
 
+  private final LongConsumer allocated;
   private long call = -1;
   private long lastBytes = THREADS.getCurrentThreadAllocatedBytes();
   private long bytesBeforeCall;
   private long toldBytes;
   private boolean crowds;
+
+  /** {@code allocated} hears of all that the thread allocates. */
+  MemoryGauge(LongConsumer allocated) {
+    this.allocated = allocated;
+  }
 
   /** The figure, if it has changed enough to tell. Each call of the engine has a new number. */
   FromWorker.Hunger.@Nullable Builder news(long runningCall) {
@@ -28,7 +35,11 @@ final class MemoryGauge {
       bytesBeforeCall = lastBytes;
       toldBytes = 0;
     }
+    long bytesBefore = lastBytes;
     lastBytes = THREADS.getCurrentThreadAllocatedBytes();
+    if (lastBytes > bytesBefore) {
+      allocated.accept(lastBytes - bytesBefore);
+    }
     if (lastBytes - bytesBeforeCall < NOTABLE_BYTES) {
       return null;
     }

@@ -22,6 +22,7 @@ public final class Worker {
   /** The exit status after a cancelled step would not stop. */
   public static final int STUCK = 4;
 
+  private final Nursery nursery = new Nursery();
   private final PeerPipe peer = new PeerPipe();
   private final Shelf shelf = new Shelf(Runtime.getRuntime().maxMemory() / 16);
   private final Map<Long, PipedProgram> programs = new ConcurrentHashMap<>();
@@ -58,7 +59,8 @@ public final class Worker {
     }
     ToWorker.Run order = message.getRun();
     PipedProgram program = Objects.requireNonNull(programs.get(order.getProgram()));
-    WorkerRun run = new WorkerRun(order, program, peer, shelf);
+    MemoryGauge memory = new MemoryGauge(bytes -> nursery.allocated(bytes, runs.size()));
+    WorkerRun run = new WorkerRun(order, program, peer, shelf, memory);
     runs.put(order.getRun(), run);
     threads.execute(this::serve);
     run.run();

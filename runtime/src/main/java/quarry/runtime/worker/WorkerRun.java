@@ -38,7 +38,7 @@ final class WorkerRun implements Host {
   private final ToWorker.Run first;
   private final PipedProgram program;
   private final PeerPipe peer;
-  private final MemoryGauge memory = new MemoryGauge();
+  private final MemoryGauge memory;
   private final long threadId = Thread.currentThread().threadId();
 
   private volatile boolean paused;
@@ -51,16 +51,17 @@ final class WorkerRun implements Host {
   private @Nullable StepRunner runner;
 
   /** Make it on the thread that will run it. */
-  WorkerRun(ToWorker.Run first, PipedProgram program, PeerPipe peer, Shelf shelf) {
+  WorkerRun(ToWorker.Run first, PipedProgram program, PeerPipe peer, Shelf shelf, MemoryGauge memory) {
     this.first = first;
     this.program = program;
     this.peer = peer;
+    this.memory = memory;
     depot = new PipedDepot(first.getRun(), peer, shelf);
   }
 
   /** Loads the native libraries behind its gauges, while the process still may. */
   static void prepare() {
-    new MemoryGauge().news(0);
+    new MemoryGauge(_ -> {}).news(0);
     THREADS.getCurrentThreadCpuTime();
   }
 
