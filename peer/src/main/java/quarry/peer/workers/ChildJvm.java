@@ -1,5 +1,6 @@
 package quarry.peer.workers;
 
+import quarry.runtime.worker.CompilerFlags;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
@@ -25,11 +26,6 @@ public final class ChildJvm {
           "-XX:MetaspaceSize=64m",
           // Steps would otherwise write the same lines of the card table, and slow each other.
           "-XX:+UseCondCardMark",
-          // Each job's first step waits for the rewriter, most of which runs only now and then.
-          "-XX:Tier0InvokeNotifyFreqLog=4",
-          "-XX:Tier3InvocationThreshold=30",
-          "-XX:Tier3MinInvocationThreshold=16",
-          "-XX:Tier3CompileThreshold=300",
           // An archive of classes that is not relocated costs no private memory.
           "-XX:+UnlockDiagnosticVMOptions",
           "-XX:ArchiveRelocationMode=0",
@@ -65,6 +61,7 @@ public final class ChildJvm {
     command.add("-Xmx" + options.heapMiB() + "m");
     command.addAll(HeapTrimmer.JVM_FLAGS);
     command.addAll(Meter.JVM_FLAGS);
+    command.addAll(CompilerFlags.all());
     command.addAll(JVM_FLAGS);
     command.addAll(options.jvmFlags());
     command.addAll(List.of("-cp", ClassPath.ofWorker(), main.getName()));
