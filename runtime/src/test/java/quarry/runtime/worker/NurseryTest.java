@@ -1,0 +1,53 @@
+package quarry.runtime.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.management.ManagementFactory;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import quarry.runtime.ChildJvm;
+
+class NurseryTest {
+  /** Prints the size of the young generation after each event. */
+  static final class Events {
+    public static void main(String[] args) {
+      ArrayDeque<Runnable> timers = new ArrayDeque<>();
+      Nursery nursery = new Nursery(timers::add);
+      System.gc();
+      nursery.allocated(1 << 20, 1);
+      print();
+      nursery.allocated(1 << 30, 1);
+      print();
+      nursery.allocated(1 << 30, 64);
+      print();
+      timers.remove().run();
+      System.gc();
+      print();
+      timers.remove().run();
+      print();
+    }
+
+    private static void print() {
+      System.out.println(
+          ManagementFactory.getMemoryPoolMXBeans().stream()
+                  .filter(pool -> pool.getName().equals("Eden Space"))
+                  .mapToLong(pool -> pool.getUsage().getCommitted())
+                  .sum()
+              >> 20);
+    }
+  }
+
+  @Test
+  void theYoungGenerationIsLargeOnlyWhileStepsAllocate() throws Exception {
+    List<String> flags = new ArrayList<>(HeapTrimmer.JVM_FLAGS);
+    flags.addAll(List.of("-Xmx1g", "-XX:NewSize=5m", "-Xlog:disable"));
+    List<Integer> mib = ChildJvm.run(flags, Events.class).stream().map(Integer::valueOf).toList();
+    assertThat(mib.get(0)).as("after a little").isLessThan(8);
+    assertThat(mib.get(1)).as("with one busy step").isBetween(25, 128);
+    assertThat(mib.get(2)).as("with many").isBetween(mib.get(1) + 1, 256);
+    assertThat(mib.get(3)).as("after another full collection").isGreaterThan(mib.get(2) / 2);
+    assertThat(mib.get(4)).as("once they have stopped").isLessThan(8);
+  }
+}
