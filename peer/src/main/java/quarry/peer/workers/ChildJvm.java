@@ -1,6 +1,5 @@
 package quarry.peer.workers;
 
-import quarry.runtime.worker.CompilerFlags;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
@@ -11,6 +10,7 @@ import java.util.Set;
 import quarry.runtime.sandbox.Meter;
 import quarry.runtime.sandbox.TieBreaks;
 import quarry.runtime.worker.ClassPath;
+import quarry.runtime.worker.CompilerFlags;
 import quarry.runtime.worker.HeapTrimmer;
 import quarry.runtime.worker.Worker;
 

@@ -72,6 +72,8 @@ final class Making {
       return planner.gate(new Range.Indexed(gate, body, 0, count, Cuts.INDEXED_FAN_OUT));
     }
     Body packed = packIfItCanTravel(maker, planner);
+    // What it captures stays in memory, and is not counted again for the tasks that share it.
+    planner.add(packed == null ? 0 : packed.size() - planner.baggage.repeatedBytes(), 0);
     Making making = new Making(gate, maker, packed, 0, planner);
     if (packed != null) {
       int batch = Math.max(MIN_BATCH, packed.size() / MAKER_BYTES_PER_TASK);

@@ -21,7 +21,8 @@ public final class CompilerFlags {
       """
       AddedMembers* ArrayWrites* Checker* ClassRewriter* CodeWalk* CountedLoop* DataFlow* Desugar*
       FieldUses* Flow* Footprints* FuelPlan* Handover* InstructionRewriter* JobClass* Lambdas*
-      MethodRewriter* PlatformCall* Reach* StaticAccess* StaticPlan* StaticTypes* Support* Tab""";
+      MethodRewriter* PlatformCall* Reach* StaticAccess* StaticPlan* StaticTypes* Support* Tab\
+      """;
 
   private CompilerFlags() {}
 
@@ -30,7 +31,8 @@ public final class CompilerFlags {
    * behind it. With no room for nodes it gives a method up at once, to the quick compiler.
    */
   public static List<String> all() {
-    Stream<String> own = Stream.of(LOADER.split("\\s")).map(name -> "quarry.runtime.sandbox." + name);
+    Stream<String> own =
+        Stream.of(LOADER.split("\\s")).map(name -> "quarry.runtime.sandbox." + name);
     Stream<String> unoptimised =
         Stream.concat(own, Stream.of("jdk.internal.classfile.*", "java.lang.classfile.*"))
             .map(type -> "-XX:CompileCommand=MaxNodeLimit," + type + "::*,1");

@@ -1,8 +1,8 @@
 package quarry.runtime.worker;
 
-import java.util.function.LongConsumer;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import quarry.wire.FromWorker;
 

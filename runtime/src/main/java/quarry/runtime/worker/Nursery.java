@@ -49,7 +49,8 @@ final class Nursery {
   /** A step has allocated so much, while so many are running. */
   synchronized void allocated(long bytes, int steps) {
     allocatedBytes += bytes;
-    long wantedBytes = Math.min(BYTES_PER_STEP * Integer.highestOneBit(steps), HEAP.maxMemory() / 8);
+    long wantedBytes =
+        Math.min(BYTES_PER_STEP * Integer.highestOneBit(steps), HEAP.maxMemory() / 8);
     if (allocatedBytes >= BUSY_BYTES && wantedBytes > youngBytes) {
       if (youngBytes == 0) {
         later.execute(this::shrinkIfIdle);

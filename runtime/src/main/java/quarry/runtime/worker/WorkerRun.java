@@ -51,7 +51,8 @@ final class WorkerRun implements Host {
   private @Nullable StepRunner runner;
 
   /** Make it on the thread that will run it. */
-  WorkerRun(ToWorker.Run first, PipedProgram program, PeerPipe peer, Shelf shelf, MemoryGauge memory) {
+  WorkerRun(
+      ToWorker.Run first, PipedProgram program, PeerPipe peer, Shelf shelf, MemoryGauge memory) {
     this.first = first;
     this.program = program;
     this.peer = peer;

@@ -60,9 +60,14 @@ class PayloadTest {
             case "captured" -> Step.all(n, i -> new Read(i, array)).then(Job::count);
             case "values" -> Step.all(n, Make::new).then(Job::count);
             case "formula" -> Step.allOf(reads.stream().map(Step::forward).toList());
+            case "rounds" -> round(n, new long[1 << 20]);
             case "fails" -> Step.forward(new Read(-1, array));
             default -> Step.all(reads).then(Job::count);
           };
+        }
+        static Step<Integer> round(int left, long[] state) {
+          if (left == 0) return Step.done(0);
+          return Step.all(2, i -> new Read(i, state)).then(v -> round(left - 1, state.clone()));
         }
         static Step<Integer> count(List<?> values) { return Step.done(values.size()); }
         record Read(int i, Object data) implements Task<Integer> {
@@ -210,6 +215,12 @@ class PayloadTest {
     Run run = new Run(TestJobs.load(job), () -> Integer.MAX_VALUE, 0);
     assertThat(TestJobs.answerOf(solve(run, job.root()))).isEqualTo(20);
     assertThat(run.written).isEmpty();
+  }
+
+  @Test
+  void aStepEndsBeforeItHoldsMuchData() throws Exception {
+    JobPackage job = TestJobs.source(SOURCE, "rounds", "40");
+    assertThat(SequentialRun.run(job, SILENT).steps()).isGreaterThanOrEqualTo(40 * 8 / 64 - 1);
   }
 
   @Test

@@ -12,6 +12,9 @@ import quarry.runtime.ChildJvm;
 class NurseryTest {
   /** Prints the size of the young generation after each event. */
   static final class Events {
+    /** About what a worker holds. */
+    static final byte[] LIVE = new byte[4 << 20];
+
     public static void main(String[] args) {
       ArrayDeque<Runnable> timers = new ArrayDeque<>();
       Nursery nursery = new Nursery(timers::add);
