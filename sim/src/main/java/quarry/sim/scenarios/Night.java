@@ -53,13 +53,23 @@ public final class Night {
   private static final long LONG_WAIT_MS = 60_000;
   private static final long DRAIN_LIMIT_MS = 3_600_000;
   private static final int MAX_JOBS = 200;
+
+  /**
+   * Filling more would take days to simulate. A larger grid shows what keepers do, and no goodput.
+   */
+  private static final double MAX_CORES = 2000;
+
   private static final List<Shape> SHAPES = List.of(Shape.BINARY, Shape.SKEWED, Shape.WIDE);
 
-  /** How long the grid takes to fill, and how long a calm stretch, a break and the evening last. */
-  record Hours(long fillMs, long calmMs, long lectureMs, long eveningMs) {
-    static final Hours FULL = new Hours(120_000, 300_000, 60_000, 3_600_000);
-    static final Hours MEDIUM = new Hours(90_000, 90_000, 60_000, 600_000);
-    static final Hours SHORT = new Hours(40_000, 20_000, 60_000, 120_000);
+  /**
+   * How long the grid takes to fill, and how long a calm stretch, a break and the evening last.
+   *
+   * @param largestJobS how long the largest job needs an equal share of the cores
+   */
+  record Hours(long fillMs, long calmMs, long lectureMs, long eveningMs, int largestJobS) {
+    static final Hours FULL = new Hours(120_000, 300_000, 60_000, 3_600_000, 600);
+    static final Hours MEDIUM = new Hours(120_000, 90_000, 60_000, 600_000, 600);
+    static final Hours SHORT = new Hours(40_000, 20_000, 60_000, 120_000, 120);
   }
 
   private final Hours hours;
@@ -129,8 +139,8 @@ public final class Night {
                 .mapToInt(order -> order.chain().epoch())
                 .sum())
         .note(
-            "The evening lasts %d s, and the laptops sleep until every job has ended. Tasks take 2 to 30 s."
-                .formatted(hours.eveningMs() / 1000));
+            "The evening lasts %d s, and the laptops sleep until every job has ended. Tasks take 2 to 30 s, and jobs fill at most %.0f cores."
+                .formatted(hours.eveningMs() / 1000, MAX_CORES));
   }
 
   private static boolean isLaptop(Host host) {
@@ -188,8 +198,9 @@ public final class Night {
     if (!loading) {
       return;
     }
-    double shareS = 2 * hours.calmMs() / 1000.0 * StrictMath.pow(0.05, random.nextDouble());
-    double cpuUs = grid.offered().now() / openJobs * shareS * 1e6 / (collusion + 1);
+    double shareS = hours.largestJobS() * StrictMath.pow(0.05, random.nextDouble());
+    double cpuUs =
+        Math.min(MAX_CORES, grid.offered().now()) / openJobs * shareS * 1e6 / (collusion + 1);
     Shape shape = SHAPES.get(random.nextInt(SHAPES.size()));
     int leafMs = random.nextInt(2000, 10_000);
     JobSpec one = JobSpec.of(shape, 1, leafMs).withTailUpToMs(30_000);

@@ -11,7 +11,8 @@ class NightTest {
 
   @Test
   void jobsOutlastTheNightAndNoPretenderKeepsThem() {
-    Report report = Night.run("night", PEERS, true, new Night.Hours(10_000, 10_000, 5000, 20_000));
+    Report report =
+        Night.run("night", PEERS, true, new Night.Hours(10_000, 10_000, 5000, 20_000, 20));
     assertThat(report.violations()).isEmpty();
     assertThat(report.number("jobs")).isGreaterThan(50);
     assertThat(report.number("jobs_that_waited_for_keepers")).isZero();
