@@ -46,15 +46,16 @@ and gives it back within a minute of their stopping.
 
 The rewriter's profile is flat: it is slow because it is interpreted. The CPU time to load `Blob`, as a new worker's first job:
 
-| Warm-up | Time |
-|---|---|
-| a job of ten lines, once | 144 to 163 ms |
-| a job with loops, lambdas, arrays and streams, in the class archive too | 110 ms |
-| the same, 4 and 12 times | 78 and 44 ms |
-| the same, compiling after 30 calls and not 200 | 55 and 30 ms |
+| Warm-up | Time | With compiling after 30 calls, not 200 |
+|---|---|---|
+| a job of ten lines, once | 144 to 163 ms | |
+| **a job with loops, lambdas, arrays and streams, in the class archive too** | 110 ms | **74 ms** |
+| the same, 4 times | 78 ms | 55 ms |
+| the same, 12 times | 44 ms | 30 ms |
 
-A worker now practises 8 times, or until it has work. Smaller jobs load in 10 to 30 ms. A peer also loads a job as soon as it expects
-its tasks.
+Eight rounds were tried in the product, and taken out again: they cost each new worker 1.4 s more of CPU, and an idle one 6 MB.
+Compiling early costs 0.5 s and 6 MB, and also serves the jobs that follow. Smaller jobs load in 12 to 45 ms. A peer hides some of
+that by loading a job as soon as it expects its tasks.
 
 Over six jobs the optimising compiler worked for 4.5 s, two thirds of it on the loader. One method of the rewriter took 0.8 s, while
 the job's own loop waited in the queue. Kept off the loader, it worked for 2.1 s, of which the jobs' own code was 0.4 s.

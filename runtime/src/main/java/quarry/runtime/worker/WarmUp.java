@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.jar.Attributes;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
@@ -17,21 +16,9 @@ import quarry.runtime.sandbox.Refusal;
 import quarry.warmup.Practice;
 import quarry.wire.Task;
 
-/**
- * Loads and runs a tiny job. The first that a JVM loads takes a third of a second more, and the
- * next few still run the rewriter in the interpreter.
- */
+/** Loads and runs a tiny job, since the first that a JVM loads takes a third of a second more. */
 public final class WarmUp {
-  private static final int ROUNDS = 8;
-
   private WarmUp() {}
-
-  /** Call it on a step thread. It gives way to real work. */
-  static void repeatUntil(BooleanSupplier hasWork) {
-    for (int round = 0; round < ROUNDS && !hasWork.getAsBoolean(); round++) {
-      run();
-    }
-  }
 
   /** Call it on a step thread. */
   public static void run() {

@@ -1,6 +1,7 @@
 package quarry.runtime.worker;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -25,7 +26,7 @@ public final class Worker {
   private final Nursery nursery = new Nursery();
   private final PeerPipe peer = new PeerPipe();
   private final Shelf shelf = new Shelf(Runtime.getRuntime().maxMemory() / 16);
-  private final Map<Long, PipedProgram> programs = new ConcurrentHashMap<>();
+  private final Map<Long, PipedProgram> programs = new HashMap<>();
   private final Map<Long, WorkerRun> runs = new ConcurrentHashMap<>();
   private final Executor threads =
       Executors.newCachedThreadPool(body -> new StepThread(body, "step"));
@@ -46,7 +47,7 @@ public final class Worker {
     Worker worker = new Worker();
     worker.peer.send(FromWorker.newBuilder().setConfinement(Confinement.apply()));
     CpuGauge.report(cores -> worker.peer.send(FromWorker.newBuilder().setBusyCores(cores)));
-    worker.threads.execute(() -> WarmUp.repeatUntil(() -> !worker.programs.isEmpty()));
+    worker.threads.execute(WarmUp::run);
     worker.threads.execute(worker::serve);
     Thread.currentThread().join();
   }
