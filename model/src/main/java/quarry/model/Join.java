@@ -31,7 +31,7 @@ public final class Join {
   }
 
   /** A failure keeps this many of its innermost tasks, so a long chain cannot make it huge. */
-  static final int MAX_PATH = 200;
+  private static final int MAX_PATH = 200;
 
   private final Graph graph;
   private final Listener listener;
