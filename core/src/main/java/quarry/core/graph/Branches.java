@@ -27,6 +27,7 @@ final class Branches implements Join.Listener {
   final Join join;
   final boolean hasAny;
   final boolean hasFirst;
+  final boolean isInTurn;
 
   /** Where its step was cut, if that ran here. */
   final @Nullable ByteString cut;
@@ -70,6 +71,7 @@ final class Branches implements Join.Listener {
           "a task is no deeper than its spawner");
     }
     hasAny = any;
+    isInTurn = any && graph.getVerticesList().getLast().getInTurn();
     hasFirst = first;
     join = new Join(graph, this);
     certain.set(last());

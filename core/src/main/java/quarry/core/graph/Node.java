@@ -148,6 +148,13 @@ public final class Node {
     return speculative;
   }
 
+  /**
+   * Whether it must not start until then. Such a task may be far larger than all that is needed.
+   */
+  public boolean isHeldBack() {
+    return isSpeculative() && parents.stream().allMatch(edge -> edge.from.isInTurn);
+  }
+
   /** Whether it is all that its parent still waits for. */
   public boolean isTail() {
     return !parents.isEmpty()

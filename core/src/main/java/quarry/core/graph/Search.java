@@ -38,7 +38,7 @@ public final class Search {
     leftToRight |= siblings.hasFirst;
     BitSet promising = siblings.promising();
     for (Edge edge : siblings.edges()) {
-      boolean speculative = !promising.get(edge.vertex) && !isExhaustive();
+      boolean speculative = !promising.get(edge.vertex) && (siblings.isInTurn || !isExhaustive());
       if (edge.speculative != speculative) {
         edge.speculative = speculative;
         changed.accept(edge.child);

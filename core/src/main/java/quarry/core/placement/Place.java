@@ -96,7 +96,7 @@ final class Place implements Turn.Errand {
 
   void makeReady() {
     become(State.READY);
-    if (!node.root().runs(node)) {
+    if (!node.root().runs(node) || (node.isHeldBack() && unread.isEmpty())) {
       return;
     }
     boolean movable = isMovable();

@@ -109,12 +109,15 @@ public final class ComputingJobs implements Jobs {
     Draft draft = Draft.of(job, "", collusion);
     Callable<Outcome> sandboxed = () -> SequentialRun.run(job, System.err).outcome();
     if (recipe.needsSandbox()) {
-      Future<Outcome> run = busy.submit(sandboxed);
-      return () -> {
-        Outcome outcome = await(run);
-        State state = outcome.hasFailure() ? State.FAILED : State.DONE;
-        return new Solved(draft, state, text(outcome), 0, 0, 0);
-      };
+      Future<Solved> run =
+          busy.submit(() -> {
+            long startNanos = System.nanoTime();
+            Outcome outcome = sandboxed.call();
+            State state = outcome.hasFailure() ? State.FAILED : State.DONE;
+            long ms = (System.nanoTime() - startNanos) / 1_000_000;
+            return new Solved(draft, state, text(outcome), ms, 0, 0);
+          });
+      return () -> await(run);
     } else if (recipe.hasLeafMs()) {
       // Only a run tells how many leaves a game visits.
       PlainRun run =

@@ -57,6 +57,10 @@ public enum RealScenario {
   GAME("the same for and/or games", 60, Checking::game),
   SOLUTION("the same for searches that end at one solution", 60, Checking::solution),
   CHAIN("the same for a long critical path, on twice the peers it can use", 80, Checking::chain),
+  SEARCH(
+      "branch and bound, scored games and shared tasks, with the faults of campus",
+      60,
+      Searching::write),
   TREE("one tree with no faults, as a benchmark", 30, RealScenario::tree);
 
   private static final int LEAF_MS = 50;
@@ -86,7 +90,7 @@ public enum RealScenario {
 
   /** Whether it has jobs for which the simulator has no stand-in. */
   public boolean mustCompute() {
-    return List.of(WITNESS, GAME, SOLUTION, CHAIN, MIXED_JVMS, ALONE).contains(this);
+    return List.of(WITNESS, GAME, SOLUTION, CHAIN, SEARCH, MIXED_JVMS, ALONE).contains(this);
   }
 
   /** Whether its job is the simulator's alone. */

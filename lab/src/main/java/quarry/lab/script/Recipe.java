@@ -44,7 +44,7 @@ public record Recipe(String example, List<String> args, long nominalMs) {
   }
 
   public boolean needsSandbox() {
-    return example.equals(QUIRKS);
+    return List.of(QUIRKS, "Tsp", "Score", "Perft").contains(example);
   }
 
   /** Whether its last argument is the length of a leaf, which does not change the answer. */

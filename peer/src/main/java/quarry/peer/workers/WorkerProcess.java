@@ -72,6 +72,7 @@ final class WorkerProcess {
         ToWorker.Run.newBuilder()
             .setRun(step.run)
             .setProgram(program(step.job.blobs()))
+            .setJob(step.job.id().a())
             .setOrder(step.order);
     pipe.send(ToWorker.newBuilder().setRun(run));
     step.started();
@@ -112,6 +113,7 @@ final class WorkerProcess {
   }
 
   void forget(Job job) {
+    pipe.send(ToWorker.newBuilder().setForgetJob(job.id().a()));
     if (job.blobBytes() > LARGE_PROGRAM_BYTES) {
       dropIfIdle(job.blobs());
     }

@@ -43,6 +43,11 @@ public record Program(JobCode code, Codec codec, SortedMap<String, byte[]> input
     return new Program(code, new Codec(code), sorted, new Memory());
   }
 
+  /** The same code, for a job that has found other things. */
+  public Program with(Memory other) {
+    return new Program(code, codec, inputs, other);
+  }
+
   /** Runs a little of the job's code outside any step, such as its root's constructor. */
   public <T, X extends Throwable> T setUp(ScopedValue.CallableOp<T, X> action) throws X {
     setupMeter(code);

@@ -45,6 +45,7 @@ final class Sharing {
   private final Memory memory;
   private final Fingerprint print;
   private final Table.Cursor table;
+  private final Results results;
 
   /** The depth of the deepest call for the innermost shared task. */
   private int deepest;
@@ -53,7 +54,8 @@ final class Sharing {
     codec = program.codec();
     memory = program.memory();
     print = memory.fingerprint(codec);
-    table = memory.table().cursor();
+    table = memory.tables().large().cursor();
+    results = memory.tables().results();
   }
 
   void startStep() {
@@ -77,7 +79,7 @@ final class Sharing {
       bytes = codec.smallBytes(value, Style.VALUE);
       return value;
     }
-    Results.Result result = mayUse ? memory.results().get(print.high, print.low) : null;
+    Results.Result result = mayUse ? results.get(print.high, print.low) : null;
     if (result != null && fits(depth, result.height())) {
       bytes = result.bytes();
       return result.held();
@@ -96,7 +98,8 @@ final class Sharing {
     if (held instanceof Held.Failed || height < 0 || height > Limits.MAX_TASK_DEPTH) {
       return;
     }
-    long work = fuel - task.fuelBefore;
+    // A task that was begun inline has gone on as a step whose fuel starts again.
+    long work = Math.max(0, fuel - task.fuelBefore);
     savedFuel = task.savedBefore + work;
     if (held instanceof Long number) {
       table.put(task.high, task.low, number, LONG, height, work);
@@ -107,7 +110,7 @@ final class Sharing {
     } else if (held instanceof Boolean truth) {
       table.put(task.high, task.low, truth ? 1 : 0, BOOLEAN, height, work);
     } else {
-      memory.results().put(task.high, task.low, new Results.Result(held, size, height));
+      results.put(task.high, task.low, new Results.Result(held, size, height));
     }
   }
 

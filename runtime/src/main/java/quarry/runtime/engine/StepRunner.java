@@ -46,6 +46,7 @@ public final class StepRunner {
 
   private long maxCalls;
   private long maxFuel;
+  private boolean isCheck;
 
   /** The step was begun by the one before it, and its own order is still to come. */
   private boolean lacksOrder;
@@ -151,7 +152,8 @@ public final class StepRunner {
       line.follow(order.getCut());
     }
     maxCalls = Math.min(orderedCalls, limits.stepCalls());
-    maxFuel = order.hasMaxFuel() ? order.getMaxFuel() : Long.MAX_VALUE;
+    isCheck = order.hasMaxFuel();
+    maxFuel = isCheck ? order.getMaxFuel() : Long.MAX_VALUE;
     pace.obey(order, orderedCalls != Long.MAX_VALUE || (line != null && line.isGiven()));
     lacksOrder = false;
   }
@@ -220,7 +222,7 @@ public final class StepRunner {
   private StepReport.@Nullable Builder cutOnLine(Node node, Line line) {
     if (line.endsAt(node, frames)) {
       return reportAt(node);
-    } else if (maxFuel != Long.MAX_VALUE) {
+    } else if (isCheck) {
       return isStuck(node) || Cuts.isTooLongToCheck(fuel, calls) ? outOfFuel(fuel) : null;
     }
     boolean stops = line.isOverdue(frames, isCrowded(), fuel) || isStuck(node) || isDue(node);
@@ -307,7 +309,7 @@ public final class StepRunner {
   }
 
   private StepReport.Builder report() {
-    long toCheck = sharing == null ? fuel : sharing.fuelToReport(fuel, maxFuel != Long.MAX_VALUE);
+    long toCheck = sharing == null ? fuel : sharing.fuelToReport(fuel, isCheck);
     return StepReport.newBuilder().setFuel(toCheck).setTasks(tasks).setWorkDone(workDone);
   }
 

@@ -112,6 +112,7 @@ final class Calls {
       throw (Error) cause;
     }
     fuel += VISIT_FUEL + meter.used();
+    meter.begin(FIRST_ALLOWANCE);
     return cause;
   }
 }

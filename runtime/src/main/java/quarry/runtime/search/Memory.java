@@ -22,25 +22,21 @@ public final class Memory {
   private final Fingerprint.Secret secret = Fingerprint.Secret.draw(ThreadLocalRandom.current());
   private final AtomicLong tableFuel = new AtomicLong();
   private final Map<Hash, Incumbent> incumbents = new LinkedHashMap<>(4, 0.75f, true);
-  private final Results results = new Results();
-  private @Nullable Table table;
+  private @Nullable Tables tables;
 
-  final Setbacks setbacks = new Setbacks();
-
-  public Results results() {
-    return results;
-  }
+  /** Whether a probe of this job has failed. */
+  volatile boolean hasSetbacks;
 
   public Fingerprint fingerprint(Codec codec) {
     return new Fingerprint(codec, secret);
   }
 
-  /** It takes no memory until a job asks for it. */
-  public synchronized Table table() {
-    if (table == null) {
-      table = new Table();
+  /** They take no memory until a job asks for them. */
+  public synchronized Tables tables() {
+    if (tables == null) {
+      tables = Tables.get();
     }
-    return table;
+    return tables;
   }
 
   /**

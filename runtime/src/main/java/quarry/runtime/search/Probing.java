@@ -31,6 +31,9 @@ final class Probing {
   /** Moving a smaller task costs more than running it, since the table stays behind. */
   private static final long EAGER_MS = 10;
 
+  /** So many moves are tried one at a time where one is expected to make the others needless. */
+  private static final int ELDERS = 3;
+
   private static final int MAX_TASKS_PER_PLY = 8;
   private static final int MAX_CUT_PLIES = 64;
 
@@ -54,7 +57,7 @@ final class Probing {
   private final SearchTask.Probe probe;
   private final Visit visit;
   private final Timer timer;
-  private final Table.Cursor table;
+  private final Scores scores;
   private final Hash salt;
   private final Frame[] frames = new Frame[Visit.MAX_PLIES + 2];
   private final Setbacks setbacks;
@@ -77,8 +80,8 @@ final class Probing {
     probe = step.task.getProbe();
     visit = new Visit(game, calls);
     timer = new Timer(engine, calls, order);
-    table = step.memory.table().cursor();
-    setbacks = step.memory.setbacks;
+    scores = new Scores(step.memory.tables());
+    setbacks = step.memory.tables().setbacks();
     salt = step.named().hash();
   }
 
@@ -148,16 +151,16 @@ final class Probing {
     long high = calls.print.high;
     long low = calls.print.low;
     int knownHeight = 0;
-    if (!onLine && table.find(high, low) && ply + table.height <= Visit.MAX_PLIES) {
-      knownHeight = table.height;
-      least = (int) (table.value >> Integer.SIZE);
-      most = (int) table.value;
+    if (!onLine && scores.find(high, low, ply, scores.isLarge(ply))) {
+      knownHeight = scores.height;
+      least = scores.least;
+      most = scores.most;
       if (least > above || most <= above) {
         height = knownHeight;
         return least > above ? least : most;
       }
     }
-    if (!onLine && setbacks.any()) {
+    if (!onLine && step.memory.hasSetbacks) {
       failure = setbacks.get(new Question(high, low, above, ply));
       if (failure != null) {
         return FAILED;
@@ -169,20 +172,34 @@ final class Probing {
     } else if (visit.moves.length == 0) {
       return Math.clamp(visit.score, least, most);
     }
-    int bound = searchMoves(position, above, level, onLine, 0, visit.moves.length);
+    int bound =
+        !onLine && scores.isLarge(ply) && hasKnownRefutation(above, ply)
+            ? -scores.most
+            : searchMoves(position, above, level, onLine, 0, visit.moves.length);
     if (bound == FAILED) {
+      step.memory.hasSetbacks = true;
       setbacks.put(new Question(high, low, above, ply), Objects.requireNonNull(failure));
     } else if (bound != STOPPED) {
       bound = Math.clamp(bound, least, most);
       height = Math.max(height, knownHeight);
-      long range = bound > above ? range(bound, most) : range(least, bound);
-      table.put(high, low, range, 0, height, calls.visits - visitsBefore);
+      scores.least = bound > above ? bound : least;
+      scores.most = bound > above ? most : bound;
+      scores.height = height;
+      scores.put(high, low, ply, calls.visits - visitsBefore);
     }
     return bound;
   }
 
-  private static long range(int least, int most) {
-    return ((long) least << Integer.SIZE) | Integer.toUnsignedLong(most);
+  /** Whether the table has one of the latest visit's moves as good enough. It then holds that. */
+  private boolean hasKnownRefutation(int above, int ply) {
+    for (Object move : visit.moves) {
+      calls.print.take(move, salt.a(), salt.b());
+      if (scores.find(calls.print.high, calls.print.low, ply + 1, true) && -scores.most > above) {
+        height = scores.height + 1;
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Searches some of the moves of the latest visit. */
@@ -251,7 +268,7 @@ final class Probing {
     if (line != null) {
       return timer.givesUp();
     }
-    long dueMs = timer.isEager() && !setbacks.any() ? EAGER_MS : Cuts.LAST_TASK_MS;
+    long dueMs = timer.isEager() && !step.memory.hasSetbacks ? EAGER_MS : Cuts.LAST_TASK_MS;
     if (timer.ageNanos < dueMs * Timer.MS) {
       return false;
     }
@@ -275,11 +292,6 @@ final class Probing {
       Frame frame = frames[level];
       moves[level] = frame.move;
       List<Integer> inputs = new ArrayList<>();
-      // Moves wait for the first one, which most often makes them needless. This says that it did
-      // not.
-      if (frame.move > 0) {
-        inputs.add(graph.done(frame.failure == null ? engine.outcome(false) : frame.failure));
-      }
       int next = frame.move;
       if (below >= 0) {
         SearchTask.Builder negation = taskAt(frame.position, frame.above, level);
@@ -294,7 +306,17 @@ final class Probing {
         inputs.add(graph.spawn(part, level + (below < 0 && next == frame.move ? 2 : 1)));
         next = end;
       }
-      below = graph.gate(Vertex.Kind.ANY, inputs);
+      // If the first move has failed at the position above, the others there most likely will too.
+      boolean expectsRefutation = level > 0 && frames[level - 1].move > 0;
+      int elders = Math.clamp((expectsRefutation ? ELDERS : 1) - frame.move, 0, inputs.size());
+      for (int i = elders - 1; i >= 0; i--) {
+        List<Integer> younger = inputs.subList(i, inputs.size());
+        int gate = graph.inTurn(younger);
+        younger.clear();
+        inputs.add(gate);
+      }
+      inputs.addFirst(graph.done(frame.failure == null ? engine.outcome(false) : frame.failure));
+      below = graph.inTurn(inputs);
     }
     return graph.report().setCut(Paths.wire(moves).toByteString());
   }

@@ -66,8 +66,11 @@ public final class SearchStep {
         case NEGATE -> Probing.negate(engine);
         case KIND_NOT_SET -> throw new Malformed("a search's task has no kind");
       };
-    } catch (Malformed | TaskFailure e) {
-      return StepReport.newBuilder().setOutcome(engine.failure(e, null, task)).setFuel(calls.fuel);
+    } catch (Throwable e) {
+      // Unpacking the problem, or packing the answer, may run the job's code too.
+      return StepReport.newBuilder()
+          .setOutcome(engine.failure(calls.failed(e), null, task))
+          .setFuel(calls.fuel);
     } finally {
       Meter.current().freeze(List.of());
     }

@@ -19,11 +19,6 @@ final class Setbacks {
   private final Map<Question, Outcome> failures = new HashMap<>();
   private @Nullable Outcome latest;
   private long bytes;
-  private volatile boolean any;
-
-  boolean any() {
-    return any;
-  }
 
   synchronized @Nullable Outcome get(Question question) {
     return failures.get(question);
@@ -38,6 +33,5 @@ final class Setbacks {
     }
     failures.put(question, failure);
     latest = failure;
-    any = true;
   }
 }

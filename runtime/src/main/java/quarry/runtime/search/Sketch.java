@@ -31,6 +31,11 @@ final class Sketch {
     return add(Vertex.newBuilder().setKind(kind).addAllInputs(inputs));
   }
 
+  /** An ANY whose other inputs do not start until the first has its outcome. */
+  int inTurn(List<Integer> inputs) {
+    return add(Vertex.newBuilder().setKind(Vertex.Kind.ANY).addAllInputs(inputs).setInTurn(true));
+  }
+
   int waiting(Vertex.Kind kind, int input, SearchTask.Builder task) {
     return add(
         Vertex.newBuilder().setKind(kind).addInputs(input).setTask(engine.task(task.build(), 1)));

@@ -21,7 +21,13 @@ public final class Table {
   private static final int KIND_MASK = 7;
   private static final long KEY_MASK = -1L << (KIND_SHIFT + 3);
 
+  private final long maxBuckets;
   private volatile long[] words = new long[FIRST_BUCKETS * BUCKET];
+
+  /** It starts with 768 KiB. */
+  Table(boolean grows) {
+    maxBuckets = grows ? MAX_BUCKETS : FIRST_BUCKETS;
+  }
 
   /** One thread's way in. The fields describe what {@link #find} found last. */
   public final class Cursor {
@@ -52,7 +58,8 @@ public final class Table {
         effort = Math.max(effort, effortOf(first));
       } else {
         evictions += all[at + ENTRY + 1] == 0 ? 0 : 1;
-        if (effort >= effortOf(first)) {
+        // Now and then any entry gives way, or those of finished jobs would stay for ever.
+        if (effort >= effortOf(first) || (high & 255) == 0) {
           all[at + ENTRY] = all[at];
           all[at + ENTRY + 1] = first;
           all[at + ENTRY + 2] = all[at + 2];
@@ -90,9 +97,9 @@ public final class Table {
   /** The entries are dropped, since their places cannot be told from what they keep. */
   @SuppressWarnings("ReferenceEquality")
   private synchronized long[] grown(long[] full) {
-    long buckets = Math.min(MAX_BUCKETS, (long) GROWTH * full.length / BUCKET);
+    long buckets = Math.min(maxBuckets, (long) GROWTH * full.length / BUCKET);
     if (words == full && buckets > full.length / BUCKET) {
-      words = new long[(int) (2 * buckets > MAX_BUCKETS ? MAX_BUCKETS : buckets) * BUCKET];
+      words = new long[(int) (2 * buckets > maxBuckets ? maxBuckets : buckets) * BUCKET];
     }
     return words;
   }

@@ -11,6 +11,7 @@ import java.util.concurrent.Executors;
 import quarry.runtime.codec.Shelf;
 import quarry.runtime.confine.Confinement;
 import quarry.runtime.sandbox.StepThread;
+import quarry.runtime.search.Memory;
 import quarry.wire.FromWorker;
 import quarry.wire.ToWorker;
 
@@ -27,6 +28,7 @@ public final class Worker {
   private final PeerPipe peer = new PeerPipe();
   private final Shelf shelf = new Shelf(Runtime.getRuntime().maxMemory() / 16);
   private final Map<Long, PipedProgram> programs = new HashMap<>();
+  private final Map<Long, Memory> memories = new ConcurrentHashMap<>();
   private final Map<Long, WorkerRun> runs = new ConcurrentHashMap<>();
   private final Executor threads =
       Executors.newCachedThreadPool(body -> new StepThread(body, "step"));
@@ -62,9 +64,10 @@ public final class Worker {
     PipedProgram program = Objects.requireNonNull(programs.get(order.getProgram()));
     MemoryGauge memory = new MemoryGauge(bytes -> nursery.allocated(bytes, runs.size()));
     WorkerRun run = new WorkerRun(order, program, peer, shelf, memory);
+    Memory found = memories.computeIfAbsent(order.getJob(), _ -> new Memory());
     runs.put(order.getRun(), run);
     threads.execute(this::serve);
-    run.run();
+    run.run(found);
     runs.remove(order.getRun());
   }
 
@@ -88,6 +91,7 @@ public final class Worker {
       case PAUSE_RUN -> run(message.getPauseRun()).ifPresent(run -> run.setPaused(true));
       case RESUME_RUN -> run(message.getResumeRun()).ifPresent(run -> run.setPaused(false));
       case CANCEL_RUN -> run(message.getCancelRun()).ifPresent(WorkerRun::cancel);
+      case FORGET_JOB -> memories.remove(message.getForgetJob());
       case DROP_PROGRAM -> Objects.requireNonNull(programs.remove(message.getDropProgram())).drop();
       default -> throw new IllegalStateException("the peer sent " + message.getKindCase());
     }

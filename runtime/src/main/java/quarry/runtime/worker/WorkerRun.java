@@ -15,6 +15,7 @@ import quarry.runtime.engine.Limits;
 import quarry.runtime.engine.StepRunner;
 import quarry.runtime.sandbox.Refusal;
 import quarry.runtime.sandbox.StepStopped;
+import quarry.runtime.search.Memory;
 import quarry.wire.Failure;
 import quarry.wire.FromWorker;
 import quarry.wire.Outcome;
@@ -66,10 +67,10 @@ final class WorkerRun implements Host {
     THREADS.getCurrentThreadCpuTime();
   }
 
-  void run() {
+  void run(Memory found) {
     try {
       StepRunner started =
-          new StepRunner(program.get(), Limits.STANDARD, this, depot, printed -> {});
+          new StepRunner(program.get().with(found), Limits.STANDARD, this, depot, printed -> {});
       if (begin(started)) {
         send(started.run(first.getOrder()));
       }

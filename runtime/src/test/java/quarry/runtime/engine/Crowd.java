@@ -69,7 +69,7 @@ final class Crowd {
       return report;
     }
     ByteString spoilt = spoil(report.getCut());
-    StepOrder.Builder lie = order(task).setCut(spoilt).setMaxFuel(4 * report.getFuel());
+    StepOrder.Builder lie = order(task).setCut(spoilt).setMaxFuel(Long.MAX_VALUE);
     StepReport first = run(anyWorker(), lie);
     StepReport second = run(newWorker(), lie);
     if (first.getOutOfFuel()) {
@@ -119,6 +119,6 @@ final class Crowd {
   }
 
   private Program newWorker() {
-    return new Program(program.code(), program.codec(), program.inputs(), new Memory());
+    return program.with(new Memory());
   }
 }

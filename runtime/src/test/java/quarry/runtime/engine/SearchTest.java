@@ -109,6 +109,31 @@ class SearchTest {
         .isEqualTo(failure.getMessage());
   }
 
+  @ParameterizedTest
+  @CsvSource({"50000, 50000", "100001, nested more than 100"})
+  void aSharedValueNeverHidesTheLimitOnDepth(int detour, String expected) throws Exception {
+    JobPackage job =
+        TestJobs.source(
+            """
+            public record Job(int detour) implements Task<Integer> {
+              record Down(int left) implements SharedTask<Integer> {
+                public Step<Integer> run() { return left == 0 ? Step.done(0) : Step.forward(new Down(left - 1)); }
+              }
+              record Detour(int left) implements Task<Integer> {
+                public Step<Integer> run() { return Step.forward(left == 0 ? new Down(200) : new Detour(left - 1)); }
+              }
+              public Step<Integer> run() {
+                return Step.all(List.of(new Down(200), new Detour(detour - 100))).then(_ -> Step.done(detour));
+              }
+            }
+            """,
+            "" + detour);
+    Outcome outcome = SequentialRun.run(job, TestJobs.SILENT).outcome();
+    Object answer =
+        outcome.hasValue() ? TestJobs.answerOf(outcome) : outcome.getFailure().getMessage();
+    assertThat(answer.toString()).contains(expected);
+  }
+
   private static Task root(Program program, String kind, long seed, boolean brute)
       throws Exception {
     return TestJobs.with(

@@ -1,7 +1,9 @@
 package quarry.sim.liars;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
 import quarry.core.kernel.Workers;
@@ -9,6 +11,8 @@ import quarry.model.Values;
 import quarry.sim.faults.Countdown;
 import quarry.sim.faults.Misconduct;
 import quarry.wire.Failure;
+import quarry.wire.Lead;
+import quarry.wire.Leaf;
 import quarry.wire.Outcome;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
@@ -49,6 +53,9 @@ final class FalseSteps implements Misconduct.Runner {
               steps++;
               StepReport told =
                   truth.hasGraph() ? spawns(truth) : outcome(order.getTask(), truth, checking);
+              if (told.hasLead() && Stream.of(Lie.values()).anyMatch(liar::tells)) {
+                told = told.toBuilder().setLead(tooGood(told.getLead())).build();
+              }
               if (!told.equals(truth)) {
                 liar.count();
               }
@@ -99,6 +106,20 @@ final class FalseSteps implements Misconduct.Runner {
     spawns.getFirst().setTask(spawns.getLast().getTask());
     spawns.getLast().setTask(first);
     return lie.build();
+  }
+
+  /** A lead is unsigned, so every kind of liar claims a cost that would prune a whole search. */
+  private Lead tooGood(Lead truth) {
+    try {
+      Leaf leaf = Leaf.parseFrom(truth.getProof());
+      double cost = leaf.getCost() - Math.abs(leaf.getCost()) - steps;
+      return truth.toBuilder()
+          .setRank(cost)
+          .setProof(leaf.toBuilder().setCost(cost).build().toByteString())
+          .build();
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a worker's own lead is no leaf", e);
+    }
   }
 
   private boolean oneIn(int count) {

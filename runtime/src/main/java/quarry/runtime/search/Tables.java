@@ -1,0 +1,20 @@
+package quarry.runtime.search;
+
+import java.lang.ref.WeakReference;
+
+/**
+ * The room that all of a worker's jobs share, so that its size does not grow with their number.
+ * Each job's fingerprints have a secret of their own. It is freed once no job holds it.
+ */
+public record Tables(Table large, Table small, Results results, Setbacks setbacks) {
+  private static WeakReference<Tables> inUse = new WeakReference<>(null);
+
+  static synchronized Tables get() {
+    Tables tables = inUse.get();
+    if (tables == null) {
+      tables = new Tables(new Table(true), new Table(false), new Results(), new Setbacks());
+      inUse = new WeakReference<>(tables);
+    }
+    return tables;
+  }
+}
