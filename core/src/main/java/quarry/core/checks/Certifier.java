@@ -14,6 +14,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
+import quarry.core.kernel.WorkMessages;
 import quarry.core.members.Standing;
 import quarry.core.payloads.Payloads;
 import quarry.model.Hash;
@@ -104,7 +105,9 @@ public final class Certifier {
 
   public void receive(Identity from, CheckMessage message) {
     Inquiry inquiry = inquiries.get(message.getInquiry());
-    if (inquiry != null) {
+    if (inquiry == null && message.hasStillWanted()) {
+      WorkMessages.send(env, from.peer(), message.toBuilder().setWithdraw(true));
+    } else if (inquiry != null && !message.hasStillWanted()) {
       inquiry.receive(from, message);
     }
   }

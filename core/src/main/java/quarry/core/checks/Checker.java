@@ -20,6 +20,7 @@ import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Person;
 import quarry.core.job.Job;
+import quarry.core.kernel.Clock;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
@@ -63,7 +64,12 @@ public final class Checker {
     Key key = new Key(from.peer(), message.getInquiry());
     switch (message.getKindCase()) {
       case ASK -> bid(from, key, message.getAsk());
-      case REQUEST -> accept(from, key, message.getRequest());
+      case REQUEST -> {
+        Batch batch = accept(from, key, message.getRequest());
+        if (batch != null) {
+          batch.askLater();
+        }
+      }
       case WITHDRAW -> Optional.ofNullable(batches.get(key)).ifPresent(Batch::close);
       default -> throw new Malformed("not a message for a checker");
     }
@@ -76,6 +82,11 @@ public final class Checker {
         batch.refuse();
       }
     }
+  }
+
+  /** The host does not learn this check's number before the verdict, so it cannot withdraw it. */
+  void audit(Identity host, CheckMessage.Request request) {
+    accept(host, new Key(host.peer(), env.random().nextLong()), request);
   }
 
   boolean hasRoomFor(Identity from, long bytes) {
@@ -116,9 +127,10 @@ public final class Checker {
     return Math.min(waitMs, jumps ? 1 : Integer.MAX_VALUE);
   }
 
-  private void accept(Identity from, Key key, CheckMessage.Request request) {
+  /** Gives the new batch, if there is one. */
+  private @Nullable Batch accept(Identity from, Key key, CheckMessage.Request request) {
     if (batches.containsKey(key)) {
-      return;
+      return null;
     }
     int count = request.getEntriesCount();
     Malformed.unless(count > 0 && count <= MAX_ITEMS, "a check has no items, or too many");
@@ -127,7 +139,7 @@ public final class Checker {
         || !job.reliesOn(from, env.trust())
         || !hasRoomFor(from, request.getSerializedSize())) {
       reply(key, CheckMessage.newBuilder().setRefuse(true));
-      return;
+      return null;
     }
     Batch batch = new Batch(key, from, job, request);
     long waitMs = waitMs(job.owner(), request.getAttainedMicros(), batch.microsLeft);
@@ -136,6 +148,7 @@ public final class Checker {
     }
     batches.put(key, batch);
     library.open(job, from.peer(), batch::begin);
+    return batch;
   }
 
   private void reply(Key key, CheckMessage.Builder message) {
@@ -161,6 +174,7 @@ public final class Checker {
     long microsLeft;
     long usedMicros;
     long longestMicros;
+    Clock.Timer asking = () -> {};
 
     Batch(Key key, Identity from, Job job, CheckMessage.Request request) {
       this.key = key;
@@ -177,6 +191,18 @@ public final class Checker {
       order = env.clock().nowMs() + microsLeft / 1000;
       account = scheduler.open(job);
       account.attained(request.getAttainedMicros());
+    }
+
+    /** A withdrawal may be lost, or never sent to a peer that slept, and a check can be long. */
+    void askLater() {
+      asking =
+          env.clock()
+              .after(
+                  Timings.STILL_WANTED_MS,
+                  () -> {
+                    reply(key, CheckMessage.newBuilder().setStillWanted(true));
+                    askLater();
+                  });
     }
 
     void begin(boolean hasCode) {
@@ -248,6 +274,7 @@ public final class Checker {
 
     void close() {
       if (batches.remove(key, this)) {
+        asking.cancel();
         for (Evaluation evaluation : evaluations) {
           Optional.ofNullable(evaluation.turn).ifPresent(scheduler::cancel);
         }

@@ -15,6 +15,9 @@ final class Count {
   /** So many checkers that run out of fuel mean that the fault is here. */
   private static final int MAX_UNPROVEN = 3;
 
+  /** Where there are people to ask, so many must all differ before the job is blamed. */
+  private static final int ALL_DIFFERENT = 8;
+
   /** What the votes come to. */
   sealed interface Verdict {}
 
@@ -60,16 +63,19 @@ final class Count {
             : Math.min(Facts.MAX_VOTES, panel + Math.max(0, dissenters - 1));
     if (votes.size() >= needed) {
       return new Carried(leader, votes);
-    } else if (dissenters >= panel || (nobodyLeft && dissenters > 0)) {
-      Discord discord = question.sides(this::counts);
-      if (Discords.proves(
-          job, discord.getSidesList().stream().map(Discord.Side::getVotesCount).toList())) {
-        return new Split(discord);
-      }
     }
+    Discord discord = question.sides(this::counts);
+    List<Integer> sizes =
+        discord.getSidesList().stream().map(Discord.Side::getVotesCount).sorted().toList();
+    // Liars who disagree look like a job that never repeats, until two honest peers are heard.
+    int enough = votes.size() > 1 ? panel : ALL_DIFFERENT;
+    if ((dissenters >= enough || nobodyLeft) && Discords.proves(job, sizes)) {
+      return new Split(discord);
+    }
+    int rivals = sizes.size() < 2 ? 0 : sizes.get(sizes.size() - 2);
     // A grid too small for a panel or a witness still keeps the promise, which asks for f + 1.
     if (nobodyLeft
-        && votes.size() > Math.max(job.collusion(), against.size())
+        && votes.size() > Math.max(job.collusion(), rivals)
         && (votes.size() > 1 || standing.isAlone())) {
       return new Carried(leader, votes);
     }

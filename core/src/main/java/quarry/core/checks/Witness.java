@@ -115,10 +115,7 @@ public final class Witness {
     }
     if (audit.getEntriesCount() > 0) {
       env.monitor().count("audits_begun", audit.getEntriesCount());
-      // The host does not know this inquiry's number, so it cannot withdraw it.
-      checker.receive(
-          host,
-          CheckMessage.newBuilder().setInquiry(env.random().nextLong()).setRequest(audit).build());
+      checker.audit(host, audit.build());
     }
     return verdict.build();
   }

@@ -37,7 +37,7 @@ public final class FactStore {
     LENT,
     /** It kept the task when it handed the one above it over. */
     KEPT,
-    /** The same, and it had kept that one too. The task is not left to it again. */
+    /** The same twice over, or only one home says that it holds the task. It is not left to it. */
     SPENT
   }
 

@@ -66,6 +66,9 @@ public final class Reading {
   /** Notes wait for the end, which shows whose count. */
   private final List<Note> notes = new ArrayList<>();
 
+  /** Who is said to hold each task, on the word of one home so far. */
+  private final Map<Long, PeerId> rumours = new LinkedHashMap<>();
+
   /** The tasks that the last holder has said something of. */
   private final Set<Long> mentioned = new HashSet<>();
 
@@ -163,6 +166,7 @@ public final class Reading {
   private void end() {
     if (!over) {
       over = true;
+      takeRumours();
       takeNotes();
       env.monitor().count(last == null && sightings.isEmpty() ? "homes_misses" : "homes_hits", 1);
       listener.over(last, List.copyOf(awaitedHolders));
@@ -185,6 +189,8 @@ public final class Reading {
           !entry.hasHolder() || entry.getHolder().size() == Hash.BYTES, "a holder is no key");
       if (credible && entry.getTask() != taskId.a()) {
         notes.add(new Note(ledger, entry, fromHolder));
+      } else if (entry.hasHolder() && !over && rumours.size() < MAX_SIGHTINGS) {
+        rumours.put(entry.getTask(), PeerId.from(entry.getHolder()));
       }
     }
     boolean lastIsNamed = last != null && holders.containsKey(PeerId.from(last.getWriter()));
@@ -222,6 +228,19 @@ public final class Reading {
       }
     }
     notes.clear();
+  }
+
+  /** The other homes may be down. A rumour gives nobody a task, but has its homes read. */
+  private void takeRumours() {
+    notes.forEach(note -> rumours.remove(note.entry().getTask()));
+    rumours.remove(taskId.a());
+    long nowMs = env.clock().nowMs();
+    if (!lastIsFromHolder) {
+      rumours.forEach((task, peer) ->
+          store.addHolder(
+              task, new FactStore.Holder(peer, null, nowMs, nowMs, FactStore.Title.SPENT)));
+    }
+    rumours.clear();
   }
 
   private boolean isLast(Note note) {

@@ -17,6 +17,7 @@ import quarry.core.kernel.Disk;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.model.Hash;
+import quarry.model.Incoming;
 import quarry.wire.StoredLedger;
 
 /**
@@ -190,7 +191,7 @@ final class Rows {
   private @Nullable StoredLedger read(Key key) {
     ByteString stored = env.disk().get(TABLE, key.bytes());
     try {
-      return stored == null ? null : StoredLedger.parseFrom(stored);
+      return stored == null ? null : Incoming.parse(StoredLedger.parser(), stored);
     } catch (InvalidProtocolBufferException e) {
       return null;
     }

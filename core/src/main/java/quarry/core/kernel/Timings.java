@@ -65,6 +65,12 @@ public final class Timings {
   /** A holder of a root that lasts this long was no false lead. */
   public static final long LASTING_MS = 10_000;
 
+  /** A keeper that has just started lends no saved root until no peer has come for this long. */
+  public static final long ARRIVAL_GAP_MS = 4_000;
+
+  /** From this age on it lends at once, since peers come to a large grid all the time. */
+  public static final long ARRIVALS_MS = 30_000;
+
   /** A keeper runs a root itself if a core is free this soon. */
   public static final long ROOT_WAIT_MS = 150;
 
@@ -156,6 +162,9 @@ public final class Timings {
 
   /** On top of twice its time, before a second checker is engaged. */
   public static final long CHECK_SLACK_MS = 1_000;
+
+  /** A checker asks this often whether a long check is still wanted. Most end sooner. */
+  public static final long STILL_WANTED_MS = 2_000;
 
   /** One of the peers that a host draws its checkers from is replaced this often. */
   public static final long POOL_MS = 3_000;

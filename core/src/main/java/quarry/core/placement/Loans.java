@@ -39,6 +39,9 @@ final class Loans implements Lent {
 
   private ByteString hintedCut = ByteString.EMPTY;
 
+  /** The lost loans whose homes the latest holder was to read. */
+  private List<LoanMessage.Ticket> passedOn = List.of();
+
   Loans(Placement placement, Place place) {
     this.placement = placement;
     this.place = place;
@@ -66,6 +69,7 @@ final class Loans implements Lent {
   }
 
   void lend(PeerId thief, List<LoanMessage.Ticket> lost) {
+    passedOn = lost;
     lending().lend(thief, lost);
   }
 
@@ -233,6 +237,8 @@ final class Loans implements Lent {
     timed = false;
     if (back == null || back.getDeposited()) {
       placement.recovery.lost(place, loan);
+    } else {
+      place.unread = passedOn;
     }
     place.staysHere |= back != null && back.getLacksPayloads();
     if (back != null && !back.getTrouble().isEmpty()) {

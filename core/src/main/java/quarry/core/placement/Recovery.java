@@ -184,6 +184,7 @@ final class Recovery {
             && node.bornMs() >= readingStartMs
             && node.outcome() == null
             && known.holders().stream()
+                .filter(it -> it.title() != FactStore.Title.SPENT)
                 .anyMatch(it -> !site.services().standing().isGone(site.job(), it.peer()))
             && (place == null || place.loans.all().stream().noneMatch(Loan::isAdopted));
     if (leftToOrphan || (place != null && place.state == Place.State.READY)) {

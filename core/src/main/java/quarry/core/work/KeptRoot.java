@@ -59,13 +59,21 @@ final class KeptRoot implements Lent, Offering {
   private Deadline.Due due = Deadline.Due.NOTHING;
   private boolean onOffer;
   private boolean closed;
+  private boolean isResumed;
   private long retryAtMs;
   private long lostMs;
   private int vacantTicks;
   private int falseLeads;
   private int ticks;
+  private final Arrivals arrivals;
 
-  KeptRoot(Site.Services services, Provenance provenance, BooleanSupplier isAccepting, Job job) {
+  KeptRoot(
+      Site.Services services,
+      Provenance provenance,
+      BooleanSupplier isAccepting,
+      Arrivals arrivals,
+      Job job) {
+    this.arrivals = arrivals;
     this.services = services;
     this.provenance = provenance;
     this.isAccepting = isAccepting;
@@ -83,6 +91,7 @@ final class KeptRoot implements Lent, Offering {
   }
 
   void start(boolean resumed) {
+    isResumed = resumed;
     lending.setHasHistory(resumed || !job().body().getResumes().isEmpty());
     if (!resumed && rank() == 0) {
       putOnOffer();
@@ -174,7 +183,8 @@ final class KeptRoot implements Lent, Offering {
           && wouldTake()) {
         lend(env.self(), false);
       }
-    } else if (onOffer || vacantTicks++ >= Timings.KEEPER_STAGGER_TICKS * rank()) {
+    } else if (onOffer
+        || (!isGridReturning() && vacantTicks++ >= Timings.KEEPER_STAGGER_TICKS * rank())) {
       lending.setHasHistory(true);
       putOnOffer();
     } else {
@@ -332,6 +342,11 @@ final class KeptRoot implements Lent, Offering {
             holder, null, lending.sinceMs(), lending.placedMs(), FactStore.Title.LENT),
         false);
     lending.press();
+  }
+
+  /** After a power cut, a job that started at once would find most of its homes still down. */
+  private boolean isGridReturning() {
+    return isResumed && arrivals.areUnderWay();
   }
 
   /** Takes the root here if this peer would, since that is soonest; otherwise it awaits a thief. */

@@ -92,9 +92,11 @@ public final class Work {
     holdings =
         new Holdings(services, library, job -> new Share(services, certifier, provenance, job));
     handover = new Handover(env, holdings);
+    Arrivals arrivals = new Arrivals(env.clock(), members);
     roots =
         new KeptRoots(
-            job -> new KeptRoot(services, provenance, holdings::isAccepting, job), this::wake);
+            job -> new KeptRoot(services, provenance, holdings::isAccepting, arrivals, job),
+            this::wake);
     offers = new Offers(services, holdings, roots, certifier, library, this::wake);
     lies.onShun(() -> env.clock().after(0, this::doubt));
   }
@@ -183,7 +185,7 @@ public final class Work {
 
   private void receive(Identity from, CheckMessage message) {
     switch (message.getKindCase()) {
-      case WAIT_MS, REFUSE, VERDICT -> certifier.receive(from, message);
+      case WAIT_MS, REFUSE, VERDICT, STILL_WANTED -> certifier.receive(from, message);
       case SHOW -> witness.receive(from, message);
       default -> checker.receive(from, message);
     }
