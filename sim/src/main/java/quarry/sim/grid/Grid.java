@@ -39,6 +39,7 @@ public final class Grid {
   private Consumer<Host> onNewHost = _ -> {};
   private Defences defences = Defences.DEFAULT;
   private @Nullable Waits waits;
+  private @Nullable VoteJudge judge;
 
   /** The hosts are off until {@link #start}, so that their machines can still be wrapped. */
   public Grid(long seed, Fleet fleet) {
@@ -187,6 +188,11 @@ public final class Grid {
     return world.runUntil(() -> orders.stream().allMatch(Order::isClosed), limitMs);
   }
 
+  /** From now on, an honest peer's false vote is a violation in the report. It slows a run. */
+  public void judgeVotes() {
+    judge = new VoteJudge(this);
+  }
+
   /** Measures {@code wait_for_work_s} from now on, which slows the simulation. */
   public Waits measureWaits() {
     if (world.isParallel()) {
@@ -223,6 +229,9 @@ public final class Grid {
         .put("steps", books.steps())
         .put("honest_peers_shunned", honestShunned())
         .put("busiest_peer_messages_per_s", busiest);
+    if (judge != null) {
+      judge.addTo(report);
+    }
     if (waits != null) {
       report.put("wait_for_work_s", waits.spread(world.nowUs()));
     }

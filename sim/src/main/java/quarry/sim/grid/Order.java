@@ -57,7 +57,11 @@ public final class Order {
   private boolean saved;
   private boolean insists = true;
 
-  Order(Grid grid, Researcher researcher, JobSpec spec, int collusion) {
+  /** A job to start from, with its code or with other bytes that do the same. */
+  record Ancestor(Order order, boolean sameCode) {}
+
+  Order(
+      Grid grid, Researcher researcher, JobSpec spec, int collusion, @Nullable Ancestor ancestor) {
     this.grid = grid;
     this.researcher = researcher;
     this.spec = spec;
@@ -66,15 +70,22 @@ public final class Order {
     startMs = world.nowMs();
     answer = spec.answer();
     name = spec.shape() + "-" + history.plans().size();
-    code = ByteString.copyFromUtf8(name.repeat(CODE_BYTES / name.length()));
-    draft =
+    code =
+        ancestor != null && ancestor.sameCode()
+            ? ancestor.order().code
+            : ByteString.copyFromUtf8(name.repeat(CODE_BYTES / name.length()));
+    Submission.Body.Builder body =
         Submission.Body.newBuilder()
             .setName(name)
             .setRuntimeVersion(1)
             .setCode(Chunks.split("job.jar", code).blob())
             .setRoot(spec.root())
-            .setCollusion(collusion)
-            .build();
+            .setCollusion(collusion);
+    if (ancestor != null) {
+      Job resumed = ancestor.order().chain().job();
+      body.setResumes(resumed.id().bytes()).setLineage(resumed.body().getLineage());
+    }
+    draft = body.build();
     history
         .plans()
         .add(

@@ -37,7 +37,16 @@ public final class Researcher {
 
   /** The first attempt goes through the given hosts before any others. */
   public Order submit(JobSpec spec, int collusion, List<Host> via) {
-    Order order = new Order(grid, this, spec, collusion);
+    return place(new Order(grid, this, spec, collusion, null), via);
+  }
+
+  /** Submits the job again as a resumption, even with changes that a real client would refuse. */
+  public Order resume(Order ancestor, int collusion, boolean sameCode) {
+    var from = new Order.Ancestor(ancestor, sameCode);
+    return place(new Order(grid, this, ancestor.spec(), collusion, from), List.of());
+  }
+
+  private Order place(Order order, List<Host> via) {
     grid.add(order);
     order.submit(client(via));
     return order;

@@ -14,6 +14,8 @@ public record Violation(Kind kind, String id, String detail) {
     BUSY_BUT_RAN,
     /** A submission went unanswered for more than 10 seconds. */
     LATE,
+    /** An honest peer in the simulator signed what is not true. */
+    FALSE_VOTE,
     /** A peer shunned an owner who told no lie. */
     HONEST_PEERS_SHUNNED,
     /** A peer kept a job's state after its end, or its record after the retention. */

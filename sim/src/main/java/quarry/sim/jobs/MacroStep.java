@@ -47,8 +47,8 @@ final class MacroStep {
   static Engine.Step run(StepOrder order, double speed, long eagerFromFuel) {
     Node node = Node.of(order.getTask());
     if (node == null) {
-      Outcome failure = Tasks.failure("mistake", "not a task of this job").outcome();
-      return new Engine.Step(StepReport.newBuilder().setOutcome(failure).build(), 0, List.of());
+      return new Engine.Step(
+          StepReport.newBuilder().setOutcome(Tasks.NO_TASK).build(), 0, List.of());
     }
     long maxFuel = order.hasMaxFuel() ? order.getMaxFuel() : Long.MAX_VALUE;
     return new MacroStep(new Pace(order, speed, eagerFromFuel), maxFuel)
@@ -60,11 +60,16 @@ final class MacroStep {
     if (fuel > maxFuel) {
       return new Engine.Step(report.setOutOfFuel(true).setFuel(maxFuel).build(), 0, List.of());
     } else if (rest instanceof Expr.Done(Outcome outcome)) {
-      report.setOutcome(outcome);
+      report.setOutcome(Bulk.named(node, outcome));
     } else {
       emit(rest);
       Graph.Builder graph = Graph.newBuilder();
-      vertices.forEach(graph::addVertices);
+      for (Vertex.Builder vertex : vertices) {
+        graph.addVertices(
+            vertex.hasOutcome()
+                ? vertex.setOutcome(Bulk.named(node, vertex.getOutcome()))
+                : vertex);
+      }
       report.setGraph(graph).setCut(isCut ? Cuts.after(tasks) : ByteString.EMPTY);
     }
     report.setFuel(fuel).setTasks(tasks).setSpanMicros(longestCall / Engine.FUEL_PER_US);
@@ -222,7 +227,7 @@ final class MacroStep {
   }
 
   private int add(Vertex.Builder vertex, Node node) {
-    if (node.equals(begun)) {
+    if (node.equals(begun) && !report.hasBegun()) {
       report.setBegun(vertices.size());
     }
     return add(vertex.setTask(node.task()));

@@ -31,7 +31,9 @@ public record Node(JobSpec spec, Op op, int depth, long a, long b) {
     NEGATE,
     /** A side of a diamond: a continuation that takes as long as a leaf. */
     REFINE,
-    CHECK
+    CHECK,
+    /** One of two tasks that spawn the same halves of a tree. The second has {@code ~a}. */
+    TWIN
   }
 
   /** Null for bytes that no honest step makes. */
@@ -60,6 +62,7 @@ public record Node(JobSpec spec, Op op, int depth, long a, long b) {
     return Task.newBuilder()
         .setBody(UnsafeByteOperations.unsafeWrap(out.array()))
         .setDepth(depth)
+        .addAllPayloads(Bulk.capturedBy(this))
         .build();
   }
 

@@ -3,7 +3,12 @@ package quarry.sim.jobs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import quarry.model.Join;
+import quarry.wire.Fact;
 import quarry.wire.Outcome;
+import quarry.wire.Task;
 import quarry.wire.Vertex;
 
 /** Runs a synthetic job by plain recursion: no steps, no graphs, and none of the grid's code. */
@@ -31,8 +36,29 @@ public final class Oracle {
 
   private Oracle() {}
 
+  /** Its outcome names no payloads. */
   static Answer solve(JobSpec spec) {
     return run(Tasks.root(spec), ByteString.EMPTY);
+  }
+
+  /** Of any task of any synthetic job, with whatever input. */
+  public static Outcome outcomeOf(Task task) {
+    Node node = Node.of(task);
+    return node == null ? Tasks.NO_TASK : Bulk.named(node, run(node, task.getInput()).outcome);
+  }
+
+  /** What a fact says that its task comes to. Only this uses the grid's {@link Join}. */
+  public static Outcome outcomeOf(Fact fact) {
+    if (!fact.hasGraph()) {
+      return fact.getOutcome();
+    }
+    TreeMap<Integer, Task> ready = new TreeMap<>();
+    Join join = new Join(fact.getGraph(), ready::put);
+    while (join.result() == null) {
+      Map.Entry<Integer, Task> next = ready.pollFirstEntry();
+      join.resolve(next.getKey(), outcomeOf(next.getValue()));
+    }
+    return join.result();
   }
 
   private static Answer run(Node node, ByteString input) {

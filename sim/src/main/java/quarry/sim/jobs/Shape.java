@@ -27,7 +27,11 @@ public enum Shape {
   /** A balanced tree whose leaves can be checked for a hundredth of their cost. */
   CHECKED,
   /** A balanced tree with up to two failing leaves, of which the leftmost counts. */
-  FAILING;
+  FAILING,
+  /** A balanced tree whose tasks capture one payload, and whose every value is another. */
+  BULKY,
+  /** A balanced tree in which, at two levels, each subtree has two parents. */
+  SHARED;
 
   /** Whether a grid may run tasks that the sequential run never comes to. */
   public boolean speculates() {

@@ -8,7 +8,9 @@ import quarry.core.job.Job;
 import quarry.model.Hash;
 import quarry.sim.world.Engine;
 import quarry.sim.world.Machine;
+import quarry.sim.world.SimPayloads;
 import quarry.wire.StepOrder;
+import quarry.wire.StepReport;
 import quarry.wire.Task;
 
 /** Runs the steps of every {@link JobSpec}, and keeps the books on them. */
@@ -27,6 +29,11 @@ public final class SyntheticEngine implements Engine {
   @Override
   public Step step(Job job, StepOrder order, double speed, long eagerFromFuel) {
     return MacroStep.run(order, speed, eagerFromFuel);
+  }
+
+  @Override
+  public List<SimPayloads.Content> made(Job job, Task task, StepReport report) {
+    return Bulk.made(task, report);
   }
 
   @Override

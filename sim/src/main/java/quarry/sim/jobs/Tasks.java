@@ -15,8 +15,13 @@ import quarry.wire.Vertex.Kind;
 
 /** The code of the synthetic jobs: what each node costs, and what it returns. */
 final class Tasks {
+  static final Outcome NO_TASK = failure("mistake", "not a task of this job").outcome();
+
   private static final long INNER_US = 2;
   private static final int MOVES = 3;
+
+  /** A plain run of a shared tree does twice the work for each of these. */
+  private static final List<Long> TWIN_SIZES = List.of(2L, 32L);
 
   /** Solves p = (1 - p)^3, so that positions are as open at every level of a game as at its end. */
   private static final double WINNING_SHARE = 0.3177;
@@ -59,6 +64,8 @@ final class Tasks {
     return switch (node.op()) {
       case LEAF -> leaf(node.spec(), node.a());
       case TREE -> tree(node);
+      case TWIN ->
+          combine(node, new Expr.Gate(Kind.ALL, halves(node, Math.max(node.a(), ~node.a()))));
       case SPINE -> spine(node);
       case WIDE -> combine(node, range(node));
       case RANGE -> range(node);
@@ -77,7 +84,7 @@ final class Tasks {
         out.put(Values.FIRST_RUNTIME_TAG).putLong(value).array());
   }
 
-  static Expr.Done failure(String kind, String message) {
+  private static Expr.Done failure(String kind, String message) {
     Failure.Builder failure = Failure.newBuilder().setKind(kind).setMessage(message);
     return new Expr.Done(Outcome.newBuilder().setFailure(failure).build());
   }
@@ -112,14 +119,24 @@ final class Tasks {
       return combine(node, new Expr.Gate(Kind.ALL, List.of(subtree(node, size, size + 1), wide)));
     } else if (size <= 1) {
       return subtree(node, node.a(), node.b());
+    } else if (node.spec().shape() == Shape.SHARED
+        && TWIN_SIZES.contains(Long.highestOneBit(size))) {
+      Expr one = new Expr.Spawn(node.child(Op.TWIN, node.a(), node.b()));
+      Expr other = new Expr.Spawn(node.child(Op.TWIN, ~node.a(), node.b()));
+      return combine(node, new Expr.Gate(Kind.ALL, List.of(one, other)));
     }
-    long middle = node.a() + (node.spec().shape() == Shape.SKEWED ? skew(node, size) : size / 2);
-    List<Expr> halves = List.of(subtree(node, node.a(), middle), subtree(node, middle, node.b()));
+    List<Expr> halves = halves(node, node.a());
     return switch (node.spec().shape()) {
       case SEARCH -> new Expr.Gate(Kind.ANY, halves);
       case FIRST -> new Expr.Gate(Kind.FIRST, halves);
       default -> combine(node, new Expr.Gate(Kind.ALL, halves));
     };
+  }
+
+  private static List<Expr> halves(Node node, long from) {
+    long size = node.b() - from;
+    long middle = from + (node.spec().shape() == Shape.SKEWED ? skew(node, size) : size / 2);
+    return List.of(subtree(node, from, middle), subtree(node, middle, node.b()));
   }
 
   /** The left part's size: a fixed share, bent so that the tree has just the depth asked for. */

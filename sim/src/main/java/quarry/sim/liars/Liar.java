@@ -43,6 +43,7 @@ public final class Liar {
           liar.acquaintances.put(to, true);
           Message told =
               roles.change(to, loans.change(to, facts.change(to, needless.change(to, truth))));
+          told = FalseBytes.change(liar, told);
           if (liar.tells(Lie.GARBLED_MESSAGES) && env.random().nextInt(5) == 0) {
             told = Garbler.garble(told, env.random());
           }

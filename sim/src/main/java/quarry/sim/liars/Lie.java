@@ -54,5 +54,9 @@ public enum Lie {
   /** Names everyone as a suspect, in its loans and its results. */
   FALSE_SUSPECTS,
   /** Works honestly and hands over when told to, but never has anything certified. */
-  NO_CERTIFICATES
+  NO_CERTIFICATES,
+  /** Never serves a payload, though it names itself as a holder. */
+  WITHHELD_BYTES,
+  /** Serves payloads with a bit changed. */
+  FALSE_BYTES
 }

@@ -13,6 +13,8 @@ import quarry.sim.grid.Order;
 import quarry.sim.history.Report;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
+import quarry.sim.liars.Cast;
+import quarry.sim.liars.Lie;
 import quarry.sim.world.World;
 
 /**
@@ -44,6 +46,7 @@ public final class Chaos {
     int campuses = random.nextInt(1, Math.min(12, peers / 2) + 1);
     grid = new Grid(settings.seed(), new Fleet(peers, campuses, 1, random.nextInt(1, 5), 1.5));
     world = grid.world();
+    grid.judgeVotes();
     faults = new Faults(grid);
     trouble = new RandomFaults(grid, faults);
     faultPhaseMs = random.nextLong(20_000, 90_000);
@@ -68,7 +71,10 @@ public final class Chaos {
             ? 0
             : settings.collusion();
     grid.pick(random.nextInt(liars + 1), _ -> true)
-        .forEach(host -> Misconduct.lie(host, random.nextBoolean() ? 1 : 0.02, 0));
+        .forEach(host -> {
+          Misconduct.lie(host, random.nextBoolean() ? 1 : 0.02, 0);
+          Cast.alone(host, random.nextBoolean() ? Lie.WITHHELD_BYTES : Lie.FALSE_BYTES, 0);
+        });
     grid.start();
     int jobs = random.nextInt(2, 7);
     for (int i = 0; i < jobs; i++) {

@@ -30,7 +30,14 @@ public final class Liars {
   private static final int MACHINES_OF_ONE_OWNER = 8;
   private static final List<Lie> LIES = List.of(Lie.values());
   private static final List<Shape> NUMERIC =
-      List.of(Shape.BINARY, Shape.SKEWED, Shape.WIDE, Shape.DIAMOND, Shape.FAILING);
+      List.of(
+          Shape.BINARY,
+          Shape.SKEWED,
+          Shape.WIDE,
+          Shape.DIAMOND,
+          Shape.FAILING,
+          Shape.BULKY,
+          Shape.SHARED);
   private static final int LEAVES_PER_PEER = 5;
   private static final int LEAF_MS = 300;
   private static final long TURN_MS = 3_500;
@@ -44,10 +51,13 @@ public final class Liars {
   /** For each shunned liar, when each peer read the proof. */
   private final Map<String, List<Long>> shunnedAtMs = new LinkedHashMap<>();
 
+  private boolean liesOfBytes;
+
   public Liars(Settings settings) {
     this.settings = settings;
     grid = new Grid(settings.seed(), Fleet.uniform(settings.peersOr(USUAL_PEERS)));
     world = grid.world();
+    grid.judgeVotes();
     world
         .log()
         .listen(entry -> {
@@ -96,6 +106,7 @@ public final class Liars {
     }
     if (owners > 0) {
       Set<Lie> told = EnumSet.copyOf(lies);
+      liesOfBytes |= told.contains(Lie.WITHHELD_BYTES) || told.contains(Lie.FALSE_BYTES);
       Cast.bloc(bloc, told, 0);
       // Some lies need a role or a rare chance, and a run in which nobody lies shows nothing.
       world.after(
@@ -113,7 +124,8 @@ public final class Liars {
   /** Throws if an honest peer ends up shunned. */
   public Report play(String name) {
     grid.start();
-    Shape numeric = NUMERIC.get(Math.floorMod(settings.seed(), NUMERIC.size()));
+    Shape numeric =
+        liesOfBytes ? Shape.BULKY : NUMERIC.get(Math.floorMod(settings.seed(), NUMERIC.size()));
     int leaves = LEAVES_PER_PEER * grid.fleet().peers();
     for (Shape shape : List.of(numeric, Shape.GAME, Shape.SEARCH, Shape.CHECKED)) {
       JobSpec spec = JobSpec.of(shape, leaves, LEAF_MS).withSalt(settings.seed());

@@ -26,6 +26,8 @@ public final class Scenarios {
         new Scenario(
             "bloc-too-large", "the control: f + 1 owners plot, and win", Liars::largerBloc),
         new Scenario(
+            "liar-delay", "the time that one liar adds to a job, for every lie", LiarDelay::run),
+        new Scenario(
             "agreeing", "2% of 1,000 peers give the same wrong answers", Agreeing::byTurns),
         new Scenario(
             "audits",

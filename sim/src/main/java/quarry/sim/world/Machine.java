@@ -157,6 +157,11 @@ public final class Machine {
     return process.workers.running();
   }
 
+  /** The running steps that are not paused. */
+  public int busySteps() {
+    return process.workers.busy();
+  }
+
   /** How many steps the latest process has started. */
   public long startedSteps() {
     return process.workers.started;

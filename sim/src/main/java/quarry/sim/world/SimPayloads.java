@@ -120,7 +120,7 @@ public final class SimPayloads implements PayloadDisk {
     files.values().removeIf(file -> !file.synced);
   }
 
-  void loseAll() {
+  public void loseAll() {
     files.clear();
   }
 

@@ -36,6 +36,9 @@ final class SimWorkers implements Workers {
 
   @Override
   public Step run(Job job, StepOrder order, Consumer<StepReport> done) {
+    if (!order.getTask().getPayloadsList().stream().allMatch(machine.disk().payloads()::has)) {
+      throw new IllegalStateException("a step was started without its payloads");
+    }
     long headFuel = 0;
     if (reporting != null
         && !order.hasMaxFuel()
@@ -54,6 +57,10 @@ final class SimWorkers implements Workers {
 
   int running() {
     return runs.size();
+  }
+
+  int busy() {
+    return (int) runs.stream().filter(run -> run.end != null).count();
   }
 
   void stop() {

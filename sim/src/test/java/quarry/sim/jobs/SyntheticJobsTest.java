@@ -60,7 +60,9 @@ class SyntheticJobsTest {
       int leaves = salt == 0 ? 1 : random.nextInt(2, 400);
       JobSpec spec =
           JobSpec.of(shape, leaves, salt % 3).withTailUpToMs(salt % 3 * 50).withSalt(salt);
-      assertThat(solve(spec.root())).as("%s", spec).isEqualTo(spec.answer().outcome());
+      Outcome outcome = solve(spec.root());
+      assertThat(outcome).as("%s", spec).isEqualTo(Oracle.outcomeOf(spec.root()));
+      assertThat(outcome.toBuilder().clearPayloads().build()).isEqualTo(spec.answer().outcome());
     }
   }
 

@@ -1,0 +1,79 @@
+package quarry.sim.jobs;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import quarry.model.Values;
+import quarry.sim.world.Mix;
+import quarry.sim.world.SimPayloads.Content;
+import quarry.wire.Outcome;
+import quarry.wire.Payload;
+import quarry.wire.StepReport;
+import quarry.wire.Task;
+import quarry.wire.Vertex;
+
+/**
+ * The payloads of a {@link Shape#BULKY} job. The root makes one that every other task captures, and
+ * each number in a value stands for one more.
+ */
+final class Bulk {
+  private static final int CAPTURE_BYTES = 600_000;
+  private static final int SMALL_BYTES = 20_000;
+  private static final int LARGE_BYTES = 1_000_000;
+  private static final int VALUES_PER_LARGE = 64;
+  private static final int NUMBER_BYTES = 1 + Long.BYTES;
+  private static final int LIST_HEADER_BYTES = Values.list(List.of()).size();
+
+  private Bulk() {}
+
+  static List<Payload> capturedBy(Node node) {
+    return isBulky(node) && node.depth() > 0 ? List.of(capture(node).payload()) : List.of();
+  }
+
+  /** An outcome in the node's job, with the payloads that its value names. */
+  static Outcome named(Node node, Outcome outcome) {
+    return isBulky(node)
+        ? outcome.toBuilder()
+            .addAllPayloads(contents(outcome).map(Content::payload).distinct().toList())
+            .build()
+        : outcome;
+  }
+
+  /** What the report names, but for what its task was given. */
+  static List<Content> made(Task task, StepReport report) {
+    Node node = Node.of(task);
+    if (node == null || !isBulky(node)) {
+      return List.of();
+    }
+    Stream<Content> values =
+        Stream.concat(
+                Stream.of(report.getOutcome()),
+                report.getGraph().getVerticesList().stream().map(Vertex::getOutcome))
+            .flatMap(Bulk::contents);
+    return Stream.concat(values, report.hasGraph() ? Stream.of(capture(node)) : Stream.of())
+        .filter(content -> !task.getPayloadsList().contains(content.payload()))
+        .toList();
+  }
+
+  private static boolean isBulky(Node node) {
+    return node.spec().shape() == Shape.BULKY;
+  }
+
+  private static Content capture(Node node) {
+    return Content.synthetic(node.spec().salt(), CAPTURE_BYTES);
+  }
+
+  /** The value is a number, or a list of numbers. */
+  private static Stream<Content> contents(Outcome outcome) {
+    ByteString value = outcome.getValue();
+    List<Content> contents = new ArrayList<>();
+    int first = value.size() == NUMBER_BYTES ? 0 : LIST_HEADER_BYTES;
+    for (int at = first; at + NUMBER_BYTES <= value.size(); at += NUMBER_BYTES) {
+      long seed = Mix.of(0, value.substring(at, at + NUMBER_BYTES));
+      contents.add(
+          Content.synthetic(seed, seed % VALUES_PER_LARGE == 0 ? LARGE_BYTES : SMALL_BYTES));
+    }
+    return contents.stream();
+  }
+}

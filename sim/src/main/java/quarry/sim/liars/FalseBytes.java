@@ -1,0 +1,29 @@
+package quarry.sim.liars;
+
+import com.google.protobuf.ByteString;
+import quarry.wire.Message;
+
+/** A liar as the source of payloads. */
+final class FalseBytes {
+  private FalseBytes() {}
+
+  static Message change(Liar liar, Message truth) {
+    ByteString data = truth.getPayloads().getAnswer().getData();
+    boolean withholds = liar.tells(Lie.WITHHELD_BYTES);
+    if (data.isEmpty() || !(withholds || liar.tells(Lie.FALSE_BYTES))) {
+      return truth;
+    }
+    Message.Builder told = truth.toBuilder();
+    var answer = told.getPayloadsBuilder().getAnswerBuilder();
+    if (!withholds) {
+      byte[] bytes = data.toByteArray();
+      bytes[liar.env.random().nextInt(bytes.length)] ^= 1;
+      answer.setData(ByteString.copyFrom(bytes));
+      return told.build();
+    }
+    // It says nothing, or that it is busy, or that it has no such thing.
+    int manner = Math.floorMod(liar.plot.quirk(), 3);
+    answer.clearData().setBusy(manner == 1);
+    return manner == 0 ? Liar.silence() : told.build();
+  }
+}
