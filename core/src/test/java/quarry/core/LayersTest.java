@@ -1,0 +1,78 @@
+package quarry.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.Dependency;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import quarry.core.kernel.Lru;
+
+/** Each package of the core uses only itself and those before it. */
+class LayersTest {
+  private static final String ROOT = "quarry.core";
+
+  private static final List<String> ORDER =
+      List.of(
+          // A plain collection, which the signatures' cache needs below the rest of the kernel.
+          "Lru",
+          "identity",
+          "job",
+          "kernel",
+          "members",
+          "transfer",
+          "blobs",
+          "payloads",
+          "stealing",
+          "facts",
+          "graph",
+          "cores",
+          "checks",
+          "certification",
+          "loans",
+          "homes",
+          "placement",
+          "work",
+          "keepers",
+          "client",
+          "Peer");
+
+  private static final JavaClasses CORE =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages(ROOT);
+
+  @Test
+  void everyPackageHasItsPlace() {
+    assertThat(CORE.stream().map(LayersTest::layer).distinct())
+        .containsExactlyInAnyOrderElementsOf(ORDER);
+  }
+
+  @Test
+  void packagesDependOneWay() {
+    assertThat(upwardIn(ORDER)).isEmpty();
+  }
+
+  @Test
+  void findsWhatGoesAgainstAnotherOrder() {
+    assertThat(upwardIn(ORDER.reversed())).anyMatch(use -> use.contains("TaskGraph"));
+  }
+
+  private static List<String> upwardIn(List<String> order) {
+    return CORE.stream()
+        .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
+        .filter(use -> use.getTargetClass().getPackageName().startsWith(ROOT))
+        .filter(use ->
+            order.indexOf(layer(use.getTargetClass())) > order.indexOf(layer(use.getOriginClass())))
+        .map(Dependency::getDescription)
+        .toList();
+  }
+
+  private static String layer(JavaClass type) {
+    String name = type.getBaseComponentType().getName().substring(ROOT.length() + 1);
+    return type.isEquivalentTo(Lru.class) ? "Lru" : name.replaceFirst("[.$].*", "");
+  }
+}

@@ -1,0 +1,140 @@
+package quarry.core.cores;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import quarry.core.Script;
+import quarry.core.kernel.Timings;
+import quarry.core.kernel.Workers;
+import quarry.core.payloads.Payloads;
+import quarry.sim.faults.Misconduct;
+import quarry.wire.StepOrder;
+import quarry.wire.StepReport;
+
+/** One slot, and steps that end when the test says. */
+class SchedulerTest {
+  private static final long LARGE_MICROS = 1_000_000_000;
+
+  private final Script script = new Script();
+  private final List<String> log = new ArrayList<>();
+  private final Map<String, Consumer<StepReport>> running = new HashMap<>();
+  private final Scheduler scheduler =
+      new Scheduler(
+          script.env.withWorkers(
+              Misconduct.workers(script.env.workers(), (_, order, done) -> run(order, done))),
+          script.peer.payloads(),
+          this::fill);
+  private final Account large = open(1, LARGE_MICROS);
+
+  @Test
+  void aSlotThatFreesBesideAnExpressStepIsFilledAtOnceUnlessThatStepIsLong() {
+    Turn step = queue(large, "step", Turn.Kind.ORDINARY, Long.MAX_VALUE);
+    fill();
+    queue(large, "express", Turn.Kind.URGENT, 1);
+    queue(large, "second express", Turn.Kind.URGENT, 1);
+    fill();
+    assertThat(log).as("one in the slot, and one beside it").containsExactly("step", "express");
+
+    scheduler.cancel(step);
+    assertThat(scheduler.slots().free()).isOne();
+    script.pass(2 * Timings.EXPRESS_MICROS / 1000);
+    assertThat(scheduler.slots().free()).isZero();
+  }
+
+  @Test
+  void urgentStepsGoFirstThenChecksThenTheRest() {
+    queue(large, "ordinary", Turn.Kind.ORDINARY, Long.MAX_VALUE);
+    queue(large, "check", Turn.Kind.CHECK, 100_000);
+    queue(large, "urgent", Turn.Kind.URGENT, Long.MAX_VALUE);
+    fill();
+    end("urgent");
+    end("check");
+    assertThat(log).containsExactly("urgent", "check", "ordinary");
+  }
+
+  @Test
+  void aLongStepPausesForASmallJobAndThenGoesOn() {
+    queue(large, "long", Turn.Kind.ORDINARY, Long.MAX_VALUE);
+    fill();
+    script.pass(2 * Timings.LONG_STEP_MS);
+    queue(open(2, 0), "small", Turn.Kind.ORDINARY, Long.MAX_VALUE);
+    fill();
+    end("small");
+    assertThat(log).containsExactly("long", "small", "long pauses", "long goes on");
+  }
+
+  @Test
+  void aThrottledJobStillHasItsChecksRun() {
+    large.setThrottled(true);
+    queue(large, "ordinary", Turn.Kind.ORDINARY, Long.MAX_VALUE);
+    queue(large, "check", Turn.Kind.CHECK, 100_000);
+    fill();
+    end("check");
+    assertThat(log).containsExactly("check");
+  }
+
+  @Test
+  void aRestingStepGivesUpItsSlot() {
+    Turn orphan = queue(large, "orphan", Turn.Kind.ORDINARY, Long.MAX_VALUE);
+    queue(large, "next", Turn.Kind.ORDINARY, Long.MAX_VALUE);
+    fill();
+    scheduler.setResting(orphan, true);
+    fill();
+    assertThat(log).containsExactly("orphan", "next", "orphan pauses");
+  }
+
+  private Account open(int owner, long attainedMicros) {
+    scheduler.slots().setCount(1);
+    Account account = scheduler.open(script.job(owner, 1, 0));
+    account.attained(attainedMicros);
+    return account;
+  }
+
+  private void fill() {
+    scheduler.fill();
+  }
+
+  private void end(String name) {
+    running.remove(name).accept(StepReport.getDefaultInstance());
+  }
+
+  private Turn queue(Account account, String name, Turn.Kind kind, long micros) {
+    Turn.Errand errand =
+        new Turn.Errand() {
+          @Override
+          public void fetched(Payloads.Fetched fetched) {}
+
+          @Override
+          public StepOrder start() {
+            return StepOrder.newBuilder().setTask(Script.task(name, 0)).build();
+          }
+
+          @Override
+          public void done(StepReport report) {}
+        };
+    return scheduler.queue(new Turn(account, kind, 0, micros, List.of(), errand));
+  }
+
+  private Workers.Step run(StepOrder order, Consumer<StepReport> done) {
+    String name = order.getTask().getBody().toStringUtf8();
+    log.add(name);
+    running.put(name, done);
+    return new Workers.Step() {
+      @Override
+      public void setPaused(boolean paused) {
+        log.add(name + (paused ? " pauses" : " goes on"));
+      }
+
+      @Override
+      public void hurry() {}
+
+      @Override
+      public void cancel() {}
+    };
+  }
+}

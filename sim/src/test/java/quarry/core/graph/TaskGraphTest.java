@@ -1,0 +1,170 @@
+package quarry.core.graph;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import quarry.core.Script;
+import quarry.core.facts.Certified;
+import quarry.core.facts.Evidence;
+import quarry.core.facts.Own;
+import quarry.core.identity.PeerId;
+import quarry.core.kernel.Timings;
+import quarry.model.Values;
+import quarry.wire.Fact;
+import quarry.wire.Graph;
+import quarry.wire.Outcome;
+import quarry.wire.StepReport;
+import quarry.wire.Task;
+import quarry.wire.Vertex;
+
+/** A graph whose steps, hints and certificates come by script. */
+class TaskGraphTest {
+  private static final Task TOP = Script.task("top", 0);
+  private static final Task LEFT = Script.task("left", 1);
+  private static final Task RIGHT = Script.task("right", 1);
+  private static final Task SHARED = Script.task("shared", 2);
+  private static final Outcome X = Script.value("x");
+  private static final Outcome Y = Script.value("y");
+
+  private final Script script = new Script();
+  private final List<Task> placed = new ArrayList<>();
+  private final List<PeerId> overturned = new ArrayList<>();
+  private final TaskGraph graph = new TaskGraph(script.job, script.env.clock());
+  private final Node top = start();
+
+  @Test
+  void aHintGoesUpAtOnceButNothingOnItCanBeSigned() {
+    spawn(TOP, Vertex.Kind.ALL, LEFT, RIGHT);
+    step(LEFT, StepReport.newBuilder().setOutcome(X));
+    graph.hint(node(RIGHT), Evidence.Hinted.of(X, script.id(1)));
+    assertThat(top.outcome()).isEqualTo(list(X, X));
+    assertThat(top.evidence()).isInstanceOf(Evidence.Hinted.class);
+    assertThat(top.sound().fact().hasGraph()).isTrue();
+
+    graph.accept(node(RIGHT), script.certified(RIGHT, Fact.newBuilder().setOutcome(Y)));
+    assertThat(overturned).containsExactly(script.id(1));
+    Own own = (Own) top.evidence();
+    assertThat(own.fact().getOutcome()).isEqualTo(list(X, Y));
+    assertThat(own.item().getStepsCount()).as("the small step is folded in").isEqualTo(2);
+    assertThat(own.item().getFactsCount()).isOne();
+    assertThat(node(LEFT)).isNull();
+  }
+
+  @Test
+  void aFalseHintThatEndedASearchBringsItsSiblingsBack() {
+    spawn(TOP, Vertex.Kind.ANY, LEFT, RIGHT);
+    graph.hint(
+        node(LEFT),
+        Evidence.Hinted.of(Outcome.newBuilder().setValue(Values.TRUE).build(), script.id(1)));
+    assertThat(node(RIGHT)).isNull();
+    assertThat(node(LEFT).isWanted()).isTrue();
+
+    Outcome no = Outcome.newBuilder().setValue(Values.FALSE).build();
+    graph.accept(node(LEFT), script.certified(LEFT, Fact.newBuilder().setOutcome(no)));
+    assertThat(top.outcome()).isNull();
+    assertThat(placed).containsExactly(LEFT, RIGHT, RIGHT);
+  }
+
+  @Test
+  void aTaskWithTwoParentsRunsOnceAndNeedsItsOwnCertificate() {
+    spawn(TOP, Vertex.Kind.ALL, LEFT, RIGHT);
+    spawn(LEFT, Vertex.Kind.ALL, SHARED);
+    spawn(RIGHT, Vertex.Kind.ALL, SHARED);
+    step(SHARED, StepReport.newBuilder().setOutcome(X));
+    assertThat(placed).containsExactly(LEFT, RIGHT, SHARED);
+    assertThat(top.outcome()).isEqualTo(list(list(X), list(X)));
+    assertThat(top.evidence()).isInstanceOf(Evidence.Hinted.class);
+
+    graph.accept(node(SHARED), script.certified(SHARED, Fact.newBuilder().setOutcome(X)));
+    assertThat(top.evidence()).isInstanceOf(Own.class);
+    assertThat(node(SHARED)).isNull();
+  }
+
+  @Test
+  void aSharedTaskOutlivesTheFirstOfItsParents() {
+    spawn(TOP, Vertex.Kind.ALL, LEFT, RIGHT);
+    spawn(LEFT, Vertex.Kind.ALL, SHARED);
+    spawn(RIGHT, Vertex.Kind.ALL, SHARED);
+    graph.accept(node(LEFT), script.certified(LEFT, Fact.newBuilder().setOutcome(list(X))));
+    step(SHARED, StepReport.newBuilder().setOutcome(X));
+    assertThat(((Own) top.evidence()).fact().getOutcome()).isEqualTo(list(list(X), list(X)));
+  }
+
+  @Test
+  void aStepThatIsTooLongToCheckWithItsParentIsNotFolded() {
+    spawn(TOP, Vertex.Kind.ALL, LEFT);
+    step(LEFT, StepReport.newBuilder().setOutcome(X).setCpuMicros(2 * Timings.BATCH_MICROS));
+    assertThat(top.outcome()).isEqualTo(list(X));
+    assertThat(top.evidence()).isInstanceOf(Evidence.Hinted.class);
+  }
+
+  private Node start() {
+    Stub stub = new Stub();
+    graph.start(stub, stub);
+    Node root = graph.hold(TOP, false, () -> {}).node();
+    graph.want(root);
+    return root;
+  }
+
+  private Node node(Task task) {
+    return graph.find(script.job.taskId(task));
+  }
+
+  private void spawn(Task parent, Vertex.Kind gate, Task... children) {
+    Graph.Builder spawned = Graph.newBuilder();
+    Vertex.Builder last = Vertex.newBuilder().setKind(gate);
+    for (Task child : children) {
+      last.addInputs(spawned.getVerticesCount());
+      spawned.addVerticesBuilder().setKind(Vertex.Kind.SPAWN).setTask(child);
+    }
+    step(parent, StepReport.newBuilder().setGraph(spawned.addVertices(last)));
+  }
+
+  private void step(Task task, StepReport.Builder report) {
+    graph.accept(node(task), Own.ofStep(script.job, script.job.taskId(task), task, report.build()));
+  }
+
+  private static Outcome list(Outcome... elements) {
+    return Outcome.newBuilder()
+        .setValue(Values.list(Arrays.stream(elements).map(Outcome::getValue).toList()))
+        .build();
+  }
+
+  private final class Stub implements TaskGraph.Placer, TaskGraph.Prover {
+    @Override
+    public void place(Node node) {
+      placed.add(node.task());
+    }
+
+    @Override
+    public void overturned(PeerId hinter) {
+      overturned.add(hinter);
+    }
+
+    @Override
+    public boolean isAsked(Node node) {
+      return false;
+    }
+
+    @Override
+    public void review(Node node) {}
+
+    @Override
+    public void wanted(Node node) {}
+
+    @Override
+    public void withdraw(Node node, boolean handedOn) {}
+
+    @Override
+    public void withdraw(Node node) {}
+
+    @Override
+    public void certified(Node node, Certified outcome) {}
+
+    @Override
+    public void prove(Node node) {}
+  }
+}
