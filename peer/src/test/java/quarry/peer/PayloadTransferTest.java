@@ -146,6 +146,21 @@ class PayloadTransferTest {
   }
 
   @Test
+  void whatWasFetchedOrMadeIsWholeAfterARestart() throws IOException {
+    List<Payload> payloads = List.of(made(5000), made(256 << 10), made((256 << 10) + 1));
+    assertThat(fetch(payloads.toArray(Payload[]::new))).isEmpty();
+    for (Daemon daemon : List.of(asker, holder)) {
+      daemon.close();
+      PayloadFiles files = new PayloadFiles(daemon.profile().folder());
+      for (Payload payload : payloads) {
+        ByteBuffer got = ByteBuffer.allocate((int) payload.getSize());
+        files.read(payload, 0, got);
+        assertThat(got.array()).isEqualTo(bytes(got.capacity()));
+      }
+    }
+  }
+
+  @Test
   void bytesThatDoNotMatchAreNeverStored() throws IOException {
     Payload payload = made(MB);
     byte[] content = Files.readAllBytes(filesOf(holder).getFirst());

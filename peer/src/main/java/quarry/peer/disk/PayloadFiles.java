@@ -29,7 +29,7 @@ import quarry.peer.keys.PrivateFiles;
 import quarry.wire.Payload;
 
 /**
- * Payloads on the disk, for any thread. A file holds a payload's bytes and then its index. It gets
+ * Payloads on the disk, for any thread. A file holds a payload's bytes and then any index. It gets
  * its lasting name only once it is synced, so a start can delete all that may be torn.
  */
 public final class PayloadFiles {
@@ -92,7 +92,7 @@ public final class PayloadFiles {
       PayloadHash hash;
       try (FileChannel out = FileChannel.open(draft, CREATE_NEW, WRITE)) {
         hash = pass(in, sizeBytes, chunk -> writeAll(out, chunk));
-        writeAll(out, hash.index().asReadOnlyByteBuffer());
+        writeAll(out, storedIndex(hash).asReadOnlyByteBuffer());
       }
       Payload payload = hash.payload();
       if (!adopt(payload, draft)) {
@@ -235,13 +235,18 @@ public final class PayloadFiles {
   private static boolean isWhole(FileChannel file, Payload payload) {
     try {
       PayloadHash hash = pass(file, payload.getSize(), _ -> {});
-      ByteBuffer index = ByteBuffer.allocate(hash.index().size());
+      ByteBuffer index = ByteBuffer.allocate(storedIndex(hash).size());
       fill(file, index);
       return hash.payload().equals(payload)
-          && hash.index().equals(ByteString.copyFrom(index.flip()));
+          && storedIndex(hash).equals(ByteString.copyFrom(index.flip()));
     } catch (IOException unreadable) {
       return false;
     }
+  }
+
+  /** A payload of one chunk travels without an index, so its file has none. */
+  private static ByteString storedIndex(PayloadHash hash) {
+    return hash.index().size() > Hash.BYTES ? hash.index() : ByteString.EMPTY;
   }
 
   private interface Sink {
