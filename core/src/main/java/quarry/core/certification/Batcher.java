@@ -132,7 +132,7 @@ public final class Batcher implements TaskGraph.Prover {
           enqueue(node, smaller);
           covered.add(node);
           due = true;
-        } else if (isOld && (node.outcome() == null || node.isWanted())) {
+        } else if (isOld && (node.isWanted() || (node.outcome() == null && isCrumb(node)))) {
           enqueue(node);
         }
       }
@@ -143,23 +143,27 @@ public final class Batcher implements TaskGraph.Prover {
    * Sends the batches that are due.
    *
    * @param isBusy whether the job has anything else to run here
-   * @param isHungry whether cores are idle
+   * @param isHungry whether other peers are waiting for work
    */
   public void flush(boolean isBusy, boolean isHungry) {
     long fullMicros =
         account.job().collusion() == 0
             ? Timings.WITNESSED_BATCH_MICROS
-            : isHungry ? Timings.SMALL_BATCH_MICROS : Timings.BATCH_MICROS;
+            : isHungry ? Timings.SMALL_BATCH_MICROS : Timings.BATCH_MICROS * account.stretch(env.clock().nowMs()) / 2 + Timings.BATCH_MICROS / 2;
     while (!queue.isEmpty()
         && (due || awaited || !isBusy || queuedWeight >= fullMicros)
         && !certifier.isFull(account)) {
-      certifier.certify(account.job(), cut(fullMicros), isHungry || awaited);
+      certifier.certify(account.job(), cut(fullMicros), isHungry);
     }
     if (queue.isEmpty()) {
       due = false;
       awaited = false;
       stale = false;
     }
+  }
+
+  private static boolean isCrumb(Node node) {
+    return node.sound() instanceof Own own && own.weight() < Timings.CRUMB_MICROS;
   }
 
   private void enqueue(Node node) {

@@ -24,8 +24,12 @@ final class Canvass {
   private static final int SPARE_CARDS = 3;
   private static final int SPARE_CARDS_IF_LONG = 7;
 
-  /** A checker, and how long it expects the check to wait there. */
-  record Bid(Deck.Card card, long waitMs) {}
+  /**
+   * A checker, and how long it expects the check to wait there.
+   *
+   * @param isOffer whether it said so, or was only next in the deck
+   */
+  record Bid(Deck.Card card, long waitMs, boolean isOffer) {}
 
   private final Env env;
   private final Deck deck;
@@ -61,7 +65,7 @@ final class Canvass {
     List<Deck.Card> cards = deck.draw(job, needed + spare, excluded);
     for (Deck.Card card : cards) {
       if (ask == null || card.isOverdue() || cards.size() <= needed) {
-        bids.add(new Bid(card, 0));
+        bids.add(new Bid(card, 0, false));
       } else {
         asked.put(card.member().peer(), card);
       }
@@ -77,7 +81,7 @@ final class Canvass {
   boolean bid(PeerId from, long waitMs) {
     Deck.Card card = asked.remove(from);
     if (card != null) {
-      bids.add(new Bid(card, waitMs));
+      bids.add(new Bid(card, waitMs, true));
     }
     return card != null;
   }

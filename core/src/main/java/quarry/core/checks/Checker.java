@@ -41,6 +41,9 @@ public final class Checker {
   /** An honest batch is at most one long step and a little more, so it is never stopped halfway. */
   private static final long GRACE_MICROS = 10 * Timings.BATCH_MICROS;
 
+  /** A dissent on an item this short always calls a panel, and on a longer one only by chance. */
+  private static final long CHEAP_MICROS = 1_000_000;
+
   private record Key(PeerId requester, long inquiry) {}
 
   private final Env env;
@@ -141,14 +144,23 @@ public final class Checker {
       reply(key, CheckMessage.newBuilder().setRefuse(true));
       return null;
     }
+    long micros = request.getEntriesList().stream().mapToLong(Checker::microsOf).sum();
+    long waitMs = waitMs(job.owner(), request.getAttainedMicros(), micros);
+    if (request.hasMaxWaitMs() && waitMs > request.getMaxWaitMs()) {
+      reply(key, CheckMessage.newBuilder().setOutbid(true));
+      return;
+    }
     Batch batch = new Batch(key, from, job, request);
-    long waitMs = waitMs(job.owner(), request.getAttainedMicros(), batch.microsLeft);
     if (waitMs > Timings.CHECK_SLACK_MS / 2) {
       reply(key, CheckMessage.newBuilder().setWaitMs((int) waitMs));
     }
     batches.put(key, batch);
     library.open(job, from.peer(), batch::begin);
     return batch;
+  }
+
+  private static long microsOf(CheckMessage.Request.Entry entry) {
+    return Math.clamp(entry.getItem().getCpuMicros(), 0, Integer.MAX_VALUE);
   }
 
   private void reply(Key key, CheckMessage.Builder message) {
@@ -184,7 +196,7 @@ public final class Checker {
       for (CheckMessage.Request.Entry entry : request.getEntriesList()) {
         claims.add(Facts.claimOf(from, job, entry, env.trust().signatures()));
         evaluations.add(new Evaluation(job, entry.getItem(), env.trust().signatures(), this));
-        microsLeft += Math.min(entry.getItem().getCpuMicros(), Integer.MAX_VALUE);
+        microsLeft += microsOf(entry);
         certifier.payloads.heard(
             job, Items.payloads(entry.getItem()), from.peer(), request.getStockList());
       }
@@ -310,7 +322,8 @@ public final class Checker {
         Hash mask = claims.get(i).mask();
         if (!mask.equals(Facts.mask(Facts.answer(fact), key.requester()))) {
           entry.setDissent(fact);
-          if (!disputed) {
+          // A panel runs the item several times more, which a liar could ask of every peer.
+          if (!disputed && (job.collusion() == 0 || env.random().nextLong(1 + evaluation.cpuMicros) < CHEAP_MICROS)) {
             disputed = true;
             certifier.dispute(job, evaluation.item, fact, mask, request.getEntries(i).getVote());
           }

@@ -1,5 +1,7 @@
 package quarry.core.checks;
 
+import quarry.core.facts.Own;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cores.Turn;
@@ -42,7 +44,7 @@ final class Evaluation implements Turn.Errand {
   Evaluation(Job job, CheckItem item, Signatures signatures, Within batch) {
     this.item = item;
     this.batch = batch;
-    fuelLeft = item.getFuel();
+    fuelLeft = Math.min(item.getFuel(), (1 + Math.clamp(item.getCpuMicros(), 0, 1L << 40)) * Own.MAX_FUEL_PER_MICRO);
     derivation = new Derivation(job, item.getTask(), item.getStepsList(), item.getWitnessesList());
     Items.verify(job, item, signatures).forEach(derivation::know);
     failure = item.hasDiscord() ? Discords.verify(job, item, signatures) : null;

@@ -39,11 +39,13 @@ final class Inquiry {
   }
 
   private static final class Engagement {
-    final List<Question> questions;
-    long dueMs;
+    final Deck.Card card;
+ final List<Question> questions;
+ long dueMs;
     boolean excused;
 
-    Engagement(List<Question> questions, long dueMs) {
+    Engagement(Deck.Card card, List<Question> questions, long dueMs) {
+ this.card = card;
       this.questions = questions;
       this.dueMs = dueMs;
     }
@@ -116,7 +118,8 @@ final class Inquiry {
   void receive(Identity from, CheckMessage message) {
     switch (message.getKindCase()) {
       case WAIT_MS -> waits(from.peer(), Integer.toUnsignedLong(message.getWaitMs()));
-      case VERDICT -> record(from, message.getVerdict());
+      case OUTBID -> outbid(from);
+ case VERDICT -> record(from, message.getVerdict());
       default -> forget(from.peer());
     }
     advance();
@@ -134,6 +137,14 @@ final class Inquiry {
     if (!canvass.bid(from, waitMs) && engagement != null && !engagement.excused) {
       engagement.excused = true;
       engagement.dueMs += Math.min(waitMs, Timings.CHECK_SLACK_MS + micros / 1000);
+    }
+  }
+
+  private void outbid(Identity from) {
+    Engagement engagement = engaged.remove(from.peer());
+    if (engagement != null) {
+      engagements--;
+      certifier.deck.putBack(engagement.card);
     }
   }
 
@@ -289,14 +300,16 @@ final class Inquiry {
       }
       tried.add(bid.card().member().person());
       if (!engaged.containsKey(bid.card().member().peer())) {
-        engage(bid.card().member().peer(), bid.waitMs());
+        engage(bid);
         taken++;
       }
     }
     return taken;
   }
 
-  private void engage(PeerId checker, long waitMs) {
+  private void engage(Canvass.Bid bid) {
+ PeerId checker = bid.card().member().peer();
+ long waitMs = bid.waitMs();
     List<Question> open = open();
     var request =
         CheckMessage.Request.newBuilder()
@@ -305,8 +318,11 @@ final class Inquiry {
             .setAttainedMicros(account.attainedMicros())
             .addAllStock(
                 certifier.payloads.stock(open.stream().flatMap(q -> q.payloads.stream()).toList()));
-    for (Question question : open) {
-      Question.Ballot own = question.ballotOf(env.self());
+    if (bid.isOffer() && micros(open) >= Timings.LONG_CHECK_MICROS) {
+      // Hosts that finish together get the same bids, and would all queue at one peer.
+      request.setMaxWaitMs(waitMs == 0 ? 0 : waitMs + Timings.CHECK_SLACK_MS);
+    }
+    for (Question question : open) { Question.Ballot own = question.ballotOf(env.self());
       request
           .addEntriesBuilder()
           .setItem(question.item)
@@ -318,7 +334,7 @@ final class Inquiry {
     long expectedMs = Math.min(waitMs, Timings.LONGEST_STEP_MS / 2) + micros(open) / 1000;
     long patienceMs =
         (Timings.CHECK_SLACK_MS + 2 * expectedMs) * (1 + engagements++ / count.votesNeeded());
-    engaged.put(checker, new Engagement(open, env.clock().nowMs() + patienceMs));
+    engaged.put(checker, new Engagement(bid.card(), open, env.clock().nowMs() + patienceMs));
     CheckMessage.Builder message = CheckMessage.newBuilder().setInquiry(id);
     WorkMessages.send(
         env, checker, witnessed ? message.setShow(request) : message.setRequest(request));

@@ -1,5 +1,7 @@
 package quarry.core.checks;
 
+import quarry.core.facts.Own;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,7 +111,7 @@ public final class Witness {
       }
       if (draws(host.owner())) {
         long fuel = Math.min(item.getFuel(), Long.MAX_VALUE / 2) + SPARE_FUEL;
-        audit.addEntries(entry.toBuilder().setItem(item.toBuilder().setFuel(fuel)));
+        audit.addEntries(entry.toBuilder().setItem(item.toBuilder().setFuel(fuel).setCpuMicros(Math.max(item.getCpuMicros(), fuel / Own.MAX_FUEL_PER_MICRO))));
         answer.setCpuMicros(item.getCpuMicros());
       }
     }

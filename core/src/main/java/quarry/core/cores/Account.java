@@ -1,5 +1,7 @@
 package quarry.core.cores;
 
+import quarry.core.kernel.Timings;
+
 import java.util.TreeSet;
 import quarry.core.job.Job;
 
@@ -13,11 +15,21 @@ public final class Account {
   private final Leads leads = new Leads();
   int users;
   int fetching;
-  private long attainedMicros;
+  private final long sinceMs;
+ private long attainedMicros;
   private boolean throttled;
 
-  Account(Job job) {
+  Account(Job job, long nowMs) {
     this.job = job;
+    sinceMs = nowMs;
+  }
+
+  /**
+   * How many times the usual length its steps and batches may be. Each costs a few messages and
+   * signatures, and a job that has been here for long will not notice a longer last one.
+   */
+  public int stretch(long nowMs) {
+    return Math.clamp((nowMs - sinceMs) / Timings.STRETCH_MS, 1, Timings.MAX_STRETCH);
   }
 
   public Job job() {

@@ -52,7 +52,7 @@ public final class Scheduler {
 
   /** Pair it with {@link #close}, once the account has no turns. */
   public Account open(Job job) {
-    Account account = accounts.computeIfAbsent(job.id(), _ -> new Account(job));
+    Account account = accounts.computeIfAbsent(job.id(), _ -> new Account(job, env.clock().nowMs()));
     account.users++;
     return account;
   }

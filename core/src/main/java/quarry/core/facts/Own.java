@@ -22,6 +22,12 @@ import quarry.wire.Task;
  * {@link Derivation} that the checker uses.
  */
 public final class Own implements Evidence.Sound {
+  /**
+   * A checker allows an item no more fuel than this for the time that it claims, so that none can
+   * pass for short. A tight loop burns about 12,000.
+   */
+  public static final long MAX_FUEL_PER_MICRO = 50_000;
+
   /** What a step costs a checker beside its own time. */
   private static final long STEP_MICROS = 200;
 
@@ -101,6 +107,7 @@ public final class Own implements Evidence.Sound {
       item.setFuel(item.getFuel() + step.fuel());
     });
     parts.facts.values().forEach(fact -> item.addFacts(fact.fact().toBuilder().clearSources()));
+    item.setCpuMicros(Math.max(parts.cpuMicros, item.getFuel() / MAX_FUEL_PER_MICRO));
     return item.addAllWitnesses(parts.witnesses).build();
   }
 

@@ -127,6 +127,12 @@ public final class Timings {
   /** A new holding is cut eagerly for this long, so that idle peers hear of its tasks. */
   public static final long YOUNG_MS = 100;
 
+  /** A job's steps and batches grow by their first length for each so long that it has been here. */
+  public static final long STRETCH_MS = 2_000;
+
+  /** Up to about a second, which is what a crash then loses of each core's work. */
+  public static final int MAX_STRETCH = 4;
+
   /** A job's code stays loaded this long after its last use. */
   public static final long LINGER_MS = 20_000;
 

@@ -218,7 +218,9 @@ final class Place implements Turn.Errand {
   @Override
   public StepOrder start() {
     become(State.RUNNING);
-    StepOrder.Builder order = StepOrder.newBuilder().setTask(node.task());
+    // A proof that needs any of a step needs all of it, so the steps of a search stay short.
+    int stretch = node.isWanted() ? site.account().stretch(site.nowMs()) : 1;
+    StepOrder.Builder order = StepOrder.newBuilder().setTask(node.task()).setStretch(stretch);
     return (cut == null ? order.setEager(placement.wantsTasks(node)) : order.setCut(cut)).build();
   }
 

@@ -46,7 +46,7 @@ public final class Placement implements TaskGraph.Placer {
     this.site = site;
     this.graph = graph;
     this.giveUp = giveUp;
-    shelf = new Shelf(site.account(), graph.search());
+    shelf = new Shelf(site.account(), graph.search(), this::isBusy);
     recovery = new Recovery(this);
   }
 
@@ -147,9 +147,9 @@ public final class Placement implements TaskGraph.Placer {
     return !running.isEmpty() || site.account().hasOwnTurns();
   }
 
-  /** Whether cores are idle, here or at peers that are waiting for a task from here. */
-  public boolean isHungry() {
-    return demand() > shelf.ready();
+  /** Whether other peers are waiting for a task from here, and there is none. */
+  public boolean isWaitedOn() {
+    return site.services().thievesWaiting().getAsInt() > shelf.ready();
   }
 
   /** The peers that have borrowed a task here, and have no outcome for it yet. */
@@ -205,7 +205,7 @@ public final class Placement implements TaskGraph.Placer {
 
   /** Cuts the running steps short if their tasks would be taken. */
   public void feed() {
-    if (!running.isEmpty() && isHungry()) {
+    if (!running.isEmpty() && demand() > shelf.ready()) {
       running.forEach(place -> Objects.requireNonNull(place.turn).hurry());
     }
   }

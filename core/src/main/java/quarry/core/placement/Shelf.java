@@ -1,5 +1,7 @@
 package quarry.core.placement;
 
+import java.util.function.BooleanSupplier;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -24,13 +26,16 @@ final class Shelf implements Offering {
 
   private final Account account;
   private final Search search;
+ private final BooleanSupplier isBusy;
   private final TreeSet<Place> ready = new TreeSet<>(SHALLOW_FIRST);
   private final TreeSet<Place> speculative = new TreeSet<>(SHALLOW_FIRST);
   private final Set<Place> late = new LinkedHashSet<>();
   private final Set<Place> overdue = new LinkedHashSet<>();
   private final List<Place> lentAhead = new ArrayList<>(0);
 
-  Shelf(Account account, Search search) {
+  /** While the job {@code isBusy} here, it is not yet waiting for a late task. */
+Shelf(Account account, Search search, BooleanSupplier isBusy) {
+ this.isBusy = isBusy;
     this.account = account;
     this.search = search;
   }
@@ -64,7 +69,7 @@ final class Shelf implements Offering {
   }
 
   @Nullable Place firstOverdue() {
-    return overdue.isEmpty() ? null : overdue.iterator().next();
+    return urgent().isEmpty() ? null : overdue.iterator().next();
   }
 
   @Override
@@ -74,20 +79,23 @@ final class Shelf implements Offering {
 
   @Override
   public int tasks() {
-    return ready.size() + overdue.size();
+    return ready.size() + urgent().size();
   }
 
   @Override
   public int backups() {
-    return late.size() + speculativeOnOffer().size();
+    return late.size() + overdue.size() - urgent().size() + speculativeOnOffer().size();
   }
 
-  /** While the job has ready tasks here, it is not yet waiting for a late one. */
+  
   @Override
   public boolean lend(Identity thief, boolean orBackup) {
     return lendFrom(ready, thief)
-        || lendFrom(overdue, thief)
-        || (orBackup && (lendFrom(late, thief) || lendFrom(speculativeOnOffer(), thief)));
+        || lendFrom(orBackup ? overdue : urgent(), thief) || (orBackup && (lendFrom(late, thief) || lendFrom(speculativeOnOffer(), thief)));
+  }
+
+  private Set<Place> urgent() {
+    return overdue.isEmpty() || isBusy.getAsBoolean() ? Set.of() : overdue;
   }
 
   private Set<Place> speculativeOnOffer() {

@@ -73,7 +73,7 @@ final class Share {
       spreadLeads();
     }
     placement.settle();
-    batcher.flush(placement.isBusy(), placement.isHungry());
+    batcher.flush(placement.isBusy(), placement.isWaitedOn());
     site.account().setThrottled(certifier.isFarAhead(site.account()));
   }
 
@@ -104,13 +104,11 @@ final class Share {
 
   /** Why the work here is held up, if no one task shows it. */
   String waitReason(Progress.Builder progress) {
+    if (progress.getMsSinceProgress() < Timings.EXPLAIN_MS) {
+      return "";
+    }
     String checks = certifier.waitReason(site.account());
-    boolean starved =
-        progress.getRunning() == 0
-            && progress.getReady() > 0
-            && progress.getMsSinceProgress() > Timings.EXPLAIN_MS;
-    return checks.isEmpty() && starved
-        ? "its ready tasks are waiting for a core: other jobs have them all"
-        : checks;
+    boolean starved = progress.getRunning() == 0 && progress.getReady() > 0;
+    return checks.isEmpty() && starved ? "its ready tasks are waiting for a core, which other jobs have" : checks;
   }
 }

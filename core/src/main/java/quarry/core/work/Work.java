@@ -185,7 +185,7 @@ public final class Work {
 
   private void receive(Identity from, CheckMessage message) {
     switch (message.getKindCase()) {
-      case WAIT_MS, REFUSE, VERDICT, STILL_WANTED -> certifier.receive(from, message);
+      case WAIT_MS, OUTBID, REFUSE, VERDICT, STILL_WANTED -> certifier.receive(from, message);
       case SHOW -> witness.receive(from, message);
       default -> checker.receive(from, message);
     }

@@ -33,6 +33,10 @@ final class Pace {
   private boolean eager;
   private long leftAloneNanos;
 
+  /** A millisecond of the rules for lazy steps, in nanoseconds. */
+  private long lazyMs = MS;
+
+
   private long startNanos;
   private long callNanos;
   private long nextReadFuel;
@@ -68,6 +72,7 @@ final class Pace {
 
   void obey(StepOrder order, boolean namesCut) {
     eager = order.getEager();
+ lazyMs = MS * Math.max(1, order.getStretch());
     leftAloneNanos = order.hasMaxFuel() ? NEVER : namesCut ? ORDERED_NANOS : 0;
   }
 
@@ -99,20 +104,20 @@ final class Pace {
     return top != null
         && ripe
         && nowNanos - callNanos >= EAGER_NANOS / 2
-        && (sparedNanos != NEVER || nowNanos - startNanos >= Cuts.LONGEST_MS * MS);
+        && (sparedNanos != NEVER || nowNanos - startNanos >= Cuts.LONGEST_MS * lazyMs);
   }
 
   /** A cut at any other point would leave a trail of small siblings, each a step of its own. */
   private boolean isGoodPoint(Node top) {
     long ageNanos = nowNanos - startNanos;
     if (top.kind == Vertex.Kind.THEN) {
-      return ageNanos >= Cuts.LONGEST_MS * MS;
+      return ageNanos >= Cuts.LONGEST_MS * lazyMs;
     }
     long finishedNanos = top.next == 0 ? 0 : nowNanos - top.inputNanos;
     boolean spares = sparedNanos != NEVER;
-    return finishedNanos >= (spares ? EAGER_NANOS / 2 : Cuts.GRAIN_MS * MS)
+    return finishedNanos >= (spares ? EAGER_NANOS / 2 : Cuts.GRAIN_MS * lazyMs)
         || (spares && nowNanos - sparedNanos >= EAGER_NANOS)
-        || ageNanos >= Cuts.LAST_TASK_MS * MS;
+        || ageNanos >= Cuts.LAST_TASK_MS * lazyMs;
   }
 
   private void readIfDue(long fuel) {
@@ -126,7 +131,7 @@ final class Pace {
     if (nowNanos >= nextSearchNanos && nowNanos - startNanos >= leftAloneNanos) {
       nextSearchNanos = nowNanos + SEARCH_NANOS;
       sparedNanos = canSpare(top, fuel, calls) ? Math.min(sparedNanos, nowNanos) : NEVER;
-      ripe = sparedNanos != NEVER || nowNanos - startNanos >= Cuts.STEP_MS * MS;
+      ripe = sparedNanos != NEVER || nowNanos - startNanos >= Cuts.STEP_MS * lazyMs;
     }
   }
 

@@ -16,12 +16,14 @@ final class Pace {
   private final long callsBeforeCut;
   private final long fuelPerMs;
   private final long eagerFrom;
+ private final long stretch;
 
   /** Until then no clock cuts it. */
   private final long leftAlone;
 
   Pace(StepOrder order, double speed, long eagerFrom) {
     this.eagerFrom = eagerFrom;
+ stretch = Math.max(1, order.getStretch());
     callsBeforeCut = Cuts.callsBefore(order.getCut());
     fuelPerMs = (long) (1000 * Engine.FUEL_PER_US * speed);
     leftAlone = order.hasMaxFuel() ? NEVER : order.getCut().isEmpty() ? 0 : ms(4 * Cuts.LONGEST_MS);
@@ -37,16 +39,16 @@ final class Pace {
     } else if (fuel < leftAlone) {
       return false;
     }
-    return fuel >= ms(Cuts.LONGEST_MS)
+    return fuel >= ms(stretch * Cuts.LONGEST_MS)
         || (isSpawn
             && (fuel >= eagerCut(sparedFrom)
-                || fuel >= ms(Cuts.LAST_TASK_MS)
-                || (fuel >= ms(Cuts.STEP_MS) && finished >= ms(Cuts.GRAIN_MS))));
+                || fuel >= ms(stretch * Cuts.LAST_TASK_MS)
+                || (fuel >= ms(stretch * Cuts.STEP_MS) && finished >= ms(stretch * Cuts.GRAIN_MS))));
   }
 
   /** When a call that starts at {@code fuel} would be cut from inside. */
   long cutInside(long fuel, long sparedFrom) {
-    long cut = Math.min(eagerCut(sparedFrom), ms(Cuts.LONGEST_MS));
+    long cut = Math.min(eagerCut(sparedFrom), ms(stretch * Cuts.LONGEST_MS));
     return Math.max(leftAlone, Math.max(cut, fuel + ms(Cuts.EAGER_MS) / 2));
   }
 
