@@ -188,9 +188,9 @@ final class Recovery {
                 .anyMatch(it -> !site.services().standing().isGone(site.job(), it.peer()))
             && (place == null || place.loans.all().stream().noneMatch(Loan::isAdopted));
     if (leftToOrphan || (place != null && place.state == Place.State.READY)) {
-      if (place != null) {
-        place.loans.close(false);
-      }
+      // The loans here may well be the orphan's own, so none is called off.
+      if (place != null) { place.loans.close(true); }
+      placement.graph.handOnChildren(node);
       placement.graph.redo(node);
       return;
     }

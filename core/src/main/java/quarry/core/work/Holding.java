@@ -119,11 +119,7 @@ final class Holding {
 
   LoanMessage.Report.Entry report(long ticket) {
     LoanMessage.Stage stage =
-        node().outcome() != null && !node().isOpen()
-            ? LoanMessage.Stage.CHECKING
-            : !node().isOpen()
-                ? LoanMessage.Stage.FIRST_STEP
-                : root.isOneStep() ? LoanMessage.Stage.CHECKING : LoanMessage.Stage.SPAWNED;
+        node().outcome() != null || (node().isOpen() && root.isOneStep()) ? LoanMessage.Stage.CHECKING : node().isOpen() ? LoanMessage.Stage.SPAWNED : LoanMessage.Stage.FIRST_STEP;
     return LoanMessage.Report.Entry.newBuilder()
         .setTicket(ticket)
         .setStage(stage)
