@@ -149,7 +149,10 @@ public final class Batcher implements TaskGraph.Prover {
     long fullMicros =
         account.job().collusion() == 0
             ? Timings.WITNESSED_BATCH_MICROS
-            : isHungry ? Timings.SMALL_BATCH_MICROS : Timings.BATCH_MICROS * account.stretch(env.clock().nowMs()) / 2 + Timings.BATCH_MICROS / 2;
+            : isHungry
+                ? Timings.SMALL_BATCH_MICROS
+                : Timings.BATCH_MICROS * account.stretch(env.clock().nowMs()) / 2
+                    + Timings.BATCH_MICROS / 2;
     while (!queue.isEmpty()
         && (due || awaited || !isBusy || queuedWeight >= fullMicros)
         && !certifier.isFull(account)) {

@@ -323,7 +323,9 @@ public final class Checker {
         if (!mask.equals(Facts.mask(Facts.answer(fact), key.requester()))) {
           entry.setDissent(fact);
           // A panel runs the item several times more, which a liar could ask of every peer.
-          if (!disputed && (job.collusion() == 0 || env.random().nextLong(1 + evaluation.cpuMicros) < CHEAP_MICROS)) {
+          if (!disputed
+              && (job.collusion() == 0
+                  || env.random().nextLong(1 + evaluation.cpuMicros) < CHEAP_MICROS)) {
             disputed = true;
             certifier.dispute(job, evaluation.item, fact, mask, request.getEntries(i).getVote());
           }

@@ -1,11 +1,10 @@
 package quarry.core.checks;
 
-import quarry.core.facts.Own;
-
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cores.Turn;
 import quarry.core.facts.Derivation;
+import quarry.core.facts.Own;
 import quarry.core.identity.Signatures;
 import quarry.core.job.Job;
 import quarry.core.kernel.Timings;
@@ -44,7 +43,10 @@ final class Evaluation implements Turn.Errand {
   Evaluation(Job job, CheckItem item, Signatures signatures, Within batch) {
     this.item = item;
     this.batch = batch;
-    fuelLeft = Math.min(item.getFuel(), (1 + Math.clamp(item.getCpuMicros(), 0, 1L << 40)) * Own.MAX_FUEL_PER_MICRO);
+    fuelLeft =
+        Math.min(
+            item.getFuel(),
+            (1 + Math.clamp(item.getCpuMicros(), 0, 1L << 40)) * Own.MAX_FUEL_PER_MICRO);
     derivation = new Derivation(job, item.getTask(), item.getStepsList(), item.getWitnessesList());
     Items.verify(job, item, signatures).forEach(derivation::know);
     failure = item.hasDiscord() ? Discords.verify(job, item, signatures) : null;

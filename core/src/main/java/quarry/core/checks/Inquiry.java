@@ -40,12 +40,12 @@ final class Inquiry {
 
   private static final class Engagement {
     final Deck.Card card;
- final List<Question> questions;
- long dueMs;
+    final List<Question> questions;
+    long dueMs;
     boolean excused;
 
     Engagement(Deck.Card card, List<Question> questions, long dueMs) {
- this.card = card;
+      this.card = card;
       this.questions = questions;
       this.dueMs = dueMs;
     }
@@ -119,7 +119,7 @@ final class Inquiry {
     switch (message.getKindCase()) {
       case WAIT_MS -> waits(from.peer(), Integer.toUnsignedLong(message.getWaitMs()));
       case OUTBID -> outbid(from);
- case VERDICT -> record(from, message.getVerdict());
+      case VERDICT -> record(from, message.getVerdict());
       default -> forget(from.peer());
     }
     advance();
@@ -308,8 +308,8 @@ final class Inquiry {
   }
 
   private void engage(Canvass.Bid bid) {
- PeerId checker = bid.card().member().peer();
- long waitMs = bid.waitMs();
+    PeerId checker = bid.card().member().peer();
+    long waitMs = bid.waitMs();
     List<Question> open = open();
     var request =
         CheckMessage.Request.newBuilder()
@@ -322,7 +322,8 @@ final class Inquiry {
       // Hosts that finish together get the same bids, and would all queue at one peer.
       request.setMaxWaitMs(waitMs == 0 ? 0 : waitMs + Timings.CHECK_SLACK_MS);
     }
-    for (Question question : open) { Question.Ballot own = question.ballotOf(env.self());
+    for (Question question : open) {
+      Question.Ballot own = question.ballotOf(env.self());
       request
           .addEntriesBuilder()
           .setItem(question.item)

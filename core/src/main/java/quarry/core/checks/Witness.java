@@ -1,12 +1,11 @@
 package quarry.core.checks;
 
-import quarry.core.facts.Own;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import quarry.core.cores.Library;
 import quarry.core.facts.Facts;
+import quarry.core.facts.Own;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.job.Job;
@@ -111,7 +110,13 @@ public final class Witness {
       }
       if (draws(host.owner())) {
         long fuel = Math.min(item.getFuel(), Long.MAX_VALUE / 2) + SPARE_FUEL;
-        audit.addEntries(entry.toBuilder().setItem(item.toBuilder().setFuel(fuel).setCpuMicros(Math.max(item.getCpuMicros(), fuel / Own.MAX_FUEL_PER_MICRO))));
+        audit.addEntries(
+            entry.toBuilder()
+                .setItem(
+                    item.toBuilder()
+                        .setFuel(fuel)
+                        .setCpuMicros(
+                            Math.max(item.getCpuMicros(), fuel / Own.MAX_FUEL_PER_MICRO))));
         answer.setCpuMicros(item.getCpuMicros());
       }
     }

@@ -1,9 +1,8 @@
 package quarry.core.cores;
 
-import quarry.core.kernel.Timings;
-
 import java.util.TreeSet;
 import quarry.core.job.Job;
+import quarry.core.kernel.Timings;
 
 /** One job's place in this peer's run queue. */
 public final class Account {
@@ -16,7 +15,7 @@ public final class Account {
   int users;
   int fetching;
   private final long sinceMs;
- private long attainedMicros;
+  private long attainedMicros;
   private boolean throttled;
 
   Account(Job job, long nowMs) {

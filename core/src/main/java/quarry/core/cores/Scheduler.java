@@ -52,7 +52,8 @@ public final class Scheduler {
 
   /** Pair it with {@link #close}, once the account has no turns. */
   public Account open(Job job) {
-    Account account = accounts.computeIfAbsent(job.id(), _ -> new Account(job, env.clock().nowMs()));
+    Account account =
+        accounts.computeIfAbsent(job.id(), _ -> new Account(job, env.clock().nowMs()));
     account.users++;
     return account;
   }

@@ -127,7 +127,9 @@ public final class Timings {
   /** A new holding is cut eagerly for this long, so that idle peers hear of its tasks. */
   public static final long YOUNG_MS = 100;
 
-  /** A job's steps and batches grow by their first length for each so long that it has been here. */
+  /**
+   * A job's steps and batches grow by their first length for each so long that it has been here.
+   */
   public static final long STRETCH_MS = 2_000;
 
   /** Up to about a second, which is what a crash then loses of each core's work. */

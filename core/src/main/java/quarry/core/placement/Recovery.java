@@ -189,7 +189,9 @@ final class Recovery {
             && (place == null || place.loans.all().stream().noneMatch(Loan::isAdopted));
     if (leftToOrphan || (place != null && place.state == Place.State.READY)) {
       // The loans here may well be the orphan's own, so none is called off.
-      if (place != null) { place.loans.close(true); }
+      if (place != null) {
+        place.loans.close(true);
+      }
       placement.graph.handOnChildren(node);
       placement.graph.redo(node);
       return;

@@ -1,13 +1,12 @@
 package quarry.core.placement;
 
-import java.util.function.BooleanSupplier;
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cores.Account;
 import quarry.core.graph.Search;
@@ -26,7 +25,7 @@ final class Shelf implements Offering {
 
   private final Account account;
   private final Search search;
- private final BooleanSupplier isBusy;
+  private final BooleanSupplier isBusy;
   private final TreeSet<Place> ready = new TreeSet<>(SHALLOW_FIRST);
   private final TreeSet<Place> speculative = new TreeSet<>(SHALLOW_FIRST);
   private final Set<Place> late = new LinkedHashSet<>();
@@ -34,8 +33,8 @@ final class Shelf implements Offering {
   private final List<Place> lentAhead = new ArrayList<>(0);
 
   /** While the job {@code isBusy} here, it is not yet waiting for a late task. */
-Shelf(Account account, Search search, BooleanSupplier isBusy) {
- this.isBusy = isBusy;
+  Shelf(Account account, Search search, BooleanSupplier isBusy) {
+    this.isBusy = isBusy;
     this.account = account;
     this.search = search;
   }
@@ -87,11 +86,11 @@ Shelf(Account account, Search search, BooleanSupplier isBusy) {
     return late.size() + overdue.size() - urgent().size() + speculativeOnOffer().size();
   }
 
-  
   @Override
   public boolean lend(Identity thief, boolean orBackup) {
     return lendFrom(ready, thief)
-        || lendFrom(orBackup ? overdue : urgent(), thief) || (orBackup && (lendFrom(late, thief) || lendFrom(speculativeOnOffer(), thief)));
+        || lendFrom(orBackup ? overdue : urgent(), thief)
+        || (orBackup && (lendFrom(late, thief) || lendFrom(speculativeOnOffer(), thief)));
   }
 
   private Set<Place> urgent() {

@@ -48,9 +48,11 @@ final class Handover {
     Node node = holding.node();
     boolean obeys =
         holding.claims.obeys(ticket, successor, node.id().equals(holding.share.job.rootId()));
-    // Once the outcome is known, the guesses that led to it are gone, and a successor would need them.
+    // Once the outcome is known, the guesses that led to it are gone, and a successor would need
+    // them.
     boolean handsOver =
-        obeys && node.outcome() == null
+        obeys
+            && node.outcome() == null
             && node.isOpen()
             && node.parent() == null
             && !holding.root.isOneStep()

@@ -119,7 +119,9 @@ final class Holding {
 
   LoanMessage.Report.Entry report(long ticket) {
     LoanMessage.Stage stage =
-        node().outcome() != null || (node().isOpen() && root.isOneStep()) ? LoanMessage.Stage.CHECKING : node().isOpen() ? LoanMessage.Stage.SPAWNED : LoanMessage.Stage.FIRST_STEP;
+        node().outcome() != null || (node().isOpen() && root.isOneStep())
+            ? LoanMessage.Stage.CHECKING
+            : node().isOpen() ? LoanMessage.Stage.SPAWNED : LoanMessage.Stage.FIRST_STEP;
     return LoanMessage.Report.Entry.newBuilder()
         .setTicket(ticket)
         .setStage(stage)

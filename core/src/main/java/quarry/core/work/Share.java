@@ -109,6 +109,8 @@ final class Share {
     }
     String checks = certifier.waitReason(site.account());
     boolean starved = progress.getRunning() == 0 && progress.getReady() > 0;
-    return checks.isEmpty() && starved ? "its ready tasks are waiting for a core, which other jobs have" : checks;
+    return checks.isEmpty() && starved
+        ? "its ready tasks are waiting for a core, which other jobs have"
+        : checks;
   }
 }

@@ -36,7 +36,6 @@ final class Pace {
   /** A millisecond of the rules for lazy steps, in nanoseconds. */
   private long lazyMs = MS;
 
-
   private long startNanos;
   private long callNanos;
   private long nextReadFuel;
@@ -72,7 +71,7 @@ final class Pace {
 
   void obey(StepOrder order, boolean namesCut) {
     eager = order.getEager();
- lazyMs = MS * Math.max(1, order.getStretch());
+    lazyMs = MS * Math.max(1, order.getStretch());
     leftAloneNanos = order.hasMaxFuel() ? NEVER : namesCut ? ORDERED_NANOS : 0;
   }
 

@@ -16,14 +16,14 @@ final class Pace {
   private final long callsBeforeCut;
   private final long fuelPerMs;
   private final long eagerFrom;
- private final long stretch;
+  private final long stretch;
 
   /** Until then no clock cuts it. */
   private final long leftAlone;
 
   Pace(StepOrder order, double speed, long eagerFrom) {
     this.eagerFrom = eagerFrom;
- stretch = Math.max(1, order.getStretch());
+    stretch = Math.max(1, order.getStretch());
     callsBeforeCut = Cuts.callsBefore(order.getCut());
     fuelPerMs = (long) (1000 * Engine.FUEL_PER_US * speed);
     leftAlone = order.hasMaxFuel() ? NEVER : order.getCut().isEmpty() ? 0 : ms(4 * Cuts.LONGEST_MS);
@@ -43,7 +43,8 @@ final class Pace {
         || (isSpawn
             && (fuel >= eagerCut(sparedFrom)
                 || fuel >= ms(stretch * Cuts.LAST_TASK_MS)
-                || (fuel >= ms(stretch * Cuts.STEP_MS) && finished >= ms(stretch * Cuts.GRAIN_MS))));
+                || (fuel >= ms(stretch * Cuts.STEP_MS)
+                    && finished >= ms(stretch * Cuts.GRAIN_MS))));
   }
 
   /** When a call that starts at {@code fuel} would be cut from inside. */

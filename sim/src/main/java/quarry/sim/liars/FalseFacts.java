@@ -156,7 +156,8 @@ final class FalseFacts {
         CheckItem.newBuilder()
             .setTask(job.body().getRoot())
             .addAllSteps(stepsOf(job))
-            .setFuel(Long.MAX_VALUE - 1).setCpuMicros(liar.env.random().nextBoolean() ? 0 : 1_000_000)
+            .setFuel(Long.MAX_VALUE - 1)
+            .setCpuMicros(liar.env.random().nextBoolean() ? 0 : 1_000_000)
             .setDatedMs(entry.getItem().getDatedMs()));
     sign(job, entry);
     var request = truth.toBuilder().clearEntries().addEntries(entry);
