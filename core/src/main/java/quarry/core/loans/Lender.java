@@ -74,7 +74,7 @@ public final class Lender {
       judge(from, loan, result);
     } else if (result.hasHint()) {
       loan.hint = result.getHint().hasOutcome() ? result.getHint().getOutcome() : null;
-      if (result.getChecking() && !loan.hasSpawned()) {
+      if (result.getChecking()) {
         loan.lending.reported(loan, LoanMessage.Stage.CHECKING);
       }
       loan.lending.lent.hinted(loan, result);

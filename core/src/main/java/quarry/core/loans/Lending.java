@@ -248,7 +248,7 @@ public final class Lending {
     for (Loan other : List.copyOf(loans)) {
       if (winner.backup
           && other.sinceMs < winner.sinceMs
-          && (other.hasSpawned() || (other.hint != null && !other.hint.equals(winner.hint)))) {
+          && (other.hint == null ? other.hasSpawned() : !other.hint.equals(winner.hint))) {
         lent.misled(other.holder);
       }
     }

@@ -207,7 +207,7 @@ final class Loans implements Lent {
       long tookMs =
           loan.isAdopted()
               ? Math.max(stepMs, workedMs)
-              : Math.min(site.nowMs() - loan.sinceMs(), workedMs);
+              : Math.min(site.nowMs() - lending().sinceMs(), workedMs);
       if (site.services().scrutiny().doubtsHint(tookMs, stepMs)) {
         placement.graph.want(node);
       }
