@@ -54,11 +54,22 @@ class RivalsTest {
   /** As a home, it hears of each new holder, and takes a lease there. */
   @Test
   void aLiarThatPosesAsALenderGetsNoTaskFromItsHolder() {
-    Grid grid = new Grid(1, Fleet.uniform(PEERS));
-    Host liar = grid.hosts().getLast();
-    Cast.alone(liar, Lie.HIJACKED_LOANS, 0);
     Set<Long> falseTickets = new HashSet<>();
     List<Long> surrendered = new ArrayList<>();
+    // One job gives it only about ten holders to try.
+    for (int seed = 1; seed <= 4; seed++) {
+      hijack(seed, falseTickets, surrendered);
+    }
+    assertThat(falseTickets).hasSizeGreaterThan(40);
+    assertThat(surrendered)
+        .as("only orphans can be taken")
+        .hasSizeLessThan(falseTickets.size() / 10);
+  }
+
+  private void hijack(int seed, Set<Long> falseTickets, List<Long> surrendered) {
+    Grid grid = new Grid(seed, Fleet.uniform(PEERS));
+    Host liar = grid.hosts().getLast();
+    Cast.alone(liar, Lie.HIJACKED_LOANS, 0);
     grid.world()
         .network()
         .filter((from, _, message) -> {
@@ -78,10 +89,6 @@ class RivalsTest {
         });
     submit(grid.start(), JobSpec.of(Shape.BINARY, 2048, 200));
     finish(grid);
-    assertThat(falseTickets).hasSizeGreaterThan(10);
-    assertThat(surrendered)
-        .as("only orphans can be taken")
-        .hasSizeLessThan(falseTickets.size() / 10);
   }
 
   /** Two holders of a chain would each run every round. */
