@@ -78,7 +78,7 @@ public final class Home {
     // Anyone can sign a job that asks for fewer votes, so it speaks only for its own ledgers.
     rows.keysOf(fact.taskId()).stream()
         .filter(key -> rows.isOfJob(key, job.id().bytes()))
-        .forEach(rows::remove);
+        .forEach(rows::supersede);
     Ledger.Builder outcome = Ledger.newBuilder().setWriter(from.peer().bytes());
     outcome.addEntriesBuilder().setTask(fact.taskId().a()).setFact(fact.fact());
     if (fact.fact().getSerializedSize() <= MAX_LEDGER_BYTES) {

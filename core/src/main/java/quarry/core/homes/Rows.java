@@ -61,7 +61,10 @@ final class Rows {
 
   private final Map<Hash, Set<Key>> byTask = new HashMap<>();
   private final Map<ByteString, Long> bytesByOwner = new HashMap<>();
-  private final Set<Key> toDelete = new LinkedHashSet<>();
+
+  /** When each row that has gone leaves the disk. */
+  private final Map<Key, Long> toDelete = new LinkedHashMap<>();
+
   private long bytes;
   private boolean flushing;
 
@@ -108,7 +111,7 @@ final class Rows {
     remove(key);
     Row row = add(key, stored, keepMs);
     row.unwritten = stored;
-    row.onDisk = toDelete.remove(key);
+    row.onDisk = toDelete.remove(key) != null;
     while (bytesByOwner.getOrDefault(row.ownerKey, 0L) > MAX_BYTES_PER_OWNER) {
       remove(
           rows.entrySet().stream()
@@ -129,9 +132,15 @@ final class Rows {
       Objects.requireNonNull(byTask.get(key.taskId())).remove(key);
       byTask.remove(key.taskId(), Set.of());
       if (row.onDisk) {
-        toDelete.add(key);
+        toDelete.put(key, Long.MIN_VALUE);
       }
     }
+  }
+
+  /** Removes a row, but leaves it on the disk until what replaces it is on some other disk. */
+  void supersede(Key key) {
+    remove(key);
+    toDelete.replace(key, env.clock().nowMs() + Timings.ENDING_MS);
   }
 
   private Row add(Key key, StoredLedger stored, long keepMs) {
@@ -173,8 +182,12 @@ final class Rows {
         row.onDisk = true;
       }
     }
-    toDelete.forEach(key -> changes.add(new Disk.Change(TABLE, key.bytes(), null)));
-    toDelete.clear();
+    for (Key key : List.copyOf(toDelete.keySet())) {
+      if (!hasRoom || toDelete.getOrDefault(key, nowMs) <= nowMs) {
+        toDelete.remove(key);
+        changes.add(new Disk.Change(TABLE, key.bytes(), null));
+      }
+    }
     if (changes.isEmpty()) {
       done.run();
       return;

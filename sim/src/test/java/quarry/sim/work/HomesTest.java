@@ -100,6 +100,21 @@ class HomesTest {
     assertThat(lookUp(ending)).containsExactly(ledger.getChanges().getEntries(0));
   }
 
+  /** The outcome is only in memory, and the lender's homes may not have written it yet. */
+  @Test
+  void aLedgerThatAnOutcomeHasJustClearedOutlivesAPowerCut() {
+    HomeMessage.Ending ending = anEnding();
+    HomeMessage.Deposit.Builder ledger = ledgerFor(ending);
+    send(1, ledger);
+    grid.world().runFor(Timings.FLUSH_MS);
+    send(2, HomeMessage.newBuilder().setEnding(ending));
+    grid.world().runFor(Timings.FLUSH_MS);
+    home.machine().powerOff();
+    home.start();
+    grid.world().runFor(10_000);
+    assertThat(lookUp(ending)).containsExactly(ledger.getChanges().getEntries(0));
+  }
+
   /** Runs a job that is long enough for deposits, and then lets the homes empty. */
   private HomeMessage.Ending anEnding() {
     List<HomeMessage.Ending> endings = new ArrayList<>();
