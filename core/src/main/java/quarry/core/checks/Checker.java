@@ -148,7 +148,7 @@ public final class Checker {
     long waitMs = waitMs(job.owner(), request.getAttainedMicros(), micros);
     if (request.hasMaxWaitMs() && waitMs > request.getMaxWaitMs()) {
       reply(key, CheckMessage.newBuilder().setOutbid(true));
-      return;
+      return null;
     }
     Batch batch = new Batch(key, from, job, request);
     if (waitMs > Timings.CHECK_SLACK_MS / 2) {
