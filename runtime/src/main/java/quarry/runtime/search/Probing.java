@@ -29,7 +29,7 @@ final class Probing {
   private static final int STOPPED = Integer.MIN_VALUE + 1;
 
   /** Moving a smaller task costs more than running it, since the table stays behind. */
-  private static final long EAGER_MS = 10;
+  private static final long EAGER_MS = 50;
 
   /** So many moves are tried one at a time where one is expected to make the others needless. */
   private static final int ELDERS = 3;

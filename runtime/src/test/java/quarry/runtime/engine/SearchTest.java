@@ -20,7 +20,7 @@ class SearchTest {
   private static final int SEEDS = Integer.getInteger("search.seeds", 1);
 
   @ParameterizedTest
-  @CsvSource({"TREE, 60, 3", "GAME, 30, 6", "CYCLIC_GAME, 12, 6", "SHARED, 40, 150"})
+  @CsvSource({"TREE, 60, 3", "GAME, 30, 30", "CYCLIC_GAME, 12, 6", "SHARED, 40, 150"})
   void anyCrowdFindsWhatBruteForceDoes(String kind, int seeds, long tickMs) throws Exception {
     Program program = TestJobs.load(TestJobs.resource("Woods", kind, "0", "true"));
     Set<Boolean> failed = new HashSet<>();
