@@ -43,3 +43,28 @@ no figure in the table, since gossip buries a crashed peer as fast, and was drop
 
 The warning of a suspend comes from logind, through `systemd-inhibit` and `gdbus`. It was tested against a stand-in for those, and not on a laptop.
 macOS and Windows have such warnings too, which are not used.
+
+## A night, measured
+
+`quarry lab sim night`, one seed each, on the rebuilt work core as it stood at 513a8fb (the first row with an early change to its backups).
+Each phase gives goodput on the cores that are awake, and the share of work redone.
+
+| Peers | Evening | Jobs | Lost | Waited over a minute for keepers | Day | Lectures | Evening | Night |
+|---|---|---|---|---|---|---|---|---|
+| 160 | 1 h | 712 | 0 | 0 | 0.456, 7% | 0.442, 13% | 0.437, 14% | 0.379, 25% |
+| 1,000 | 10 min | 953 | 0 | 0 | 0.467, 8% | 0.429, 17% | 0.363, 31% | 0.320, 43% |
+
+No committee needed a hand-over, and none held two pretenders. A run of 30,000 peers, with load for only 2,000 cores, was stopped after 120 of its
+400 s, which had taken 15 minutes on a busy machine. `quarry lab run night --peers 32 --tasks wait`, where 22 peers sleep within 30 s: all 56 jobs
+were right, and 2.9% of the work was repeated.
+
+**The keepers' targets hold, and those for work do not:** at most 3% redone, and goodput within 5% of the day's. Much is redone with no fault at all,
+so the first place to look is the work core, with tasks of 2 to 30 s on machines of one or two cores:
+
+| A day with no fault | Earlier work core | Rebuilt | Rebuilt, no backups |
+|---|---|---|---|
+| 160 peers, full | 0.481, 3.4% | 0.452, 8.3% | |
+| 300 peers, jobs too small to fill them | 0.372, 32% | 0.289, 57% | 0.347, 19% |
+
+The second row was first taken for a collapse at scale, because the larger nights had shorter hours and their jobs shrank with them. New jobs also
+shrink as laptops go to sleep, so the night's own figures may have the same cause. That was not examined.
