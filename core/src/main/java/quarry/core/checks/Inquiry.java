@@ -39,13 +39,11 @@ final class Inquiry {
   }
 
   private static final class Engagement {
-    final Deck.Card card;
     final List<Question> questions;
     long dueMs;
     boolean excused;
 
-    Engagement(Deck.Card card, List<Question> questions, long dueMs) {
-      this.card = card;
+    Engagement(List<Question> questions, long dueMs) {
       this.questions = questions;
       this.dueMs = dueMs;
     }
@@ -140,13 +138,8 @@ final class Inquiry {
     }
   }
 
-  private void outbid(Identity from) {
-    Engagement engagement = engaged.remove(from.peer());
-    if (engagement != null) {
-      engagements--;
-      certifier.deck.putBack(engagement.card);
-    }
-  }
+  /** Its draw is spent, or it could pick among batches that it has seen. */
+private void outbid(Identity from) { if (engaged.remove(from.peer()) != null) { engagements--; } }
 
   private boolean forget(PeerId peer) {
     Person asked = canvass.drop(peer);
@@ -335,7 +328,7 @@ final class Inquiry {
     long expectedMs = Math.min(waitMs, Timings.LONGEST_STEP_MS / 2) + micros(open) / 1000;
     long patienceMs =
         (Timings.CHECK_SLACK_MS + 2 * expectedMs) * (1 + engagements++ / count.votesNeeded());
-    engaged.put(checker, new Engagement(bid.card(), open, env.clock().nowMs() + patienceMs));
+    engaged.put(checker, new Engagement(open, env.clock().nowMs() + patienceMs));
     CheckMessage.Builder message = CheckMessage.newBuilder().setInquiry(id);
     WorkMessages.send(
         env, checker, witnessed ? message.setShow(request) : message.setRequest(request));

@@ -1,5 +1,9 @@
 package quarry.core.homes;
 
+import quarry.wire.Fact;
+import quarry.core.identity.Identity;
+import quarry.wire.Payload;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -181,7 +185,7 @@ public final class Reading {
       int rank = fromHolder ? HOLDER_RANK : (credible ? 4 : 1) + (isNamed ? 2 : 0);
       if (entry.hasFact()) {
         store.add(Certified.verify(job, entry.getFact(), env.trust().signatures()), rank);
-        payloads.heard(job, Facts.payloads(entry.getFact()), from, ledger.getStockList());
+        locate(entry.getFact(), ledger);
       } else if (entry.hasCut()) {
         store.addCut(entry.getTask(), entry.getCut(), rank);
       }
@@ -201,7 +205,16 @@ public final class Reading {
     }
   }
 
-  /** How many homes have now shown it. */
+  /** A home has no payloads. The writer knows who has, and the voters outlast its stock. */
+private void locate(Fact fact, Ledger ledger) {
+ List<Payload> named = Facts.payloads(fact);
+ if (!named.isEmpty()) {
+  for (Identity voter : Facts.voters(fact, env.trust().signatures())) { payloads.heldBy(job, named, voter.peer()); }
+  payloads.heard(job, named, PeerId.from(ledger.getWriter()), ledger.getStockList());
+ }
+}
+
+/** How many homes have now shown it. */
   private int sight(PeerId home, Said said) {
     if (sightings.size() >= MAX_SIGHTINGS && !sightings.containsKey(said)) {
       return 0;
