@@ -137,7 +137,7 @@ public final class Placement implements TaskGraph.Placer {
     open(node).troubled("checkers could not repeat its result");
   }
 
-  /** Does again whatever under the root rests on the word of proven liars alone. */
+  /** Does again whatever under the root rests on proven liars alone, or names lost bytes. */
   public void doubt(Root root) {
     recovery.doubt(root);
   }
