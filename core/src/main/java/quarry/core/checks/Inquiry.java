@@ -139,7 +139,11 @@ final class Inquiry {
   }
 
   /** Its draw is spent, or it could pick among batches that it has seen. */
-private void outbid(Identity from) { if (engaged.remove(from.peer()) != null) { engagements--; } }
+  private void outbid(Identity from) {
+    if (engaged.remove(from.peer()) != null) {
+      engagements--;
+    }
+  }
 
   private boolean forget(PeerId peer) {
     Person asked = canvass.drop(peer);

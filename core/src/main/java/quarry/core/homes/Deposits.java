@@ -15,6 +15,7 @@ import quarry.core.members.Members;
 import quarry.model.Hash;
 import quarry.wire.HomeMessage;
 import quarry.wire.Ledger;
+import quarry.wire.Stock;
 
 /** Keeps one task's homes up to date with this peer's ledger of it. Each entry is sent once. */
 public final class Deposits {
@@ -94,8 +95,8 @@ public final class Deposits {
   }
 
   /** Adds an orphan's entries to the ledgers of its lender's task, which is this one. */
-  public void note(List<Ledger.Entry> entries) {
-    var note = deposit(Ledger.newBuilder().addAllEntries(entries));
+  public void note(List<Ledger.Entry> entries, List<Stock> stock) {
+    var note = deposit(Ledger.newBuilder().addAllEntries(entries).addAllStock(stock));
     tellHomes(HomeMessage.newBuilder().setDeposit(note));
   }
 

@@ -120,7 +120,11 @@ public final class Home {
     dropped.forEach(entries::remove);
     changes.getEntriesList().forEach(entry -> entries.put(entry.getTask(), entry));
     Ledger newest = changes.getAgeMs() == 0 ? old : changes;
-    return newest.toBuilder().clearEntries().addAllEntries(entries.values()).build();
+    return newest.toBuilder()
+        .clearEntries()
+        .addAllEntries(entries.values())
+        .addAllStock(changes.getAgeMs() == 0 ? changes.getStockList() : List.of())
+        .build();
   }
 
   private void answer(PeerId to, Hash taskId, List<Ledger> ledgers) {

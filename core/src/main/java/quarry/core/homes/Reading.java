@@ -1,9 +1,5 @@
 package quarry.core.homes;
 
-import quarry.wire.Fact;
-import quarry.core.identity.Identity;
-import quarry.wire.Payload;
-
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Certified;
 import quarry.core.facts.FactStore;
 import quarry.core.facts.Facts;
+import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
@@ -26,10 +23,12 @@ import quarry.core.members.Members;
 import quarry.core.payloads.Payloads;
 import quarry.model.Hash;
 import quarry.model.Malformed;
+import quarry.wire.Fact;
 import quarry.wire.HomeMessage;
 import quarry.wire.Ledger;
 import quarry.wire.LoanMessage;
 import quarry.wire.Outcome;
+import quarry.wire.Payload;
 
 /**
  * One look for what is known of a task, at its homes and its earlier holders. Facts are taken from
@@ -206,15 +205,17 @@ public final class Reading {
   }
 
   /** A home has no payloads. The writer knows who has, and the voters outlast its stock. */
-private void locate(Fact fact, Ledger ledger) {
- List<Payload> named = Facts.payloads(fact);
- if (!named.isEmpty()) {
-  for (Identity voter : Facts.voters(fact, env.trust().signatures())) { payloads.heldBy(job, named, voter.peer()); }
-  payloads.heard(job, named, PeerId.from(ledger.getWriter()), ledger.getStockList());
- }
-}
+  private void locate(Fact fact, Ledger ledger) {
+    List<Payload> named = Facts.payloads(fact);
+    if (!named.isEmpty()) {
+      for (Identity voter : Facts.voters(fact, env.trust().signatures())) {
+        payloads.heldBy(job, named, voter.peer());
+      }
+      payloads.heard(job, named, PeerId.from(ledger.getWriter()), ledger.getStockList());
+    }
+  }
 
-/** How many homes have now shown it. */
+  /** How many homes have now shown it. */
   private int sight(PeerId home, Said said) {
     if (sightings.size() >= MAX_SIGHTINGS && !sightings.containsKey(said)) {
       return 0;

@@ -215,7 +215,9 @@ final class Recovery {
         if (place != null) {
           place.loans.close(false);
         }
-        placement.graph.redo(node);
+        // Its homes may still have the parts that it was made of.
+        placement.graph.retract(node);
+        placement.resume(node, List.of(), site.nowMs() - root.sinceMs());
       }
     }
   }

@@ -307,7 +307,8 @@ final class Holding {
       env.monitor().count("loans_orphan_notes", 1);
       List<Ledger.Entry> entries = new ArrayList<>(trail);
       entries.add(Ledgers.note(node(), env.self().peer()));
-      depositsOf(lenderTaskId).note(entries);
+      List<Payload> named = Facts.payloads(entries.getLast().getFact());
+      depositsOf(lenderTaskId).note(entries, share.site.services().payloads().stock(named));
     }
   }
 

@@ -94,8 +94,12 @@ final class Holdings {
     Share share = job == null ? null : shares.get(job.id().a());
     Holding held =
         job == null || share == null ? null : share.holdings.get(job.taskId(lend.getTask()));
-    if (held != null) { if (!lend.getUnservedList().isEmpty() && env.trust().reliesOn(lender)) { held.share.site.store().markLost(lend.getUnservedList()); held.share.placement.doubt(held.root); }
- if (claim(held, lender, lend.getTicket(), lend.getTerms())
+    if (held != null) {
+      if (!lend.getUnservedList().isEmpty() && env.trust().reliesOn(lender)) {
+        held.share.site.store().markLost(lend.getUnservedList());
+        held.share.placement.doubt(held.root);
+      }
+      if (claim(held, lender, lend.getTicket(), lend.getTerms())
           && lend.getEarlierCount() > 0
           && !loading.contains(held)) {
         held.share.placement.merge(held.node(), lend.getEarlierList(), held.ageMs());
@@ -189,7 +193,8 @@ final class Holdings {
   private void take(Identity lender, Share share, LoanMessage.Lend lend, Finder finder) {
     Site site = share.site;
     site.times().heard(Integer.toUnsignedLong(lend.getLongestStepMs()));
-    site.suspects().hear(lend.getSuspectsList()); site.store().markLost(lend.getUnservedList());
+    site.suspects().hear(lend.getSuspectsList());
+    site.store().markLost(lend.getUnservedList());
     site.account().leads().hear(lender.peer(), lend.getLeadsList());
     if (lend.getExhaustive()) {
       share.graph.search().assumeExhaustive();

@@ -56,7 +56,7 @@ final class KeptRoot implements Lent, Offering {
   private Payloads.@Nullable Hold payloads;
   private List<LoanMessage.Ticket> lost = List.of();
   private List<Payload> unserved = List.of();
- private Progress last = Progress.getDefaultInstance();
+  private Progress last = Progress.getDefaultInstance();
   private Deadline.Due due = Deadline.Due.NOTHING;
   private boolean onOffer;
   private boolean closed;
@@ -242,10 +242,11 @@ final class KeptRoot implements Lent, Offering {
 
   @Override
   public LoanMessage.Lend.Builder offer() {
-    var lend = LoanMessage.Lend.newBuilder().setTask(job().body().getRoot()).addAllUnserved(unserved);
- // Said once, since they may have been made again by the next backup.
- unserved = List.of();
- return lend;
+    var lend =
+        LoanMessage.Lend.newBuilder().setTask(job().body().getRoot()).addAllUnserved(unserved);
+    // Said once, since they may have been made again by the next backup.
+    unserved = List.of();
+    return lend;
   }
 
   @Override
@@ -314,8 +315,9 @@ final class KeptRoot implements Lent, Offering {
       outcome = fact.fact().toBuilder().clearSources().build();
       tellKeeper();
     } else {
-      // A fact whose bytes nobody serves counts as absent. The next holder is told, or it would find the same fact.
- unserved = fetched.missing();
+      // A fact whose bytes nobody serves counts as absent. The next holder is told, or it would
+      // find the same fact.
+      unserved = fetched.missing();
       Objects.requireNonNull(payloads).release();
       payloads = null;
       lending.setHasHistory(false);

@@ -57,25 +57,7 @@ class PayloadJobsTest {
   void aValueWhoseHoldersAreAllDestroyedIsMadeAgain(long fromMs) {
     for (int seed = 1; seed <= SEEDS; seed++) {
       Grid grid = grid(seed).start();
-      Faults faults = new Faults(grid);
-      Payload[] lost = {null};
-      long earliestMs = grid.world().nowMs() + fromMs;
-      grid.world()
-          .network()
-          .filter((_, to, message) -> {
-            Fact fact = message.getWork().getLoan().getResult().getCertified();
-            for (Payload payload : fact.getOutcome().getPayloadsList()) {
-              List<Host> holders = holders(grid, payload);
-              if (lost[0] == null
-                  && grid.world().nowMs() >= earliestMs
-                  && holders.size() <= 2
-                  && !holders.contains(grid.hostOf(to))) {
-                lost[0] = payload;
-                grid.world().after(0, () -> holders.forEach(host -> faults.replace(host, true)));
-              }
-            }
-            return true;
-          });
+      Payload[] lost = destroyAValue(grid, fromMs);
       Order order = grid.newResearcher(0).submit(BULKY, 1);
       finish(grid);
 
@@ -83,6 +65,17 @@ class PayloadJobsTest {
       assertThat(holders(grid, lost[0])).as("seed %d", seed).isNotEmpty();
       assertThat(order.books().totals().runsPerStep()).as("not from the root").isLessThan(3);
     }
+  }
+
+  /** In some of these the lost value is the job's result, which no task needs. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 22, 26, 40, 41})
+  void aJobEndsWhicheverValueIsDestroyed(int seed) {
+    Grid grid = grid(seed).start();
+    Payload[] lost = destroyAValue(grid, 3_000);
+    grid.newResearcher(0).submit(BULKY, 1);
+    finish(grid);
+    assertThat(lost[0]).isNotNull();
   }
 
   /** More machines hold it than the grid may lose, so they lose only their caches. */
@@ -97,6 +90,30 @@ class PayloadJobsTest {
       finish(grid);
       assertThat(grid.world().log().count("work_payloads_lost")).isPositive();
     }
+  }
+
+  /** Replaces all holders of the first value that only two machines have, and gives that value. */
+  private static Payload[] destroyAValue(Grid grid, long fromMs) {
+    Faults faults = new Faults(grid);
+    Payload[] lost = {null};
+    long earliestMs = grid.world().nowMs() + fromMs;
+    grid.world()
+        .network()
+        .filter((_, to, message) -> {
+          Fact fact = message.getWork().getLoan().getResult().getCertified();
+          for (Payload payload : fact.getOutcome().getPayloadsList()) {
+            List<Host> holders = holders(grid, payload);
+            if (lost[0] == null
+                && grid.world().nowMs() >= earliestMs
+                && holders.size() <= 2
+                && !holders.contains(grid.hostOf(to))) {
+              lost[0] = payload;
+              grid.world().after(0, () -> holders.forEach(host -> faults.replace(host, true)));
+            }
+          }
+          return true;
+        });
+    return lost;
   }
 
   private static List<Host> holders(Grid grid, Payload payload) {
