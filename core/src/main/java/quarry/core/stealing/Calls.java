@@ -33,7 +33,7 @@ final class Calls {
   /** The gap doubles while no busy peer makes room, and the calls end at the longest. */
   private static final long FIRST_GAP_MS = 100;
 
-  private static final long LONGEST_GAP_MS = 4_000;
+  private static final long LONGEST_GAP_MS = 1_600;
 
   private static final long CALL_MS = 10;
   private static final int BURST = 2 * Lifelines.SMALL_GRID;
@@ -99,7 +99,7 @@ final class Calls {
         .min(Demand.IN_TURN)
         .ifPresent(demand -> {
           Cause cause = causeOf(demand.job());
-          cause.gapMs = Math.min(cause.gapMs, LONGEST_GAP_MS / 4);
+          cause.gapMs = Math.min(cause.gapMs, LONGEST_GAP_MS / 2);
         });
   }
 

@@ -15,7 +15,9 @@ import quarry.wire.StealingMessage.Usage;
  */
 final class Listing implements Uplink.Source {
   private static final int BUSY_PERIOD_MS = 1_000;
+  static final int UNCONTESTED_PERIOD_MS = 4_000;
   private static final int IDLE_PERIOD_MS = 5_000;
+  private static final long SMALL_GRID_DELAY_MS = 300;
 
   /** The facts that all of a peer's listings show. */
   interface Subject {
@@ -30,6 +32,12 @@ final class Listing implements Uplink.Source {
     boolean hasOnlyBackups();
 
     boolean isBusy();
+
+    /** Whether more than one researcher wants cores, or may. */
+    boolean isContested();
+
+    /** Whether every peer is a lifeline, so that boards are only a fallback. */
+    boolean isInSmallGrid();
 
     boolean hasNewAddress();
 
@@ -62,7 +70,7 @@ final class Listing implements Uplink.Source {
   }
 
   void changed() {
-    long shownFromMs = env.clock().nowMs() - delayMs;
+    long shownFromMs = env.clock().nowMs() - delayMs();
     boolean idle = subject.idleSinceMs() <= shownFromMs;
     boolean isNew = idle && subject.hasNewAddress();
     if (idle != listedIdle || isNew != listedNew) {
@@ -99,7 +107,7 @@ final class Listing implements Uplink.Source {
 
   private void ringWhenShown(long sinceMs, long shownFromMs) {
     if (sinceMs > shownFromMs && sinceMs != Long.MAX_VALUE) {
-      alarm.ringBy(sinceMs + delayMs);
+      alarm.ringBy(sinceMs + delayMs());
     }
   }
 
@@ -140,7 +148,7 @@ final class Listing implements Uplink.Source {
 
   @Override
   public int wanted() {
-    return subject.spareSinceMs() <= env.clock().nowMs() - delayMs ? subject.thievesWanted() : 0;
+    return subject.spareSinceMs() <= env.clock().nowMs() - delayMs() ? subject.thievesWanted() : 0;
   }
 
   @Override
@@ -155,6 +163,13 @@ final class Listing implements Uplink.Source {
 
   @Override
   public int periodMs() {
-    return subject.isBusy() ? BUSY_PERIOD_MS : IDLE_PERIOD_MS;
+    if (!subject.isBusy()) {
+      return IDLE_PERIOD_MS;
+    }
+    return subject.isContested() || listedIdle ? BUSY_PERIOD_MS : UNCONTESTED_PERIOD_MS;
+  }
+
+  private long delayMs() {
+    return delayMs + (subject.isInSmallGrid() ? SMALL_GRID_DELAY_MS : 0);
   }
 }

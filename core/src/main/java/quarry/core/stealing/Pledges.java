@@ -15,8 +15,11 @@ import quarry.wire.StealingMessage.Pledge;
  * number changes: were two to push tasks at one core, one task would wait or travel back.
  */
 final class Pledges {
-  /** The least time between two rises, so that a crew's cores cannot flood their patron. */
-  private static final long RISE_GAP_MS = 100;
+  /** A rise waits this long after another, so that a crew's cores cannot flood their patron. */
+  private static final long AFTER_RISE_MS = 30;
+
+  /** And this long after a fall: a core that keeps finding other work is not worth each message. */
+  private static final long AFTER_FALL_MS = 100;
 
   private static final long PATRON_MS = 10_000;
 
@@ -42,6 +45,7 @@ final class Pledges {
   private @Nullable PeerId patron;
   private long patronUntilMs;
   private long risenMs = Long.MIN_VALUE;
+  private long riseAtMs = Long.MIN_VALUE;
   private long preparedMs = Long.MIN_VALUE;
   private int pledged;
 
@@ -93,10 +97,11 @@ final class Pledges {
       return;
     }
     int cores = Math.clamp(thief.unclaimedSlots(), 0, Thief.MAX_TASKS_ASKED);
-    if (cores > pledged && nowMs < risenMs + RISE_GAP_MS) {
-      alarm.ringBy(risenMs + RISE_GAP_MS);
+    if (cores > pledged && nowMs < riseAtMs) {
+      alarm.ringBy(riseAtMs);
     } else if (cores != pledged) {
       risenMs = cores > pledged ? nowMs : risenMs;
+riseAtMs = nowMs + (cores > pledged ? AFTER_RISE_MS : AFTER_FALL_MS);
       send(patron, Pledge.newBuilder().setCores(cores - pledged));
       setPledged(cores);
     }

@@ -71,6 +71,7 @@ final class Shares {
   private final Clock clock;
   private final Map<OwnerId, Account> accounts = new LinkedHashMap<>(4);
   private final @Nullable Told[] levels = new Told[Post.TREES];
+  private boolean alone;
   private long arrivals;
   private long countedMs;
   private long smoothedMs;
@@ -110,6 +111,11 @@ final class Shares {
     return !accounts.isEmpty();
   }
 
+  /** False while the last census showed one researcher with the whole grid, and only they are here. */
+  boolean isContested() {
+    return !alone || accounts.size() > 1;
+  }
+
   /** What this peer gives each researcher that has had tasks here lately. */
   Usage usage(List<Demand> running, List<Surplus> surplus) {
     changed(running, surplus);
@@ -138,6 +144,8 @@ final class Shares {
         account.told[tree] = new Told(totals, row, clock.nowMs());
       }
     });
+    double level = level();
+    alone = level > 0 && accounts.keySet().stream().allMatch(who -> Math.abs(allCores(who) - level) < 0.02 * level);
   }
 
   /** What the researcher on a typical core has in the whole grid; negative if it is not known. */
@@ -216,7 +224,7 @@ final class Shares {
     double second = -1;
     int fresh = 0;
     for (Told told : trees) {
-      if (told != null && told.atMs() > clock.nowMs() - FRESH_MS) {
+      if (told != null && told.atMs() > clock.nowMs() - FRESH_MS - (alone ? Listing.UNCONTESTED_PERIOD_MS : 0)) {
         double value = figure.applyAsDouble(told);
         second = Math.max(second, Math.min(highest, value));
         highest = Math.max(highest, value);

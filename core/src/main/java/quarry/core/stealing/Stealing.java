@@ -361,6 +361,16 @@ public final class Stealing implements Finder {
     }
 
     @Override
+    public boolean isContested() {
+      return shares.isContested();
+    }
+
+    @Override
+    public boolean isInSmallGrid() {
+      return lifelines.isSmallGrid();
+    }
+
+    @Override
     public boolean hasNewAddress() {
       return env.clock().nowMs() < movedMs + NEW_ADDRESS_MS;
     }

@@ -90,16 +90,22 @@ public final class Trials {
     field.resetMeters();
     for (int trial = 0; trial < trials; trial++) {
       List<Pool> pair = field.draw(2);
+      // Earlier newcomers are never listed here, so a later one could not reach them.
+      while (!field.isListed(pair.get(1).machine().id())) {
+        pair = field.draw(2);
+      }
+      Pool idler = pair.get(0);
+      Pool holder = pair.get(1);
       boolean taskFirst = trial % 2 == 0 || trouble == Trouble.NEWCOMERS;
       Batch task = task(1);
-      Runnable ready = () -> pair.get(1).submit(task);
-      Runnable idle = () -> pair.get(0).hold(pair.get(0).slots() - 1);
+      Runnable ready = () -> holder.submit(task);
+      Runnable idle = () -> idler.hold(idler.slots() - 1);
       (taskFirst ? ready : idle).run();
       field.world().runFor(field.random().nextLong(2_000));
       List<Machine> struck =
           trouble.strike(field, trial % 4 < 2 ? pair : pair.reversed(), trial / 4 % 3);
       faults += struck.size();
-      Pool thief = trouble == Trouble.NEWCOMERS ? field.addNewcomer() : pair.get(0);
+      Pool thief = trouble == Trouble.NEWCOMERS ? field.addNewcomer() : idler;
       if (trouble != Trouble.NEWCOMERS) {
         (taskFirst ? idle : ready).run();
       }

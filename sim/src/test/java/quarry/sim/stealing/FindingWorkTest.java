@@ -84,6 +84,24 @@ class FindingWorkTest {
     assertThat(result.liesTold() > 0).isEqualTo(trouble == Trouble.LYING_BOARDS);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = "ALL_AT_ONCE", mode = EnumSource.Mode.EXCLUDE)
+  void soItDoesInTheLargestGridWhoseBoardsAreOnlyAFallback(Trouble trouble) {
+    assertThat(trials(64, Scheme.BOARDS, trouble).needle(8).waits().max()).isLessThan(2);
+  }
+
+  @Test
+  void aGridThatOneResearcherHasAloneIsCountedSeldom() {
+    Field field = Field.lab(16, 1, Scheme.BOARDS);
+    field.pools().getFirst().submit(new Batch(field.newResearcher(), 1_000_000, 2, _ -> 100));
+    field.world().runFor(20_000);
+    List<Machine> reporters = new ArrayList<>();
+    field.world().network().filter((from, _, message) -> !message.getStealing().getReport().hasUsage() || reporters.add(from));
+    field.world().runFor(20_000);
+    // Three boards each, once in four seconds.
+    assertThat(reporters.size()).isBetween(1, 16 * 3 * 6);
+  }
+
   @Test
   void aThiefThatHadToPassAnOfferUpAsksThereNext() {
     Field field = Field.lab(16, 1, Scheme.BOARDS);
