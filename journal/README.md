@@ -12,7 +12,7 @@ To see why the design is as it is, begin with [prior art](prior-art.md), [checki
 | Right answers | [Checking](checking.md), [who may vote](electorate.md), [what one liar could do](liars.md), [liars who agree](agreeing-liars.md), [audits at f = 0](audits.md), [a long critical path](critical-path.md) |
 | Keeping jobs | [Saving a job](saving-a-job.md), [half-saved jobs](half-saved-jobs.md), [finding a job](finding-a-job.md), [denied jobs](denied-jobs.md), [a restarted keeper](keeper-catch-up.md), [tombstones](tombstones.md), [the night](night.md), [large results](large-results.md), [a damaged database](damaged-disks.md) |
 | Losing little | [Prior art](prior-art.md), [recovery](recovery.md), [backups](backups.md), [two holders of one task](rivals.md) |
-| Scheduling | [Finding work](finding-work.md), [fair shares](fair-shares.md), [small jobs](small-jobs.md), [speculation](speculation.md) |
+| Scheduling | [Finding work](finding-work.md), [filling the grid](filling-the-grid.md), [fair shares](fair-shares.md), [turns among jobs](turns.md), [small jobs](small-jobs.md), [speculation](speculation.md) |
 | Members | [The cost of gossip](gossip-cost.md), [false deaths](false-deaths.md), [the order of owners](member-order.md), [working without the list](working-without-the-list.md) |
 | The network | [Transport](transport.md), [relays](relays.md), [sending a credential once](naming-repeats.md), [what a peer may pass on](passing-on.md), [serving a blob to a crowd](blob-crowds.md), [moving payloads](payloads.md) |
 | Researchers | [First use](first-use.md), [the launcher](launcher.md), [HTTP](http-submission.md), [the Python client](python-client.md), [the page and the demo](page.md), [status and profiles](status.md), [replay with mended code](mended-replay.md) |

@@ -35,6 +35,8 @@ final class Calls {
 
   private static final long LONGEST_GAP_MS = 1_600;
 
+  private static final long HELD_UP_GAP_MS = 200;
+
   private static final long CALL_MS = 10;
   private static final int BURST = 2 * Lifelines.SMALL_GRID;
 
@@ -99,7 +101,7 @@ final class Calls {
         .min(Demand.IN_TURN)
         .ifPresent(demand -> {
           Cause cause = causeOf(demand.job());
-          cause.gapMs = Math.min(cause.gapMs, LONGEST_GAP_MS / 2);
+          cause.gapMs = Math.min(cause.gapMs, HELD_UP_GAP_MS);
         });
   }
 

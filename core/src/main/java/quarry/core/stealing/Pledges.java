@@ -1,5 +1,6 @@
 package quarry.core.stealing;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
@@ -70,7 +71,7 @@ final class Pledges {
       // A guess, since the scheduler decides for each loan. What does not fit travels back.
       long larger =
           workload.running().stream()
-              .filter(step -> step.attainedMicros() / MOVING_COST > weighed(call))
+              .filter(step -> comesAfter(step, call))
               .count();
       int cores = Math.clamp(larger, 1, Thief.MAX_TASKS_ASKED);
       Call brief = call.toBuilder().clearSubmission().build();
@@ -155,11 +156,23 @@ riseAtMs = nowMs + (cores > pledged ? AFTER_RISE_MS : AFTER_FALL_MS);
     thief.setPledged(cores > 0);
   }
 
-  /** A job never makes room for itself. */
+  /**
+   * Whether a step would pause for the job, or one of its researcher's later jobs will soon free a
+   * core. A job never makes room for itself.
+   */
   private boolean yieldsTo(Call call) {
     Hash job = Hash.from(call.getJobId());
-    return workload.running().stream().anyMatch(step -> !step.job().id().equals(job))
-        && workload.yieldsTo(OwnerId.from(call.getResearcher()), call.getPriority(), weighed(call));
+    OwnerId researcher = OwnerId.from(call.getResearcher());
+    List<Demand> others = workload.running().stream().filter(step -> !step.job().id().equals(job)).toList();
+    return !others.isEmpty()
+        && (workload.yieldsTo(researcher, call.getPriority(), weighed(call))
+            || (workload.waitMs() <= Claims.SOON_MS && others.stream().anyMatch(step -> step.researcher().equals(researcher) && comesAfter(step, call))));
+  }
+
+  private static boolean comesAfter(Demand step, Call call) {
+    return step.priority() != call.getPriority()
+        ? step.priority() < call.getPriority()
+        : step.attainedMicros() / MOVING_COST > weighed(call);
   }
 
   private static long weighed(Call call) {
