@@ -134,6 +134,13 @@ public final class TaskGraph {
     node.root.add(work, clock.nowMs());
   }
 
+  /** Adds an earlier holder's work. Its path is no prefix of those below, which it may include. */
+  public void inherit(Node node, Progress work) {
+    node.spentMicros += work.getCpuMicros();
+    node.root.reached(node.path.plus(work.getSpanMicros(), work.getWaits(), clock.nowMs()));
+    node.root.add(work, clock.nowMs());
+  }
+
   /** Takes what this peer's step found, or a certified fact, from wherever it came. */
   public void accept(Node node, Evidence.Sound evidence) {
     on(

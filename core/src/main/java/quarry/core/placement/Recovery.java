@@ -164,7 +164,7 @@ final class Recovery {
     }
     Long wastedMicros = lostMicros.remove(place);
     if (last != null) {
-      placement.graph.spent(node, last.getFinished());
+      placement.graph.inherit(node, last.getFinished());
     } else if (wastedMicros != null) {
       node.root().add(Progress.newBuilder().setReworkCpuMicros(wastedMicros), site.nowMs());
     }
