@@ -167,3 +167,46 @@ violation.
   runs above were judged by the stricter rule.
 - A test of graceful leaving failed when job IDs changed. In 10 of 480 leaves the keeper had been the first to see its
   hand-over decided, and exited 10 to 20 ms before the others did. It now stays for 50 ms more; the test is unchanged.
+
+## After the rewrite of the work core, the payloads and the keepers
+
+The checker had written none of them. Each run had 12 one-slot peers on one shared machine, which was overloaded. There were no
+liars and no splits. Killing every peer stood in for a power cut, so no unsynced write was lost.
+
+**Faults**, in 270 s: two peers killed, three paused for 18 s, all workers killed, two old disks, three times two empty disks,
+six paused for 12 s, and twice all killed. Beside the audit's `load` and `crunch` ran four jobs with data: a captured array of
+8 MB (also with a planned failure), rounds over a state of 3 MB, slots of 3 MB read by `any` and `first`, and a sort with a result
+of 4 MB. About a quarter were asked to cancel, and resumed if that won. Each end was compared with `quarry run`, read again
+after all faults, exported and verified.
+
+| Commit | Audit: submitted, ended, busy | Violations | Slowest answer | Data jobs saved | Resumed | Wrong or changed | Lost |
+|---|---|---|---|---|---|---|---|
+| f400d3a3 | 79, 78, 1 | 0 | 8.9 s | 69 | 10 | 0 | **1** |
+| cb174f09 | 91, 89, 2 | 0 | 8.2 s | 81 | 14 | 0 | 0 |
+| ee6828f5 | 103, 97, 6 | 0 | 6.8 s | 86 | 7 | 0 | 0 |
+
+| Fault | Cause | Fix |
+|---|---|---|
+| **An ended job's value was lost.** The audit's own jobs have small values, and could not see it | A fetched payload of one chunk has no index, and the check after a restart demanded one. Only copies that a peer had made itself survived | c3b32df1 |
+| With no fault, a chain with data stalled to make values again that live peers held | A home keeps an ended task's fact without its payloads' holders | c62a312b asks the voters. A trial of that lost 0 payloads in 77 rounds, against 2 in 14 |
+| **A blackout cost 26 s of work** at f400d3a3, where 15 s is the aim | Not proven. The job went back to where it had first stalled for a payload | not seen again in five blackouts, at c3b32df1 and later |
+
+**Finished work**, at ee6828f5, by the fraction that `status` reports. Two chains were killed at 51% and went on from 47%, which
+was 3 to 4 s earlier. A tree was killed at 43% and went on from 43%, with 12% reported as rework. The chains were then cancelled at about 80%, and
+`--resume` went on from there. The tree was stranded by destroying 8 peers, and resumed. All three gave the right value.
+
+**Answers**, at f400d3a3 and ee6828f5. The 14 examples and 16 jobs that once gave wrong values equal `quarry run`, in 62
+submissions, and nobody was shunned. Fifteen of the 16 give the plain value, and a static tally fails with its line.
+
+The `retention` drill passed at ee6828f5, with 16 peers. The checker's limit of 7 minutes had cut an earlier run short.
+
+**A test whose demands changed.** `RivalsTest`'s hijacker now pools four seeds. The share is the same, but one seed may use the
+whole allowance of 4, where seed 1 was allowed at most 1. It took 0 tasks with 59 tickets.
+
+Left open:
+
+- `profile` of a job that was resumed after a blackout gave a span of 988 s, for 76 s of work.
+- After a blackout, a chain still reports for a few seconds that its data is at no peer.
+- That chain has 8 tasks of 0.14 s and 400 KB in each round, and mostly ran on 1 to 4 of the 12 peers.
+- `status` says that other jobs have the cores when there is no other job.
+- The `pairs` drill has no verdict: the checker's own limit of 7 minutes ended it, still at work on the overloaded machine.
