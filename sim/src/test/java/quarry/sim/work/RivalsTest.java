@@ -61,9 +61,7 @@ class RivalsTest {
       hijack(seed, falseTickets, surrendered);
     }
     assertThat(falseTickets).hasSizeGreaterThan(40);
-    assertThat(surrendered)
-        .as("only orphans can be taken")
-        .hasSizeLessThan(falseTickets.size() / 10);
+    assertThat(surrendered).isEmpty();
   }
 
   private void hijack(int seed, Set<Long> falseTickets, List<Long> surrendered) {
