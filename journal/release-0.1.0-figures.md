@@ -312,7 +312,7 @@ every two minutes. Memory is a peer's plus its worker's, so it counts their shar
 
 Figures for large grids: first on real processes, then simulated. All are at f = 1 and seed 1 unless a row says
 otherwise. `wrong`, `lost` and `changed` were 0 in every run. The [lab](../docs/lab.md) defines the keys.
-`scripts/plot_scale.py` draws the plots from this page's tables.
+`scripts/plot_scale.py`, in that release, draws the plots from this page's tables.
 
 The real runs used 32 virtual machines, each with 8 AMD EPYC cores and 32 GB, in four sites. Round trips between sites
 were set to 20, 30, 40, 50, 70 and 80 ms. The machines' traffic went through tunnels that use their cores, speeds vary

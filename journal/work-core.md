@@ -24,6 +24,10 @@ and shortcuts) each worked out what a task comes to from partial results. A rule
 | `Funnel 30 5000 1` | 10.6 s | 9.2 s |
 | `Wave 30 20 0` | 11.0 s | 9.3 s |
 
+Timed in turn with release 0.1.0 on 16 cores, `real` rose from 0.28 to 0.40, and `campus-baseline` **fell from 0.405 to 0.384**. There the repeated work
+went from 0.7% to 1.5%, and steps waited more for their cores (1.18 against 1.13), which points at messages and hand-overs. That was `810030d`, before the
+longer steps below and the mends in [deadlines](deadlines.md). It has not been timed since.
+
 ## Rejected on paper
 
 - **Rewriting the graph as a step.** Each finished child would have made a new task to hash, run and check: quadratic in a wide join.
@@ -45,3 +49,9 @@ Searches do not stretch, since a proof that needs any of a step needs all of it.
   compiled anew in every worker that it reaches. Keeping a small job on few workers is the next thing to try.
 - That a hint's speed shows a guess. A successor answers in 24 ms with 25 s of inherited work, and one audit then checked all of it: 19% of a search.
   A hint is now timed from when its task was first lent.
+
+## Not explained
+
+- `Pi 10000000` on 8 peers costs the peers themselves 150 to 230 s of CPU, where 4 million digits cost a few seconds.
+- In one run across sites, of a build from before `b688865`, a turncoat told 3,141 lies and was never shunned. No answer was wrong. On `ee6828f` the same
+  scenario shunned it after 154.
