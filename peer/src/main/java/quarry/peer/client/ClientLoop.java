@@ -53,11 +53,14 @@ final class ClientLoop implements Clock, Executor, AutoCloseable {
     waiting.add(failure);
     try {
       if (thread.isShutdown()) {
-        throw new IllegalStateException("the client is closed");
+        throw closed();
       }
       execute(() -> operation.accept(result::complete));
       return result.get();
     } catch (ExecutionException e) {
+      if (e.getCause() instanceof GridException unanswered) {
+        throw unanswered;
+      }
       throw new IllegalStateException(e.getCause());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -70,7 +73,12 @@ final class ClientLoop implements Clock, Executor, AutoCloseable {
   @Override
   public void close() {
     thread.shutdownNow();
-    abort(new IllegalStateException("the client is closed"));
+    abort(closed());
+  }
+
+  /** No bug: a peer that stops may have requests under way, which may or may not take effect. */
+  private static GridException closed() {
+    return new GridException.NoAnswer("no answer: the client was closed");
   }
 
   /** An executor swallows what is thrown, which would leave callers waiting for ever. */
