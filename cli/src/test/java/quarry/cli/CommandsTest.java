@@ -143,7 +143,7 @@ class CommandsTest {
   void anInvitationMakesAProfile() {
     Path cooperative = dir.resolve("the cooperative");
     Path invitation = dir.resolve("invitation");
-    assertThat(quarry("init", "Lab", "--dir", cooperative, "--owners", 3).expect(Exit.OK).err())
+    assertThat(quarry("init", "Lab", "--dir", cooperative, "--members", 3).expect(Exit.OK).err())
         .contains("1 lost machine and no lying keeper");
     quarry("init", "Again", "--dir", cooperative).expect(Exit.USAGE);
     quarry("invite", "member one", "--dir", cooperative, "-o", invitation).expect(Exit.OK);

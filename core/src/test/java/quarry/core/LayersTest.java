@@ -9,7 +9,6 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import quarry.core.kernel.Lru;
 
 /** Each package of the core uses only itself and those before it. */
 class LayersTest {
@@ -17,8 +16,7 @@ class LayersTest {
 
   private static final List<String> ORDER =
       List.of(
-          // A plain collection, which the signatures' cache needs below the rest of the kernel.
-          "Lru",
+          "cache",
           "identity",
           "job",
           "kernel",
@@ -73,6 +71,6 @@ class LayersTest {
 
   private static String layer(JavaClass type) {
     String name = type.getBaseComponentType().getName().substring(ROOT.length() + 1);
-    return type.isEquivalentTo(Lru.class) ? "Lru" : name.replaceFirst("[.$].*", "");
+    return name.replaceFirst("[.$].*", "");
   }
 }

@@ -83,8 +83,8 @@ final class SetupOptions {
   private @Nullable Lie lie;
 
   @Option(
-      names = "--one-owner",
-      description = "The liars are one owner's machines, and hold each other's keys.")
+      names = "--one-member",
+      description = "The liars are one member's machines, and hold each other's keys.")
   private boolean oneOwner;
 
   /** With every other option at its default. */

@@ -30,21 +30,21 @@ public final class InitCommand implements Callable<Integer> {
   private List<Contact> contacts = new ArrayList<>();
 
   @Option(
-      names = "--owners",
+      names = {"--members", "--owners"},
       paramLabel = "N",
       description = "For a small lab: how many members run peers. Below 8, promises are weaker.")
-  private int owners = Integer.MAX_VALUE;
+  private int members = Integer.MAX_VALUE;
 
   @Mixin private CooperativeOption folder;
   @Mixin private Output output;
 
   @Override
   public Integer call() throws IOException {
-    Problem.requireRange("--owners", owners, 1, Integer.MAX_VALUE);
+    Problem.requireRange("--members", members, 1, Integer.MAX_VALUE);
     Cooperative cooperative =
-        Cooperative.create(folder.dir, name, charter -> SmallCharter.fit(charter, owners));
+        Cooperative.create(folder.dir, name, charter -> SmallCharter.fit(charter, members));
     cooperative.setContacts(contacts);
-    SmallCharter.warning(owners).ifPresent(output::note);
+    SmallCharter.warning(members).ifPresent(output::note);
     String rootKey = Hash.from(cooperative.charter().getBody().getRootKey()).hex();
     output.answer(
         Map.of("dir", folder.dir.toString(), "root_key", rootKey),

@@ -45,7 +45,7 @@ public final class DemoCommand implements Callable<Integer> {
       Path folder = scratch.folder();
       Draft tree = draft("Tree", LONG_JOB, "long", folder);
       Draft queens = draft("Queens", List.of("" + QUEENS), "queens", folder);
-      output.note("Starting " + PEERS + " peers on this machine, each of its own owner.");
+      output.note("Starting " + PEERS + " peers on this machine, each of a different member.");
       LocalGrid grid = LocalGrid.up(folder, PEERS, 1);
       for (DemoLiar liar : ServiceLoader.load(DemoLiar.class)) {
         output.note("Adding a peer that always lies.");

@@ -63,7 +63,7 @@ public final class Results {
     int collusion = chain.job().collusion();
     return collusion == 0
         ? "Audited, not certified: at --collusion 0, one liar could have changed this result."
-        : "Certified: right unless %d owners agreed on a lie.".formatted(collusion + 1);
+        : "Certified: right unless %d members agreed on a lie.".formatted(collusion + 1);
   }
 
   static int exitStatus(Chain chain) {

@@ -41,7 +41,7 @@ public final class SubmitCommand implements Callable<Integer> {
       names = "--collusion",
       paramLabel = "F",
       description =
-          "How many owners may agree on a lie without changing the result (default: 1)."
+          "How many members may agree on a lie without changing the result (default: 1)."
               + " At 0 the result is audited, not certified.")
   private @Nullable Integer collusion;
 

@@ -1,9 +1,9 @@
 package quarry.core.checks;
 
+import quarry.core.cache.Lru;
 import quarry.core.cores.Slots;
 import quarry.core.identity.OwnerId;
 import quarry.core.kernel.Clock;
-import quarry.core.kernel.Lru;
 import quarry.core.members.Members;
 
 /**

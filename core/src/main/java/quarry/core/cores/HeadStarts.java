@@ -1,8 +1,8 @@
 package quarry.core.cores;
 
+import quarry.core.cache.Lru;
 import quarry.core.identity.OwnerId;
 import quarry.core.kernel.Clock;
-import quarry.core.kernel.Lru;
 
 /**
  * Lets a job that has had little run out of its researcher's turn. Otherwise that researcher's

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import quarry.core.kernel.Lru;
+import quarry.core.cache.Lru;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.Charter;

@@ -152,7 +152,7 @@ final class Canvass {
         Busy.Cause.TOO_FEW_PEERS,
         "the job needs keepers of "
             + shape.size()
-            + " different owners"
+            + " different members"
             + (raised ? " at collusion " + shape.lying() : "")
             + ", and only "
             + reached

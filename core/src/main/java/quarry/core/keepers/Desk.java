@@ -2,9 +2,9 @@ package quarry.core.keepers;
 
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import quarry.core.cache.Lru;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
-import quarry.core.kernel.Lru;
 import quarry.model.Hash;
 import quarry.wire.Busy;
 import quarry.wire.KeepersMessage;

@@ -7,11 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import quarry.core.blobs.Blobs;
+import quarry.core.cache.Lru;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
-import quarry.core.kernel.Lru;
 import quarry.core.members.Member;
 import quarry.model.Hash;
 import quarry.model.Malformed;
@@ -124,7 +124,7 @@ final class Gateway {
     if (signers > shape.size() && context.closest(request.getPlace(), signers).size() < signers) {
       call.busy(
           Busy.Cause.TOO_FEW_PEERS,
-          "at collusion %d a result needs %d different owners, and fewer can be reached"
+          "at collusion %d a result needs %d different members, and fewer can be reached"
               .formatted(request.getCollusion(), signers));
       return;
     }

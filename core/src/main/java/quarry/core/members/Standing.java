@@ -1,11 +1,11 @@
 package quarry.core.members;
 
+import quarry.core.cache.Lru;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
-import quarry.core.kernel.Lru;
 import quarry.core.kernel.Timings;
 
 /** Whom this peer can count on for a job's work today. */

@@ -1,10 +1,10 @@
 package quarry.core.stealing;
 
 import org.jspecify.annotations.Nullable;
+import quarry.core.cache.Lru;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
-import quarry.core.kernel.Lru;
 import quarry.model.Hash;
 import quarry.wire.StealingMessage;
 import quarry.wire.StealingMessage.Call;

@@ -21,7 +21,7 @@ public record Conduct(Pace pace, @Nullable Lie lie) {
     USUAL(1),
     OLD_MACHINE(2 / 3.0),
     STRAGGLER(0.05),
-    /** Takes work, keeps its leases alive, and never finishes a step. */
+    /** Takes work, keeps its loans alive, and never finishes a step. */
     HOARDER(0);
 
     private final double speed;

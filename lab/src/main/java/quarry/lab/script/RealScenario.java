@@ -13,7 +13,7 @@ import quarry.wire.Charter;
 /** Every scenario that runs on real processes. */
 @SuppressWarnings("ImmutableEnumChecker")
 public enum RealScenario {
-  CAMPUS("many owners' jobs of every kind, with churn, pauses and liars", 60, Campus::campus),
+  CAMPUS("many researchers' jobs of every kind, with churn, pauses and liars", 60, Campus::campus),
   CAMPUS_BASELINE("a frozen campus, for comparing versions", 60, Campus::baseline),
   CAMPUS_DEATHS("campus-baseline, and two peers die at peak load", 60, Campus::deaths),
   REAL("campus with the kinds of job that researchers write", 60, RealLoad::real),
@@ -25,8 +25,8 @@ public enum RealScenario {
   PARTITION("a campus is cut off, and disks go back in time", 60, RealScenario::partition),
   OVERLOAD("three times the work that fits, and a flood of jobs", 20, RealScenario::overload),
   LIARS("liars of every kind, hoarders and stragglers", 40, Liars::scattered),
-  BLOC("exactly f owners plot together", 40, Liars::bloc),
-  BLOC_TOO_LARGE("the control: f + 1 owners plot, and win", 40, Liars::largerBloc),
+  BLOC("exactly f members plot together", 40, Liars::bloc),
+  BLOC_TOO_LARGE("the control: f + 1 members plot, and win", 40, Liars::largerBloc),
   AGREEING("2% of the peers give the same wrong answers", 40, Liars::agreeing),
   STRAGGLERS("5% of the peers are 20 times slower, or never finish", 20, RealScenario::probe),
   WIDE_JOIN("a wide join's holder and its lender vanish at 90%", 45, RealScenario::probe),

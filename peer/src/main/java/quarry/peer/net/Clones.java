@@ -1,8 +1,8 @@
 package quarry.peer.net;
 
 import org.jspecify.annotations.Nullable;
+import quarry.core.cache.Lru;
 import quarry.core.identity.PeerId;
-import quarry.core.kernel.Lru;
 import quarry.wire.Frame;
 
 /**

@@ -93,7 +93,7 @@ function drawEnd(status) {
   if (status.state === "cancelled") return [html("p", { class: "outcome" }, `It was cancelled. To go on from its finished work: quarry submit --resume ${status.id.slice(0, 10)}`)];
   const assurance =
     status.assurance === "certified"
-      ? `Certified: right unless ${status.collusion + 1} owners agreed on a lie.`
+      ? `Certified: right unless ${status.collusion + 1} members agreed on a lie.`
       : "Audited, not certified.";
   if (status.state === "done") return [...drawValue(status, redraw), note(assurance)];
   return [

@@ -47,7 +47,7 @@ public final class Misconduct {
         });
   }
 
-  /** The host takes loans and checks, keeps its leases alive, and never finishes a step. */
+  /** The host takes loans and checks, keeps its loans alive, and never finishes a step. */
   public static void hoard(Host host) {
     wrapWorkers(host, env -> (_, _, _) -> endless(env));
   }

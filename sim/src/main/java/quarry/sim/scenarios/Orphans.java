@@ -137,7 +137,7 @@ public final class Orphans {
       live.removeIf(loan -> !loan.lender().isUp());
     }
     if (live.isEmpty()) {
-      throw new IllegalStateException("no living peer has borrowed a join");
+      throw new IllegalStateException("no living peer holds a join");
     }
     Loan loan = live.get(grid.world().newRandom().nextInt(live.size()));
     for (Machine machine : List.of(loan.thief(), loan.lender())) {

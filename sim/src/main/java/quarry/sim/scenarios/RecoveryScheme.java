@@ -17,30 +17,30 @@ enum RecoveryScheme {
   /** After Cilk-NOW: orphans are aborted, and the whole subtree runs again. */
   ABORT_AND_REDO;
 
-  /** As long as a lease takes to run out. */
+  /** As long as a loan takes to run out. */
   private static final long ABORT_EVERY_MS = 3000;
 
-  private record Lease(Machine lender, Machine thief) {}
+  private record Loan(Machine lender, Machine holder) {}
 
   void install(Grid grid) {
-    Map<Long, Lease> leases = new LinkedHashMap<>();
+    Map<Long, Loan> loans = new LinkedHashMap<>();
     grid.world()
         .network()
         .filter((from, to, message) -> {
           if (this == ABORT_AND_REDO) {
-            LoanMessage loan = message.getWork().getLoan();
-            loan.getRenew()
+            LoanMessage said = message.getWork().getLoan();
+            said.getRenew()
                 .getEntriesList()
-                .forEach(e -> leases.put(e.getTicket(), new Lease(from, to)));
-            if (loan.hasLend()) {
-              leases.put(loan.getLend().getTicket(), new Lease(from, to));
+                .forEach(e -> loans.put(e.getTicket(), new Loan(from, to)));
+            if (said.hasLend()) {
+              loans.put(said.getLend().getTicket(), new Loan(from, to));
             }
           }
           HomeMessage home = message.getWork().getHome();
           return !home.hasDeposit() || keeps(home.getDeposit());
         });
     if (this == ABORT_AND_REDO) {
-      abortOrphans(grid, leases);
+      abortOrphans(grid, loans);
     }
   }
 
@@ -53,20 +53,20 @@ enum RecoveryScheme {
   }
 
   /** Releases each dead lender's loans in its name, which ends the loans below them too. */
-  private static void abortOrphans(Grid grid, Map<Long, Lease> leases) {
-    for (var entry : new LinkedHashMap<>(leases).entrySet()) {
-      Lease lease = entry.getValue();
-      if (!lease.lender().isUp()) {
-        leases.remove(entry.getKey());
+  private static void abortOrphans(Grid grid, Map<Long, Loan> loans) {
+    for (var entry : new LinkedHashMap<>(loans).entrySet()) {
+      Loan loan = entry.getValue();
+      if (!loan.lender().isUp()) {
+        loans.remove(entry.getKey());
         var release = LoanMessage.Release.newBuilder().addTickets(entry.getKey());
         var work = WorkMessage.newBuilder().setLoan(LoanMessage.newBuilder().setRelease(release));
-        if (lease.thief().isUp()) {
-          grid.hostOf(lease.thief())
+        if (loan.holder().isUp()) {
+          grid.hostOf(loan.holder())
               .peer()
-              .receive(lease.lender().identity(), Message.newBuilder().setWork(work).build());
+              .receive(loan.lender().identity(), Message.newBuilder().setWork(work).build());
         }
       }
     }
-    grid.world().after(ABORT_EVERY_MS, () -> abortOrphans(grid, leases));
+    grid.world().after(ABORT_EVERY_MS, () -> abortOrphans(grid, loans));
   }
 }

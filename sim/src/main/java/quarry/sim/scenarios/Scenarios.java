@@ -22,9 +22,9 @@ public final class Scenarios {
             "campus with 100% churn an hour",
             settings -> Campus.run("campus-churn", settings, new Campus.Hazards(1, 0.02))),
         new Scenario("liars", "2% of the peers lie, in ways that the seed picks", Liars::scattered),
-        new Scenario("bloc", "exactly f owners plot together", Liars::bloc),
+        new Scenario("bloc", "exactly f members plot together", Liars::bloc),
         new Scenario(
-            "bloc-too-large", "the control: f + 1 owners plot, and win", Liars::largerBloc),
+            "bloc-too-large", "the control: f + 1 members plot, and win", Liars::largerBloc),
         new Scenario(
             "liar-delay", "the time that one liar adds to a job, for every lie", LiarDelay::run),
         new Scenario(
@@ -66,7 +66,7 @@ public final class Scenarios {
         new Scenario("small-behind", "a small job behind 100 large ones", LoneJobs::behind),
         new Scenario("flood", "one researcher fills the grid with 100 jobs", FairShares::run),
         new Scenario(
-            "flood-search", "flood without leases or checks, for large grids", Searches::flood),
+            "flood-search", "flood without loans or checks, for large grids", Searches::flood),
         new Scenario(
             "schemes", "boards, lifelines alone and random stealing compared", Searches::compare),
         new Scenario(

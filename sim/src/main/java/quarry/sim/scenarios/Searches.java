@@ -25,7 +25,7 @@ public final class Searches {
   private static final int NEEDLE_TRIALS = 24;
   private static final int LAB_PEERS = 16;
   private static final String ALONE =
-      "Peers run the production search for work over plain tasks, without leases or checks, and"
+      "Peers run the production search for work over plain tasks, without loans or checks, and"
           + " with a member list that keeps the dead and never learns of newcomers.";
 
   private Searches() {}

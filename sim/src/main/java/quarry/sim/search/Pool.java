@@ -28,7 +28,7 @@ import quarry.wire.Message;
 import quarry.wire.Submission;
 import quarry.wire.WorkMessage;
 
-/** A peer that has cores, ready tasks and a search for work, and no leases, checks or results. */
+/** A peer that has cores, ready tasks and a search for work, and no loans, checks or results. */
 public final class Pool implements Workload, Program {
   private static final Message LOAN =
       Message.newBuilder().setWork(WorkMessage.getDefaultInstance()).build();

@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quarry.core.cache.Lru;
 import quarry.core.kernel.Clock;
-import quarry.core.kernel.Lru;
 import quarry.core.members.Rosters;
 
 /**

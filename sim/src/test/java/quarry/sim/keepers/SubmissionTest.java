@@ -103,7 +103,7 @@ class SubmissionTest {
     bench.assertAnswer(job.id());
 
     assertThat(busy(bench.submit(bench.client(), bench.draft().setCollusion(3))).reason())
-        .contains("14 different owners at collusion 3", "only 12", "too small");
+        .contains("14 different members at collusion 3", "only 12", "too small");
   }
 
   @Test
@@ -111,7 +111,7 @@ class SubmissionTest {
     Bench bench = new Bench(1, 4).start();
     bench.save(bench.draft().setCollusion(3));
     assertThat(busy(bench.submit(bench.client(), bench.draft().setCollusion(4))).reason())
-        .contains("needs 5 different owners");
+        .contains("needs 5 different members");
   }
 
   @Test

@@ -13,8 +13,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import quarry.core.Peer;
+import quarry.core.cache.Lru;
 import quarry.core.kernel.Env;
-import quarry.core.kernel.Lru;
 
 /** Counts all of core's objects that peers hold, and the entries of their collections. */
 final class Census {

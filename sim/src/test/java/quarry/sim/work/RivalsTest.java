@@ -51,7 +51,7 @@ class RivalsTest {
     assertThat(agesMs).isNotEmpty().allMatch(ms -> ms < grid.world().nowMs());
   }
 
-  /** As a home, it hears of each new holder, and takes a lease there. */
+  /** As a home, it hears of each new holder, and takes a loan there. */
   @Test
   void aLiarThatPosesAsALenderGetsNoTaskFromItsHolder() {
     Set<Long> falseTickets = new HashSet<>();

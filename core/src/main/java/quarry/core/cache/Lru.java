@@ -1,4 +1,4 @@
-package quarry.core.kernel;
+package quarry.core.cache;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
