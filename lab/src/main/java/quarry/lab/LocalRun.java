@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.cli.grid.Scratch;
 import quarry.lab.drills.Drill;
 import quarry.lab.fleet.Layout;
+import quarry.lab.fleet.Loopback;
 import quarry.lab.fleet.Roll;
 import quarry.lab.records.Merger;
 import quarry.lab.script.RealScenario;
@@ -26,9 +27,10 @@ public final class LocalRun {
       Setup setup, Script script, @Nullable Drill drill, @Nullable Path out, Consumer<String> log)
       throws IOException, InterruptedException, RefusedJob {
     RealScenario scenario = RealScenario.find(setup.scenario()).orElseThrow();
-    try (Scratch scratch = new Scratch("quarry-lab")) {
+    try (Scratch scratch = new Scratch("quarry-lab");
+        Loopback loopback = new Loopback()) {
       Path records = out == null ? scratch.folder().resolve("records") : out;
-      Layout layout = Layout.loopback(setup.peers());
+      Layout layout = loopback.layOut(setup.peers());
       Cooperative cooperative =
           Cooperative.create(scratch.folder(), "lab", it -> scenario.amend(it, setup));
       Roll roll = new Roll(cooperative, layout);

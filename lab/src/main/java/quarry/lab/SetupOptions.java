@@ -106,7 +106,7 @@ final class SetupOptions {
 
   /** For commands that cannot see and reach every real peer. */
   void refuseDrills() {
-    if (Drill.of(scenario()) != null) {
+    if (Drill.isNeededBy(scenario())) {
       throw Problem.usage(scenario + " reacts to the whole fleet, so only `lab run` can play it");
     } else if (setup().liarsAgree()) {
       throw Problem.usage("only `lab run` can play liars who agree or plot");

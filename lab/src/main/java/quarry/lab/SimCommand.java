@@ -54,7 +54,7 @@ final class SimCommand implements Callable<Integer> {
   static List<Scenario> scenarios() {
     Stream<Scenario> scripted =
         Stream.of(RealScenario.values())
-            .filter(it -> Drill.of(it) == null && !it.mustCompute())
+            .filter(it -> !Drill.isNeededBy(it) && !it.mustCompute())
             .filter(it -> Scenarios.find(it.toString()).isEmpty())
             .map(it -> new Scenario(it.toString(), it.description(), run -> play(it, run)));
     return Stream.concat(Scenarios.all().stream(), scripted).toList();

@@ -2,12 +2,21 @@ package quarry.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import quarry.cli.Exit;
 import quarry.cli.Quarry;
+import quarry.cli.grid.Ports;
+import quarry.peer.keys.Address;
+import quarry.peer.keys.Cooperative;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -55,6 +64,24 @@ class LabTest {
     assertThat(report.required("jobs").asInt()).isEqualTo(50);
     assertThat(report.required("faults_injected").asInt()).isEqualTo(2);
     assertThat(report.required("slowdown_by_size").propertyNames()).hasSize(3);
+  }
+
+  @Test
+  @Timeout(120)
+  void aTakenPortEndsTheRunWithTheReason(@TempDir Path dir) throws IOException {
+    Cooperative.create(dir, "lab", _ -> {});
+    try (ServerSocket taken = new ServerSocket()) {
+      Address address = new Ports().next();
+      taken.bind(address.resolve());
+      // This machine's share is one peer, and the others never start.
+      String hosts = String.join(",", Collections.nCopies(8, address.toString()));
+      JsonNode failure =
+          lab(
+              Exit.USAGE,
+              "share tree --peers 8 --tasks wait --index 0 --hosts %s --cooperative %s --out %s --start-at %d"
+                  .formatted(hosts, dir, dir.resolve("out"), Instant.now().getEpochSecond() + 600));
+      assertThat(failure.toString()).contains("cannot listen on " + address);
+    }
   }
 
   @Test

@@ -1,7 +1,9 @@
 package quarry.cli.grid;
 
 import java.io.IOException;
+import java.net.BindException;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.concurrent.ThreadLocalRandom;
 import quarry.peer.keys.Address;
 
@@ -15,11 +17,26 @@ public final class Ports {
 
   private int cursor = ThreadLocalRandom.current().nextInt(COUNT);
 
-  public synchronized Address next() throws IOException {
+  public Address next() throws IOException {
+    try (Socket socket = new Socket()) {
+      return reserve(socket);
+    }
+  }
+
+  /**
+   * Binds the socket to a port, which this class then gives to nobody else until the socket closes.
+   * On Linux a peer can listen there meanwhile.
+   */
+  public synchronized Address reserve(Socket socket) throws IOException {
+    socket.setReuseAddress(false);
     for (int tried = 0; tried < COUNT; tried++) {
       Address address = new Address("127.0.0.1", FIRST + cursor++ % COUNT);
-      if (isFree(address)) {
+      try {
+        socket.bind(address.resolve());
+        socket.setReuseAddress(true);
         return address;
+      } catch (BindException taken) {
+        // The next one may be free.
       }
     }
     throw new IOException("no loopback port is free");

@@ -13,6 +13,11 @@ public interface Drill {
   /** Runs beside the script. Each of its waits has a limit, and the run lasts until it returns. */
   void play(Stage stage) throws IOException, InterruptedException, RefusedJob;
 
+  /** Whether the scenario is nothing without its drill. That of the sleepers only watches. */
+  static boolean isNeededBy(RealScenario scenario) {
+    return of(scenario) != null && scenario != RealScenario.SLEEPERS;
+  }
+
   static @Nullable Drill of(RealScenario scenario) {
     return switch (scenario) {
       case SLEEPERS -> Sleepers::play;

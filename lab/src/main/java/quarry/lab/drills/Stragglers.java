@@ -12,6 +12,7 @@ import quarry.lab.script.Conduct;
 import quarry.lab.script.Recipe;
 import quarry.model.Hash;
 import quarry.runtime.job.RefusedJob;
+import quarry.sim.scenarios.Hazards;
 
 /** The same jobs, one at a time, on the sound fleet and then with 5% bad peers of each kind. */
 final class Stragglers {
@@ -28,7 +29,7 @@ final class Stragglers {
       throws IOException, InterruptedException, RefusedJob {
     List<Integer> peers = new ArrayList<>(stage.peers());
     Collections.shuffle(peers, new Random(stage.setup().seed()));
-    List<Integer> bad = peers.subList(0, Math.ceilDiv(peers.size(), 20));
+    List<Integer> bad = peers.subList(0, (int) Math.ceil(Hazards.STRAGGLER_SHARE * peers.size()));
     Recipe size = stage.setup().treeThatFills(stage.setup().durationMs());
     Jobs.Solved job = stage.solve(Recipe.tree(shape, size.leaves(), size.leafMs()));
     long usualMs = time(stage, job);

@@ -28,7 +28,7 @@ public final class Fleet implements AutoCloseable {
   final Roll roll;
   final Path records;
   final List<Machine> machines = new ArrayList<>();
-  private volatile String cutCampus = "";
+  private volatile int cutOff;
   private volatile boolean closed;
 
   public Fleet(Setup setup, Script script, Layout layout, Roll roll, Path scratch, Path records) {
@@ -112,14 +112,14 @@ public final class Fleet implements AutoCloseable {
     return closed;
   }
 
-  String cutCampus() {
-    return cutCampus;
+  int cutOff() {
+    return cutOff;
   }
 
-  void cut(String campus) throws IOException {
-    cutCampus = campus;
+  void cut(int campuses) throws IOException {
+    cutOff = campuses;
     for (Machine machine : machines) {
-      machine.cue(LabPeer.Cue.CUT, campus);
+      machine.cue(LabPeer.Cue.CUT, "" + campuses);
     }
   }
 

@@ -1,10 +1,8 @@
 package quarry.lab.fleet;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import quarry.cli.grid.Ports;
 import quarry.lab.script.Setup;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
@@ -15,15 +13,6 @@ import quarry.peer.keys.Contact;
  */
 public record Layout(List<Address> addresses, int share, int shares) {
   private static final int CONTACTS = 8;
-
-  public static Layout loopback(int peers) throws IOException {
-    Ports ports = new Ports();
-    List<Address> addresses = new ArrayList<>();
-    for (int i = 0; i < 2 * peers; i++) {
-      addresses.add(ports.next());
-    }
-    return new Layout(addresses, 0, 1);
-  }
 
   /** Each host's peers take the ports from that host's own upwards. */
   public static Layout across(List<Address> hosts, int share, int peers) {

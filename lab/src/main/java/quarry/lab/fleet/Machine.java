@@ -71,7 +71,7 @@ final class Machine {
             fleet.script.workerFlagsOf(index));
     Files.writeString(records(), "", CREATE, APPEND);
     process = JavaProcess.forPeer(LabPeer.class, options.toArgs(), log()).start();
-    cue(LabPeer.Cue.CUT, fleet.cutCampus());
+    cue(LabPeer.Cue.CUT, "" + fleet.cutOff());
     if (begun) {
       begin();
     }

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import quarry.core.identity.Identity;
+import quarry.lab.peer.Campuses;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Invitation;
 import quarry.peer.keys.Profile;
@@ -29,7 +30,7 @@ public final class Roll {
 
   synchronized Invitation invite(String name, int campus, boolean alwaysOn) throws IOException {
     return cooperative.invite(
-        name, campusName(campus), true, alwaysOn, Instant.now().plus(MEMBERSHIP));
+        name, Campuses.name(campus), true, alwaysOn, Instant.now().plus(MEMBERSHIP));
   }
 
   /** The place in the fleet of this owner's machine, or -1 for a member who has none. */
@@ -41,9 +42,5 @@ public final class Roll {
   /** A place has one owner after another. */
   static String ownerName(int peer, int turn) {
     return "owner-" + peer + "-" + turn;
-  }
-
-  static String campusName(int campus) {
-    return "campus-" + campus;
   }
 }

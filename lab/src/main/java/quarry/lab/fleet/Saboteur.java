@@ -43,10 +43,10 @@ public final class Saboteur {
   public void inject(Fault fault) throws IOException, InterruptedException {
     if (fault.kind() == Kind.CUT) {
       injected.addAndGet(fleet.layout.share() == 0 ? 1 : 0);
-      log.accept("CUT campus " + fault.target());
-      fleet.cut(Roll.campusName(fault.target()));
+      log.accept("CUT of the campuses before number " + fault.target());
+      fleet.cut(fault.target());
       Thread.sleep(fault.forMs());
-      fleet.cut("");
+      fleet.cut(0);
       return;
     }
     List<Machine> victims =

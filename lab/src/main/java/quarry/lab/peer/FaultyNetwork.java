@@ -15,7 +15,7 @@ final class FaultyNetwork {
 
   private @Nullable Members members;
   private volatile long delayMs;
-  private volatile String cutCampus = "";
+  private volatile int cutOff;
 
   /** The votes that it may still send, or -1 for any number. */
   private int votesLeft = -1;
@@ -30,9 +30,9 @@ final class FaultyNetwork {
     delayMs = ms;
   }
 
-  /** Cuts the campus off from the others. An empty name heals the cut. */
-  void cut(String campus) {
-    cutCampus = campus;
+  /** Cuts so many campuses off from the others. None heals the cut. */
+  void cut(int campuses) {
+    cutOff = campuses;
   }
 
   /** It sends nothing more once it has sent so many messages with a keeper's vote. */
@@ -59,12 +59,13 @@ final class FaultyNetwork {
   }
 
   private boolean isAcrossCut(Env env, PeerId to) {
-    String campus = cutCampus;
-    if (campus.isEmpty() || members == null) {
+    int campuses = cutOff;
+    if (campuses == 0 || members == null) {
       return false;
     }
     Member member = members.find(to);
     return member == null
-        || member.identity().campus().equals(campus) != env.self().campus().equals(campus);
+        || (Campuses.indexOf(member.identity()) < campuses)
+            != (Campuses.indexOf(env.self()) < campuses);
   }
 }

@@ -78,7 +78,7 @@ public final class LabPeer implements Hooks {
     PLOT,
     /** By this many milliseconds. */
     DELAY,
-    /** This campus from the others; with no argument, the cut heals. */
+    /** So many campuses from the others; with none, the cut heals. */
     CUT,
     /** To this address. */
     ROAM,
@@ -108,11 +108,19 @@ public final class LabPeer implements Hooks {
     recorder = new Recorder(options.records());
   }
 
-  public static void main(String[] args) throws IOException {
+  /** It halts however it ends, since other threads would keep a peer alive that does nothing. */
+  public static void main(String[] args) {
     HeapTrimmer.start();
-    new LabPeer(Options.parse(args)).run();
-    ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
-    Runtime.getRuntime().halt(0);
+    try {
+      new LabPeer(Options.parse(args)).run();
+    } catch (IOException | RuntimeException | Error e) {
+      e.printStackTrace();
+      // The lab shows the last line.
+      System.err.println(e.getMessage());
+    } finally {
+      ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
+      Runtime.getRuntime().halt(0);
+    }
   }
 
   private void run() throws IOException {
@@ -130,7 +138,7 @@ public final class LabPeer implements Hooks {
         case BEHAVE -> conduct = Conduct.parse(words[1]);
         case PLOT -> keys.add(Profile.open(Path.of(words[1])).signer());
         case DELAY -> network.delay(Long.parseLong(words[1]));
-        case CUT -> network.cut(words[1]);
+        case CUT -> network.cut(Integer.parseInt(words[1]));
         case ROAM -> daemon.moveTo(Address.parse(words[1]));
         case HANG_WHILE_VOTING ->
             daemon.execute(_ -> network.muteAfterVotes(Integer.parseInt(words[1]), this::hang));

@@ -19,12 +19,14 @@ import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
 import quarry.sim.grid.Researcher;
 import quarry.sim.history.Report;
+import quarry.sim.history.Spread;
 import quarry.sim.liars.Cast;
 import quarry.sim.world.SimDisk;
 
 /** Plays a real run's script in the simulator, so that the two reports can be compared. */
 public final class Twin {
   private static final long HEALED_MS = 3_600_000;
+  private static final long AFTER_MS = 60_000;
 
   /** Times of the world. A real fleet is about this old at its warm-up and at its first job. */
   private static final long WARM_UP_MS = 15_000;
@@ -98,10 +100,21 @@ public final class Twin {
     grid.world().runFor(1 + script.orders().stream().mapToLong(Script.Order::atMs).max().orElse(0));
     grid.finish(HEALED_MS);
     faults.heal();
+    grid.world().runFor(AFTER_MS);
+    int running = grid.hosts().stream().mapToInt(host -> host.machine().runningSteps()).sum();
     Report report = grid.report(setup.scenario()).put("collusion", setup.collusion());
+    report.put("steps_running_a_minute_after_the_end", running);
     report.put("busiest_victim_requests_per_s", mostRequests);
+    report.put("answer_s", answerTimes());
     script.notes().forEach(report::note);
     return report.note("SIMULATED: a prediction of the same run with --tasks wait.");
+  }
+
+  private Spread answerTimes() {
+    return Spread.of(
+        grid.history().attempts().stream()
+            .map(attempt -> (attempt.answeredMs() - attempt.sentMs()) / 1000.0)
+            .toList());
   }
 
   /** It leaves peers with links and lifelines, and by its end their addresses are not new. */
@@ -155,7 +168,7 @@ public final class Twin {
 
   private void inject(Fault fault) {
     switch (fault.kind()) {
-      case CUT -> faults.split(machine -> machine.campus() == fault.target(), fault.forMs());
+      case CUT -> faults.split(machine -> machine.campus() < fault.target(), fault.forMs());
       case BEHEAD -> behead(fault);
       default -> strike(fault, seats.get(fault.target()));
     }

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import quarry.lab.script.Fault.Kind;
 import quarry.sim.liars.Lie;
+import quarry.sim.scenarios.Hazards;
 
 /**
  * The headline scenario. A test pins {@link #baseline}, by which versions are compared: give any
@@ -57,10 +58,10 @@ final class Campus {
 
   private static void day(Author author, List<Conduct> lies) {
     Setup setup = author.setup;
-    int liars = author.cast(0.02, 1, lies);
+    int liars = author.cast(Hazards.LIAR_SHARE, 1, lies);
     author.note("liars: %d of %d peers; the usual share is 2%%.".formatted(liars, setup.peers()));
     author.cast(0.25, 1, List.of(Conduct.OLD_MACHINE));
-    author.recur(Kind.REPLACE, 0.05, 2, 1000);
+    author.recur(Kind.REPLACE, Hazards.CHURN_PER_HOUR, 2, 1000);
     author.recur(Kind.PAUSE, 0.25, 2, Math.min(600_000, setup.durationMs() / 12));
     author.recur(Kind.ROAM, 0.25, 2, 0);
   }

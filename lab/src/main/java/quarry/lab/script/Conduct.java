@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.sim.liars.Lie;
+import quarry.sim.scenarios.Hazards;
 
 /**
  * How a peer behaves: the pace of its steps, or the lie that it tells.
@@ -20,7 +21,7 @@ public record Conduct(Pace pace, @Nullable Lie lie) {
   public enum Pace {
     USUAL(1),
     OLD_MACHINE(2 / 3.0),
-    STRAGGLER(0.05),
+    STRAGGLER(Hazards.STRAGGLER_SPEED),
     /** Takes work, keeps its loans alive, and never finishes a step. */
     HOARDER(0);
 

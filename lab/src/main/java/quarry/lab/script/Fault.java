@@ -3,7 +3,8 @@ package quarry.lab.script;
 /**
  * One injected fault, which ends after {@code forMs}.
  *
- * @param target a peer; for {@link Kind#CUT} a campus, and for {@link Kind#BEHEAD} how many peers
+ * @param target a peer; for {@link Kind#CUT} how many campuses, and for {@link Kind#BEHEAD} how
+ *     many peers
  */
 public record Fault(long atMs, Kind kind, int target, long forMs) {
   public static final long DELAY_MS = 200;
@@ -28,7 +29,7 @@ public record Fault(long atMs, Kind kind, int target, long forMs) {
     OLD_DISK,
     /** It crashes, and starts with its key and nothing else. */
     EMPTY_DISK,
-    /** No message passes between the campus and the others. */
+    /** No message passes between the first campuses and the others. */
     CUT,
     /** The peers that have hosted the shallowest tasks crash. */
     BEHEAD

@@ -3,11 +3,11 @@ package quarry.lab.script;
 import java.util.List;
 import java.util.stream.Stream;
 import quarry.sim.liars.Lie;
+import quarry.sim.scenarios.Hazards;
 
 /** Campus's jobs, among liars who act alone, agree by accident, or plot. */
 final class Liars {
   private static final double LOAD = 0.6;
-  private static final double SHARE = 0.02;
 
   private Liars() {}
 
@@ -16,7 +16,10 @@ final class Liars {
     int peers = author.setup.peers();
     // A small fleet must keep enough honest owners for its committees.
     int liars =
-        author.cast(SHARE, Math.clamp(peers - 11, 1, 5), Conduct.telling(Stream.of(Lie.values())));
+        author.cast(
+            Hazards.LIAR_SHARE,
+            Math.clamp(peers - 11, 1, 5),
+            Conduct.telling(Stream.of(Lie.values())));
     author.cast(0.025, 1, List.of(Conduct.HOARDER));
     author.cast(0.025, 1, List.of(Conduct.STRAGGLER));
     author.note("liars: %d of %d peers, beside hoarders and stragglers.".formatted(liars, peers));
@@ -32,7 +35,7 @@ final class Liars {
 
   static void agreeing(Author author) {
     Campus.orders(author, LOAD);
-    author.cast(SHARE, 2, List.of(Conduct.telling(Lie.ALWAYS_WRONG)));
+    author.cast(Hazards.LIAR_SHARE, 2, List.of(Conduct.telling(Lie.ALWAYS_WRONG)));
   }
 
   private static void plot(Author author, int owners) {

@@ -10,7 +10,7 @@ import quarry.lab.script.Fault.Kind;
 import quarry.sim.liars.Lie;
 import quarry.wire.Charter;
 
-/** Every scenario that runs on real processes. */
+/** Every scenario that runs on real processes. The simulator plays the same scripts. */
 @SuppressWarnings("ImmutableEnumChecker")
 public enum RealScenario {
   CAMPUS("many researchers' jobs of every kind, with churn, pauses and liars", 60, Campus::campus),
@@ -22,16 +22,16 @@ public enum RealScenario {
   REAL_DEATHS("real-steady, and two peers die at peak load", 60, RealLoad::deaths),
   ALONE("one job of each of those kinds, one after another", 60, RealLoad::alone),
   ORPHANS("the hosts of a deep spine and a wide join die in pairs", 40, RealScenario::orphans),
-  PARTITION("a campus is cut off, and disks go back in time", 60, RealScenario::partition),
-  OVERLOAD("three times the work that fits, and a flood of jobs", 20, RealScenario::overload),
+  PARTITION(
+      "a campus, then half the grid, is cut off; disks go back in time", 120, Strain::partition),
+  OVERLOAD("jobs come in at three times the grid's capacity", 60, Strain::overload),
   LIARS("liars of every kind, hoarders and stragglers", 40, Liars::scattered),
   BLOC("exactly f members plot together", 40, Liars::bloc),
   BLOC_TOO_LARGE("the control: f + 1 members plot, and win", 40, Liars::largerBloc),
   AGREEING("2% of the peers give the same wrong answers", 40, Liars::agreeing),
   STRAGGLERS("5% of the peers are 20 times slower, or never finish", 20, RealScenario::probe),
   WIDE_JOIN("a wide join's holder and its lender vanish at 90%", 45, RealScenario::probe),
-  SLEEPERS(
-      "40% of the peers sleep for the whole duration, under load", 600, RealScenario::sleepers),
+  SLEEPERS("40% of the peers sleep for the whole duration, under load", 600, Strain::sleepers),
   NIGHT("laptops close between lectures, and then 70% sleep", 120, Night::write),
   PAIRS(
       "a job's keepers vanish pair after pair, until no first one is left",
@@ -124,44 +124,6 @@ public enum RealScenario {
     author.order(0, 1, Recipe.tree("wide", WIDE, leafMs(halfMs, WIDE)));
     for (double when : List.of(0.25, 0.55, 0.85)) {
       author.script.faults().add(new Fault(Math.round(when * durationMs), Kind.BEHEAD, 2, 2000));
-    }
-  }
-
-  private static void partition(Author author) {
-    Setup setup = author.setup;
-    long sixthMs = setup.durationMs() / 6;
-    Campus.orders(author, 0.7);
-    author.script.faults().add(new Fault(sixthMs, Kind.CUT, 0, 2 * sixthMs));
-    for (int researcher = 0; researcher < setup.campuses(); researcher++) {
-      author.order(2 * sixthMs, researcher, Recipe.tree("binary", 32, LEAF_MS));
-    }
-    author.strike(7 * sixthMs / 2, Kind.OLD_DISK, sixthMs / 2);
-    author.strike(4 * sixthMs, Kind.EMPTY_DISK, 1000);
-  }
-
-  private static void overload(Author author) {
-    Campus.orders(author, 2);
-    int jobs = 100;
-    int leaves =
-        Math.clamp(author.setup.capacityMs(author.setup.durationMs()) / jobs / LEAF_MS, 1, WIDE);
-    for (int i = 0; i < jobs; i++) {
-      author.order(1000 + 20 * i, 1, Recipe.tree("binary", leaves, LEAF_MS));
-    }
-  }
-
-  /** Jobs are under way when the sleep begins, and new ones keep the others two-thirds busy. */
-  private static void sleepers(Author author) {
-    Setup setup = author.setup;
-    long sleepAtMs = 10_000;
-    for (int i = 0; i < 8; i++) {
-      author.order(0, i, setup.treeThatFills(sleepAtMs / 2));
-    }
-    long gapMs = Math.max(sleepAtMs, setup.durationMs() / 20);
-    for (long atMs = gapMs; atMs < sleepAtMs + setup.durationMs(); atMs += gapMs) {
-      author.order(atMs, author.random.nextInt(8), setup.treeThatFills(gapMs * 2 / 5));
-    }
-    for (int i = 0; i < setup.peers() * 2 / 5; i++) {
-      author.strike(sleepAtMs, Kind.PAUSE, setup.durationMs());
     }
   }
 

@@ -22,7 +22,6 @@ import quarry.sim.liars.Lie;
 public record Agreeing(
     double share, Shape shape, int leavesPerPeer, long turnMs, Defences defences) {
   private static final int USUAL_PEERS = 1000;
-  private static final double USUAL_SHARE = 0.02;
   private static final int LEAF_MS = 200;
   private static final long LIMIT_MS = 600_000;
 
@@ -31,7 +30,7 @@ public record Agreeing(
     long seed = settings.seed();
     Shape shape = seed % 2 == 0 ? Shape.BINARY : Shape.GAME;
     return new Agreeing(
-            USUAL_SHARE,
+            Hazards.LIAR_SHARE,
             shape,
             shape == Shape.GAME ? 20 : 10,
             seed / 2 % 2 == 0 ? 0 : 3_500,

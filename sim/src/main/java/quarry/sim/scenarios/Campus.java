@@ -2,7 +2,6 @@ package quarry.sim.scenarios;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import quarry.sim.faults.Faults;
@@ -66,9 +65,6 @@ public final class Campus {
           .filter(lie -> lie != Lie.ENDLESS_CHECKS && lie != Lie.NEEDLESS_LOANS)
           .toList();
 
-  /** The shares of the machines that are replaced each hour, and that lie. */
-  public record Hazards(double churnPerHour, double liarShare) {}
-
   private final Grid grid;
   private final World world;
   private final int collusion;
@@ -99,23 +95,16 @@ public final class Campus {
     });
   }
 
-  public static Report run(String name, Settings settings, Hazards hazards) {
-    return run(name, settings, hazards, _ -> {});
-  }
-
-  /** The observer sees the grid before it starts. */
-  public static Report run(
-      String name, Settings settings, Hazards hazards, Consumer<Grid> observer) {
-    double churnPerHour = hazards.churnPerHour();
-    Campus campus = new Campus(settings, hazards.liarShare());
-    observer.accept(campus.grid);
+  /** Takes the shares of the machines that are replaced each hour, and that lie. */
+  public static Report run(String name, Settings settings, double churnPerHour, double liarShare) {
+    Campus campus = new Campus(settings, liarShare);
     NetworkLoad whileFull = campus.play(churnPerHour);
     Grid grid = campus.grid;
     Report report = whileFull.addTo(grid.report(name));
     report.put("goodput_while_full", campus.firstRunShareWhileFull * campus.usefulShare());
     report.put("repeated_work", Rework.repeated(grid.orders()));
     if (grid.fleet().peers() < LARGE_PEERS) {
-      Campus twin = new Campus(settings, hazards.liarShare());
+      Campus twin = new Campus(settings, liarShare);
       twin.play(0);
       report.put("rework", Rework.of(grid.orders(), twin.grid.orders()));
     }

@@ -9,7 +9,6 @@ import quarry.sim.history.Report;
 /** What whole peers cost the network when there is no job, while machines come and go. */
 public final class Idle {
   private static final int USUAL_PEERS = 100;
-  private static final double CHURN_PER_HOUR = 0.05;
 
   /** Longer than the links of the start stay open. */
   private static final long WARM_UP_MS = 90_000;
@@ -20,7 +19,7 @@ public final class Idle {
 
   public static Report run(Settings settings) {
     Grid grid = Grid.fast(settings.seed(), Fleet.volunteers(settings.peersOr(USUAL_PEERS))).start();
-    new Faults(grid).churn(CHURN_PER_HOUR);
+    new Faults(grid).churn(Hazards.CHURN_PER_HOUR);
     grid.world().runFor(WARM_UP_MS);
     return NetworkLoad.over(grid, MEASURED_MS)
         .addTo(grid.report("idle"))

@@ -26,7 +26,6 @@ import quarry.sim.world.World;
  */
 public final class Liars {
   private static final int USUAL_PEERS = 100;
-  private static final double SHARE = 0.02;
   private static final int MACHINES_OF_ONE_OWNER = 8;
   private static final List<Lie> LIES = List.of(Lie.values());
   private static final List<Shape> NUMERIC =
@@ -71,7 +70,7 @@ public final class Liars {
   /** 2% of the peers lie, each on its own. */
   public static Report scattered(Settings settings) {
     Liars run = new Liars(settings);
-    int count = (int) Math.ceil(SHARE * run.grid.fleet().peers());
+    int count = (int) Math.ceil(Hazards.LIAR_SHARE * run.grid.fleet().peers());
     for (int i = 0; i < count; i++) {
       long turn = settings.seed() + i * (1 + settings.seed() / LIES.size());
       run.cast(1, 1, Set.of(lie(turn)));

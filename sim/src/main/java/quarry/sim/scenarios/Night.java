@@ -1,5 +1,10 @@
 package quarry.sim.scenarios;
 
+import static quarry.sim.scenarios.Hazards.ALWAYS_ON_PERCENT;
+import static quarry.sim.scenarios.Hazards.EVENING_SHARE;
+import static quarry.sim.scenarios.Hazards.LECTURE_CAMPUSES;
+import static quarry.sim.scenarios.Hazards.LECTURE_SHARE;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -38,13 +43,7 @@ public final class Night {
   private static final int LARGE_PEERS = 5000;
 
   /** Of every hundred machines. */
-  private static final int ALWAYS_ON = 5;
-
   private static final int PRETENDERS = 2;
-
-  private static final int LECTURE_CAMPUSES = 3;
-  private static final double LECTURE_SHARE = 0.4;
-  private static final double EVENING_SHARE = 0.7;
 
   /** Only Linux warns a peer of a suspend. */
   private static final double WARNED_SHARE = 0.1;
@@ -92,7 +91,7 @@ public final class Night {
     Fleet usual = Fleet.volunteers(peers);
     Fleet fleet = new Fleet(peers, usual.campuses(), 1, 2, usual.speedSpread());
     // Machines are dealt to the campuses in turn, so the first ones are spread evenly.
-    IntPredicate staysOn = index -> index < peers * ALWAYS_ON / 100;
+    IntPredicate staysOn = index -> index < peers * ALWAYS_ON_PERCENT / 100;
     grid = Grid.fast(settings.seed(), fleet, attested ? staysOn : _ -> false);
     world = grid.world();
     faults = new Faults(grid);

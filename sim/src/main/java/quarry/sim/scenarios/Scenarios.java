@@ -1,9 +1,16 @@
 package quarry.sim.scenarios;
 
+import static quarry.sim.scenarios.Hazards.CHURN_PER_HOUR;
+import static quarry.sim.scenarios.Hazards.LIAR_SHARE;
+
 import java.util.List;
 import java.util.Optional;
 
-/** Every scenario that {@code quarry lab sim} can run. */
+/**
+ * The experiments that no script of the lab can hold: they react to the grid, compare it with a
+ * twin, judge every vote, or run on tens of thousands of peers. Any other scenario is a script,
+ * which real processes and the simulator both play.
+ */
 public final class Scenarios {
   private Scenarios() {}
 
@@ -12,15 +19,15 @@ public final class Scenarios {
         new Scenario(
             "campus",
             "a full grid with mixed jobs, liars, pauses, roaming and 5% churn an hour",
-            settings -> Campus.run("campus", settings, new Campus.Hazards(0.05, 0.02))),
+            settings -> Campus.run("campus", settings, CHURN_PER_HOUR, LIAR_SHARE)),
         new Scenario(
             "campus-honest",
             "campus without liars",
-            settings -> Campus.run("campus-honest", settings, new Campus.Hazards(0.05, 0))),
+            settings -> Campus.run("campus-honest", settings, CHURN_PER_HOUR, 0)),
         new Scenario(
             "campus-churn",
             "campus with 100% churn an hour",
-            settings -> Campus.run("campus-churn", settings, new Campus.Hazards(1, 0.02))),
+            settings -> Campus.run("campus-churn", settings, 1, LIAR_SHARE)),
         new Scenario("liars", "2% of the peers lie, in ways that the seed picks", Liars::scattered),
         new Scenario("bloc", "exactly f members plot together", Liars::bloc),
         new Scenario(
@@ -39,19 +46,13 @@ public final class Scenarios {
             "orphans with homes, with orphans' results alone, and with abort-and-redo",
             Orphans::compare),
         new Scenario(
-            "partition",
-            "a campus, then half the grid, is cut off as jobs come in",
-            Outages::partition),
-        new Scenario(
             "pairs", "every pair of machines vanishes, at three moments of a job", Pairs::run),
-        new Scenario("sleepers", "40% of the peers sleep for ten minutes", Outages::sleepers),
         new Scenario(
             "night", "laptops close between lectures, and 70% sleep at night", Night::attested),
         new Scenario(
             "night-unattested",
             "the control: night, and the operator vouches for nobody",
             Night::unattested),
-        new Scenario("overload", "jobs come in at three times the grid's capacity", Overload::run),
         new Scenario(
             "stragglers", "5% of the peers are 20 times slower, or never finish", Stragglers::run),
         new Scenario(

@@ -23,7 +23,7 @@ public final class Stragglers {
   /** The report's other figures are those of the grid with hoarders. */
   public static Report run(Settings settings) {
     Grid usual = play(settings, _ -> {});
-    Grid slow = play(settings, host -> host.machine().setSpeed(1 / 20.0));
+    Grid slow = play(settings, host -> host.machine().setSpeed(Hazards.STRAGGLER_SPEED));
     Grid hoarding = play(settings, Misconduct::hoard);
     return hoarding
         .report("stragglers")
@@ -47,7 +47,7 @@ public final class Stragglers {
   }
 
   private static int badPeers(Grid grid) {
-    return Math.ceilDiv(grid.fleet().peers(), 20);
+    return (int) Math.ceil(Hazards.STRAGGLER_SHARE * grid.fleet().peers());
   }
 
   private static double worstRatio(Grid flawed, Grid usual) {
