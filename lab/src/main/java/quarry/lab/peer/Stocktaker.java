@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import quarry.core.job.Job;
 import quarry.core.kernel.Disk;
+import quarry.core.kernel.ForwardingWorkers;
 import quarry.core.kernel.Workers;
 import quarry.lab.records.Stock;
 import quarry.model.Hash;
@@ -17,12 +18,13 @@ import quarry.wire.StepReport;
  * Finds which jobs a peer holds, from its disk's tables and its calls to its workers. A peer has
  * them forget a job once it holds no loan or check of it.
  */
-final class Stocktaker implements Workers {
+final class Stocktaker extends ForwardingWorkers {
   private final Workers workers;
   private final Disk disk;
   private final Set<Hash> loaded = new HashSet<>();
 
   Stocktaker(Workers workers, Disk disk) {
+    super(workers);
     this.workers = workers;
     this.disk = disk;
   }
@@ -32,21 +34,6 @@ final class Stocktaker implements Workers {
         jobsIn("keeper_records_1"),
         jobsIn("keeper_votes_1", "kept_blobs_1"),
         loaded.stream().map(Hash::hex).collect(Collectors.toSet()));
-  }
-
-  @Override
-  public boolean canRun(Job job) {
-    return workers.canRun(job);
-  }
-
-  @Override
-  public boolean hasRoom(Job job) {
-    return workers.hasRoom(job);
-  }
-
-  @Override
-  public int heapMib() {
-    return workers.heapMib();
   }
 
   @Override

@@ -24,7 +24,7 @@ public enum RealScenario {
   ORPHANS("the hosts of a deep spine and a wide join die in pairs", 40, RealScenario::orphans),
   PARTITION(
       "a campus, then half the grid, is cut off; disks go back in time", 120, Strain::partition),
-  OVERLOAD("jobs come in at three times the grid's capacity", 60, Strain::overload),
+  OVERLOAD("jobs come in at three times the grid's capacity", 100, Strain::overload),
   LIARS("liars of every kind, hoarders and stragglers", 40, Liars::scattered),
   BLOC("exactly f members plot together", 40, Liars::bloc),
   BLOC_TOO_LARGE("the control: f + 1 members plot, and win", 40, Liars::largerBloc),

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import quarry.core.job.Job;
+import quarry.core.kernel.ForwardingWorkers;
 import quarry.core.kernel.Workers;
 import quarry.runtime.job.JobPackage;
 import quarry.wire.StepOrder;
@@ -53,28 +54,13 @@ public final class Ledger {
 
   /** The same workers, with every finished step entered here. */
   public Workers metering(Workers workers) {
-    return new Workers() {
+    return new ForwardingWorkers(workers) {
       @Override
       public boolean canRun(Job job) {
         if (job.body().getRuntimeVersion() > JobPackage.RUNTIME_VERSION) {
           newerRuntime = job.body().getRuntimeVersion();
         }
         return workers.canRun(job);
-      }
-
-      @Override
-      public int heapMib() {
-        return workers.heapMib();
-      }
-
-      @Override
-      public void prepare(Job job) {
-        workers.prepare(job);
-      }
-
-      @Override
-      public boolean hasRoom(Job job) {
-        return workers.hasRoom(job);
       }
 
       @Override
@@ -110,11 +96,6 @@ public final class Ledger {
             step.cancel();
           }
         };
-      }
-
-      @Override
-      public void forget(Job job) {
-        workers.forget(job);
       }
     };
   }

@@ -7,6 +7,7 @@ import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.ForwardingWorkers;
 import quarry.core.kernel.Workers;
 import quarry.model.Values;
 import quarry.sim.grid.Host;
@@ -85,35 +86,11 @@ public final class Misconduct {
   }
 
   public static Workers workers(Workers real, Runner runner) {
-    return new Workers() {
-      @Override
-      public boolean canRun(Job job) {
-        return real.canRun(job);
-      }
-
-      @Override
-      public boolean hasRoom(Job job) {
-        return real.hasRoom(job);
-      }
-
-      @Override
-      public int heapMib() {
-        return real.heapMib();
-      }
+    return new ForwardingWorkers(real) {
 
       @Override
       public Step run(Job job, StepOrder order, Consumer<StepReport> done) {
         return runner.run(job, order, done);
-      }
-
-      @Override
-      public void prepare(Job job) {
-        real.prepare(job);
-      }
-
-      @Override
-      public void forget(Job job) {
-        real.forget(job);
       }
     };
   }

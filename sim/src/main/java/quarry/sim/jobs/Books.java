@@ -53,6 +53,8 @@ public final class Books {
   private long checkUs;
   private long extraUs;
   private long abandonedUs;
+  private long innerTasks;
+  private long innerRuns;
 
   public Totals totals() {
     return new Totals(steps, runs, firstUs, checkUs, extraUs, abandonedUs);
@@ -61,6 +63,16 @@ public final class Books {
   /** How many runs of the task have finished. */
   public int runsOf(Task task) {
     return counts.get(key(Objects.requireNonNull(Node.of(task))));
+  }
+
+  /** Splits and joins take next to no time here, but in a real job they may take much. */
+  public double runsPerInnerTask() {
+    return (double) innerRuns / Math.max(1, innerTasks);
+  }
+
+  void enterInner(Node node) {
+    innerRuns++;
+    innerTasks += counts.increment(key(node)) == 1 ? 1 : 0;
   }
 
   void abandon(long us) {

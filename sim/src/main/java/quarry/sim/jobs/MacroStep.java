@@ -81,9 +81,7 @@ final class MacroStep {
     tasks++;
     longestCall = Math.max(longestCall, cost);
     finishedFuel = 0;
-    if (Tasks.takesTime(node)) {
-      ran.add(node);
-    }
+    ran.add(node);
     frames++;
     Expr rest = reduce(Tasks.run(node, input));
     frames--;

@@ -40,8 +40,12 @@ public final class SyntheticEngine implements Engine {
   public void finished(Machine machine, Job job, Step step) {
     for (Object ran : step.ran()) {
       Node node = (Node) ran;
-      books(job.id()).enter(node, job.collusion());
-      listeners.forEach(listener -> listener.finished(machine, job, node.task()));
+      if (Tasks.takesTime(node)) {
+        books(job.id()).enter(node, job.collusion());
+        listeners.forEach(listener -> listener.finished(machine, job, node.task()));
+      } else {
+        books(job.id()).enterInner(node);
+      }
     }
   }
 

@@ -6,8 +6,10 @@ import java.util.Set;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.Person;
 import quarry.core.identity.Signer;
+import quarry.model.Hash;
 import quarry.sim.grid.Host;
 import quarry.sim.world.Machine;
+import quarry.sim.world.World;
 
 /** Makes liars of simulated hosts, before they start. */
 public final class Cast {
@@ -23,6 +25,10 @@ public final class Cast {
     List<Signer> keys = new ArrayList<>(spareKeys);
     keys.addAll(0, hosts.stream().map(host -> host.machine().env().signer()).toList());
     Plot plot = new Plot(hosts.getFirst().machine().world().newRandom().nextLong(), keys);
+    World world = hosts.getFirst().machine().world();
+    if (lies.contains(Lie.HIJACKED_LOANS) && !world.isParallel()) {
+      overhearTaskIds(world, plot);
+    }
     for (Host host : hosts) {
       Machine machine = host.machine();
       host.markDishonest();
@@ -32,6 +38,20 @@ public final class Cast {
         host.serveThrough(new FalseGateway(machine.env(), plot));
       }
     }
+  }
+
+  /** A real liar would find them by running the steps that a ledger lists. */
+  private static void overhearTaskIds(World world, Plot plot) {
+    world
+        .network()
+        .filter((_, _, message) -> {
+          for (var entry : message.getWork().getLoan().getRenew().getEntriesList()) {
+            if (entry.getTaskId().size() == Hash.BYTES) {
+              plot.taskIds().putIfAbsent(Hash.from(entry.getTaskId()).a(), entry.getTaskId());
+            }
+          }
+          return true;
+        });
   }
 
   /** Has one machine shun the owner in all jobs, as two researchers' proofs would. */

@@ -63,6 +63,12 @@ final class FalseLoans {
         if (ledger.getWriter().size() == Hash.BYTES) {
           hijack(PeerId.from(ledger.getWriter()), home.getFound().getTaskId());
         }
+        for (Ledger.Entry child : ledger.getEntriesList()) {
+          ByteString taskId = liar.plot.taskIds().get(child.getTask());
+          if (taskId != null && child.getHolder().size() == Hash.BYTES) {
+            hijack(PeerId.from(child.getHolder()), taskId);
+          }
+        }
       }
     } else if (home.hasFound() && liar.tells(Lie.FALSE_LEDGERS)) {
       Message.Builder told = truth.toBuilder();

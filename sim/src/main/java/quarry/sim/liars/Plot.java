@@ -1,7 +1,9 @@
 package quarry.sim.liars;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import quarry.core.facts.Facts;
 import quarry.core.identity.Signer;
 import quarry.model.Hash;
@@ -15,8 +17,13 @@ import quarry.wire.Vote;
  * other as checkers. A lone liar has a plot of its own.
  *
  * @param quirk liars with the same one give the same wrong answers
+ * @param taskIds whole IDs by the first eight bytes, which is all of them that a ledger has
  */
-public record Plot(long quirk, List<Signer> keys) {
+public record Plot(long quirk, List<Signer> keys, Map<Long, ByteString> taskIds) {
+  public Plot(long quirk, List<Signer> keys) {
+    this(quirk, keys, new HashMap<>());
+  }
+
   public Outcome falsify(Outcome truth) {
     ByteString value = truth.hasValue() ? truth.getValue() : ByteString.copyFrom(new byte[9]);
     return Outcome.newBuilder().setValue(Misconduct.falsify(value, quirk)).build();

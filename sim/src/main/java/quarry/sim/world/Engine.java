@@ -19,7 +19,7 @@ public interface Engine {
    * What a step does, to its end.
    *
    * @param begunFuel what it has spent on its begun task, on top of the fuel that it reports
-   * @param ran the tasks within it that take time, in the engine's own terms
+   * @param ran the tasks within it, in the engine's own terms
    */
   record Step(StepReport report, long begunFuel, List<?> ran) {
     public long fuel() {

@@ -56,27 +56,41 @@ class RivalsTest {
   void aLiarThatPosesAsALenderGetsNoTaskFromItsHolder() {
     Set<Long> falseTickets = new HashSet<>();
     List<Long> surrendered = new ArrayList<>();
+    Set<Long> atChildren = new HashSet<>();
     // One job gives it only about ten holders to try.
     for (int seed = 1; seed <= 4; seed++) {
-      hijack(seed, falseTickets, surrendered);
+      atChildren.addAll(hijack(seed, falseTickets, surrendered));
     }
-    assertThat(falseTickets).hasSizeGreaterThan(40);
-    assertThat(surrendered).isEmpty();
+    assertThat(falseTickets).hasSizeGreaterThan(40 + atChildren.size());
+    assertThat(atChildren).as("tries on holders that a ledger names").hasSizeGreaterThan(10);
+    assertThat(surrendered)
+        .as("only orphans can be taken: children, between a hand-over and their adoption")
+        .isSubsetOf(atChildren)
+        .hasSizeLessThan(atChildren.size() / 10);
   }
 
-  private void hijack(int seed, Set<Long> falseTickets, List<Long> surrendered) {
+  /** Gives its tickets for tasks that nobody had asked the liar about. */
+  private Set<Long> hijack(int seed, Set<Long> falseTickets, List<Long> surrendered) {
     Grid grid = new Grid(seed, Fleet.uniform(PEERS));
     Host liar = grid.hosts().getLast();
     Cast.alone(liar, Lie.HIJACKED_LOANS, 0);
+    Set<ByteString> asked = new HashSet<>();
+    Set<Long> unasked = new HashSet<>();
     grid.world()
         .network()
         .filter((from, _, message) -> {
+          if (from.equals(liar.machine())) {
+            asked.add(message.getWork().getHome().getFound().getTaskId());
+          }
           LoanMessage loan = message.getWork().getLoan();
           for (LoanMessage.Renew.Entry entry : loan.getRenew().getEntriesList()) {
             if (from.equals(liar.machine())
                 && entry.getTerms().getLenderTaskId().isEmpty()
                 && !entry.getTaskId().equals(rootId(grid))) {
               falseTickets.add(entry.getTicket());
+              if (!asked.contains(entry.getTaskId())) {
+                unasked.add(entry.getTicket());
+              }
             }
           }
           if (falseTickets.contains(loan.getGiveBack().getTicket())
@@ -87,6 +101,7 @@ class RivalsTest {
         });
     submit(grid.start(), JobSpec.of(Shape.BINARY, 2048, 200));
     finish(grid);
+    return unasked;
   }
 
   /** Two holders of a chain would each run every round. */
@@ -95,6 +110,7 @@ class RivalsTest {
   void aLiarDoesNotMakeAChainRunTwice(Lie lie) {
     long lies = 0;
     double runsPerStep = 0;
+    double runsPerInnerTask = 0;
     for (long seed = 1; seed <= SEEDS; seed++) {
       Grid grid = new Grid(seed, Fleet.uniform(PEERS));
       Cast.alone(grid.hosts().getLast(), lie, 0);
@@ -103,9 +119,11 @@ class RivalsTest {
       finish(grid);
       lies += grid.world().log().count("lies_told");
       runsPerStep += order.books().totals().runsPerStep() / SEEDS;
+      runsPerInnerTask += order.books().runsPerInnerTask() / SEEDS;
     }
     assertThat(lies).isPositive();
     assertThat(runsPerStep).isLessThan(2.15);
+    assertThat(runsPerInnerTask).isLessThan(2.15);
   }
 
   @ParameterizedTest

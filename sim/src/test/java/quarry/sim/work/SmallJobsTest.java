@@ -35,6 +35,7 @@ class SmallJobsTest {
     finish();
 
     assertThat(large.books().totals().runsPerStep()).isLessThan(2.1);
+    assertThat(large.books().runsPerInnerTask()).isLessThan(2.1);
   }
 
   @Test

@@ -37,8 +37,9 @@ class WorkTest {
   @ValueSource(ints = {1, 2})
   void eachStepRunsOnceForEachVote(int collusion) {
     grid.start();
-    Books.Totals books = finish(submit(TREE, collusion)).books().totals();
-    assertThat(books.runsPerStep()).isBetween(collusion + 1.0, collusion + 1.1);
+    Books books = finish(submit(TREE, collusion)).books();
+    assertThat(books.totals().runsPerStep()).isBetween(collusion + 1.0, collusion + 1.1);
+    assertThat(books.runsPerInnerTask()).isBetween(collusion + 1.0, collusion + 1.1);
   }
 
   @Test

@@ -1,0 +1,37 @@
+package quarry.core.kernel;
+
+import quarry.core.job.Job;
+
+/** Stands before other workers, and passes on every call but {@link #run}. */
+public abstract class ForwardingWorkers implements Workers {
+  private final Workers behind;
+
+  protected ForwardingWorkers(Workers behind) {
+    this.behind = behind;
+  }
+
+  @Override
+  public boolean canRun(Job job) {
+    return behind.canRun(job);
+  }
+
+  @Override
+  public int heapMib() {
+    return behind.heapMib();
+  }
+
+  @Override
+  public void prepare(Job job) {
+    behind.prepare(job);
+  }
+
+  @Override
+  public boolean hasRoom(Job job) {
+    return behind.hasRoom(job);
+  }
+
+  @Override
+  public void forget(Job job) {
+    behind.forget(job);
+  }
+}
