@@ -1,1 +1,1 @@
-"""A black-box check of the grid's promises. See docs/guarantees.md."""
+"""A black-box check of the grid's promises. See README.md."""
