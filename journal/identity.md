@@ -18,7 +18,7 @@ The encoding was a tree of contents, so it also lost order, comparators and the 
 |---|---|
 | Patch the three methods | Not built. The next short cut leaks, and `==` stays wrong |
 | Intern equal values on arrival and inline | Not built. It makes `==` repeatable but not Java's, and costs a hash of each object |
-| Give each object an identity that lasts across tasks | Not built. It alone gives every plain value, but equal tasks would no longer have equal IDs |
+| Give each object an identity that lasts across tasks | Not for every object, or equal tasks would no longer have equal IDs. Shared ones now have it: see below |
 | **Encode the graph, and give each run its own copy** | Chosen |
 
 The encoding refers back to an object that it has already written, by distance, so that values can still be put in a list
@@ -63,22 +63,45 @@ A maker that holds anything mutable makes its first batch in the spawner. If its
 too, which is the plain loop. Making every task at once was simpler, but a `first` over a billion tasks with a captured table
 would pass the limit on a step. A batch holds one task for each 8 bytes of the maker, so unpacking it costs each task a constant.
 
+## One object in several tasks
+
+The first version failed a write only if a waiting task read the object, and failed `==` between equal objects from two senders. That left
+a sibling's write unseen, and copies that were two objects to `indexOf` or to any later task.
+
+| Option | Verdict |
+|---|---|
+| Keep failing, in more places | Not built. The JDK compares arrays by identity in `indexOf` and in every map, where nothing can be caught |
+| Run a subtree again as plain Java, in one task, once a write is seen | Not built. It gives every plain value, but a failure passes by continuations, so joins would need a new kind of vertex; and the job would silently run on one core |
+| Walk a run's steps first, and label what two of them reach | Not built. A maker reaches every row of its matrix, though each task gets one, so `i -> new Solve(boards[i])` could not work in place |
+| **Label an object when a second parcel holds it, and patch the first** | Chosen |
+
+A label is a depth and a number. It stays with the object in tasks and values, a run that gets two copies keeps the first, and no task may
+leave the object changed. The innermost continuation that takes in all holders releases it, so a loop may update its centroids between
+rounds. Labels must not outlive their step, or two siblings' would be taken for one. A step with no last continuation gets one from the runtime.
+
+Immutable objects are labelled only in a job whose code has an `==` that could tell, or that searches for a lambda. Other jobs keep the short cut for small tasks.
+
+Objects in static fields travel by number, arrays and collections too. A field that only the root reads is left out, since solving a static
+puzzle in place was everyday code that had its plain value.
+
 ## Where there is no plain value
 
-Two tasks cannot share one object. Failing on every write to a shared object would refuse jobs that the manual invited, in
-which siblings scribble on their own copies. So a task fails only if a task that waits for it reads the object, or if a view of it
-came along. A continuation often captures its whole task, so only the components that its code reads count.
+Two machines cannot share one object, so a task that leaves a shared one changed fails. That refuses two kinds of job whose plain value it would have
+had: siblings that sort disjoint ranges of one array, and siblings that are passed one memo map. Telling them from a tally needs each task's reads,
+which would be a guard on every array load. The message says what to write.
 
-A checked value is reduced to its contents, as all values once were. Otherwise a liar could pick an order or a sharing that
-the check accepts.
+The task model defines three things that plain Java has no reading of:
 
-These still differ silently from plain Java:
+- **Shared tasks, checked tasks and searches know only contents.** Equal ones are one task, and a liar must not pick a sharing that a check accepts.
+- **`any` has no order.** A sibling that fails for its write does not stop a true one, which is the plain run that takes that one first.
+- **A slot sends its value to each waiter,** in no order. A bare array or collection is watched all the same. A record of several is not: the
+  wavefront among the real jobs works on its edges in place, each neighbour on another, and one lambda reads them all. Two waiters that change
+  and read the same part of such a record would differ from a left-to-right run, silently.
 
-- a sibling does not see an earlier sibling's write;
-- two copies of one object that came from different tasks are caught by `==` only in the task that received both. Inside
-  the JDK (`indexOf` on arrays), or once they are passed on, they are two objects;
-- a static object that holds an array arrives as a copy, so it is not `==` to the original;
-- a `subMap` or `headSet` loses its bounds.
+Also still silent: a view that a parent made, gave to a task and got back no longer follows its original once the label is released.
+
+Forty new jobs were written after the design, half of them to share something. Three differed silently at first: a row of a table that
+`Arrays.asList` had made look written, a lambda under `indexOf`, and an array from a memo that a continuation changed. All three are mended.
 
 ## The test
 

@@ -63,7 +63,7 @@ pass. The guess is the first use in a walk of the code. Purity still rests on th
 Memos are the exception, because they read what they did not write. `Memo` proves the shape instead: one test of the looked-up value
 against a constant; a miss stores under the same key expression; both sides give the same result; the miss needs nothing but the key;
 it touches no other changing field. Each condition came from a job that looks like a memo and is not: a visited set, an ID
-counter, a wavefront, a key without the task's own field, a count of misses. It does not prove that the key is injective.
+counter, a wavefront, a key without the task's own field, a count of misses.
 
 - A lambda that is made before `computeIfAbsent` was at first left out of the miss, so a captured `this` passed. The test caught it.
 - The root's constructor runs on the submitter, before the first task. The root's exemption as first task had to exclude what it writes.
@@ -76,3 +76,16 @@ every table. They now run in the order of first use in the walk, and the three w
 A second batch of 17 jobs, written after the design was fixed, found one wrong value and six needless failures. The wrong value: a tally
 counted as never read, because its only reader was a lambda in a static field, which the walk had left out. Three of the failures were mended.
 Three stay, and are in the test: a table filled up to a static counter, a scratch object with fields, and two rows that swap.
+
+## Keys, and libraries' maps
+
+Every part of a key's expression had counted as known, so `n % 100`, `a + b` and `"" + a + b` passed. Requiring a record or a list would have been
+sound, and would have failed `row * 100 + column` and `a + "," + b`, which is how most people write keys. Comparing the parts of equal keys as the task runs
+sees no collision between two tasks, which is the case that matters.
+
+`MemoKey` follows only operations that can be undone. Where that depends on a range, the code checks it: the low part is below the stride, a product does
+not overflow, a text does not hold its separator. The range is the same in every task, so no two tasks can collide. A key whose `equals` leaves out a field that
+the miss reads, a constructor that normalises, and a sorted map with a comparator are no memos. A stride that is not a constant fails, as does a negative part.
+
+Libraries' static maps were all taken for caches, and a researcher's second package counts as a library. They now follow the same rules. Commons Math
+stores a rule of quadrature under the length of its array, which no analysis here can prove, so its two caches are named in `StaticPlan`.

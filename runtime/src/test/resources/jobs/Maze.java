@@ -9,7 +9,7 @@ import quarry.api.Step;
 import quarry.api.Task;
 import quarry.api.Witnessed;
 
-/** A random job that uses every kind of step, fails here and there, and changes what it is given. */
+/** A random job that uses every kind of step, fails here and there, and changes what it is given, now and then what it shares. */
 public record Maze(long seed, int size, long[] scratch) implements Task<Long> {
   public Maze(long seed) {
     this(seed, 150, new long[2]);
@@ -31,10 +31,10 @@ public record Maze(long seed, int size, long[] scratch) implements Task<Long> {
     int width = size > 40 && random.nextBoolean() ? 33 + random.nextInt(40) : random.nextInt(4) + 1;
     List<Maze> parts = new ArrayList<>();
     for (int i = 0; i < width; i++) {
-      parts.add(new Maze(random.nextLong(), (size - 1) / width, scratch));
+      parts.add(new Maze(random.nextLong(), (size - 1) / width, random.nextInt(600) == 0 ? scratch : scratch.clone()));
     }
     Maze next = new Maze(random.nextLong(), size / 3, random.nextInt(60) == 0 ? scratch : scratch.clone());
-    return switch (random.nextInt(10)) {
+    return switch (random.nextInt(11)) {
       case 0 -> Step.forward(parts.getFirst());
       case 1 -> Step.any(parts.stream().map(Rare::new).toList()).then(next::after);
       case 2 -> Step.first(parts.stream().map(Found::new).toList()).then(next::after);
@@ -42,7 +42,11 @@ public record Maze(long seed, int size, long[] scratch) implements Task<Long> {
       case 4 -> Step.all(List.of(new Checked(parts.getFirst()), next)).then(next::after);
       case 5 -> Step.all(parts.stream().map(Nested::new).toList()).then(next::after);
       case 6 -> Step.forward(new Plain(seed, Math.min(size, 20))).then(next::after);
-      case 7, 8 -> slots(parts.getFirst(), parts.getLast(), next);
+      case 7, 8 -> slots(parts.getFirst(), width > 1 ? parts.getLast() : new Maze(seed, 1, new long[2]), next);
+      case 9 -> {
+        List<long[]> rows = List.of(new long[1], new long[random.nextBoolean() ? 1 : 900]);
+        yield Step.forward(new Echo(rows, size)).then(back -> next.after(back.stream().map(row -> row[0]++).toList()));
+      }
       default -> Step.all(parts).then(values -> Step.done((long) values.hashCode()));
     };
   }
@@ -56,11 +60,21 @@ public record Maze(long seed, int size, long[] scratch) implements Task<Long> {
     Slot<List<Long>> shared = new Slot<>("shared");
     Slot<Boolean> odd = new Slot<>("odd");
     Step.all(List.of(a, b)).to(shared);
-    shared.then(values -> Step.done(values.removeFirst() % 2 == 0)).to(odd);
+    shared.then(values -> Step.done(values.getLast() % 2 == 0)).to(odd);
     Step<Boolean> both =
         Step.allOf(List.of(odd, Step.forward(new Rare(c)))).then(bits -> Step.done(!bits.contains(false)));
     Step<Boolean> either = Step.anyOf(List.of(both, odd, Step.done(a.seed % 5 == 0)));
     return Step.both(either, shared, (bit, values) -> Step.done(values.getFirst() + (bit ? 1 : 0)));
+  }
+
+  /** Gives its rows back many times, and they must still be two. */
+  record Echo(List<long[]> rows, int size) implements Task<List<long[]>> {
+    @Override
+    public Step<List<long[]>> run() {
+      return size <= 1
+          ? Step.done(rows)
+          : Step.all(2, i -> new Echo(rows, size / 4)).then(all -> Step.done(all.stream().flatMap(List::stream).toList()));
+    }
   }
 
   record Rare(Maze maze) implements Task<Boolean> {

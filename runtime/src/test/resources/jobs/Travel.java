@@ -36,6 +36,25 @@ public record Travel(String name) implements Task<String> {
     public Step<String> run() { return Step.forward(new Fill(scratch, 1)).then(v -> Step.done("" + (v + bonus))); }
   }
 
+  record Keys(Map<Integer, Integer> map) implements Task<Set<Integer>> { public Step<Set<Integer>> run() { return Step.done(map.keySet()); } }
+  record Edges(long[] down, long[] right) {}
+  record Twice(int[] cells) implements Task<List<int[]>> {
+    public Step<List<int[]>> run() { int[] own = cells.clone(); return Step.all(List.of(new Give<>(own), new Give<>(own), new Give<>(cells))); }
+  }
+  record Again(long[] out, int round) implements Task<Long> {
+    public Step<Long> run() { return round > 0 ? Step.done(out[0]) : Step.forward(new Fill(out, 0)).then(v -> Step.forward(new Use<>(this, t -> t.out[0]))).then(v -> Step.done(0L)); }
+  }
+
+  static final Node ORIGIN = new Node(new double[2]);
+  static final List<Node> NODES = new ArrayList<>(List.of(new Node(new double[1]), new Node(new double[1])));
+  static final Map<String, List<Integer>> GROUPS = new HashMap<>(Map.of("a", new ArrayList<>(List.of(1))));
+  static final int[] WEIGHTS = {3, 1, 2};
+  static final int[] PUZZLE = {1, 0};
+  static int[] weights() { return WEIGHTS; }
+  static Node origin() { return ORIGIN; }
+  static List<Node> nodes() { return NODES; }
+  static List<Integer> group() { return GROUPS.get("a"); }
+
   static final Item NONE = new Item(0);
   static final Item[] ITEMS = {new Item(1), new Item(1)};
   static final Comparator<Item> NEVER_TIES = (a, b) -> a.weight < b.weight ? -1 : 1;
@@ -130,6 +149,55 @@ public record Travel(String name) implements Task<String> {
         return after(List.of(list, list.subList(1, 3), list.reversed(), Collections.unmodifiableList(list)), l -> l);
       }
       case "view without its original": return after(new ArrayList<>(words).subList(1, 3), l -> l.add("x") + " " + l);
+      case "bounds of maps": {
+        Supplier<TreeMap<Integer, Integer>> map = () -> new TreeMap<>(Map.of(2, 0, 4, 0, 6, 0));
+        return after(List.<SortedMap<Integer, Integer>>of(map.get().subMap(2, 6), map.get().headMap(4, true), map.get().tailMap(4, false), map.get().descendingMap().headMap(4),
+            map.get().subMap(2, false, 6, true).descendingMap(), Collections.unmodifiableSortedMap(map.get().headMap(5))),
+            maps -> maps.stream().map(m -> IntStream.range(1, 8).mapToObj(k -> attempt(() -> m.tailMap(k)) + attempt(() -> m.put(k, 1))).toList() + "" + m).toList());
+      }
+      case "bounds of sets": {
+        Supplier<TreeSet<String>> set = () -> with(new TreeSet<>(String.CASE_INSENSITIVE_ORDER), words);
+        return after(List.of(set.get().subSet("b", "L"), set.get().headSet("g"), set.get().descendingSet().tailSet("kiwi"), new TreeMap<>(Map.of("b", 1, "x", 2)).headMap("k", true).navigableKeySet()),
+            sets -> sets.stream().map(s -> Stream.of("a", "G", "k", "z").map(k -> attempt(() -> s.headSet(k)) + attempt(() -> s.add(k))).toList() + "" + s).toList());
+      }
+      case "views that cannot grow": return after(List.<Collection<Integer>>of(new HashMap<>(Map.of(1, 2)).keySet(), new TreeMap<>(Map.of(1, 2)).values(), Arrays.asList(1, 2).subList(0, 1), List.of(1, 2).reversed()),
+          views -> views.stream().map(v -> (v instanceof List) + attempt(() -> v.add(3)) + v + attempt(() -> v.removeIf(_ -> true)) + v).toList());
+      case "picked": return Step.forward(new Give<>(five)).then(picked -> Step.done("" + (picked == five)));
+      case "twins": return Step.all(List.of(new Give<>(five), new Give<>(five), new Give<>(new Item(5)))).then(v -> Step.done("" + (v.get(0) == v.get(1)) + (v.get(0) == v.get(2))));
+      case "twins passed on": return Step.all(200, i -> new Give<>(i % 2 == 0 ? five : new Item(5))).then(v -> after(v, Travel::pairs));
+      case "found again": {
+        List<Node> nodes = List.of(new Node(new double[1]), new Node(new double[1]));
+        return Step.forward(new Give<>(nodes.get(1))).then(node -> Step.done("" + nodes.indexOf(node)));
+      }
+      case "changed once it is back": {
+        int[] cells = new int[2000];
+        return Step.all(List.of(new Give<>(cells), new Give<>(cells))).then(v -> Step.done(v.get(0)[0]++ + " " + v.get(1)[0]++ + cells[0]));
+      }
+      case "changed by an inner continuation": {
+        List<Integer> list = new ArrayList<>();
+        Step<String> inner = Step.all(3, i -> new Use<>(Collections.unmodifiableList(list), l -> l.size())).then(v -> Step.done(list.add(1) + "" + v + list));
+        return Step.both(inner, Step.done(1), (text, one) -> Step.done(text + one));
+      }
+      case "lists that nothing waits for": {
+        int[] cells = {1};
+        return Step.all(List.of(new Twice(cells), new Twice(cells))).then(v -> Step.done("" + v.stream().flatMap(List::stream).map(c -> ++c[0]).toList()));
+      }
+      case "value beside a task": {
+        int[] cells = {1};
+        return Step.both(Step.done(cells), Step.forward(new Give<>(cells)), (a, b) -> Step.done(++a[0] + " " + b[0]));
+      }
+      case "parts of a slot's value": {
+        Slot<Edges> slot = new Slot<>("edges");
+        Step.forward(new Give<>(new Edges(new long[1], new long[] {5}))).to(slot);
+        return text(Step.allOf(List.of(slot.then(e -> Step.forward(new Fill(e.down, 0))), slot.then(e -> Step.forward(new Fill(e.right, 0))))));
+      }
+      case "a row for each task": {
+        long[][] rows = new long[900][700];
+        return text(Step.all(rows.length, i -> new Fill(rows[i], 0)));
+      }
+      case "static object with an array": return after(List.of(origin(), nodes().get(1), weights()), l -> (l.get(0) == origin()) + " " + nodes().indexOf(l.get(1)) + (l.get(2) == weights()));
+      case "static collections": return after(List.of(nodes(), group()), l -> (l.get(0) == nodes()) + " " + (l.get(1) == group()) + l.get(1));
+      case "static array of the root's": return after(PUZZLE, p -> ++p[1]);
       case "entry comparators": return after(List.<Comparator<Map.Entry<Integer, String>>>of(Map.Entry.comparingByKey(), Map.Entry.comparingByValue(),
           Map.Entry.comparingByKey(Comparator.reverseOrder()), Map.Entry.comparingByValue(Comparator.reverseOrder())),
           l -> l.stream().map(order -> order.compare(Map.entry(1, "b"), Map.entry(2, "a"))).toList());
@@ -211,15 +279,31 @@ public record Travel(String name) implements Task<String> {
 
   /** These have no plain value on a grid. */
   private Step<String> failing() {
-    Item five = new Item(5);
     int[] calls = {0};
     return switch (name) {
-      case "picked" -> Step.forward(new Give<>(five)).then(picked -> Step.done("" + (picked == five)));
-      case "twins" -> Step.all(List.of(new Give<>(five), new Give<>(five))).then(v -> Step.done("" + (v.get(0) != v.get(1))));
-      case "found again" -> {
-        List<Node> nodes = List.of(new Node(new double[1]));
-        yield Step.forward(new Give<>(nodes.get(0))).then(node -> Step.done("" + nodes.indexOf(node)));
+      case "siblings" -> text(Step.all(List.of(new Use<>(calls, c -> c[0]++), new Use<>(calls, c -> c[0]))));
+      case "siblings of a maker" -> text(Step.all(1000, i -> new Use<>(calls, c -> c[0] += i / 900)));
+      case "siblings of a changing maker" -> {
+        Map<Integer, List<Integer>> lists = new HashMap<>();
+        yield text(Step.all(2, i -> new Use<>(lists.computeIfAbsent(0, _ -> new ArrayList<>()), l -> i == 0 ? l.add(1) : l)));
       }
+      case "cousins" -> {
+        long[] out = new long[1000];
+        yield text(Step.all(List.of(new Fill(out, 2), new Fill(out, 1))));
+      }
+      case "task passed on" -> text(Step.forward(new Again(new long[1], 0)));
+      case "changed between two tasks" -> Step.all(2, i -> { calls[0]++; return new Give<>(calls); }).then(v -> Step.done("" + v.get(0)[0]));
+      case "waiters of one slot" -> {
+        Slot<List<Integer>> slot = new Slot<>("list");
+        Step.forward(new Give<List<Integer>>(new ArrayList<>(List.of(2, 1)))).to(slot);
+        yield text(Step.allOf(List.of(slot.then(l -> Step.done(l.removeFirst())), slot.then(l -> Step.done(l.getFirst())))));
+      }
+      case "view that came back" -> {
+        Map<Integer, Integer> map = new TreeMap<>();
+        yield Step.forward(new Keys(map)).then(keys -> Step.done(map.put(1, 2) + "" + keys));
+      }
+      case "static array" -> after(weights(), w -> w[0]++);
+      case "static list" -> after(group(), g -> g.add(2));
       case "tally" -> Step.all(1000, i -> new Use<>(calls, c -> c[0]++)).then(v -> Step.done("" + calls[0]));
       case "filled below" -> {
         long[] out = new long[1000];

@@ -8,7 +8,7 @@
  * made of primitives and their boxes, strings, arrays, enums, records, lambdas, the JDK's
  * collections and comparators, optionals, {@code BigInteger}, {@code BigDecimal} and null. Whoever
  * receives one gets its own copy, with the same classes, the same order, and one object wherever
- * there was one. A change to an array is never seen by another task, and fails the task if one that
- * waits for it would have read that array.
+ * there was one. A task fails if it leaves an array or a collection changed that another task holds
+ * too, since that one would not see the change.
  */
 package quarry.api;

@@ -7,7 +7,9 @@ import java.util.List;
 import quarry.lab.script.Setup;
 import quarry.sim.history.History;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * What one machine saw of a run, beside its peers' own records. Times count from {@code startMs}.
@@ -56,13 +58,28 @@ public record ShareRecord(
 
   static ShareRecord read(Path file) throws IOException {
     try {
-      ShareRecord record = JSON.readValue(Files.readString(file), ShareRecord.class);
-      if (record.version() != VERSION) {
+      JsonNode record = JSON.readTree(Files.readString(file));
+      int version = record.path("version").asInt(0);
+      if (version == 1 && record instanceof ObjectNode first) {
+        migrate(first);
+      } else if (version != VERSION) {
         throw new IOException(file + " was written by another version of the lab");
       }
-      return record;
+      return JSON.treeToValue(record, ShareRecord.class);
     } catch (JacksonException e) {
       throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);
+    }
+  }
+
+  /** Version 1 had one f for all jobs and no longest task, and at first no drills. */
+  private static void migrate(ObjectNode record) {
+    ObjectNode setup = record.withObjectProperty("setup");
+    setup.put("oneOwner", setup.path("oneOwner").asBoolean(false));
+    if (!record.hasNonNull("findings")) {
+      record.set("findings", JSON.valueToTree(Findings.none()));
+    }
+    for (JsonNode plan : record.path("history").path("plans")) {
+      plan.asObject().put("longestTaskMs", 0).set("collusion", setup.path("collusion"));
     }
   }
 }

@@ -85,6 +85,26 @@ class MergerTest {
   }
 
   @Test
+  void recordsFromBeforeDrillsStillOpen() throws IOException {
+    writeShare(0, history("42"), 1000, List.of(run(1, true)));
+    writeShare(1, History.empty(), 1000, List.of());
+    double goodput = Merger.merge(List.of(dir)).number("goodput");
+    Path file = dir.resolve("machine-0").resolve(ShareRecord.FILE_NAME);
+    String now = Files.readString(file);
+    String before =
+        now.replaceAll(",\"(lie|oneOwner|longestTaskMs)\":\\w+|,\"findings\":.*(?=}$)", "")
+            .replace("\"collusion\":1,\"cpuMs", "\"cpuMs")
+            .replace("\"version\":2", "\"version\":1");
+    assertThat(now).contains("oneOwner", "findings", "longestTaskMs", "\"collusion\":1,\"cpuMs");
+    assertThat(before)
+        .contains("\"version\":1")
+        .doesNotContain("oneOwner", "findings", "longestTask");
+    Files.writeString(file, before);
+    assertThat(Merger.merge(List.of(dir)).ok()).isTrue();
+    assertThat(Merger.merge(List.of(dir)).number("goodput")).isEqualTo(goodput);
+  }
+
+  @Test
   void aLiarsStepsCountAsOffered() throws IOException {
     setup = new Setup("bloc", 2, 1, 1, 1, 2000, false, setup.tree(), null, false);
     int liar = RealScenario.BLOC.write(setup).conducts().firstKey();

@@ -1,6 +1,6 @@
 package quarry.runtime.codec;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -8,9 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.sandbox.Identity;
 import quarry.runtime.sandbox.JobRecord;
-import quarry.runtime.sandbox.Meter;
 
 /**
  * Unpacks what one run of the job's code is given, and packs what it gives. A job cannot tell
@@ -20,11 +18,16 @@ import quarry.runtime.sandbox.Meter;
  *
  * <p>One thread uses it, for one run after another.
  */
-public final class Baggage implements Identity.Origins, JobRecord.Copier {
+public final class Baggage implements JobRecord.Copier {
   /** Keeping a larger array beside its copy would cost more memory than hashing it costs time. */
   private static final int MAX_TWIN_BYTES = 32 << 20;
 
-  final Watch watch;
+  public final Holders holders;
+  final Watch watch = new Watch();
+  final Labels labels = new Labels();
+
+  /** Of the running task. */
+  int depth;
 
   private final Codec codec;
 
@@ -40,32 +43,26 @@ public final class Baggage implements Identity.Origins, JobRecord.Copier {
   /** How much of the latest parcel is arrays that were {@link #packed} already. */
   private long repeatedBytes;
 
-  /** What a waiting task was given, with a null after the objects from each sender. */
-  private final List<@Nullable Object> arrived = new ArrayList<>();
-
-  private @Nullable IdentityHashMap<Object, Integer> senders;
-  private boolean waited;
+  private @Nullable Set<Object> remembered;
 
   public Baggage(Codec codec) {
     this.codec = codec;
-    watch = new Watch(codec);
+    holders = new Holders(codec);
   }
 
   /**
    * Forgets the last run, and unpacks the code of the next.
    *
    * @param held a {@link Parcel}, or what {@link Codec#smallBytes} accepts
-   * @param waited whether it will also be given other tasks' values
    */
-  public @Nullable Object begin(Object held, boolean waited) {
-    this.waited = waited;
+  public @Nullable Object begin(Object held, int runDepth) {
+    depth = runDepth;
     bulks = null;
     packed = null;
-    senders = null;
+    remembered = null;
     watch.clear();
-    if (!arrived.isEmpty()) {
-      arrived.clear();
-    }
+    labels.begin(runDepth);
+    holders.clear();
     if (!(held instanceof Parcel parcel)) {
       running = held.getClass();
       return ((JobRecord) held).quarry$copy(this);
@@ -76,16 +73,33 @@ public final class Baggage implements Identity.Origins, JobRecord.Copier {
     return code;
   }
 
-  /** The tasks that are packed until {@link #leaveWaiter} run before this continuation does. */
-  public void enterWaiter(Object continuation) {
-    watch.push(continuation);
+  /**
+   * Gives the input of the running continuation back, and watches what others get of it too. A
+   * record of several arrays is left alone: a wavefront deals those out, one to each neighbour.
+   */
+  public @Nullable Object sharing(@Nullable Object input) {
+    if (labels.sharesInput()) {
+      for (Object part : labels.sharedParts(input)) {
+        if (!(part instanceof JobRecord record && isDealtOut(record))) {
+          for (Object object : Reading.allIn(Collections.singletonList(part))) {
+            if (Watch.canChange(object)) {
+              watch(Tag.WATCHED, object, null, 0);
+            }
+          }
+        }
+      }
+    }
+    return input;
   }
 
-  public void leaveWaiter() {
-    watch.pop();
+  private static boolean isDealtOut(JobRecord record) {
+    return Arrays.stream(record.quarry$fields())
+            .filter(field -> field != null && Watch.canChange(field))
+            .count()
+        > 1;
   }
 
-  /** Ends a run. Throws {@link TaskFailure} if a waiting task would miss what it has written. */
+  /** Ends a run. Throws {@link TaskFailure} if another task would miss what it has written. */
   public void end() {
     watch.failIfChanged();
   }
@@ -100,7 +114,6 @@ public final class Baggage implements Identity.Origins, JobRecord.Copier {
     if (Constants.isPlain(held)) {
       return held;
     }
-    nextSender();
     return held instanceof Parcel parcel
         ? new Decoder(codec, Style.VALUE, parcel, depth, this).readWhole()
         : copy(held);
@@ -109,24 +122,37 @@ public final class Baggage implements Identity.Origins, JobRecord.Copier {
   /** Copies a part of one of the {@link SmallTrees}. */
   @Override
   public @Nullable Object copy(@Nullable Object part) {
-    Object copy;
     if (part instanceof Record) {
-      copy = ((JobRecord) part).quarry$copy(this);
+      return ((JobRecord) part).quarry$copy(this);
     } else if (part instanceof String text && codec.constants.numberOf(text) < 0) {
-      copy = new String(text);
+      return new String(text);
     } else if (part instanceof Optional<?> optional && optional.isPresent()) {
-      copy = Optional.ofNullable(copy(optional.get()));
-    } else {
-      return part;
+      return Optional.ofNullable(copy(optional.get()));
     }
-    arrived(copy);
-    return copy;
+    return part;
   }
 
   /** Throws {@link TaskFailure} if the value cannot travel or is too large. */
   public Parcel pack(@Nullable Object value, Style style) {
     repeatedBytes = 0;
-    return new Encoder(codec, style, this).encode(value);
+    return new Encoder(codec, style, this, null).encode(value);
+  }
+
+  /**
+   * Packs one of the things that a run hands out, which may share objects with the others.
+   *
+   * @param waits whether it is a continuation
+   */
+  public Parcel handOut(@Nullable Object value, Style style, Holders.Use use, boolean waits) {
+    repeatedBytes = 0;
+    var draft = new Holders.Draft(use, waits ? value : null);
+    draft.parcel = new Encoder(codec, style, this, draft).encode(value);
+    return draft.parcel;
+  }
+
+  /** Whether the run was given objects that must keep their labels though they cannot change. */
+  public boolean hasLabelledValues() {
+    return codec.comparesObjects && !labels.isEmpty();
   }
 
   /** How much of the latest parcel it shares with earlier ones of this run. */
@@ -141,7 +167,32 @@ public final class Baggage implements Identity.Origins, JobRecord.Copier {
     }
   }
 
-  boolean mayWrite(Object object) {
+  /** A marked object has arrived in that component, or with no holder, as a value. */
+  void watch(byte mark, Object object, @Nullable JobType holder, int component) {
+    JobType place = holder == null ? codec.holderOf(running) : holder;
+    watch.arrived(mark, object, mayWrite(object), place, holder == null ? -1 : component);
+  }
+
+  /** Where the running code is, for a value that lies in no record. */
+  String place() {
+    JobType code = codec.holderOf(running);
+    return code == null ? "" : " (from the task at " + code.line + ")";
+  }
+
+  /** Whether a static memo table holds the object, and would give it to later tasks too. */
+  boolean isRemembered(Object object) {
+    if (remembered == null) {
+      List<@Nullable Object> tables = codec.handover.memoTables();
+      if (tables.isEmpty()) {
+        return false;
+      }
+      remembered = Collections.newSetFromMap(new IdentityHashMap<>());
+      remembered.addAll(Reading.allIn(tables));
+    }
+    return remembered.contains(object);
+  }
+
+  private boolean mayWrite(Object object) {
     return codec.mayWrite(running, object);
   }
 
@@ -177,45 +228,5 @@ public final class Baggage implements Identity.Origins, JobRecord.Copier {
       bulks = new IdentityHashMap<>();
     }
     return bulks;
-  }
-
-  void arrived(Object object) {
-    if (waited) {
-      arrived.add(object);
-    }
-  }
-
-  void nextSender() {
-    if (!arrived.isEmpty() && arrived.getLast() != null) {
-      arrived.add(null);
-    }
-  }
-
-  @Override
-  public boolean mayHaveBeenOne(Object a, Object b) {
-    if (arrived.isEmpty()) {
-      return false;
-    }
-    if (senders == null) {
-      senders = new IdentityHashMap<>();
-      int sender = 0;
-      for (Object object : arrived) {
-        sender += object == null ? 1 : 0;
-        senders.put(object, sender);
-      }
-    }
-    Integer first = senders.get(a);
-    Integer second = first == null ? null : senders.get(b);
-    return second != null && !second.equals(first) && haveSameContents(a, b);
-  }
-
-  private boolean haveSameContents(Object a, Object b) {
-    try {
-      var first = codec.encode(a, Style.TASK);
-      Meter.current().charge(first.size());
-      return first.equals(codec.encode(b, Style.TASK));
-    } catch (TaskFailure changedSinceItArrived) {
-      return false;
-    }
   }
 }

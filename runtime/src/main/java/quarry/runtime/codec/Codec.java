@@ -24,6 +24,7 @@ import quarry.api.SharedTask;
 import quarry.api.Task;
 import quarry.api.Witnessed;
 import quarry.model.Malformed;
+import quarry.runtime.sandbox.Handover;
 import quarry.runtime.sandbox.JobCode;
 import quarry.runtime.sandbox.JobRecord;
 
@@ -79,6 +80,10 @@ public final class Codec {
 
   public final boolean hasSharedTasks;
 
+  /** Whether the job can tell two equal objects apart though neither can change. */
+  public final boolean comparesObjects;
+
+  final Handover handover;
   final Constants constants;
   final SmallTrees small = new SmallTrees(this);
 
@@ -105,6 +110,8 @@ public final class Codec {
       }
     }
     hasSharedTasks = classes.stream().anyMatch(SharedTask.class::isAssignableFrom);
+    handover = code.handover();
+    comparesObjects = handover.comparesObjects();
     constants = new Constants(code);
     for (Class<?> type : classes) {
       if (type.isRecord()) {
@@ -130,12 +137,28 @@ public final class Codec {
     return new Decoder(this, style, Parcel.of(bytes), 0, new Baggage(this)).readWhole();
   }
 
+  /** The same for bytes that a liar may have made, which must be the value's only encoding. */
+  public @Nullable Object decodeUntrusted(ByteString bytes, Style style) {
+    Object value = decode(bytes, style);
+    try {
+      Malformed.unless(encode(value, style).equals(bytes), Reader.NOT_CANONICAL);
+    } catch (TaskFailure noEncodingAtAll) {
+      throw new Malformed(Reader.NOT_CANONICAL);
+    }
+    return value;
+  }
+
   /**
    * The encoded size of a {@linkplain SmallTrees small tree} that cannot change, or -1 for any
    * other value. It is exact in the style {@link Style#VALUE}, and otherwise an upper bound.
    */
   public int smallBytes(@Nullable Object value, Style style) {
     return small.bytes(value, style, null);
+  }
+
+  /** Whether a copy of it is as good as itself, to {@code ==} too. */
+  public static boolean hasNoIdentity(@Nullable Object value) {
+    return Constants.isPlain(value) || (value instanceof Optional<?> some && some.isEmpty());
   }
 
   /** The encoded size of a boxed primitive, or else 0. */
@@ -160,6 +183,10 @@ public final class Codec {
         || object instanceof Object[]
         || !object.getClass().isArray()
         || type.footprint.arraysWritten().contains(object.getClass());
+  }
+
+  @Nullable JobType holderOf(@Nullable Class<?> code) {
+    return records.get(code);
   }
 
   boolean owns(Class<?> type) {

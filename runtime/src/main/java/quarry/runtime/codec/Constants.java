@@ -17,28 +17,35 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
+import quarry.runtime.sandbox.Handover;
+import quarry.runtime.sandbox.HashTables;
 import quarry.runtime.sandbox.JobCode;
+import quarry.runtime.sandbox.JobFields;
+import quarry.runtime.sandbox.JobObject;
 import quarry.runtime.sandbox.JobRecord;
 
 /**
- * The immutable objects that every peer has of a job before any step: its string literals, what its
- * static fields hold, and the JDK's well-known ones. They travel by number, so that {@code node ==
- * EMPTY} holds wherever it runs.
+ * The objects that every peer has of a job before any step: its string literals, what its static
+ * fields hold, and the JDK's well-known ones. They travel by number, so that {@code node == EMPTY}
+ * holds wherever it runs.
  */
 final class Constants {
   private final List<Object> all = new ArrayList<>();
   private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
   private final Set<Class<?>> classes = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  private final Handover handover;
+
   /** An object that the walk has entered, and the parts that it has yet to look at. */
   private record Visit(Object object, Collection<?> parts, Iterator<?> rest) {}
 
   Constants(JobCode code) {
+    handover = code.handover();
     List<@Nullable Object> roots = new ArrayList<>();
     Collections.addAll(roots, "", List.of(), Collections.emptyList());
     Collections.addAll(roots, BigDecimal.ZERO, BigDecimal.ONE, BigDecimal.TWO, BigDecimal.TEN);
     Collections.addAll(roots, BigInteger.ZERO, BigInteger.ONE, BigInteger.TWO, BigInteger.TEN);
-    roots.addAll(code.handover().lastingObjects());
+    roots.addAll(handover.lastingObjects());
 
     // Without recursion, since a static field may hold a long chain.
     Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -46,7 +53,7 @@ final class Constants {
     while (!path.isEmpty()) {
       Visit visit = path.peek();
       if (!visit.rest.hasNext()) {
-        keepIfImmutable(path.pop());
+        keepIfSafe(path.pop());
         continue;
       }
       Object part = visit.rest.next();
@@ -65,7 +72,7 @@ final class Constants {
   /** The object's number, or -1. */
   int numberOf(Object object) {
     // The first identity hash of an object is a call into the JVM, so most are spared it.
-    return hasAny(object.getClass()) ? numbers.getOrDefault(object, -1) : -1;
+    return hasAny(object.getClass()) ? numbers.getOrDefault(handover.originalOf(object), -1) : -1;
   }
 
   boolean hasAny(Class<?> type) {
@@ -79,12 +86,13 @@ final class Constants {
   Object at(int number) {
     Malformed.unless(
         number >= 0 && number < all.size(), "a value names a constant that the job does not have");
-    return all.get(number);
+    return handover.versionOf(all.get(number));
   }
 
   private static Collection<?> partsOf(Object object) {
     return switch (object) {
       case JobRecord record -> Arrays.asList(record.quarry$fields());
+      case JobObject own -> JobFields.fieldValues(own);
       case Object[] array -> Arrays.asList(array);
       case Optional<?> optional -> optional.stream().toList();
       case Collection<?> elements when isTheJdks(object) -> elements;
@@ -98,10 +106,11 @@ final class Constants {
   }
 
   private static boolean isTheJdks(Object object) {
-    return object.getClass().getClassLoader() == null;
+    return object.getClass().getClassLoader() == null
+        || object.getClass().getEnclosingClass() == HashTables.class;
   }
 
-  private void keepIfImmutable(Visit visit) {
+  private void keepIfSafe(Visit visit) {
     Object object = visit.object;
     Class<?> type = object.getClass();
     boolean neverChanges =
@@ -114,7 +123,12 @@ final class Constants {
             || type == List.of().getClass()
             || type == List.of(0).getClass()
             || type == Collections.emptyList().getClass();
-    if (neverChanges && visit.parts.stream().allMatch(p -> isPlain(p) || numberOf(p) >= 0)) {
+    boolean travels =
+        object instanceof JobRecord
+            || type.isArray()
+            || (isTheJdks(object) && Kind.of(object) != null);
+    if ((travels && handover.isKeptSafe(object))
+        || (neverChanges && visit.parts.stream().allMatch(p -> isPlain(p) || numberOf(p) >= 0))) {
       numbers.put(object, all.size());
       all.add(object);
       classes.add(type);

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
@@ -41,10 +42,6 @@ class Decoder extends Reader {
     Object value = super.read(tag);
     if (value != null && Tag.startsObject(tag)) {
       built.add(value);
-      // A join's list is new, also when it did not travel.
-      if (tag != Tag.LIST) {
-        baggage.arrived(value);
-      }
     }
     return value;
   }
@@ -52,14 +49,36 @@ class Decoder extends Reader {
   @Override
   @Nullable Object watched(byte mark, @Nullable Object object) {
     if (object != null) {
-      baggage.watch.arrived(mark, object, baggage.mayWrite(object), holder, component);
+      baggage.watch(mark, object, holder, component);
     }
     return object;
   }
 
   @Override
-  void nextInJoin() {
-    baggage.nextSender();
+  @Nullable Object labelled(long label, @Nullable Object copy) {
+    Object first = baggage.labels.earlierCopy(label, Objects.requireNonNull(copy));
+    if (first == null) {
+      return baggage.labels.labelOf(copy) == Labels.NONE ? copy : watched(Tag.WATCHED, copy);
+    }
+    Watch.mustBeAlike(first, copy, holder, component);
+    built.set(built.size() - 1, first);
+    return first;
+  }
+
+  @Override
+  @Nullable Object showing(long label, @Nullable Object view) {
+    Object original = baggage.labels.shownBy(Objects.requireNonNull(view), label);
+    if (original != null) {
+      watched(Tag.TIED, original);
+      return watched(Tag.TIED, view);
+    }
+    return baggage.labels.labelShownBy(view) == Labels.NONE ? view : watched(Tag.WATCHED, view);
+  }
+
+  @Override
+  void releasing(int[] numbers) {
+    Malformed.unless(style == Style.TASK, WRONG_TYPE);
+    baggage.labels.releasing(numbers);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package quarry.runtime.codec;
 
+import com.google.protobuf.ByteString;
 import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -30,9 +31,14 @@ final class Encoder {
   private final Codec codec;
   private final Style style;
   private final Baggage baggage;
+
+  /** Null unless a run gives the value away beside others. */
+  private final Holders.@Nullable Draft draft;
+
   private final Output out = new Output();
   private final Numbering written = new Numbering();
   private int depth;
+  private int changeable;
 
   /** What the views so far show, and how many show each. */
   private @Nullable IdentityHashMap<Object, Integer> originals;
@@ -48,7 +54,8 @@ final class Encoder {
   /** An entry of a map or set, as positions in the output. */
   private record Entry(int start, int keyEnd, int end) {}
 
-  Encoder(Codec codec, Style style, Baggage baggage) {
+  Encoder(Codec codec, Style style, Baggage baggage, Holders.@Nullable Draft draft) {
+    this.draft = draft;
     this.codec = codec;
     this.style = style;
     this.baggage = baggage;
@@ -58,11 +65,13 @@ final class Encoder {
     write(value, Object.class);
     Set<Object> sharedOriginals = tied == null ? sharedOriginals() : Set.of();
     if (!sharedOriginals.isEmpty()) {
-      Encoder again = new Encoder(codec, style, baggage);
+      Encoder again = new Encoder(codec, style, baggage, draft);
       again.tied = sharedOriginals;
       return again.encode(value);
     }
-    return out.toParcel(value == null ? null : value.getClass());
+    Parcel parcel = out.toParcel(value == null ? null : value.getClass());
+    parcel.objects = changeable;
+    return parcel;
   }
 
   /** The originals that the value holds beside a view of them. A tree set counts as a view. */
@@ -132,16 +141,60 @@ final class Encoder {
     if (constant >= 0) {
       out.tag(Tag.NAMED_CONSTANT, 4).putInt(constant);
     } else {
-      byte mark = isTied(value) ? Tag.TIED : baggage.watch.markOf(value, style);
-      if (mark != 0) {
-        out.tag(mark, 0);
-      }
+      mark(value);
     }
     int from = out.size();
     long wholeFrom = out.wholeSize();
     contents(value, declared);
     out.ended(from, wholeFrom);
     written.add(value);
+  }
+
+  /** Writes what says that others hold the object too. */
+  private void mark(Object value) {
+    boolean mayChange = mayChange(value);
+    changeable += mayChange ? 1 : 0;
+    byte arrivedWith = baggage.watch.markOf(value);
+    long label = baggage.labels.labelOf(value);
+    boolean isTied =
+        arrivedWith == Tag.TIED || isTied(value) || (mayChange && baggage.isRemembered(value));
+    if (mayChange && !isTied && codec.handover.isScratch(Views.original(value))) {
+      throw TaskFailure.mistake(
+          "a task passes on an array or collection"
+              + place()
+              + " that a static field holds as scratch space, where later tasks would overwrite"
+              + " it: pass on a copy");
+    }
+    long shown =
+        mayChange && style == Style.VALUE ? baggage.labels.labelShownBy(value) : Labels.NONE;
+    if (label == Labels.NONE && shown != Labels.NONE) {
+      out.tag(Tag.SHOWING, Long.BYTES).putLong(shown);
+      return;
+    } else if (label == Labels.NONE && arrivedWith == Tag.WATCHED) {
+      if (isTied || style == Style.TASK) {
+        out.tag(isTied ? Tag.TIED : Tag.WATCHED, 0);
+      }
+      return;
+    }
+    boolean counts = draft == null || draft.use != Holders.Use.UNLABELLED || mayChange;
+    if (label == Labels.NONE && draft != null && (codec.comparesObjects || mayChange)) {
+      int number = counts ? baggage.holders.add(value, draft, out.size()) : -1;
+      label = number < 0 ? Labels.NONE : Labels.of(baggage.depth + 1, number);
+    }
+    if (label != Labels.NONE && counts) {
+      ByteString mark = Labels.mark(label, draft);
+      mark.copyTo(out.room(mark.size()));
+    }
+    if (isTied) {
+      out.tag(Tag.TIED, 0);
+    }
+  }
+
+  /** A read-only view changes with what it shows. */
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean mayChange(Object value) {
+    return !(value instanceof JobRecord || value instanceof String)
+        && (Watch.canChange(value) || Views.original(value) != value);
   }
 
   private void contents(Object value, Class<?> declared) {
@@ -341,7 +394,7 @@ final class Encoder {
   }
 
   private String place() {
-    return Names.ofComponent(holder, component);
+    return holder == null ? baggage.place() : Names.ofComponent(holder, component);
   }
 
   /** The JDK's hidden and private classes have names that differ between machines. */

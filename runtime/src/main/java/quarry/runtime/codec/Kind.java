@@ -71,7 +71,11 @@ enum Kind {
   HASH_SET(HashSet.class, parts -> filled(new HashTables.OfElements<>(), parts, 0)),
   LINKED_SET(LinkedHashSet.class, LinkedHashSet::new),
   READ_ONLY_SET(Set.class, parts -> Collections.unmodifiableSet(new LinkedHashSet<>(parts))),
-  TREE_SET(TreeSet.class, parts -> filled(new TreeSet<>(order(parts)), parts, 1)),
+  TREE_SET(
+      TreeSet.class,
+      parts ->
+          Bounds.narrow(
+              (TreeSet<Object>) filled(new TreeSet<>(order(parts)), parts, 1), parts.getFirst())),
   READ_ONLY_TREE_SET(
       NavigableSet.class,
       parts -> Collections.unmodifiableNavigableSet((NavigableSet<?>) TREE_SET.build(parts))),
@@ -81,7 +85,12 @@ enum Kind {
   LINKED_MAP(LinkedHashMap.class, parts -> filled(new LinkedHashMap<>(), parts, 0)),
   READ_ONLY_MAP(
       Map.class, parts -> Collections.unmodifiableMap((Map<?, ?>) LINKED_MAP.build(parts))),
-  TREE_MAP(TreeMap.class, parts -> filled(new TreeMap<>(order(parts)), parts, 1)),
+  TREE_MAP(
+      TreeMap.class,
+      parts ->
+          Bounds.narrow(
+              (TreeMap<Object, Object>) filled(new TreeMap<>(order(parts)), parts, 1),
+              parts.getFirst())),
   READ_ONLY_TREE_MAP(
       NavigableMap.class,
       parts -> Collections.unmodifiableNavigableMap((NavigableMap<?, ?>) TREE_MAP.build(parts))),
@@ -106,7 +115,21 @@ enum Kind {
   ATOMIC_BOOLEAN(AtomicBoolean.class, parts -> new AtomicBoolean((boolean) parts.getFirst())),
   SOLUTION(Solution.class, parts -> new Solution<>((double) parts.get(0), (List<?>) parts.get(1))),
   BEST_MOVE(
-      BestMove.class, parts -> new BestMove<>((int) parts.get(0), (Optional<?>) parts.get(1)));
+      BestMove.class, parts -> new BestMove<>((int) parts.get(0), (Optional<?>) parts.get(1))),
+  // A map's views can lose elements and not gain any.
+  KEYS(Set.class, parts -> asKeys(new LinkedHashMap<>(), parts, 0).keySet()),
+  SORTED_KEYS(
+      NavigableSet.class,
+      parts ->
+          Bounds.narrow(asKeys(new TreeMap<>(order(parts)), parts, 1), parts.getFirst())
+              .navigableKeySet()),
+  VALUES(
+      Collection.class,
+      parts -> {
+        Map<Integer, Object> map = new LinkedHashMap<>();
+        parts.forEach(value -> map.put(map.size(), value));
+        return map.values();
+      });
 
   static final List<Kind> ALL = List.of(values());
 
@@ -114,6 +137,8 @@ enum Kind {
       Pattern.compile(
           "java\\.util\\.(ImmutableCollections.+|KeyValueHolder|AbstractMap.SimpleImmutableEntry"
               + "|Collections.(Unmodifiable|Empty|Singleton|Copies).+)");
+
+  private static final Pattern VIEW_OF_MAP = Pattern.compile("java\\.util\\.\\w+Map\\$.+");
 
   /** The kinds that are one class each, the most specific first. */
   private static final List<Kind> CLASSES =
@@ -155,7 +180,13 @@ enum Kind {
 
   /** A view, or a collection class of the job's, goes as the JDK's class that is most like it. */
   static @Nullable Kind of(Object object) {
-    return object.getClass() == ArrayList.class ? ARRAY_LIST : BY_CLASS.get(object.getClass());
+    if (object.getClass() == ArrayList.class) {
+      return ARRAY_LIST;
+    }
+    Kind kind = BY_CLASS.get(object.getClass());
+    Object shown = kind == ARRAY_LIST ? Views.shownBy(object) : null;
+    Kind ofShown = shown == null ? null : of(shown);
+    return ofShown == FIXED_SIZE_LIST || ofShown == READ_ONLY_LIST ? ofShown : kind;
   }
 
   private static @Nullable Kind find(Class<?> type) {
@@ -165,7 +196,11 @@ enum Kind {
         return kind;
       }
     }
-    if (SortedSet.class.isAssignableFrom(type)) {
+    if (Collection.class.isAssignableFrom(type) && VIEW_OF_MAP.matcher(type.getName()).matches()) {
+      return SortedSet.class.isAssignableFrom(type)
+          ? SORTED_KEYS
+          : Set.class.isAssignableFrom(type) ? KEYS : VALUES;
+    } else if (SortedSet.class.isAssignableFrom(type)) {
       return readOnly ? READ_ONLY_TREE_SET : TREE_SET;
     } else if (SortedMap.class.isAssignableFrom(type)) {
       return readOnly ? READ_ONLY_TREE_MAP : TREE_MAP;
@@ -216,6 +251,7 @@ enum Kind {
     return switch (this) {
       case HEAP, TREE_SET, READ_ONLY_TREE_SET, TREE_MAP, READ_ONLY_TREE_MAP, ENUM_SET, ENUM_MAP ->
           1;
+      case SORTED_KEYS -> 1;
       default -> 0;
     };
   }
@@ -268,8 +304,8 @@ enum Kind {
   /** An empty array stands for its element class. */
   private static Object headerOf(Object collection) {
     return switch (collection) {
-      case SortedSet<?> set -> set.comparator();
-      case SortedMap<?, ?> map -> map.comparator();
+      case SortedSet<?> set -> Bounds.of(set, set.comparator());
+      case SortedMap<?, ?> map -> Bounds.of(map, map.comparator());
       case PriorityQueue<?> queue -> queue.comparator();
       case EnumSet<?> set when !set.isEmpty() ->
           Array.newInstance(set.iterator().next().getDeclaringClass(), 0);
@@ -280,7 +316,7 @@ enum Kind {
   }
 
   private static Comparator<Object> order(List<Object> parts) {
-    return (Comparator<Object>) parts.getFirst();
+    return Bounds.comparatorOf(parts.getFirst());
   }
 
   private static Class enumClass(List<Object> parts) {
@@ -298,6 +334,11 @@ enum Kind {
     for (int i = from; i < parts.size(); i += 2) {
       map.put(parts.get(i), parts.get(i + 1));
     }
+    return map;
+  }
+
+  private static <M extends Map<Object, Object>> M asKeys(M map, List<Object> parts, int from) {
+    parts.subList(from, parts.size()).forEach(key -> map.put(key, null));
     return map;
   }
 }

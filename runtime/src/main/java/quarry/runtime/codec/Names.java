@@ -41,6 +41,8 @@ public final class Names {
   static String ofComponent(@Nullable JobType type, int component) {
     if (type == null) {
       return "";
+    } else if (component < 0) {
+      return " (among the values that the continuation at " + type.line + " waits for)";
     }
     return Shape.isLambda(type.type)
         ? " (captured by the lambda at " + type.line + ")"

@@ -1,8 +1,13 @@
 package quarry.runtime.codec;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Piece;
 import quarry.model.Rope;
@@ -21,11 +26,17 @@ public final class Parcel {
   /** A large value within the frame. Each follows those that it holds. */
   record Span(int from, int to) {}
 
+  /** Bytes that belong before the value that starts there. */
+  record Insertion(int at, ByteString bytes) {}
+
   /** The class of what was packed, if that happened here. */
   public final @Nullable Class<?> type;
 
-  private final int size;
-  private final List<Span> spans;
+  /** How many arrays and other objects that can change it holds, if it was packed here. */
+  public int objects;
+
+  private int size;
+  private List<Span> spans;
   private @Nullable Frame frame;
   private @Nullable Rope rope;
 
@@ -49,6 +60,42 @@ public final class Parcel {
 
   public static Parcel of(ByteString bytes) {
     return new Parcel(Rope.of(bytes));
+  }
+
+  /** Only the run that packed it may do this. Gives how many bytes that added. */
+  int insert(List<Insertion> insertions) {
+    insertions.sort(Comparator.comparingInt(Insertion::at));
+    int[] places = insertions.stream().mapToInt(Insertion::at).toArray();
+    int[] addedBefore = new int[places.length + 1];
+    Arrays.setAll(
+        addedBefore, i -> i == 0 ? 0 : addedBefore[i - 1] + insertions.get(i - 1).bytes.size());
+    int added = addedBefore[places.length];
+    Output.mustFit((long) size + added);
+    ByteString old = frame().bytes;
+    ByteBuffer bytes = ByteBuffer.allocate(old.size() + added);
+    int from = 0;
+    for (Insertion insertion : insertions) {
+      old.substring(from, insertion.at).copyTo(bytes);
+      insertion.bytes.copyTo(bytes);
+      from = insertion.at;
+    }
+    old.substring(from).copyTo(bytes);
+    // Where something ends that ended there. What started there starts after the insertion.
+    IntUnaryOperator end =
+        at -> {
+          int found = Arrays.binarySearch(places, at);
+          return at + addedBefore[found >= 0 ? found : -found - 1];
+        };
+    spans =
+        spans.stream()
+            .map(span -> new Span(end.applyAsInt(span.from + 1) - 1, end.applyAsInt(span.to)))
+            .toList();
+    List<Gap> gaps =
+        frame().gaps.stream().map(gap -> new Gap(end.applyAsInt(gap.at), gap.pieces)).toList();
+    frame = new Frame(UnsafeByteOperations.unsafeWrap(bytes.array()), gaps);
+    rope = null;
+    size += added;
+    return added;
   }
 
   /** The size of the whole encoding. */

@@ -80,8 +80,17 @@ abstract class Reader {
     return bulk.array;
   }
 
-  /** The next element of a join's list begins. */
-  void nextInJoin() {}
+  @Nullable Object labelled(long label, @Nullable Object object) {
+    return object;
+  }
+
+  @Nullable Object showing(long label, @Nullable Object view) {
+    return view;
+  }
+
+  void releasing(int[] numbers) {
+    throw new Malformed(NOT_CANONICAL);
+  }
 
   final int position() {
     return in.position();
@@ -139,11 +148,11 @@ abstract class Reader {
         Malformed.unless(nextTag() == kind || nextTag() == Tag.NULL, NOT_CANONICAL);
         yield optionalNumber(kind, read());
       }
-      case Tag.LIST -> elements(true);
+      case Tag.LIST -> elements();
       case Tag.SET -> set(sorted(false));
       case Tag.MAP -> map(sorted(true));
       case Tag.PRIMITIVE_ARRAY -> primitives(primitiveArray());
-      case Tag.ARRAY -> array(text(), elements(false));
+      case Tag.ARRAY -> array(text(), elements());
       case Tag.WITNESSED -> witnessed(read(), read());
       case Tag.NAMED_ENUM -> namedEnum(text(), in.getChar(), text());
       case Tag.NAMED_RECORD -> namedRecord(text());
@@ -152,11 +161,27 @@ abstract class Reader {
       case Tag.PARTS -> {
         int kind = in.get();
         Malformed.unless(kind >= 0 && kind < Kind.ALL.size(), "a value has an unknown tag");
-        yield parts(Kind.ALL.get(kind), elements(false));
+        yield parts(Kind.ALL.get(kind), elements());
       }
-      case Tag.AWAITED, Tag.TIED -> {
-        Malformed.unless(Tag.startsObject(nextTag()), NOT_CANONICAL);
+      case Tag.WATCHED, Tag.TIED -> {
+        Malformed.unless(
+            Tag.startsObject(nextTag()) || (tag == Tag.WATCHED && nextTag() == Tag.TIED),
+            NOT_CANONICAL);
         yield watched(tag, read(in.get()));
+      }
+      case Tag.LABELLED, Tag.SHOWING -> {
+        long label = in.getLong();
+        Malformed.unless(
+            label >= 0 && (Tag.startsObject(nextTag()) || nextTag() == Tag.TIED), NOT_CANONICAL);
+        Object object = read(in.get());
+        yield tag == Tag.SHOWING ? showing(label, object) : labelled(label, object);
+      }
+      case Tag.RELEASING -> {
+        Malformed.unless(in.position() == 1, NOT_CANONICAL);
+        int[] numbers = new int[count(in.getInt(), Integer.BYTES)];
+        Arrays.setAll(numbers, _ -> in.getInt());
+        releasing(numbers);
+        yield read(in.get());
       }
       case Tag.EARLIER -> earlier(in.getInt());
       case Tag.COMPACT_CONSTANT -> compactConstant(in.getInt());
@@ -181,13 +206,10 @@ abstract class Reader {
     return count;
   }
 
-  private List<@Nullable Object> elements(boolean ofJoin) {
+  private List<@Nullable Object> elements() {
     int count = count(in.getInt(), 1);
     List<@Nullable Object> elements = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
-      if (ofJoin) {
-        nextInJoin();
-      }
       elements.add(read());
     }
     return elements;

@@ -78,11 +78,20 @@ final class Tag {
   /** The same, then the object's contents, for a reader without the job. */
   static final byte NAMED_CONSTANT = 30;
 
-  /** Precedes an object in a task that a waiting task reads too. See {@link Watch}. */
-  static final byte AWAITED = 31;
+  /** Precedes an object in a task that other tasks hold too. See {@link Watch}. */
+  static final byte WATCHED = 31;
 
-  /** Precedes a view that travels with what it shows, and precedes that too. */
+  /** Precedes a view that travels with what it shows, and that too; or a memo's value. */
   static final byte TIED = 32;
+
+  /** Like {@link #WATCHED}, with eight bytes that say which object it is. See {@link Labels}. */
+  static final byte LABELLED = 33;
+
+  /** Precedes a view in a value: eight bytes of the label of what it shows. */
+  static final byte SHOWING = 34;
+
+  /** Precedes a continuation: a count, and the numbers of the labels that it releases. */
+  static final byte RELEASING = 35;
 
   static final List<Class<?>> PRIMITIVES =
       List.of(

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.JdkFields;
 
 /** Finds what one of the JDK's views shows, such as the list behind a {@code subList}. */
@@ -42,13 +43,13 @@ final class Views {
 
   /** The collection or array at the bottom, which is the object itself if it is no view. */
   static Object original(Object object) {
+    Object shown = shownBy(object);
+    return shown == null ? object : original(shown);
+  }
+
+  /** What the object is directly a view of, if anything. */
+  static @Nullable Object shownBy(Object object) {
     Optional<MethodHandle> getter = GETTERS.get(object.getClass());
-    try {
-      return getter.isEmpty() ? object : original((Object) getter.get().invokeExact(object));
-    } catch (Error e) {
-      throw e;
-    } catch (Throwable e) {
-      throw new InternalError("a view of the JDK's shows nothing", e);
-    }
+    return getter.isEmpty() ? null : JdkFields.read(getter.get(), object);
   }
 }

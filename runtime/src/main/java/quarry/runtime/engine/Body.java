@@ -37,6 +37,9 @@ record Body(byte kind, Parcel parcel) {
   /** See {@link Searches}. */
   static final byte SEARCH = 11;
 
+  /** A continuation that gives what it gets, and ends the labels of a step that has no other. */
+  static final byte SETTLE = 20;
+
   static final Rope PACKING = Rope.of(ByteString.copyFrom(new byte[] {PACK}));
 
   static Body parse(Rope rope) {

@@ -64,7 +64,6 @@ final class Caller {
   Caller(Codec codec, Meter meter, Limits limits) {
     this.codec = codec;
     this.baggage = new Baggage(codec);
-    meter.traceOrigins(baggage);
     this.planner = new Planner(codec, baggage);
     this.meter = meter;
     this.limits = limits;
@@ -91,7 +90,7 @@ final class Caller {
         result = expand(call, use, depth + 1, input);
       } else {
         Malformed.unless(use > 0, "a task has an unknown kind");
-        Object code = baggage.begin(call instanceof Body body ? body.parcel() : call, waits(use));
+        Object code = baggage.begin(call instanceof Body body ? body.parcel() : call, depth);
         running = code;
         owner = use == Body.RESUME || use == Body.RESUME_TWO ? null : code;
         ranJobTask = use != Body.CHECK;
@@ -110,7 +109,7 @@ final class Caller {
   }
 
   private static boolean waits(byte use) {
-    return use == Body.RESUME || use == Body.RESUME_TWO || use == Body.CHECK;
+    return use == Body.RESUME || use == Body.RESUME_TWO || use == Body.CHECK || use == Body.SETTLE;
   }
 
   private long usedFuel() {
@@ -127,10 +126,11 @@ final class Caller {
     if (use == Body.RUN) {
       step = ((Task<?>) code).run();
     } else if (use == Body.RESUME) {
-      step = ((Continuation<Object, ?>) code).resume(Held.open(input, baggage));
+      step = ((Continuation<Object, ?>) code).resume(baggage.sharing(Held.open(input, baggage)));
     } else if (use == Body.SOLVE) {
       step = ((CheckedTask<?, ?>) code).solve();
-    } else if (Held.open(input, baggage) instanceof List<?> pair && pair.size() == 2) {
+    } else if (baggage.sharing(Held.open(input, baggage)) instanceof List<?> pair
+        && pair.size() == 2) {
       step = ((Continuation.OfTwo<Object, Object, ?>) code).resume(pair.get(0), pair.get(1));
     } else {
       throw new Malformed("a task that waits for two values got something else");
@@ -147,13 +147,17 @@ final class Caller {
   }
 
   /**
-   * The runtime's own tasks: ranges, tasks that could not be made, packing, and a checked task that
-   * is a job's root.
+   * The runtime's own tasks: ranges, tasks that could not be made, packing, settling, and a checked
+   * task that is a job's root.
    */
-  private Object expand(Object call, byte use, int childDepth, @Nullable Object input) {
+  private @Nullable Object expand(Object call, byte use, int childDepth, @Nullable Object input) {
     planner.start(childDepth);
     if (use == Body.PACK) {
       return Parcel.of(Values.packed(Held.rope(input, codec)));
+    }
+    if (use == Body.SETTLE) {
+      baggage.begin(((Body) call).parcel(), childDepth - 1);
+      return planner.holdValue(Held.open(input, baggage));
     }
     if (use == Body.CHECKED) {
       return new Node(Vertex.Kind.SPAWN, new Object[] {call}, childDepth);
@@ -189,10 +193,10 @@ final class Caller {
     planner.bytes = value.size();
     planner.encodedBytes = Held.rope(input, codec).size();
     try {
-      Object contents = codec.decode(value, Style.CONTENTS);
+      codec.decodeUntrusted(Held.rope(input, codec).bytes(), Style.VALUE);
+      Object contents = codec.decodeUntrusted(value, Style.CONTENTS);
       boolean accepted =
-          codec.encode(contents, Style.CONTENTS).equals(value)
-              && Conformance.fits(contents, task.getClass(), CheckedTask.class, 0)
+          Conformance.fits(contents, task.getClass(), CheckedTask.class, 0)
               && ((CheckedTask<Object, Object>) task).check(contents, claim.witness());
       meter.throwIfStopped();
       vouched = accepted;

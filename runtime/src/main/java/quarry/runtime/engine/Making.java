@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.model.Cuts;
 import quarry.model.Malformed;
 import quarry.model.Rope;
+import quarry.runtime.codec.Holders;
 import quarry.runtime.codec.Names;
 import quarry.runtime.codec.Parcel;
 import quarry.runtime.codec.Style;
@@ -68,7 +69,7 @@ final class Making {
   /** The gate for a join that a run returned. */
   static Node ofJoin(Vertex.Kind gate, Object maker, int count, Planner planner) {
     if (cannotChange(maker, planner)) {
-      Body body = planner.encode(maker, Body.RUN);
+      Body body = planner.encode(maker, Body.RUN, Holders.Use.REPEATED);
       return planner.gate(new Range.Indexed(gate, body, 0, count, Cuts.INDEXED_FAN_OUT));
     }
     Body packed = packIfItCanTravel(maker, planner);
@@ -78,8 +79,9 @@ final class Making {
     if (packed != null) {
       int batch = Math.max(MIN_BATCH, packed.size() / MAKER_BYTES_PER_TASK);
       making.makeBatch(Math.min(count, batch));
+      making.dealOut(count, packed.parcel().objects >= count);
       if (!making.isComplete(count) && !making.hasChanged()) {
-        return making.inBatches(packed, count);
+        return making.inBatches(planner.encode(maker, Body.RUN, Holders.Use.REPEATED), count);
       }
     }
     while (!making.isComplete(count)) {
@@ -90,10 +92,12 @@ final class Making {
 
   /** The gate for a range that is not wide. */
   static Node ofRange(Range.Indexed range, @Nullable Object maker, Planner planner) {
-    Making making = new Making(range.gate, maker, range.maker, range.from, planner);
+    boolean mayChange = !cannotChange(maker, planner);
+    Body packed = mayChange ? planner.snapshot(maker, Body.RUN) : range.maker;
+    Making making = new Making(range.gate, maker, packed, range.from, planner);
     making.alone = range.to - range.from == 1;
     making.makeBatch(range.to);
-    if (!cannotChange(maker, planner) && making.hasChanged()) {
+    if (mayChange && making.hasChanged()) {
       throw TaskFailure.mistake(
           Names.of(maker)
               + " makes a join's tasks and changes what it captures, but only for some of them:"
@@ -122,7 +126,7 @@ final class Making {
 
   private static @Nullable Body packIfItCanTravel(Object maker, Planner planner) {
     try {
-      return planner.encode(maker, Body.RUN);
+      return planner.snapshot(maker, Body.RUN);
     } catch (TaskFailure staysHere) {
       return null;
     }
@@ -145,6 +149,21 @@ final class Making {
     } while (!isComplete(to)
         && planner.bytes - bytesBefore < BATCH_BYTES
         && Meter.current().used() - fuelBefore < BATCH_FUEL);
+  }
+
+  /**
+   * Goes on while the maker may be dealing out its objects, one to a task. In batches, no task
+   * could be sure of having its object to itself, and so none could change it.
+   */
+  private void dealOut(int to, boolean hasOneForEach) {
+    int given = -1;
+    while (hasOneForEach
+        && !isComplete(to)
+        && planner.baggage.holders.count() > given
+        && planner.bytes < Limits.MAX_SPAWNED_BYTES / 2) {
+      given = planner.baggage.holders.count();
+      makeNext();
+    }
   }
 
   /** Drops what was made, for ranges that each make as many. */

@@ -1,15 +1,20 @@
 package quarry.runtime.engine;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.api.CheckedTask;
 import quarry.api.Form;
+import quarry.api.SharedTask;
 import quarry.api.Slot;
 import quarry.api.Step;
 import quarry.model.Piece;
 import quarry.runtime.codec.Baggage;
 import quarry.runtime.codec.Codec;
+import quarry.runtime.codec.Holders;
 import quarry.runtime.codec.Parcel;
 import quarry.runtime.codec.Style;
 import quarry.runtime.codec.TaskFailure;
@@ -26,11 +31,24 @@ final class Planner {
   /** A graph that reaches its steps a second time this often is {@link Node#woven}. */
   private static final int WOVEN_REUSES = 32;
 
+  /** A continuation that is not the run's last. */
+  private record Waiter(Node node, Holders.Scope scope) {}
+
   final Codec codec;
   final Baggage baggage;
 
   /** Only steps below a slot or a formula can be reached twice, and most runs have neither. */
   private @Nullable IdentityHashMap<Object, Node> seen;
+
+  private final List<Waiter> waiters = new ArrayList<>();
+
+  /** The values among the steps, which may yet get marks. */
+  private final List<Node> values = new ArrayList<>();
+
+  private @Nullable Object rootStep;
+
+  /** The run is a range's, which can hand out nothing that is not labelled already. */
+  private boolean isRange;
 
   private int depth;
   private int nodes;
@@ -55,6 +73,8 @@ final class Planner {
     graphBytes = 0;
     encodedBytes = 0;
     depth = childDepth;
+    rootStep = null;
+    isRange = false;
   }
 
   /** A node, or else a held value whose size is {@link #bytes}. */
@@ -66,10 +86,18 @@ final class Planner {
     seen = null;
     nodes = 0;
     reuses = 0;
+    rootStep = step;
+    if (!waiters.isEmpty() || !values.isEmpty()) {
+      waiters.clear();
+      values.clear();
+    }
     Node root = node(step);
     if (root.resolved) {
       bytes = root.bytes;
       return root.value;
+    }
+    if (baggage.holders.count() > 0 || reuses > 0) {
+      root = label(root);
     }
     if (seen != null && reuses >= WOVEN_REUSES) {
       seen.values().forEach(node -> node.woven = true);
@@ -83,9 +111,68 @@ final class Planner {
     return root;
   }
 
+  /** Labels what several tasks share, and has a continuation release each label. */
+  private Node label(Node root) {
+    Holders holders = baggage.holders;
+    long added = holders.finish(depth);
+    add(added, Math.min(added, Piece.LOOSE_BYTES));
+    for (Node done : values) {
+      done.bytes = done.value instanceof Parcel parcel ? parcel.size() : done.bytes;
+    }
+    for (Waiter waiter : waiters) {
+      List<Integer> shared = reuses == 0 ? List.of() : sharedInputs((Node) waiter.node.inputs[0]);
+      if (waiter.scope.releases() || !shared.isEmpty()) {
+        release(waiter.node, waiter.scope, shared);
+      }
+    }
+    // A slot may take a label past the continuation that releases it.
+    if (!(reuses > 0 ? holders.hasLabels() : holders.hasLabelsLeft())
+        || root.kind == Vertex.Kind.ANY) {
+      return root;
+    }
+    Node last = root;
+    if (!(rootStep instanceof Form.Then)) {
+      root.awaited = true;
+      last = new Node(Vertex.Kind.THEN, new Object[] {root, snapshot(null, Body.SETTLE)}, depth);
+      last.use = Body.SETTLE;
+    }
+    release(last, null, List.of());
+    return last;
+  }
+
+  /** The places in a continuation's input of the values that others wait for too. */
+  private static List<Integer> sharedInputs(Node input) {
+    if (input.shared) {
+      return List.of(Holders.WHOLE_INPUT);
+    }
+    List<Object> parts = elementsOf(input);
+    return IntStream.range(0, parts.size())
+        .filter(i -> parts.get(i) instanceof Node part && part.shared)
+        .boxed()
+        .toList();
+  }
+
+  private static List<Object> elementsOf(Object list) {
+    if (!(list instanceof Node node)) {
+      return List.of();
+    }
+    return switch (node.kind) {
+      case ALL -> Arrays.asList(node.inputs);
+      case CONCAT -> Arrays.stream(node.inputs).flatMap(it -> elementsOf(it).stream()).toList();
+      default -> List.of();
+    };
+  }
+
+  private void release(Node then, Holders.@Nullable Scope scope, List<Integer> sharedInputs) {
+    Body body = then.inputs[1] instanceof Body known ? known : snapshot(then.inputs[1], then.use);
+    then.inputs[1] = body;
+    add(Holders.release(body.parcel(), scope, sharedInputs), VERTEX_BYTES);
+  }
+
   /** The gate over the tasks of an indexed range that is not wide. */
   Node plan(Range.Indexed range) {
-    Node node = Making.ofRange(range, baggage.begin(range.maker.parcel(), false), this);
+    isRange = true;
+    Node node = Making.ofRange(range, baggage.begin(range.maker.parcel(), depth - 1), this);
     endJoin(0);
     node.spawnedBytes = frontierBytes();
     return node;
@@ -140,6 +227,7 @@ final class Planner {
     return node;
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private Node build(@Nullable Object step) {
     if (++nodes > Limits.MAX_FORMULA_NODES) {
       throw TaskFailure.limit("one step has more than 100,000 slots, formulas and waiting tasks");
@@ -147,13 +235,16 @@ final class Planner {
     add(VERTEX_BYTES);
     if (step instanceof Form.Then<?> then) {
       byte use = then.ofTwo ? Body.RESUME_TWO : Body.RESUME;
-      baggage.enterWaiter(then.continuation);
+      Holders.Scope scope = step == rootStep ? null : baggage.holders.enter();
       Node input = node(then.input);
-      baggage.leaveWaiter();
       input.awaited = true;
       Object[] inputs = {input, hold(then.continuation, use)};
       Node node = new Node(Vertex.Kind.THEN, inputs, depth);
       node.use = use;
+      if (scope != null) {
+        baggage.holders.leave(scope);
+        waiters.add(new Waiter(node, scope));
+      }
       return node;
     } else if (step instanceof Form.Fork<?> fork) {
       long before = graphBytes;
@@ -171,7 +262,8 @@ final class Planner {
     if (step instanceof Form.Done<?> done) {
       long before = bytes;
       Object value = holdValue(done.value);
-      return Node.done(value, bytes - before);
+      values.add(Node.done(value, bytes - before));
+      return values.getLast();
     } else if (step instanceof Form.Indexed<?> indexed) {
       return indexed(indexed);
     } else if (step instanceof Form.Formula<?> formula) {
@@ -237,7 +329,7 @@ final class Planner {
 
   Object holdTask(@Nullable Object task) {
     if (task instanceof CheckedTask) {
-      Body body = encode(task, Body.CHECKED);
+      Body body = encode(task, Body.CHECKED, Holders.Use.UNLABELLED);
       // Both its solver and its check carry it.
       add(body.size() - baggage.repeatedBytes(), 2L * (body.parcel().namedSize() + VERTEX_BYTES));
       return body;
@@ -252,29 +344,50 @@ final class Planner {
               ? "a task or a continuation is null"
               : "a task or a continuation cannot travel unless it is a record or a lambda");
     }
-    int size = codec.smallBytes(code, Style.TASK);
+    boolean isShared = codec.hasSharedTasks && code instanceof SharedTask;
+    int size = codec.comparesObjects && !isShared ? -1 : codec.smallBytes(code, Style.TASK);
     if (size >= 0) {
       add(2 + size);
       return code;
     }
-    Body body = encode(code, use);
+    Body body = encode(code, use, isShared ? Holders.Use.UNLABELLED : Holders.Use.ONCE);
     add(1 + body.size() - baggage.repeatedBytes(), 2 + body.parcel().namedSize());
     return body;
   }
 
-  Body encode(@Nullable Object code, byte use) {
-    Body body = new Body(use, baggage.pack(code, Style.TASK));
+  /** Packs code that the run hands out. */
+  Body encode(@Nullable Object code, byte use, Holders.Use by) {
+    boolean waits = use == Body.RESUME || use == Body.RESUME_TWO;
+    return isRange && by == Holders.Use.ONCE
+        ? snapshot(code, use)
+        : counted(new Body(use, baggage.handOut(code, Style.TASK, by, waits)));
+  }
+
+  /** Packs code without counting it among the holders of its objects. */
+  Body snapshot(@Nullable Object code, byte use) {
+    return counted(new Body(use, baggage.pack(code, Style.TASK)));
+  }
+
+  private Body counted(Body body) {
     encodedBytes += VERTEX_BYTES + body.size() - baggage.repeatedBytes();
     return body;
   }
 
-  private @Nullable Object holdValue(@Nullable Object value) {
+  @Nullable Object holdValue(@Nullable Object value) {
+    boolean isAlone = rootStep == null;
     int size = codec.smallBytes(value, Style.VALUE);
+    if ((isAlone ? baggage.hasLabelledValues() : codec.comparesObjects)
+        && !Codec.hasNoIdentity(value)) {
+      size = -1;
+    }
     if (size >= 0) {
       add(size);
       return value;
     }
-    Parcel packed = baggage.pack(value, Style.VALUE);
+    Parcel packed =
+        isAlone
+            ? baggage.pack(value, Style.VALUE)
+            : baggage.handOut(value, Style.VALUE, Holders.Use.ONCE, false);
     encodedBytes += VERTEX_BYTES + packed.size();
     add(packed.size(), packed.namedSize());
     return packed;

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.api.Form;
 import quarry.model.Rope;
 import quarry.runtime.codec.Baggage;
+import quarry.runtime.codec.Holders;
 import quarry.runtime.codec.Parcel;
 import quarry.runtime.codec.Style;
 import quarry.runtime.codec.TaskFailure;
@@ -39,7 +40,7 @@ final class Searches implements Engine {
     if (!(search.problem instanceof Record)) {
       throw TaskFailure.mistake("a search's problem or game cannot travel unless it is a record");
     }
-    Parcel problem = planner.encode(search.problem, Body.RUN).parcel();
+    Parcel problem = planner.encode(search.problem, Body.RUN, Holders.Use.UNLABELLED).parcel();
     SearchTask task = SearchStep.first(search, planner.codec);
     int size = task.getSerializedSize();
     planner.add(size + problem.size(), size + problem.namedSize());
@@ -61,7 +62,7 @@ final class Searches implements Engine {
 
   @Override
   public @Nullable Object problem() {
-    return new Baggage(program.codec()).begin(Parcel.of(problem), false);
+    return new Baggage(program.codec()).begin(Parcel.of(problem), 0);
   }
 
   @Override

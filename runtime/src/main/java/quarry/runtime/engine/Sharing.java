@@ -140,7 +140,7 @@ final class Sharing {
     }
     try {
       Meter.current().begin(Caller.POLL_FUEL);
-      Object task = new Baggage(codec).begin(body.parcel(), false);
+      Object task = new Baggage(codec).begin(body.parcel(), 0);
       return !(task instanceof SharedTask)
           ? null
           : print.isFlat(task) ? task : body.parcel().rope().wire();

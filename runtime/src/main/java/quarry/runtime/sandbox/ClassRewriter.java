@@ -25,7 +25,7 @@ import java.util.List;
 final class ClassRewriter {
   private final Reach reach;
   private final FuelPlan.Planner planner;
-  private final StaticTypes statics;
+  final StaticTypes statics;
   private final StaticPlan staticPlan;
   private final ClassFile files;
 

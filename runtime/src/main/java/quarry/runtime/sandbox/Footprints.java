@@ -3,6 +3,7 @@ package quarry.runtime.sandbox;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.reflect.AccessFlag;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -92,6 +93,9 @@ final class Footprints {
     if (method.isVirtual()) {
       calls(method.signature(), method);
     }
+    if (passesItselfOn(method)) {
+      method.owner.instanceFields().forEach(field -> by(method).add(field.id()));
+    }
     for (Object element : method.code()) {
       if (element instanceof InvokeInstruction call) {
         visit(method, call);
@@ -99,6 +103,28 @@ final class Footprints {
         visit(method, access);
       }
     }
+  }
+
+  /** Whether the method of a record lets other code, which may read anything, have the record. */
+  private boolean passesItselfOn(JobClass.Method method) {
+    if (!method.owner.isRecord()
+        || method.is(AccessFlag.STATIC)
+        || method.name.equals("<init>")
+        || method.owner.instanceFields().stream().allMatch(field -> field.type().isPrimitive())
+        || method.owner.name.contains(Lambdas.NAME_PART)
+        || !reach.classes.isAuthors(method.owner.name)) {
+      return false;
+    }
+    DataFlow values = method.values();
+    return values.usersOf(DataFlow.parameter(0)).stream()
+        .anyMatch(user ->
+            !(values.instruction(user.at()) instanceof InvokeInstruction call
+                ? user.index() == 0
+                    && call.opcode() != Opcode.INVOKESTATIC
+                    && call.owner().asInternalName().equals(method.owner.name)
+                    && !OBJECT_METHODS.contains(
+                        call.name().stringValue() + call.type().stringValue())
+                : values.instruction(user.at()).opcode() == Opcode.GETFIELD));
   }
 
   private void visit(JobClass.Method method, FieldInstruction access) {

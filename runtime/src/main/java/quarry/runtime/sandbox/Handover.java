@@ -1,6 +1,7 @@
 package quarry.runtime.sandbox;
 
 import java.lang.classfile.Attributes;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.constantpool.StringEntry;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -9,6 +10,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,18 +32,35 @@ public final class Handover {
   private final Map<String, Footprint> footprints = new HashMap<>();
   private final Map<String, String> lines = new HashMap<>();
 
+  private final boolean comparesObjects;
+  private final Statics statics;
+
+  /** The kinds of array whose stores are guarded. */
+  private final Set<TypeKind> guarded;
+
   /** The classes are initialised. */
-  Handover(Reach reach, List<Class<?>> classes) {
+  Handover(
+      Reach reach, StaticPlan plan, StaticTypes types, Statics statics, List<Class<?>> classes) {
+    this.statics = statics;
+    guarded = types.tableKinds;
     Footprints all = new Footprints(reach);
+    comparesObjects = Comparisons.anyOfObjects(reach);
     for (JobClass type : reach.present()) {
       if (type.isRecord()) {
         footprints.put(type.displayName(), all.of(type));
       }
       type.methods.values().stream().filter(reach::isReached).forEach(this::read);
     }
+    Set<String> rootsOwn = new HashSet<>();
+    for (JobClass type : reach.present()) {
+      type.fields.values().stream()
+          .filter(
+              field -> field.isStatic() && !reach.classes.isEnum(type) && plan.isRootsOwn(field))
+          .forEach(field -> rootsOwn.add(field.id()));
+    }
     for (Class<?> type : classes) {
       for (Field field : JobFields.declaredFields(type)) {
-        if (Modifier.isStatic(field.getModifiers())) {
+        if (Modifier.isStatic(field.getModifiers()) && !rootsOwn.contains(JobFields.idOf(field))) {
           Object value = JobFields.read(field, null);
           lasting.add(value);
           if (value instanceof Enum<?> && type.isInstance(value)) {
@@ -80,10 +99,46 @@ public final class Handover {
 
   /**
    * The string literals, and what the static fields and the enums' fields hold, in the same order
-   * on every peer.
+   * on every peer. A field that only the root reads is left out: tasks may change what it hands
+   * them.
    */
   public List<@Nullable Object> lastingObjects() {
     return lasting;
+  }
+
+  /** Whether a task that is given this object of a static field can do it no harm. */
+  public boolean isKeptSafe(Object object) {
+    Class<?> element = object.getClass().getComponentType();
+    return statics.survey.homes().containsKey(object)
+        || (statics.survey.shared().contains(object)
+            && (element == null
+                || guarded.contains(
+                    element == boolean.class ? TypeKind.BYTE : TypeKind.from(element))));
+  }
+
+  /** The object of a static field that this is the running task's copy of, or else itself. */
+  public Object originalOf(Object object) {
+    return statics.originalOf(object);
+  }
+
+  /** The running task's versions of the static memo tables. */
+  public List<@Nullable Object> memoTables() {
+    return statics.memoTables();
+  }
+
+  /** Whether it is the running task's copy of something static that other tasks overwrite. */
+  public boolean isScratch(Object object) {
+    return statics.isScratch(object);
+  }
+
+  /** What the running task would find in that object's place. */
+  public Object versionOf(Object original) {
+    return statics.versionOf(original);
+  }
+
+  /** Whether the job's code may ask if two records, strings or the like are the same one. */
+  public boolean comparesObjects() {
+    return comparesObjects;
   }
 
   public Footprint footprintOf(Class<?> record) {

@@ -26,15 +26,6 @@ public final class Identity {
 
   private Identity() {}
 
-  /** Knows where the objects of the running step came from. */
-  public interface Origins {
-    /**
-     * Whether they are equal copies that different tasks sent, which might be one object in plain
-     * Java.
-     */
-    boolean mayHaveBeenOne(Object a, Object b);
-  }
-
   /**
    * Java's {@code ==}, but for the objects whose identity the JVM or its compilers choose: boxes,
    * lambdas that capture nothing, and the JVM's own exceptions.
@@ -42,23 +33,6 @@ public final class Identity {
   @SuppressWarnings("ReferenceEquality")
   public static boolean same(@Nullable Object a, @Nullable Object b) {
     return a == b || (a != null && b != null && a.getClass() == b.getClass() && sameValue(a, b));
-  }
-
-  /** Like {@link #same}, but fails the step if the answer was lost in travel. */
-  public static boolean surelySame(@Nullable Object a, @Nullable Object b) {
-    if (same(a, b)) {
-      return true;
-    }
-    if (a != null
-        && b != null
-        && a.getClass() == b.getClass()
-        && Meter.current().origins.mayHaveBeenOne(a, b)) {
-      throw Guards.forbiddenHere(
-          "asks whether two equal objects are the same one, but they came from different tasks"
-              + " and may be copies: compare their contents, with equals or Arrays.equals, or their"
-              + " indexes");
-    }
-    return false;
   }
 
   private static boolean sameValue(Object a, Object b) {

@@ -25,14 +25,11 @@ import java.lang.reflect.AccessFlag;
 import java.util.AbstractMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 
 /** Writes each instruction of one method in its safe and repeatable form. */
 final class InstructionRewriter {
   private static final int MAX_UNGUARDED_LENGTH = 16;
   private static final ClassDesc PLAIN = Platform.describe(Identity.Plain.class);
-
-  private static final Set<String> COMPARISONS = Set.of("equals", "compare", "compareTo");
 
   private final JobClass.Method method;
   private final Reach reach;
@@ -65,6 +62,10 @@ final class InstructionRewriter {
 
   void write(Instruction instruction, int at, int line) {
     staticAccess.watchElements(new Site(method, at));
+    MemoKey.Check check = staticPlan.keyCheck(new Site(method, at));
+    if (check != null) {
+      check.writeBefore(code, firstFreeSlot, method.owner.place(method, line));
+    }
     switch (reach.checker.check(instruction)) {
       case Checker.Forbidden(String why) -> trap(line, why);
       case Checker.Call use -> writeCall((InvokeInstruction) instruction, use, at);
@@ -161,18 +162,11 @@ final class InstructionRewriter {
       case MonitorInstruction _ ->
           Support.call(code, Objects.class, "requireNonNull", CD_Object).pop();
       case BranchInstruction branch when comparesValues(branch, at) ->
-          Support.call(code, Identity.class, comparison())
+          Support.call(code, Identity.class, "same")
               .branch(
                   branch.opcode() == Opcode.IF_ACMPEQ ? Opcode.IFNE : Opcode.IFEQ, branch.target());
       default -> code.with(instruction);
     }
-  }
-
-  /** In libraries, and in methods that compare, {@code ==} is a short cut with the same result. */
-  private String comparison() {
-    return reach.classes.isAuthors(method.owner.name) && !COMPARISONS.contains(method.name)
-        ? "surelySame"
-        : "same";
   }
 
   private boolean comparesValues(BranchInstruction branch, int at) {

@@ -16,12 +16,33 @@ public final class JdkFields {
     return access(field, "getObject", methodType(Object.class, Object.class, long.class));
   }
 
-  static MethodHandle intSetter(Class<?> owner, String name) {
+  /** The same, for a field that holds an object or a boolean. */
+  public static MethodHandle getter(Class<?> owner, String name) {
+    Field field = find(owner, name);
+    return field.getType() != boolean.class
+        ? getter(field)
+        : access(field, "getBoolean", methodType(boolean.class, Object.class, long.class))
+            .asType(methodType(Object.class, Object.class));
+  }
+
+  public static Object read(MethodHandle getter, Object object) {
     try {
-      return access(
-          owner.getDeclaredField(name),
-          "putInt",
-          methodType(void.class, Object.class, long.class, int.class));
+      return (Object) getter.invokeExact(object);
+    } catch (Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new InternalError("a field of the JDK's cannot be read", e);
+    }
+  }
+
+  static MethodHandle intSetter(Class<?> owner, String name) {
+    return access(
+        find(owner, name), "putInt", methodType(void.class, Object.class, long.class, int.class));
+  }
+
+  private static Field find(Class<?> owner, String name) {
+    try {
+      return owner.getDeclaredField(name);
     } catch (NoSuchFieldException e) {
       throw new InternalError("this JVM's " + owner.getName() + " has no field " + name, e);
     }

@@ -8,7 +8,12 @@ import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.instruction.ArrayLoadInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
@@ -77,6 +82,36 @@ final class JobClass {
     /** Its parameters and its receiver, if it has one. */
     int operandCount() {
       return type.parameterCount() + (is(AccessFlag.STATIC) ? 0 : 1);
+    }
+
+    /** The declared type of the value with this origin, or {@code Object} if that is not plain. */
+    ClassDesc typeOf(int origin) {
+      if (origin < 0) {
+        return typeOfParameter(origin);
+      }
+      return switch (values().instruction(origin)) {
+        case FieldInstruction field -> field.typeSymbol();
+        case InvokeInstruction call -> call.typeSymbol().returnType();
+        case NewObjectInstruction creation -> creation.className().asSymbol();
+        case ArrayLoadInstruction _ ->
+            values().operandsOf(origin).getFirst().stream()
+                .filter(array -> array < origin)
+                .findFirst()
+                .map(this::typeOf)
+                .map(ClassDesc::componentType)
+                .orElse(ConstantDescs.CD_Object);
+        default -> ConstantDescs.CD_Object;
+      };
+    }
+
+    private ClassDesc typeOfParameter(int origin) {
+      int receivers = operandCount() - type.parameterCount();
+      for (int i = 0; i < type.parameterCount(); i++) {
+        if (DataFlow.parameter(slotOfOperand(i + receivers)) == origin) {
+          return type.parameterType(i);
+        }
+      }
+      return owner.type();
     }
 
     /** The local variable in which that operand arrives. */

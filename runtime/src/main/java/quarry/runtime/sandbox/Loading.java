@@ -74,7 +74,7 @@ final class Loading {
         loader.loadClass(classes.mainClass().replace('/', '.')),
         loaded,
         statics,
-        new Handover(reach, loaded));
+        new Handover(reach, plan, rewriter.statics, statics, loaded));
   }
 
   private boolean initialise(List<Class<?>> loaded, Initialising notes, Meter meter)

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.FieldUses.Kind;
@@ -41,29 +42,37 @@ final class Memo {
   private final Use store;
   private final boolean ofInstance;
 
-  /** The formulas of the key and of its parts. */
-  private final Set<Integer> key = new HashSet<>();
+  final MemoKey key;
 
   private final Set<Integer> judged = new HashSet<>();
 
-  private Memo(Use store, JobClass.Field field, CodeWalk reached) {
+  private Memo(Use store, JobClass.Field field, CodeWalk reached, Reach reach, boolean checked) {
     this.store = store;
     this.reached = reached;
     method = store.site().method();
     values = method.values();
     formulas = new Formulas(values, Set.of());
     ofInstance = !field.isStatic();
+    key = new MemoKey(method, formulas, reach, checked);
   }
 
   /**
    * The memo that this write belongs to, if any.
    *
    * @param lookups the reads of the same field in the same method
-   * @param walk a new walk, for what the region runs
+   * @param walks makes new walks, for what the region runs
    */
-  static @Nullable Memo match(Use store, List<Use> lookups, JobClass.Field field, CodeWalk walk) {
-    var memo = new Memo(store, field, walk);
-    memo.keyOperands(store.site()).forEach(memo::addToKey);
+  static @Nullable Memo match(
+      Use store, List<Use> lookups, JobClass.Field field, Reach reach, Supplier<CodeWalk> walks) {
+    Memo plain = match(new Memo(store, field, walks.get(), reach, false), lookups, walks);
+    return plain != null
+        ? plain
+        : match(new Memo(store, field, walks.get(), reach, true), lookups, walks);
+  }
+
+  private static @Nullable Memo match(Memo memo, List<Use> lookups, Supplier<CodeWalk> walks) {
+    Use store = memo.store;
+    memo.keyOperands(store.site()).forEach(memo.key::add);
     if (store.kind() == Kind.FILL) {
       memo.region.set(store.site().at());
       memo.values.operandsOf(store.site().at()).getLast().stream()
@@ -72,8 +81,11 @@ final class Memo {
     } else if (!memo.findRegion(lookups)) {
       return null;
     }
-    memo.region.stream().forEach(at -> walk.visit(new Site(memo.method, at), false));
-    return memo.region.stream().allMatch(memo::needsOnlyTheKey) ? memo : null;
+    memo.region.stream().forEach(at -> memo.reached.visit(new Site(memo.method, at), false));
+    return memo.region.stream().allMatch(memo::needsOnlyTheKey)
+            && !memo.key.ignoresFieldOf(memo.reached, walks)
+        ? memo
+        : null;
   }
 
   boolean covers(Site site) {
@@ -112,18 +124,6 @@ final class Memo {
 
   boolean grows() {
     return store.called().equals("add");
-  }
-
-  private void addToKey(Set<Integer> origins) {
-    for (int origin : origins) {
-      // One field or element says nothing about the others.
-      if (key.add(formulas.of(origin))
-          && origin >= 0
-          && values.instruction(origin).opcode() != Opcode.GETFIELD
-          && !(values.instruction(origin) instanceof ArrayLoadInstruction)) {
-        formulas.partsOf(origin).forEach(this::addToKey);
-      }
-    }
   }
 
   private boolean findRegion(List<Use> lookups) {
@@ -232,12 +232,12 @@ final class Memo {
   }
 
   private boolean needsOnlyTheKey(int at) {
-    return key.contains(formulas.of(at))
+    return key.determines(at)
         || values.operandsOf(at).stream().flatMap(Set::stream).allMatch(o -> followsFromKey(o, at));
   }
 
   private boolean followsFromKey(int origin, int user) {
-    if (key.contains(formulas.of(origin))) {
+    if (key.determines(origin)) {
       return true;
     } else if (origin < 0) {
       return origin == DataFlow.parameter(0)
@@ -261,7 +261,6 @@ final class Memo {
         .map(reached::accessesOf)
         .anyMatch(sites ->
             !sites.isEmpty()
-                && sites.stream()
-                    .noneMatch(s -> s.method() == method && key.contains(formulas.of(s.at()))));
+                && sites.stream().noneMatch(s -> s.method() == method && key.determines(s.at())));
   }
 }

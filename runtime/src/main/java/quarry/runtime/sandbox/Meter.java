@@ -68,8 +68,6 @@ public final class Meter {
   /** How often a hash code has stood in for one that shows an address. */
   int addressesHidden;
 
-  Identity.Origins origins = (_, _) -> false;
-
   private final Hook hook;
   private final Consumer<String> printed;
   private @Nullable PrintStream out;
@@ -131,11 +129,6 @@ public final class Meter {
   public void freeze(List<Object> arrays) {
     problem = arrays.isEmpty() ? null : new ProblemArrays(arrays);
     frozenLengthBits = statics.tables.lengthBits() | (problem == null ? 0 : problem.lengthBits());
-  }
-
-  /** Says who knows where this thread's steps get their objects from. */
-  public void traceOrigins(Identity.Origins known) {
-    origins = known;
   }
 
   /** Follows {@link #begin} for the first run of a job's root task. */

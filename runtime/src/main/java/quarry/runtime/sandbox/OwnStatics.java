@@ -3,6 +3,7 @@ package quarry.runtime.sandbox;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.StaticPlan.Discipline;
 import quarry.runtime.sandbox.StaticPlan.Slot;
@@ -21,11 +22,15 @@ final class OwnStatics {
   final @Nullable Object[] objects;
   final WrittenElements elements = new WrittenElements();
 
+  /** Set once a memo's key has lost something that its value depends on. */
+  @Nullable String lostKey;
+
   private final Meter meter;
   private final Statics statics;
   private final boolean[] isAssigned;
   private final IdentityHashMap<Object, Object> copies = new IdentityHashMap<>();
   private final IdentityHashMap<Object, Slot> taken = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, Object> byCopy = new IdentityHashMap<>();
   private final List<Original> originals = new ArrayList<>();
 
   OwnStatics(Meter meter) {
@@ -41,6 +46,24 @@ final class OwnStatics {
 
   @Nullable Object copyIfAny(@Nullable Object real) {
     return copies.getOrDefault(real, real);
+  }
+
+  @Nullable Object originalOf(Object copy) {
+    if (byCopy.size() < copies.size()) {
+      copies.forEach((original, own) -> byCopy.put(own, original));
+    }
+    return byCopy.get(copy);
+  }
+
+  List<@Nullable Object> memoTables() {
+    List<@Nullable Object> tables = new ArrayList<>();
+    for (Original original : originals) {
+      if (original.slot().isMemo()) {
+        tables.add(
+            original.replaced() ? objects[original.slot().index()] : copyIfAny(original.value()));
+      }
+    }
+    return tables;
   }
 
   /** {@code settles} if later reads of the field need no check. */
@@ -70,10 +93,15 @@ final class OwnStatics {
 
   /** Fails the task if it has left a change that another task would see in plain Java. */
   void end(boolean isOnlyTask) {
+    if (lostKey != null && !isOnlyTask) {
+      throw Guards.forbidden(lostKey);
+    }
     for (Original original : List.copyOf(originals)) {
       Slot slot = original.slot();
       boolean checked =
-          slot.discipline() == Discipline.RESTORE || statics.survey.entangled().get(slot.index());
+          slot.discipline() == Discipline.RESTORE
+              || (slot.isMemo() && mergesKeys(original.value()))
+              || statics.survey.entangled().get(slot.index());
       // A lookup that was given the real collection may have missed the task's own change.
       if (checked
           && (!isOnlyTask || statics.survey.flat().get(slot.index()))
@@ -88,13 +116,18 @@ final class OwnStatics {
     }
   }
 
+  /** Its comparator may take two keys for one. */
+  private static boolean mergesKeys(@Nullable Object table) {
+    return table instanceof SortedMap<?, ?> map && map.comparator() != null;
+  }
+
   private boolean differs(Original original) {
     Slot slot = original.slot();
     if (slot.field().type().isPrimitive()) {
       return !Long.valueOf(numbers[slot.index()]).equals(original.value());
     }
     Object now = original.replaced() ? objects[slot.index()] : copyIfAny(original.value());
-    return statics.changes.differ(original.value(), now, copies, slot.isAuthors());
+    return statics.changes.differ(original.value(), now, copies, !slot.isKnownCache());
   }
 
   private @Nullable Object copy(Object real, Slot slot) {

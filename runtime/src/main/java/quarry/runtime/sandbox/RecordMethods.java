@@ -57,9 +57,6 @@ final class RecordMethods {
       if (type.isPrimitive()) {
         code.invokestatic(Conversions.boxOf(type), "compare", MethodTypeDesc.of(CD_int, type, type))
             .ifne(different);
-      } else if (type.isArray()) {
-        // The same as equals, and it fails the step if the answer was lost in travel.
-        code.if_acmpne(different);
       } else {
         code.invokestatic(OBJECTS, "equals", MethodTypeDesc.of(CD_boolean, CD_Object, CD_Object))
             .ifeq(different);

@@ -28,7 +28,7 @@ final class StaticChanges {
 
   /**
    * @param copies the task's, by their originals
-   * @param mapsCount false for a library's own fields, whose maps are taken to be caches
+   * @param mapsCount false if the maps are known to be caches
    */
   @SuppressWarnings("ReferenceEquality")
   boolean differ(

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.FieldUses.Kind;
@@ -52,7 +53,25 @@ final class StaticPlan {
       boolean isAssigned,
       boolean isWritten,
       boolean precedesRoot,
-      boolean isAuthors) {}
+      boolean isMemo) {
+    /** Whether every task finds it as the initialisers left it. */
+    boolean isConstant() {
+      return !isAssigned && discipline == Discipline.RESTORE && !isKnownCache();
+    }
+
+    boolean isKnownCache() {
+      return KNOWN_CACHES.matcher(field.id()).matches();
+    }
+  }
+
+  /**
+   * The fields of libraries whose maps are caches, though too roundabout for {@link Memo}: Commons
+   * Math's rules of quadrature, and its Jacobi polynomials.
+   */
+  private static final Pattern KNOWN_CACHES =
+      Pattern.compile(
+          "org\\.apache\\.commons\\.math3\\.analysis\\.(integration\\.IterativeLegendreGaussIntegrator\\.FACTORY"
+              + "|polynomials\\.PolynomialsUtils\\.JACOBI_COEFFICIENTS)");
 
   final List<Slot> slots = new ArrayList<>();
   final CodeWalk tasks;
@@ -66,6 +85,7 @@ final class StaticPlan {
   /** Tables that are filled only along with a memo. */
   private final Set<JobClass.Field> companions = new HashSet<>();
 
+  private final Map<Site, MemoKey.Check> keyChecks = new HashMap<>();
   private final Map<Site, Integer> readModes = new HashMap<>();
   private final Map<Site, List<Use>> elementUses = new HashMap<>();
 
@@ -85,7 +105,19 @@ final class StaticPlan {
       // One memo may call another, and falls with it.
     }
     memos.forEach((field, found) -> found.forEach(memo -> markCompanions(field, memo)));
+    memos.values().forEach(this::guardKeys);
     uses.values().forEach(this::addSlot);
+    // The survey asks about the fields of static objects too late for checks to be written.
+    for (Slot slot : slots) {
+      ClassDesc type = slot.field().type();
+      JobClass own =
+          type.isClassOrInterface() ? reach.classes.find(Platform.internalName(type)) : null;
+      if (own != null && reach.classes.isAuthors(own.name)) {
+        own.instanceFields().stream()
+            .filter(field -> !uses.containsKey(field) && findsMemos(field))
+            .forEach(field -> guardKeys(memos.getOrDefault(field, List.of())));
+      }
+    }
   }
 
   @Nullable Slot slotOf(String fieldId) {
@@ -102,8 +134,39 @@ final class StaticPlan {
     return elementUses.getOrDefault(site, List.of());
   }
 
+  /** What must hold at this instruction for a memo's key to lose nothing. */
+  MemoKey.@Nullable Check keyCheck(Site site) {
+    return keyChecks.get(site);
+  }
+
+  private void guardKeys(List<Memo> found) {
+    found.forEach(memo -> keyChecks.putAll(memo.key.checks));
+  }
+
+  /** Whether only the job's first task can read the field, so that it is as good as a local. */
+  boolean isRootsOwn(JobClass.Field field) {
+    JobClass main = reach.main();
+    boolean isMadeByTasks =
+        main.methods.values().stream()
+            .filter(method -> method.name.equals("<init>"))
+            .flatMap(constructor -> tasks.callersOf(constructor).stream())
+            .anyMatch(site -> !tasks.isInConstruction(site));
+    return tasks.accessesOf(field).stream()
+        .map(Site::method)
+        .allMatch(method ->
+            method.owner == main
+                && tasks.callersOf(method).isEmpty()
+                && (method.name.equals("<init>") || (method.name.equals("run") && !isMadeByTasks)));
+  }
+
   /** Whether the field is a memo, so that a change to it is none that shows. */
   boolean isMemo(JobClass.Field field) {
+    return findsMemos(field)
+        && memos.getOrDefault(field, List.of()).stream()
+            .allMatch(memo -> keyChecks.keySet().containsAll(memo.key.checks.keySet()));
+  }
+
+  private boolean findsMemos(JobClass.Field field) {
     var of = new FieldUses(field, reach, callees, tasks);
     if (!isAuthors(field) && of.has(Kind.ASSIGN)) {
       // A library hands out views that could write, and lets go of what it no longer needs.
@@ -128,8 +191,13 @@ final class StaticPlan {
                 .filter(use -> use.site().method() == store.site().method() && use.direct())
                 .filter(use -> isVariable ? use.kind() == Kind.GET : !use.kind().writes())
                 .toList();
-        var walk = new CodeWalk(reach, callees, !isAuthors(of.field));
-        Memo memo = Memo.match(store, lookups, of.field, walk);
+        Memo memo =
+            Memo.match(
+                store,
+                lookups,
+                of.field,
+                reach,
+                () -> new CodeWalk(reach, callees, !isAuthors(of.field)));
         if (memo != null) {
           found.add(memo);
         }
@@ -254,7 +322,7 @@ final class StaticPlan {
               assigned,
               written,
               writes.stream().map(Use::site).anyMatch(tasks::isInConstruction),
-              isAuthors(field)));
+              memos.containsKey(field)));
       if (byId.put(field.id(), slots.getLast()) != null) {
         throw new IllegalArgumentException(field.id() + " is declared twice");
       }

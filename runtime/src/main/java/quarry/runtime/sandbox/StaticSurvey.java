@@ -44,7 +44,13 @@ final class StaticSurvey {
   private final Set<Field> changeable = new LinkedHashSet<>();
   private final Statics.Survey survey =
       new Statics.Survey(
-          identitySet(), new IdentityHashMap<>(), new BitSet(), new BitSet(), new BitSet());
+          identitySet(),
+          new IdentityHashMap<>(),
+          new BitSet(),
+          new BitSet(),
+          new BitSet(),
+          shared,
+          new IdentityHashMap<>());
   private final BitSet deep = new BitSet();
 
   /** What one walk found below its root. */
@@ -134,6 +140,12 @@ final class StaticSurvey {
             && share(walk(StaticCopier.contents(value)));
     (flat ? survey.flat() : deep).set(slot);
     found.arrays.removeIf(shared::contains);
+    if (culprit == null && root.slot().isConstant()) {
+      var home = new Statics.Home(root.slot(), value);
+      found.objects.stream()
+          .filter(object -> !shared.contains(object))
+          .forEach(object -> survey.homes().putIfAbsent(object, home));
+    }
     for (Object object : Stream.concat(found.mutable.stream(), found.arrays.stream()).toList()) {
       Slot other = exposed.computeIfAbsent(object, _ -> root).slot();
       if (other != null && other.index() != slot) {

@@ -21,7 +21,7 @@ final class StaticTypes {
       Set.of("quarry/api/BranchAndBound", "quarry/api/Minimax");
 
   private final JobClasses classes;
-  private final Set<TypeKind> tableKinds = EnumSet.noneOf(TypeKind.class);
+  final Set<TypeKind> tableKinds = EnumSet.noneOf(TypeKind.class);
 
   StaticTypes(Reach reach) {
     classes = reach.classes;

@@ -3,6 +3,7 @@ package quarry.runtime.sandbox;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.StaticPlan.Discipline;
@@ -33,13 +34,20 @@ public final class Statics {
    * @param unusable the class that keeps such a value from being copied
    * @param flat collections of shared things, in which lookups need no copy
    * @param entangled those that hold something mutable which another holds too
+   * @param shared what all tasks share, since nothing can change it
+   * @param homes for the objects that tasks copy and only read: where each is
    */
   record Survey(
       Set<Object> copied,
       Map<Object, String> unusable,
       BitSet holdsCopied,
       BitSet flat,
-      BitSet entangled) {}
+      BitSet entangled,
+      Set<Object> shared,
+      Map<Object, Home> homes) {}
+
+  /** A field, and what it holds. */
+  record Home(Slot slot, Object value) {}
 
   final @Nullable Initialising initialising;
   final FrozenArrays tables;
@@ -58,7 +66,8 @@ public final class Statics {
         initialising,
         slots,
         new FrozenArrays(List.of()),
-        new Survey(Set.of(), Map.of(), new BitSet(), new BitSet(), new BitSet()),
+        new Survey(
+            Set.of(), Map.of(), new BitSet(), new BitSet(), new BitSet(), Set.of(), Map.of()),
         new StaticCopier(Set.of(), Map.of()),
         new StaticChanges(Set.of(), Map.of()));
   }
@@ -131,6 +140,48 @@ public final class Statics {
     return Meter.current().statics.initialising != null;
   }
 
+  /** The object of a static field that this is the running task's copy of, or else itself. */
+  Object originalOf(Object object) {
+    Meter meter = survey.homes().isEmpty() ? null : meterHere();
+    Object original = meter == null || meter.own == null ? null : meter.own.originalOf(object);
+    return original != null && survey.homes().containsKey(original) ? original : object;
+  }
+
+  /** The other way. */
+  Object versionOf(Object original) {
+    Home home = survey.homes().get(original);
+    Meter meter = home == null ? null : meterHere();
+    if (home == null || meter == null) {
+      return original;
+    }
+    own(meter).take(home.value(), home.slot(), false);
+    return Objects.requireNonNull(own(meter).copyIfAny(original));
+  }
+
+  List<@Nullable Object> memoTables() {
+    Meter meter = meterHere();
+    return meter == null || meter.own == null ? List.of() : meter.own.memoTables();
+  }
+
+  /** The first task is spared: what it fills and hands out is mostly its own. */
+  boolean isScratch(Object object) {
+    Meter meter = meterHere();
+    Object original =
+        meter == null || meter.own == null || meter.isFirstTask
+            ? null
+            : meter.own.originalOf(object);
+    return original != null && !survey.homes().containsKey(original);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private @Nullable Meter meterHere() {
+    return Thread.currentThread() instanceof StepThread thread
+            && thread.meter != null
+            && thread.meter.statics == this
+        ? thread.meter
+        : null;
+  }
+
   static boolean isFrozen(Object array) {
     int length = Costs.arrayLength(array);
     return Meter.current().statics.tables.contains(array, length)
@@ -154,7 +205,7 @@ public final class Statics {
     }
   }
 
-  private static OwnStatics own(Meter meter) {
+  static OwnStatics own(Meter meter) {
     if (meter.own == null) {
       meter.own = new OwnStatics(meter);
     }

@@ -173,29 +173,32 @@ class CodecTest {
   }
 
   @Property(tries = 300)
-  void changedBytesAreRefusedOrAreAnotherValue(
+  void changedBytesAreRefusedOrAreAnotherValuesOnlyEncoding(
       @ForAll("values") Object sample, @ForAll Style style, @ForAll Random random)
       throws Exception {
     Object value = real(sample);
     for (int i = 0; i < 10; i++) {
       byte[] bytes = codec.encode(value, style).toByteArray();
-      bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(random.nextBoolean() ? 256 : 33);
+      bytes[random.nextInt(bytes.length)] =
+          (byte) random.nextInt(random.nextBoolean() ? 256 : Tag.RELEASING + 1);
       ByteString changed = ByteString.copyFrom(bytes);
       Object decoded;
       try {
-        decoded = TestJobs.with(program, _ -> codec.decode(changed, style));
+        decoded = TestJobs.with(program, _ -> codec.decodeUntrusted(changed, style));
       } catch (Malformed refused) {
         continue;
       }
-      // Whatever a liar's bytes are read as, that has one encoding from then on.
-      Style again = style == Style.TASK ? style : Style.VALUE;
-      TestJobs.with(
-          program,
-          _ -> {
-            ByteString once = codec.encode(decoded, again);
-            return assertThat(codec.encode(codec.decode(once, again), again)).isEqualTo(once);
-          });
+      ByteString again = TestJobs.with(program, _ -> codec.encode(decoded, style));
+      assertThat(again).isEqualTo(changed);
     }
+  }
+
+  @Property(tries = 300)
+  void honestBytesAreNeverRefused(@ForAll("values") Object sample, @ForAll Style style)
+      throws Exception {
+    ByteString bytes = codec.encode(real(sample), style);
+    Object decoded = TestJobs.with(program, _ -> codec.decodeUntrusted(bytes, style));
+    assertThat(codec.encode(decoded, style)).isEqualTo(bytes);
   }
 
   @Property(tries = 200)
@@ -246,8 +249,8 @@ class CodecTest {
     for (String task : List.of("Job$Reads", "Job$Writes")) {
       Shape shape = Shape.of(type(task));
       Parcel parcel = baggage.pack(shape.build(new Object[] {new long[1000]}), Style.TASK);
-      Object first = shape.read(baggage.begin(parcel, false))[0];
-      Object second = shape.read(baggage.begin(parcel, false))[0];
+      Object first = shape.read(baggage.begin(parcel, 0))[0];
+      Object second = shape.read(baggage.begin(parcel, 0))[0];
       assertThat(first.equals(second)).isEqualTo(task.equals("Job$Reads"));
     }
   }

@@ -5,6 +5,8 @@ import static quarry.runtime.job.TestJobs.answerOf;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -85,9 +87,13 @@ class CheckTest {
   }
 
   @Test
-  void noChangeToTheBytesGetsAnotherOutcomeVouchedFor() throws Exception {
+  @SuppressWarnings("JdkObsolete")
+  void noChangeToTheBytesIsVouchedForButAnotherKindOfList() throws Exception {
     ByteString honest = claim(List.of(6L, 7L), 1);
     Outcome right = check(honest).getOutcome();
+    // A solver may give any list, and these are one bit away.
+    List<ByteString> alsoHonest =
+        List.of(claim(Arrays.asList(6L, 7L), 1), claim(new LinkedList<>(List.of(6L, 7L)), 1));
     assertThat(check(honest.concat(ByteString.copyFrom(new byte[1]))).getVouched()).isFalse();
     for (int i = 0; i < honest.size(); i++) {
       assertThat(check(honest.substring(0, i)).getVouched()).isFalse();
@@ -95,9 +101,20 @@ class CheckTest {
         byte[] changed = honest.toByteArray();
         changed[i] ^= (byte) (1 << bit);
         StepReport report = check(ByteString.copyFrom(changed));
+        assertThat(report.getVouched())
+            .isEqualTo(alsoHonest.contains(ByteString.copyFrom(changed)));
         assertThat(!report.getVouched() || report.getOutcome().equals(right)).isTrue();
       }
     }
+  }
+
+  @Test
+  void anotherSpellingOfTheRightClaimIsNotVouchedFor() throws Exception {
+    ByteString contents =
+        program.codec().encode(new Witnessed<>(List.of(6L, 7L), 1), Style.CONTENTS);
+    StepReport report = check(contents);
+    assertThat(answerOf(report.getOutcome())).isEqualTo(List.of(6L, 7L));
+    assertThat(report.getVouched()).isFalse();
   }
 
   @Test

@@ -113,8 +113,8 @@ class EngineTest {
   }
 
   @Test
-  void eachTaskChangesOnlyItsOwnCopy() throws Exception {
-    assertThat(answerOf(run("aliasing", 0))).isEqualTo(List.of(1, 1));
+  void aChangeThatASiblingWouldMissFailsTheTask() throws Exception {
+    assertThat(run("aliasing", 0).getFailure().getMessage()).contains("another task holds too");
   }
 
   @ParameterizedTest

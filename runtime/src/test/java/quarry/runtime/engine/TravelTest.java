@@ -64,9 +64,16 @@ class TravelTest {
       delimiter = '|',
       textBlock =
           """
-          picked        | Travel.java:\\d+. asks whether two equal objects .* with equals
-          twins         | Travel.java:\\d+. asks whether two equal objects .* with equals
-          found again   | Travel.java:\\d+. asks whether two equal objects .* Arrays.equals
+          siblings      | changes .* .in Use.value at Travel.java:\\d+.* change a copy
+          siblings of a maker | changes .* .in Use.value at Travel.java:\\d+.* change a copy
+          siblings of a changing maker | changes .* .in Use.value at Travel.java:\\d+.* change a copy
+          cousins       | changes .* .in Fill.out at Travel.java:\\d+.* change a copy
+          task passed on | changes .* .in Fill.out at Travel.java:\\d+.* return the data
+          changed between two tasks | was changed after one task was made .* a copy
+          waiters of one slot | changes .* continuation at Travel.java:\\d+.* change a copy
+          view that came back | changes .*Travel.java:\\d+.* make the view in the task that uses it
+          static array  | Travel.java:\\d+. writes to an array that a static field holds.* clone
+          static list   | Travel.java:\\d+. changes Travel.GROUPS.* Pass the data
           late maker    | changes what it captures.* make the tasks in a loop
           evicting map  | Travel.\\d+ .in Give.value at Travel.java:\\d+. cannot travel
           tally         | changes .* .in Use.value at Travel.java:\\d+.* return the data
@@ -94,5 +101,56 @@ class TravelTest {
     assertThat(failure.getMessage()).isEqualTo("out of range");
     Replay replay = Replay.run(job.jar(), job.inputs(), failure.getTask(), SILENT);
     assertThat(replay.thrown().getFirst().message()).isEqualTo("out of range");
+  }
+
+  /** Each is a job of its own, since what it does elsewhere decides how a job's objects travel. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ROW.clear(); ROW.add(n); return Step.done(ROW); | pass on a copy
+          return Step.done(MEMO.computeIfAbsent(0, k -> new ArrayList<>())); | a static memo table
+          """)
+  void whatAStaticFieldKeepsForLaterTasksIsNotPassedOffAsACopy(String leaf, String message)
+      throws Exception {
+    JobPackage source =
+        TestJobs.source(
+            """
+            public record Job() implements Task<Integer> {
+              static final List<Integer> ROW = new ArrayList<>();
+              static final Map<Integer, List<Integer>> MEMO = new HashMap<>();
+              record Leaf(int n) implements Task<List<Integer>> {
+                public Step<List<Integer>> run() { %s }
+              }
+              public Step<Integer> run() {
+                return Step.all(2, Leaf::new).then(v -> Step.done(v.get(0).add(1) ? v.get(1).size() : 0));
+              }
+            }
+            """
+                .formatted(leaf));
+    assertThat(SequentialRun.run(source, SILENT).outcome().getFailure().getMessage())
+        .contains(message, "Job.java:");
+  }
+
+  @Test
+  void aLambdaAndARowOfATableAreFoundAgain() throws Exception {
+    JobPackage source =
+        TestJobs.source(
+            """
+            public record Job() implements Task<String> {
+              static final int[][] ROWS = {{1}, {1}};
+              record Pick(java.util.function.IntSupplier f, int[] row) implements Task<Pick> {
+                public Step<Pick> run() { return Step.done(this); }
+              }
+              static java.util.function.IntSupplier of(int n) { return () -> n; }
+              public Step<String> run() {
+                var all = List.of(of(1), of(1));
+                return Step.forward(new Pick(all.get(1), ROWS[1]))
+                    .then(p -> Step.done("" + all.indexOf(p.f) + Arrays.asList(ROWS).indexOf(p.row)));
+              }
+            }
+            """);
+    assertThat(answerOf(source)).isEqualTo("11");
   }
 }

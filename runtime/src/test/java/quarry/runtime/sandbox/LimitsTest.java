@@ -121,6 +121,7 @@ class LimitsTest {
         case "print": System.out.println("a" + 1); System.err.printf("%d", 2); return fib(20);
         case "spin": System.out.print("started"); try { for (;;) {} } finally { return "outlived"; }
         case "count": System.out.print("started"); for (;;) sumTo(Integer.MAX_VALUE);
+        case "==": return tower(80) == tower(80);
         case "equals": System.out.print("started"); return tower(80).equals(tower(80));
         case "views": Arrays.asList(Optional.of(WORDS).get()).set(0, "x"); return 0;
         case "buffers": return java.nio.ByteBuffer.wrap(Optional.of(ROWS).get().get(0)).put((byte) 1);
@@ -153,6 +154,32 @@ class LimitsTest {
             "return " + table + "[0]++;",
             "static final int[][] ROWS = {{1}}; enum Side { TOP; final int[] cells = {1}; }");
     assertThat(Jobs.runAmongOthers(job, "", FUEL).text()).startsWith("FORBIDDEN: ");
+  }
+
+  /** A table that a task plainly writes to is copied for it, so each is a job of its own too. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "try { int[] row = GRID[1]; row[0] = 1; } finally { return 0; }",
+        "Arrays.asList(WORDS).set(0, null); return 0;",
+        "return java.nio.ByteBuffer.wrap(ROWS.get(0)).put((byte) 1).get();"
+      })
+  void aPlainWriteToATableFailsAndLeavesNothingBehind(String write) throws Refusal {
+    JobCode job =
+        Jobs.load(
+            "if (!name.isEmpty()) return GRID[1][0] + WORDS[0] + ROWS.get(0)[0];" + write,
+            """
+            static final int[][] GRID = new int[2][2];
+            static final String[] WORDS = {"w"};
+            static final List<byte[]> ROWS = List.of(new byte[2]);
+            """);
+    assertThat(Jobs.runAmongOthers(job, "", FUEL).text()).startsWith("FORBIDDEN: ");
+    assertThat(Jobs.runAmongOthers(job, "tables", FUEL).text()).isEqualTo("0w0");
+  }
+
+  @Test
+  void deeplySharedRecordsAreToldApartAtOnce() {
+    assertThat(Jobs.run(code, "==", FUEL).text()).isEqualTo("false");
   }
 
   @Test

@@ -1,0 +1,356 @@
+package quarry.runtime.sandbox;
+
+import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_boolean;
+import static java.lang.constant.ConstantDescs.CD_char;
+
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.OperatorInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.reflect.AccessFlag;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values of a method that a memo's key determines: the key, and the parts that could be worked
+ * out from it again. {@code n + 1} determines {@code n}, and {@code n % 100} does not. {@code a *
+ * 100 + b} does while {@code b} is below 100, which {@link KeyChecks} sees to.
+ */
+final class MemoKey {
+  /** What is written ahead of an instruction that packs a key. */
+  interface Check {
+    void writeBefore(CodeBuilder code, int freeSlot, String place);
+  }
+
+  /** The JDK's methods whose result says all that their operands do. */
+  private static final Pattern FAITHFUL =
+      Pattern.compile(
+          "java/util/(List.(of|copyOf)|Map.entry|Optional.of|Arrays.(asList|toString|deepToString))"
+              + "|java/.*\\.(valueOf|toString|toBinaryString|toHexString|clone|doubleToLongBits)"
+              + "|.*\\.(ordinal|name)");
+
+  private static final int MAX_HELPERS = 4;
+
+  final Map<Site, Check> checks = new HashMap<>();
+  private final JobClass.Method method;
+  private final DataFlow values;
+  private final Formulas formulas;
+  private final Reach reach;
+  private final boolean mayCheck;
+  private final Set<Integer> determined = new HashSet<>();
+  private final Set<ClassDesc> types = new HashSet<>();
+  private int helpers;
+
+  MemoKey(JobClass.Method method, Formulas formulas, Reach reach, boolean mayCheck) {
+    this.method = method;
+    this.formulas = formulas;
+    this.reach = reach;
+    this.mayCheck = mayCheck;
+    values = method.values();
+  }
+
+  boolean determines(int origin) {
+    return determined.contains(formulas.of(origin));
+  }
+
+  /** Takes in a key, or a part of one. */
+  void add(Set<Integer> origins) {
+    for (int origin : origins) {
+      types.add(method.typeOf(origin));
+      // Of a value that may have been made in several ways, it is not known how it was.
+      if (determined.add(formulas.of(origin)) && origin >= 0 && origins.size() == 1) {
+        partsDeterminedBy(origin).forEach(this::add);
+      }
+    }
+    if (origins.size() == 2) {
+      addFlag(Collections.min(origins), Collections.max(origins));
+    }
+  }
+
+  /** Whether that code reads a field of a key which the key's {@code equals} leaves out. */
+  boolean ignoresFieldOf(CodeWalk miss, Supplier<CodeWalk> walks) {
+    for (JobClass.Field field : miss.accesses.keySet()) {
+      JobClass.Method equals = field.owner().methods.get("equals(Ljava/lang/Object;)Z");
+      if (equals != null && !field.isStatic() && types.contains(field.owner().type())) {
+        CodeWalk compared = walks.get();
+        compared.enter(equals, false);
+        if (compared.accessesOf(field).isEmpty()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** As in {@code flag ? 1 : 0}. */
+  private void addFlag(int first, int second) {
+    Long one = constant(Set.of(first));
+    Long other = constant(Set.of(second));
+    if (one == null || other == null || one.equals(other)) {
+      return;
+    }
+    int test = first - 1;
+    while (test > 0 && !(values.flow.code.get(test) instanceof Instruction)) {
+      test--;
+    }
+    List<Set<Integer>> tested = values.operandsOf(test);
+    if (tested.size() == 1
+        && values.flow.successors(test).contains(second)
+        && values.flow.jumpersTo(first).isEmpty()
+        && values.flow.jumpersTo(second).size() == 1
+        && tested.getFirst().stream().allMatch(flag -> method.typeOf(flag).equals(CD_boolean))) {
+      add(tested.getFirst());
+    }
+  }
+
+  private List<Set<Integer>> partsDeterminedBy(int at) {
+    List<Set<Integer>> parts = formulas.partsOf(at);
+    Instruction instruction = values.instruction(at);
+    boolean all =
+        switch (instruction.opcode()) {
+          case I2L, I2D, F2D, INEG, LNEG -> true;
+          case L2I -> checked(at, "narrowed", Integer.SIZE);
+          case NEW -> keepsItsArguments(at);
+          default -> instruction instanceof OperatorInstruction && packs(at, parts);
+        };
+    if (instruction instanceof InvokeInstruction call) {
+      if (reach.checker.check(call) instanceof Checker.OwnCall(JobClass.Method callee)) {
+        return throughHelper(callee, parts);
+      }
+      String name = call.owner().asInternalName() + "." + call.name().stringValue();
+      all = FAITHFUL.matcher(name).matches();
+    }
+    return all ? parts : List.of();
+  }
+
+  private boolean packs(int at, List<Set<Integer>> parts) {
+    var operator = (OperatorInstruction) values.instruction(at);
+    boolean isLong = operator.typeKind() == TypeKind.LONG;
+    if (parts.size() != 2 || !(isLong || operator.typeKind() == TypeKind.INT)) {
+      return false;
+    }
+    int bits = isLong ? Long.SIZE : Integer.SIZE;
+    Long second = constant(parts.getLast());
+    Long fixed = second != null ? second : constant(parts.getFirst());
+    String name = operator.opcode().name().substring(1);
+    if (fixed != null) {
+      return switch (name) {
+        case "ADD", "SUB", "XOR" -> true;
+        case "MUL" -> fixed != 0 && checked(at, "product", bits);
+        case "SHL" -> second != null && checked(at, "shifted", bits);
+        case "AND" ->
+            second != null
+                && ((second == 0xFFFF_FFFFL && isMadeBy(parts.getFirst(), Opcode.I2L))
+                    || checked(at, "masked", 0));
+        default -> false;
+      };
+    }
+    long first = stride(parts.getFirst(), 0);
+    long last = stride(parts.getLast(), 0);
+    long stride = Math.max(first, last);
+    stride = name.equals("ADD") ? stride : Long.lowestOneBit(stride);
+    return name.matches("ADD|OR|XOR")
+        && stride > 1
+        && checked(at, first >= last ? "lowSecond" : "lowFirst", stride);
+  }
+
+  /** A number that the value is known to be a multiple of. */
+  private long stride(Set<Integer> origins, int nesting) {
+    int at = origins.size() == 1 ? origins.iterator().next() : -1;
+    if (at < 0 || nesting > Long.SIZE) {
+      return 1;
+    }
+    List<Set<Integer>> parts = values.operandsOf(at);
+    List<Long> each = parts.stream().map(part -> stride(part, nesting + 8)).toList();
+    Long last = parts.isEmpty() ? constant(origins) : constant(parts.getLast());
+    long stride =
+        switch (values.instruction(at).opcode()) {
+          case I2L -> each.getFirst();
+          case IMUL, LMUL -> product(each.getFirst(), each.getLast());
+          case ISHL -> last == null ? 1 : product(each.getFirst(), 1L << (last & 31));
+          case LSHL -> last == null ? 1 : product(each.getFirst(), 1L << last);
+          case IADD, LADD -> gcd(each.getFirst(), each.getLast());
+          case IOR, LOR, IXOR, LXOR -> Long.lowestOneBit(each.getFirst() | each.getLast());
+          default -> parts.isEmpty() && last != null ? last : 1;
+        };
+    return Math.max(1, stride);
+  }
+
+  private static long product(long a, long b) {
+    return Math.multiplyHigh(a, b) == 0 ? a * b : 1;
+  }
+
+  private static long gcd(long a, long b) {
+    return BigInteger.valueOf(a).gcd(BigInteger.valueOf(b)).longValue();
+  }
+
+  private boolean isMadeBy(Set<Integer> origins, Opcode opcode) {
+    return origins.stream().allMatch(at -> at >= 0 && values.instruction(at).opcode() == opcode);
+  }
+
+  private @Nullable Long constant(Set<Integer> origins) {
+    int at = origins.size() == 1 ? origins.iterator().next() : -1;
+    return at >= 0
+            && values.instruction(at) instanceof ConstantInstruction constant
+            && (constant.constantValue() instanceof Integer
+                || constant.constantValue() instanceof Long)
+        ? Long.valueOf(((Number) constant.constantValue()).longValue())
+        : null;
+  }
+
+  /** Has that method of {@link KeyChecks} called with the instruction's operands. */
+  private boolean checked(int at, String check, long argument) {
+    Opcode opcode = values.instruction(at).opcode();
+    TypeKind first = opcode.name().startsWith("L") ? TypeKind.LONG : TypeKind.INT;
+    List<TypeKind> operands =
+        opcode == Opcode.L2I
+            ? List.of(first)
+            : List.of(first, opcode == Opcode.LSHL ? TypeKind.INT : first);
+    return checked(
+        new Site(method, at),
+        (code, slot, place) -> {
+          for (int i = operands.size() - 1; i >= 0; i--) {
+            code.storeLocal(operands.get(i), slot + 2 * i);
+          }
+          for (int i : List.of(0, operands.size() - 1)) {
+            code.loadLocal(operands.get(i), slot + 2 * i)
+                .conversion(operands.get(i), TypeKind.LONG);
+          }
+          Support.call(code.loadConstant(argument).ldc(place), KeyChecks.class, check);
+          for (int i = 0; i < operands.size(); i++) {
+            code.loadLocal(operands.get(i), slot + 2 * i);
+          }
+        });
+  }
+
+  private boolean checked(Site site, Check check) {
+    if (mayCheck) {
+      checks.put(site, check);
+    }
+    return mayCheck;
+  }
+
+  /** Whether the constructor of this new object only stores what it is given, or copies it. */
+  private boolean keepsItsArguments(int at) {
+    for (DataFlow.Operand user : values.usersOf(at)) {
+      if (user.index() == 0
+          && values.instruction(user.at()) instanceof InvokeInstruction call
+          && call.name().equalsString("<init>")) {
+        return reach.checker.check(call) instanceof Checker.OwnCall(JobClass.Method constructor)
+            ? storesEachParameter(constructor)
+            : call.owner().asInternalName().matches(".*/(String|ArrayList|.*Entry)")
+                && !call.type().stringValue().contains("I");
+      }
+    }
+    return false;
+  }
+
+  private static boolean storesEachParameter(JobClass.Method constructor) {
+    DataFlow stores = constructor.values();
+    for (int i = 1; i < constructor.operandCount(); i++) {
+      if (stores.usersOf(DataFlow.parameter(constructor.slotOfOperand(i))).stream()
+          .noneMatch(user ->
+              stores.instruction(user.at()).opcode() == Opcode.PUTFIELD
+                  && stores.operandsOf(user.at()).getLast().size() == 1)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The arguments that the result of one of the job's own methods determines. */
+  private List<Set<Integer>> throughHelper(JobClass.Method callee, List<Set<Integer>> arguments) {
+    if (callee.name.startsWith(Desugar.HELPER) && callee.type.returnType().equals(CD_String)) {
+      return keepsPartsApart(callee) ? arguments : List.of();
+    }
+    List<Integer> returns = new ArrayList<>();
+    for (int at = 0; at < callee.code().size(); at++) {
+      if (callee.code().get(at) instanceof ReturnInstruction) {
+        returns.add(at);
+      }
+    }
+    if (returns.size() != 1 || helpers == MAX_HELPERS) {
+      return List.of();
+    }
+    var inner = new MemoKey(callee, new Formulas(callee.values(), Set.of()), reach, mayCheck);
+    inner.helpers = helpers + 1;
+    callee.values().operandsOf(returns.getFirst()).forEach(inner::add);
+    checks.putAll(inner.checks);
+    types.addAll(inner.types);
+    List<Set<Integer>> kept = new ArrayList<>();
+    for (int i = 0; i < arguments.size(); i++) {
+      if (inner.determines(DataFlow.parameter(callee.slotOfOperand(i)))
+          || (i == 0 && !callee.is(AccessFlag.STATIC) && inner.determinesAllFields())) {
+        kept.add(arguments.get(i));
+      }
+    }
+    return kept;
+  }
+
+  /** As a position's {@code key()} does that packs all of its fields. */
+  private boolean determinesAllFields() {
+    Set<String> names = new HashSet<>();
+    for (DataFlow.Operand user : values.usersOf(DataFlow.parameter(0))) {
+      if (values.instruction(user.at()) instanceof FieldInstruction read && determines(user.at())) {
+        names.add(read.name().stringValue());
+      }
+    }
+    return names.size() == method.owner.instanceFields().size();
+  }
+
+  /** Whether a concatenation has something between each two parts that shows where they end. */
+  private boolean keepsPartsApart(JobClass.Method concatenation) {
+    boolean oneText = Collections.frequency(concatenation.type.parameterList(), CD_String) <= 1;
+    int open = -1;
+    for (int at = 0; at < concatenation.code().size(); at++) {
+      Object element = concatenation.code().get(at);
+      if (element instanceof LoadInstruction load) {
+        ClassDesc type = concatenation.typeOf(DataFlow.parameter(load.slot()));
+        if (open >= 0 && !type.equals(CD_boolean) && !(type.equals(CD_char) && oneText)) {
+          return false;
+        }
+        open = type.equals(CD_boolean) ? -1 : type.equals(CD_char) ? open : at;
+      } else if (element instanceof ConstantInstruction literal
+          && literal.constantValue() instanceof String separator
+          && open >= 0) {
+        var site = new Site(concatenation, open + 1);
+        if (separator.matches("\\d+")
+            || !(oneText
+                || ((LoadInstruction) concatenation.code().get(open)).typeKind()
+                    != TypeKind.REFERENCE
+                || (((InvokeInstruction) site.instruction())
+                        .typeSymbol()
+                        .parameterType(0)
+                        .equals(CD_String)
+                    && checked(
+                        site,
+                        (code, _, place) ->
+                            Support.call(
+                                code.dup().ldc(separator).ldc(place),
+                                KeyChecks.class,
+                                "separable"))))) {
+          return false;
+        }
+        open = -1;
+      }
+    }
+    return true;
+  }
+}
