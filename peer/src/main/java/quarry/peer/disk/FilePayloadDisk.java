@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -111,7 +110,7 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
   @Override
   public void read(Part part, Consumer<@Nullable ByteString> done) {
     Draft draft = drafts.get(part.getWhole());
-    ByteBuf bytes = pooled(part.getSize());
+    ByteBuf bytes = PayloadFiles.pooled(part.getSize());
     run(
         part.getSize(),
         () -> read(part, draft, bytes.nioBuffer()),
@@ -131,7 +130,7 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
       return;
     }
     Draft draft = drafts.computeIfAbsent(payload, _ -> new Draft(files.newDraft()));
-    ByteBuf copy = pooled(bytes.size());
+    ByteBuf copy = PayloadFiles.pooled(bytes.size());
     bytes.copyTo(copy.nioBuffer());
     run(
         bytes.size(),
@@ -207,14 +206,6 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
         files.sync(payload);
       }
     }
-  }
-
-  /**
-   * Bytes wait outside the heap. Its young generation is so small that all that waited there would
-   * be promoted, and the heap would grow as fast as bytes move.
-   */
-  private static ByteBuf pooled(int bytes) {
-    return ByteBufAllocator.DEFAULT.directBuffer(bytes).writerIndex(bytes);
   }
 
   private boolean read(Part part, @Nullable Draft draft, ByteBuffer bytes) {

@@ -4,6 +4,8 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -256,13 +258,26 @@ public final class PayloadFiles {
   private static PayloadHash pass(ReadableByteChannel in, long sizeBytes, Sink sink)
       throws IOException {
     PayloadHash hash = new PayloadHash();
-    ByteBuffer chunk = ByteBuffer.allocate((int) Math.min(sizeBytes, PayloadHash.CHUNK_BYTES));
-    for (long left = sizeBytes; left > 0; left -= chunk.limit()) {
-      fill(in, chunk.clear().limit((int) Math.min(left, chunk.capacity())));
-      hash.add(chunk.flip());
-      sink.take(chunk);
+    ByteBuf room = pooled((int) Math.min(sizeBytes, PayloadHash.CHUNK_BYTES));
+    try {
+      ByteBuffer chunk = room.nioBuffer();
+      for (long left = sizeBytes; left > 0; left -= chunk.limit()) {
+        fill(in, chunk.clear().limit((int) Math.min(left, chunk.capacity())));
+        hash.add(chunk.flip());
+        sink.take(chunk);
+      }
+    } finally {
+      room.release();
     }
     return hash;
+  }
+
+  /**
+   * Bytes wait outside the heap. Its young generation is so small that all that waited there would
+   * be promoted, and the heap would grow as fast as bytes move.
+   */
+  static ByteBuf pooled(int bytes) {
+    return ByteBufAllocator.DEFAULT.directBuffer(bytes).writerIndex(bytes);
   }
 
   static void fill(ReadableByteChannel in, ByteBuffer into) throws IOException {

@@ -3,17 +3,24 @@ package quarry.peer.net;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Incoming;
 import quarry.model.Malformed;
+import quarry.model.PayloadHash;
 import quarry.wire.Frame;
 
 /** Puts {@link Packets} together again. Throws {@link Malformed} as soon as a limit is broken. */
 final class FrameDecoder {
+  /** Room for a chunk of a payload and its wrapping. A longer frame's room grows as it comes. */
+  private static final int FIRST_ROOM_BYTES = PayloadHash.CHUNK_BYTES + Packets.MAX_BODY_BYTES;
+
   private final Glossary glossary = new Glossary();
   private @Nullable Budget budget;
-  private ByteString parts = ByteString.EMPTY;
+  private @Nullable ByteBuf parts;
   private int missingBytes;
   private boolean skipping;
   private boolean forClient;
@@ -69,10 +76,11 @@ final class FrameDecoder {
 
   /** Frees the memory of an unfinished frame. */
   void release() {
-    if (budget != null) {
-      budget.giveBack(parts.size());
+    if (budget != null && parts != null) {
+      budget.giveBack(parts.readableBytes());
+      parts.release();
+      parts = null;
     }
-    parts = ByteString.EMPTY;
   }
 
   private void start(ByteBuffer body) {
@@ -97,13 +105,25 @@ final class FrameDecoder {
       release();
       return null;
     }
-    parts = parts.concat(ByteString.copyFrom(body));
+    if (parts == null) {
+      parts = roomFor(length + missingBytes);
+    }
+    parts.writeBytes(body);
     if (missingBytes > 0) {
       return null;
     }
-    ByteString whole = parts;
-    release();
-    return parse(whole);
+    try {
+      return parse(UnsafeByteOperations.unsafeWrap(parts.nioBuffer()));
+    } finally {
+      release();
+    }
+  }
+
+  /** In a peer's heap the parts would be promoted while they wait for the last one. */
+  private ByteBuf roomFor(int frameBytes) {
+    return forClient
+        ? Unpooled.buffer(frameBytes)
+        : ByteBufAllocator.DEFAULT.directBuffer(Math.min(frameBytes, FIRST_ROOM_BYTES), frameBytes);
   }
 
   private Frame parse(ByteString bytes) throws InvalidProtocolBufferException {
