@@ -16,11 +16,15 @@ final class MemoryGauge {
   private static final long NOTABLE_BYTES = HEAP.maxMemory() / 64;
   private static final long CROWDING_BYTES = HEAP.maxMemory() / 16;
 
+  /** Less than half, or a heap that is nearly half live would be collected again and again. */
+  private static final long CROWDED_LIVE_BYTES = HEAP.maxMemory() / 8 * 3;
+
   private final LongConsumer allocated;
   private long call = -1;
   private long lastBytes = THREADS.getCurrentThreadAllocatedBytes();
   private long bytesBeforeCall;
   private long toldBytes;
+  private long leastUsedBytes;
   private boolean crowds;
 
   /** {@code allocated} hears of all that the thread allocates. */
@@ -34,6 +38,7 @@ final class MemoryGauge {
       call = runningCall;
       bytesBeforeCall = lastBytes;
       toldBytes = 0;
+      leastUsedBytes = Long.MAX_VALUE;
     }
     long bytesBefore = lastBytes;
     lastBytes = THREADS.getCurrentThreadAllocatedBytes();
@@ -43,10 +48,11 @@ final class MemoryGauge {
     if (lastBytes - bytesBeforeCall < NOTABLE_BYTES) {
       return null;
     }
-    long usedBytes = HEAP.totalMemory() - HEAP.freeMemory();
+    long usedBytes = usedBytes();
+    leastUsedBytes = Math.min(leastUsedBytes, usedBytes);
     long bytes = Math.min(lastBytes - bytesBeforeCall, usedBytes);
     boolean crowded = crowds;
-    crowds |= bytes >= CROWDING_BYTES && usedBytes > HEAP.maxMemory() / 2;
+    crowds = crowds || (bytes >= CROWDING_BYTES && usedBytes > HEAP.maxMemory() / 2 && isLive());
     if (crowds == crowded && bytes < Math.max(NOTABLE_BYTES, toldBytes + toldBytes / 16)) {
       return null;
     }
@@ -54,6 +60,18 @@ final class MemoryGauge {
     return FromWorker.Hunger.newBuilder()
         .setMib((int) Math.ceilDiv(bytes, 1 << 20))
         .setCrowds(crowds);
+  }
+
+  /** What the heap held before this task is mostly garbage, which is quick to collect. */
+  private boolean isLive() {
+    if (usedBytes() - leastUsedBytes < CROWDED_LIVE_BYTES) {
+      System.gc();
+    }
+    return usedBytes() >= CROWDED_LIVE_BYTES;
+  }
+
+  private static long usedBytes() {
+    return HEAP.totalMemory() - HEAP.freeMemory();
   }
 
   /** The run was cancelled. What it leaves must not make the next task seem to crowd the heap. */
