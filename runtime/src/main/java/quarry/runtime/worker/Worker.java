@@ -63,7 +63,7 @@ public final class Worker {
     ToWorker.Run order = message.getRun();
     PipedProgram program = Objects.requireNonNull(programs.get(order.getProgram()));
     MemoryGauge memory = new MemoryGauge(bytes -> nursery.allocated(bytes, runs.size()));
-    WorkerRun run = new WorkerRun(order, program, peer, shelf, memory);
+    WorkerRun run = new WorkerRun(order, program, peer, shelf, memory, runs.values());
     Memory found = memories.computeIfAbsent(order.getJob(), _ -> new Memory());
     runs.put(order.getRun(), run);
     threads.execute(this::serve);

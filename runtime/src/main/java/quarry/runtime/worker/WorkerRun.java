@@ -3,6 +3,7 @@ package quarry.runtime.worker;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.Collection;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -40,6 +41,7 @@ final class WorkerRun implements Host {
   private final PipedProgram program;
   private final PeerPipe peer;
   private final MemoryGauge memory;
+  private final Collection<WorkerRun> all;
   private final long threadId = Thread.currentThread().threadId();
 
   private volatile boolean paused;
@@ -47,13 +49,22 @@ final class WorkerRun implements Host {
   private long waitedNanos;
   private long gaugedNanos = System.nanoTime();
 
-  private boolean cancelled;
+  /** The thread's CPU time when its step began. */
+  private volatile long beganCpuNanos = cpuNanos();
+
+  private volatile boolean cancelled;
   private @Nullable StepOrder begunOrder;
   private @Nullable StepRunner runner;
 
-  /** Make it on the thread that will run it. */
+  /** Make it on the thread that will run it. {@code all} is a view of the worker's runs. */
   WorkerRun(
-      ToWorker.Run first, PipedProgram program, PeerPipe peer, Shelf shelf, MemoryGauge memory) {
+      ToWorker.Run first,
+      PipedProgram program,
+      PeerPipe peer,
+      Shelf shelf,
+      MemoryGauge memory,
+      Collection<WorkerRun> all) {
+    this.all = all;
     this.first = first;
     this.program = program;
     this.peer = peer;
@@ -126,6 +137,7 @@ final class WorkerRun implements Host {
     synchronized (this) {
       begunOrder = null;
     }
+    beganCpuNanos = cpuNanos();
     send(report);
   }
 
@@ -174,15 +186,24 @@ final class WorkerRun implements Host {
     waitedNanos += System.nanoTime() - fromNanos;
   }
 
-  /** One long library call never looks at the meter, and only ending the process stops it. */
+  /**
+   * One long library call never looks at the meter, and only ending the process stops it. That
+   * waits while the other steps would lose more than the call has wasted.
+   */
   private synchronized void watch(long cpuNanosAtCancel) {
     if (runner == null) {
       return;
     }
-    if (THREADS.getThreadCpuTime(threadId) - cpuNanosAtCancel > STUCK_AFTER_CPU_NANOS) {
+    long wastedNanos = THREADS.getThreadCpuTime(threadId) - cpuNanosAtCancel;
+    if (wastedNanos > STUCK_AFTER_CPU_NANOS
+        && wastedNanos > all.stream().mapToLong(WorkerRun::atStakeNanos).sum()) {
       Runtime.getRuntime().halt(Worker.STUCK);
     }
     SOON.execute(() -> watch(cpuNanosAtCancel));
+  }
+
+  private long atStakeNanos() {
+    return cancelled ? 0 : THREADS.getThreadCpuTime(threadId) - beganCpuNanos;
   }
 
   private synchronized boolean begin(StepRunner started) {
