@@ -18,9 +18,9 @@ public final class HeapTrimmer {
   public static final List<String> JVM_FLAGS =
       List.of("-XX:+UseSerialGC", "-Xms8m", "-XX:TrimNativeHeapInterval=30000");
 
-  private static final double GROWTH = 1.5;
+  private static final double GROWTH = 0.5;
 
-  /** What jobs that have ended left behind goes even if nothing grows. */
+  /** The growth that is allowed falls to nothing in this time, so what jobs left behind goes. */
   private static final long LONGEST_GAP_NANOS = Duration.ofMinutes(5).toNanos();
 
   /** A large live heap is slow to collect, so it is collected less often. */
@@ -47,8 +47,8 @@ public final class HeapTrimmer {
   void look() {
     long nowNanos = clockNanos.getAsLong();
     long gapNanos = nowNanos - trimmedAtNanos;
-    boolean grown = Runtime.getRuntime().totalMemory() > GROWTH * trimmedBytes;
-    if (gapNanos >= restNanos && (grown || gapNanos >= LONGEST_GAP_NANOS)) {
+    double allowed = 1 + GROWTH * (1 - (double) gapNanos / LONGEST_GAP_NANOS);
+    if (gapNanos >= restNanos && Runtime.getRuntime().totalMemory() >= allowed * trimmedBytes) {
       System.gc();
       trimmedBytes = Runtime.getRuntime().totalMemory();
       trimmedAtNanos = clockNanos.getAsLong();
