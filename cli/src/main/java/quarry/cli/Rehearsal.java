@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import quarry.cli.grid.Examples;
 import quarry.cli.grid.Scratch;
 import quarry.cli.grid.SmallCharter;
@@ -16,6 +17,7 @@ import quarry.peer.DaemonOptions;
 import quarry.peer.JvmFlags;
 import quarry.peer.NativeLibraries;
 import quarry.peer.keys.Address;
+import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Invitation;
 import quarry.runtime.sandbox.Meter;
@@ -23,9 +25,9 @@ import quarry.runtime.sandbox.StepThread;
 import quarry.runtime.worker.WarmUp;
 
 /**
- * Runs once after a build: a worker's first job, a peer and the common commands in one JVM, which
- * then archives the classes that they loaded. Also puts a peer's JVM flags and the native libraries
- * in the named folder.
+ * Runs once after a build: a worker's first job, two peers and the common commands in one JVM,
+ * which then archives the classes that they loaded. Also puts a peer's JVM flags and the native
+ * libraries in the named folder.
  */
 public final class Rehearsal {
   private static final Duration LIMIT = Duration.ofSeconds(20);
@@ -48,26 +50,36 @@ public final class Rehearsal {
 
   private static void rehearse(Path folder) {
     try {
-      Invitation invitation =
-          Cooperative.create(folder, "rehearsal", charter -> SmallCharter.fit(charter, 1))
-              .invite("rehearsal", "here", true, Instant.now().plus(Duration.ofDays(365)));
-      Daemon daemon =
-          Daemon.start(
-              invitation.join(folder.resolve("peer")).folder(),
-              DaemonOptions.dedicated(new Address("127.0.0.1", 0), 1));
+      Cooperative cooperative =
+          Cooperative.create(folder, "rehearsal", charter -> SmallCharter.fit(charter, 2));
+      Daemon daemon = start(invite(cooperative, "first"), folder.resolve("first"));
+      cooperative.setContacts(List.of(new Contact(daemon.address(), null)));
+      Invitation invitation = invite(cooperative, "second");
+      start(invitation, folder.resolve("second"));
       String profile = "--profile=" + invitation.join(folder.resolve("client")).folder();
       String via = "--via=" + daemon.address();
       String job = Examples.extract("Queens", folder).toString();
       run("run", job, "--", "6");
       run("submit", "--help");
       run("peers", profile, via);
-      run("submit", job, profile, via, "--collusion=0", "--name=first", "--json", "--", "6");
+      // Long enough to be lent, and to have its ledger stored.
+      String tree = Examples.extract("Tree", folder).toString();
+      run("submit", tree, profile, via, "--name=first", "--json", "--", "binary", "8", "30");
       run("status", "first", profile, via);
       run("result", "first", profile, via);
       run("list", profile, via);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static Invitation invite(Cooperative cooperative, String name) throws IOException {
+    return cooperative.invite(name, "here", true, Instant.now().plus(Duration.ofDays(365)));
+  }
+
+  private static Daemon start(Invitation invitation, Path folder) throws IOException {
+    return Daemon.start(
+        invitation.join(folder).folder(), DaemonOptions.dedicated(new Address("127.0.0.1", 0), 1));
   }
 
   private static void run(String... args) {
