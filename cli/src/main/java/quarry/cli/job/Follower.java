@@ -17,7 +17,7 @@ import quarry.peer.client.JobTimes;
 public final class Follower {
   public static final Duration FOR_EVER = Duration.ofDays(36_500);
 
-  private static final Duration POLL = Duration.ofMillis(700);
+  private static final long POLL_MS = 700;
   private static final long SHORTEST_GAP_MS = 2000;
   private static final long LONGEST_GAP_MS = 60_000;
 
@@ -52,7 +52,9 @@ public final class Follower {
     try {
       while (true) {
         try {
-          JobStatus status = client.result(id, POLL);
+          // Each answer asks all the keepers, so none is fetched that would not be shown.
+          long gapMs = live ? 0 : Math.min(nextLineMs, limit.toMillis()) - elapsedMs();
+          JobStatus status = client.result(id, Duration.ofMillis(Math.max(POLL_MS, gapMs)));
           if (status.chain().hasEnded() || elapsedMs() >= limit.toMillis()) {
             return status;
           }
@@ -89,7 +91,7 @@ public final class Follower {
       output.err().flush();
     } else if (elapsedMs >= nextLineMs) {
       output.note(line);
-      nextLineMs = elapsedMs + Math.clamp(elapsedMs / 10, SHORTEST_GAP_MS, LONGEST_GAP_MS);
+      nextLineMs = elapsedMs + Math.clamp(elapsedMs / 4, SHORTEST_GAP_MS, LONGEST_GAP_MS);
     }
   }
 

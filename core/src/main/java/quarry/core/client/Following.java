@@ -42,14 +42,17 @@ final class Following extends Errand<Answer<JobStatus>> {
     long sentMs = clock.nowMs();
     // A long poll hides a silent gateway for longer, and the time allows for only one of those.
     int waitMs = unanswered ? 0 : (int) Math.clamp(untilMs - sentMs, 0, POLL_MS);
+    boolean onlyEnd = !request.hasCancellation() && sentMs + waitMs + PATIENCE_MS < untilMs;
     unanswered = true;
     ask(
         gateway,
-        ClientRequest.newBuilder().setFind(request.toBuilder().setWaitMs(waitMs)).build(),
+        ClientRequest.newBuilder()
+            .setFind(request.toBuilder().setWaitMs(waitMs).setOnlyEnd(onlyEnd))
+            .build(),
         waitMs + PATIENCE_MS,
         reply -> {
           expect(reply, reply.hasFound());
-          read(gateway, reply.getFound(), sentMs);
+          read(gateway, reply.getFound(), sentMs, onlyEnd);
         });
   }
 
@@ -58,7 +61,7 @@ final class Following extends Errand<Answer<JobStatus>> {
     return new Answer.Unknown<>(lastTrouble);
   }
 
-  private void read(int gateway, ClientReply.Found found, long sentMs) {
+  private void read(int gateway, ClientReply.Found found, long sentMs, boolean onlyEnd) {
     Chain chain = Chain.verify(found.getRecord(), trust.signatures());
     Malformed.unless(chain.id().equals(id), "a peer answered for another job");
     unanswered = false;
@@ -79,7 +82,7 @@ final class Following extends Errand<Answer<JobStatus>> {
             found.getKeepersAnswering());
     rotation.prefer(gateway + 1);
     long nowMs = clock.nowMs();
-    if (nowMs >= untilMs) {
+    if (nowMs >= untilMs && !onlyEnd) {
       finish(new Answer.Got<>(latest));
       return;
     }

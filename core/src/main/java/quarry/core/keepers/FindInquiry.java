@@ -53,6 +53,12 @@ final class FindInquiry extends Inquiry {
     }
   }
 
+  /** One honest keeper tells of the end as soon as all would. */
+  @Override
+  int audience(Shape shape) {
+    return request.getOnlyEnd() ? shape.lying() + 1 : super.audience(shape);
+  }
+
   @Override
   boolean hasMoreToAsk() {
     return request.hasCancellation();

@@ -66,15 +66,24 @@ abstract class Inquiry {
   /** Answers the call if enough is known. */
   abstract void conclude();
 
+  /** How many keepers must answer, and so how many are asked at first. */
+  int audience(Shape shape) {
+    return Integer.MAX_VALUE;
+  }
+
   /** A committee that is known is asked alone at first: it is nearly always the right one. */
   final void round() {
+    Shape shape = chain == null ? Shape.of(context.charter(), 0) : chain.committee().shape();
+    boolean widens = rounds > 0 && serving.size() < Math.min(audience(shape), shape.quorum());
     Set<PeerId> targets = new LinkedHashSet<>();
     if (chain != null) {
-      targets.addAll(chain.committee().peers());
+      targets.addAll(widens ? chain.committee().peers() : audienceOf(chain.committee()));
     }
-    if (chain == null || (rounds > 0 && serving.size() < chain.committee().shape().quorum())) {
+    if (chain == null || widens) {
       int count = Shape.of(context.charter(), 0).size() + Canvass.SPARES;
-      targets.addAll(Context.peers(context.closest(id.a(), count)));
+      targets.addAll(
+          Context.peers(
+              context.closest(id.a(), widens ? count : Math.min(count, audience(shape)))));
     }
     if (rounds % ROUNDS_PER_WATCH != 0) {
       targets.removeIf(this::isWatching);
@@ -82,6 +91,16 @@ abstract class Inquiry {
     targets.forEach(peer -> ask(peer, false));
     rounds++;
     call.after(ROUND_MS, this::round);
+  }
+
+  /** This peer goes first, and then those that have been asked anyway. */
+  private List<PeerId> audienceOf(Committee committee) {
+    return committee.peers().stream()
+        .sorted(
+            Comparator.comparing(
+                peer -> peer.equals(context.self()) ? 0 : asked.contains(peer) ? 1 : 2))
+        .limit(audience(committee.shape()))
+        .toList();
   }
 
   /** Such a keeper tells of any change unasked. */
@@ -124,15 +143,16 @@ abstract class Inquiry {
     return receipts;
   }
 
-  /** The middle report, which a liar cannot move far. */
+  /** The furthest report that cannot be a liar's boast. Most keepers hear seldom of the work. */
   final Progress progress() {
     List<Progress> reports =
         serving.values().stream()
             .filter(Tell::hasProgress)
             .map(Tell::getProgress)
-            .sorted(Comparator.comparingLong(Progress::getCpuMicros))
+            .sorted(Comparator.comparingLong(Progress::getCpuMicros).reversed())
+            .limit(context.charter().getLyingKeepers() + 1L)
             .toList();
-    return reports.isEmpty() ? Progress.getDefaultInstance() : reports.get(reports.size() / 2);
+    return reports.isEmpty() ? Progress.getDefaultInstance() : reports.getLast();
   }
 
   private void note(Chain known, int seat, Tell tell) {
@@ -159,7 +179,7 @@ abstract class Inquiry {
     serving.clear();
     nextPullRound = 0;
     pulled.clear();
-    for (PeerId keeper : longer.hasEnded() ? List.<PeerId>of() : longer.committee().peers()) {
+    for (PeerId keeper : longer.hasEnded() ? List.<PeerId>of() : audienceOf(longer.committee())) {
       if (!first || !asked.contains(keeper) || ranks.containsKey(keeper) || hasMoreToAsk()) {
         ask(keeper, false);
       }

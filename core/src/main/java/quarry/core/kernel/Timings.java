@@ -16,6 +16,9 @@ public final class Timings {
   /** A holder gives a lender up after so many. */
   public static final int LAPSE_TICKS = 5;
 
+  /** All but the first keepers of a job renew the loan of its root this seldom. */
+  public static final int SELDOM_TICKS = 4;
+
   /** A holder that only keeps the proof of a hint hears from its lender this seldom. */
   public static final int PARKED_RENEWAL_TICKS = 30;
 
@@ -60,7 +63,7 @@ public final class Timings {
   public static final int KEEPER_STAGGER_TICKS = 2;
 
   /** The first keeper repeats who holds the root this often. */
-  public static final int ANNOUNCE_TICKS = 4;
+  public static final int ANNOUNCE_TICKS = 10;
 
   /** A holder of a root that lasts this long was no false lead. */
   public static final long LASTING_MS = 10_000;
@@ -92,6 +95,12 @@ public final class Timings {
 
   /** Homes are a cache: past this, computing again is better than waiting. */
   public static final long READ_MS = 800;
+
+  /** A holder tells its homes at each tick that finds this much more work done. */
+  public static final long DEPOSIT_MICROS = 500_000;
+
+  /** And this often in any case. In a full grid most holdings get a core seldom. */
+  public static final int DEPOSIT_TICKS = 5;
 
   /** A home passes on what it gets so soon after a lookup, such as an orphan's note. */
   public static final long LATE_NEWS_MS = 10_000;

@@ -5,7 +5,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -62,12 +61,18 @@ public final class Claims {
     }
   }
 
-  private final Map<Long, Claim> claims = new LinkedHashMap<>();
+  /** The most senior first. */
+  private final LinkedHashMap<Long, Claim> claims = new LinkedHashMap<>();
 
   /** Those that ran out. Their lenders may only have been asleep. */
   private final ArrayDeque<Claim> lapsed = new ArrayDeque<>(0);
 
   private final LongConsumer forgotten;
+
+  /** The peer that the most senior lender has handed on to, until it claims or is given up. */
+  private @Nullable PeerId heir;
+
+  private int heirTicks;
 
   /** The listener hears of each ticket that is no longer known here. */
   public Claims(LongConsumer forgotten) {
@@ -106,11 +111,23 @@ public final class Claims {
       claims.put(ticket, claim);
     }
     if (claim != null) {
-      claim.silentTicks = 0;
+      if (lender.peer().equals(heir)) {
+        claims.putFirst(ticket, claim);
+        heir = null;
+      }
+      claim.silentTicks = terms.getSeldom() ? 1 - Timings.SELDOM_TICKS : 0;
       claim.resting = terms.getResting();
       claim.parked &= !terms.getCertify();
     }
     return claim;
+  }
+
+  /** Passes the seniority of this claim on, if it has any. */
+  public void bequeath(long ticket, PeerId successor) {
+    if (!claims.isEmpty() && claims.firstEntry().getKey() == ticket) {
+      heir = successor;
+      heirTicks = MISSED_RENEWAL_TICKS;
+    }
   }
 
   public void remove(long ticket) {
@@ -128,6 +145,7 @@ public final class Claims {
   /** Counts a tick, and says whether the last lender has just fallen silent. */
   public boolean tick(Predicate<PeerId> isGone) {
     boolean wasSilent = isSilent();
+    heir = --heirTicks > 0 ? heir : null;
     for (Claim claim : List.copyOf(claims.values())) {
       claim.silentTicks++;
       if (isGone.test(claim.lender())) {
@@ -162,6 +180,9 @@ public final class Claims {
    * of those will do too.
    */
   public boolean obeys(long ticket, PeerId successor, boolean isJobRoot) {
+    if (heir != null) {
+      return false;
+    }
     Claim shown = claims.get(ticket);
     if (shown != null) {
       shown.successor = successor;

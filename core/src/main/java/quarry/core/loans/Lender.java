@@ -121,6 +121,12 @@ public final class Lender {
         if (ticks % Timings.PARKED_RENEWAL_TICKS == 0 && !gone) {
           renewSoon(loan);
         }
+      } else if (!gone
+          && loan.confirmed
+          && loan.unanswered == 0
+          && ticks % Timings.SELDOM_TICKS != 0
+          && lent.isRenewedSeldom()) {
+        continue;
       } else if (loan.unanswered++ >= Timings.LOST_TICKS || gone) {
         loan.lending.lose(loan);
       } else {
@@ -177,7 +183,8 @@ public final class Lender {
 
   void release(Loan loan, boolean handedOn) {
     forget(loan, handedOn);
-    release(loan.holder, loan.ticket, handedOn);
+    var release = LoanMessage.Release.newBuilder().addTickets(loan.ticket).setHandedOn(handedOn);
+    send(loan.holder, LoanMessage.newBuilder().setRelease(release.setHeir(loan.lending.heir)));
   }
 
   void renewSoon(Loan loan) {
@@ -202,11 +209,6 @@ public final class Lender {
     WorkMessages.send(env, to, message);
   }
 
-  private void release(PeerId holder, long ticket, boolean handedOn) {
-    var release = LoanMessage.Release.newBuilder().addTickets(ticket).setHandedOn(handedOn);
-    send(holder, LoanMessage.newBuilder().setRelease(release));
-  }
-
   /** The open loan with this ticket. One that was lost opens again if its holder is at work. */
   private @Nullable Loan find(Identity from, long ticket, boolean atWork) {
     Loan gone = atWork ? lost.get(ticket) : null;
@@ -217,7 +219,8 @@ public final class Lender {
     }
     Loan loan = loans.get(ticket);
     if (loan == null && atWork && needless.containsKey(ticket)) {
-      release(from.peer(), ticket, false);
+      var release = LoanMessage.Release.newBuilder().addTickets(ticket);
+      send(from.peer(), LoanMessage.newBuilder().setRelease(release));
     }
     return loan != null && loan.holder.equals(from.peer()) ? loan : null;
   }

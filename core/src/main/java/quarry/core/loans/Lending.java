@@ -1,5 +1,6 @@
 package quarry.core.loans;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -40,6 +41,9 @@ public final class Lending {
 
   private boolean hasHistory;
 
+  /** The peer that is about to adopt these loans. */
+  ByteString heir = ByteString.EMPTY;
+
   Lending(Lender lender, Lent lent) {
     this.lender = lender;
     this.lent = lent;
@@ -61,6 +65,11 @@ public final class Lending {
   /** Says whether the task's homes are worth reading. */
   public void setHasHistory(boolean hasHistory) {
     this.hasHistory = hasHistory;
+  }
+
+  /** Its holders are told so, or a stranger could claim them first. */
+  public void bequeathTo(PeerId successor) {
+    heir = successor.bytes();
   }
 
   public boolean isHeldBy(PeerId peer) {

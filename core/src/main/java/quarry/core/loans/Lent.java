@@ -21,6 +21,11 @@ public interface Lent {
   /** Whether it has a hint, and its holder only keeps the proof in case that is wanted. */
   boolean isParked();
 
+  /** Whether other lenders watch its holder, so that this one need not ask every tick. */
+  default boolean isRenewedSeldom() {
+    return false;
+  }
+
   Deadline.Pace pace();
 
   /** Says, after each report, what a backup is worth. */

@@ -160,6 +160,16 @@ public final class Placement implements TaskGraph.Placer {
         .toList();
   }
 
+  /** Names the peer that will adopt the loans under a root. */
+  public void bequeath(Root root, PeerId successor) {
+    for (Node node : root.nodes()) {
+      Place place = node.root() == root ? places.get(node) : null;
+      if (place != null && !place.loans.isEmpty()) {
+        place.loans.lending().bequeathTo(successor);
+      }
+    }
+  }
+
   public boolean isRunning(Node node) {
     Place place = places.get(node);
     return place != null && place.state == Place.State.RUNNING;

@@ -66,6 +66,7 @@ final class Handover {
       // The successor may be a liar, or die before it has stored anything.
       holding.deposit(ledger);
       holding.giveBack(LoanMessage.GiveBack.newBuilder().setSuccessor(successor.bytes()));
+      holding.share.placement.bequeath(holding.root, successor);
       dissolve(holding, kept);
     }
   }

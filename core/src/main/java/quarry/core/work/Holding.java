@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Evidence;
 import quarry.core.facts.Facts;
+import quarry.core.facts.Own;
 import quarry.core.graph.Node;
 import quarry.core.graph.Root;
 import quarry.core.homes.Deposits;
@@ -54,6 +55,7 @@ final class Holding {
 
   private LoanMessage.@Nullable Result lastResult;
   private int ticks;
+  private long depositedMicros;
   private int orphanTicks;
   private int restingTicks;
   private boolean wentToRest;
@@ -109,10 +111,18 @@ final class Holding {
     return true;
   }
 
-  void release(long ticket, boolean handedOn) {
+  void release(long ticket, LoanMessage.Release release) {
+    boolean handedOn = release.getHandedOn();
+    if (!release.getHeir().isEmpty()) {
+      claims.bequeath(ticket, PeerId.from(release.getHeir()));
+    }
     claims.remove(ticket);
     released |= !handedOn;
     if (claims.isEmpty() && !handedOn) {
+      if (node().isStored() && node().isWanted() && hasLedger()) {
+        // A cancelled job may be resumed, and the homes below soon drop what has ended.
+        deposit(ledger(Set.of()));
+      }
       end(false);
     }
   }
@@ -215,11 +225,25 @@ final class Holding {
     List<Node> nodes = root.nodes();
     share.placement.reviewHints(nodes);
     share.batcher.review(nodes);
-    share.site.account().attained(progress().getCpuMicros());
-    // A short loan is cheaper to run again than to store.
-    if (++ticks > 1 && node().isOpen() && !root.isOneStep()) {
+    long doneMicros = progress().getCpuMicros();
+    share.site.account().attained(doneMicros);
+    // Work is news when it is done, and again when its check or its loan ends.
+    Progress.Builder finished = root.finished();
+    long micros = doneMicros + finished.getCpuMicros() + finished.getCheckCpuMicros();
+    // A short loan is cheaper to run again than to store, and so is a little more work.
+    boolean isDue =
+        Math.abs(micros - depositedMicros) >= Timings.DEPOSIT_MICROS
+            || ticks % Timings.DEPOSIT_TICKS == Timings.DEPOSIT_TICKS - 1;
+    if (++ticks > 1 && isDue && hasLedger()) {
+      depositedMicros = micros;
       deposit(ledger(Set.of()));
     }
+  }
+
+  /** What has been folded into an outcome is in the ledger until that is certified. */
+  private boolean hasLedger() {
+    return !root.isOneStep()
+        && (node().isOpen() || (node().isStored() && node().evidence() instanceof Own));
   }
 
   /**

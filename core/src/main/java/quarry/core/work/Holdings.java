@@ -150,7 +150,7 @@ final class Holdings {
     for (long ticket : release.getTicketsList()) {
       Holding holding = byTicket.get(ticket);
       if (holding != null) {
-        holding.release(ticket, release.getHandedOn());
+        holding.release(ticket, release);
       }
     }
   }

@@ -41,6 +41,7 @@ import quarry.wire.Progress;
 final class KeptRoot implements Lent, Offering {
   private static final int MAX_FALSE_LEADS = 3;
   private static final int PART_LEVELS = 2;
+  private static final int WATCHFUL_KEEPERS = 2;
 
   private final Site.Services services;
   private final Env env;
@@ -94,10 +95,12 @@ final class KeptRoot implements Lent, Offering {
   void start(boolean resumed) {
     isResumed = resumed;
     lending.setHasHistory(resumed || !job().body().getResumes().isEmpty());
-    if (!resumed && rank() == 0) {
+    if (resumed) {
+      tellOthers(ByteString.EMPTY);
+    } else if (rank() == 0) {
       putOnOffer();
     } else {
-      tellOthers(ByteString.EMPTY);
+      tell(committee.getFirst(), ByteString.EMPTY);
     }
   }
 
@@ -236,6 +239,7 @@ final class KeptRoot implements Lent, Offering {
   public LoanMessage.Terms terms() {
     return LoanMessage.Terms.newBuilder()
         .setCertify(true)
+        .setSeldom(isRenewedSeldom())
         .setAttainedMicros(account.attainedMicros())
         .build();
   }
@@ -252,6 +256,12 @@ final class KeptRoot implements Lent, Offering {
   @Override
   public boolean isParked() {
     return false;
+  }
+
+  /** Whichever of the first two lies, a true report is fresh. */
+  @Override
+  public boolean isRenewedSeldom() {
+    return rank() >= WATCHFUL_KEEPERS;
   }
 
   @Override
