@@ -75,10 +75,13 @@ public final class Home {
     if (provenance.isDiscredited(job, fact.fact())) {
       return;
     }
-    // Anyone can sign a job that asks for fewer votes, so it speaks only for its own ledgers.
-    rows.keysOf(fact.taskId()).stream()
-        .filter(key -> rows.isOfJob(key, job.id().bytes()))
-        .forEach(rows::supersede);
+    // Anyone can sign a job that asks for fewer votes, so it speaks only for its own ledgers. Those
+    // of a large value stay, since its bytes may be lost and are then made again from its parts.
+    if (fact.fact().getOutcome().getPayloadsCount() == 0) {
+      rows.keysOf(fact.taskId()).stream()
+          .filter(key -> rows.isOfJob(key, job.id().bytes()))
+          .forEach(rows::supersede);
+    }
     Ledger.Builder outcome = Ledger.newBuilder().setWriter(from.peer().bytes());
     outcome.addEntriesBuilder().setTask(fact.taskId().a()).setFact(fact.fact());
     if (fact.fact().getSerializedSize() <= MAX_LEDGER_BYTES) {
