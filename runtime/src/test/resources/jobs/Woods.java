@@ -21,7 +21,9 @@ public record Woods(Kind kind, long seed, boolean brute) implements Task<String>
     TREE,
     GAME,
     CYCLIC_GAME,
-    SHARED
+    SHARED,
+    LONG_SHARED,
+    CYCLIC_SHARED
   }
 
   @Override
@@ -37,8 +39,11 @@ public record Woods(Kind kind, long seed, boolean brute) implements Task<String>
       return (forest.sign() > 0 ? Step.minimum(forest, root, limit) : Step.maximum(forest, root, -limit))
           .then(best -> Step.done(best.map(forest::describe).orElse("none")));
     }
-    if (kind == Kind.SHARED) {
-      Web top = new Web(seed, 0, 9);
+    if (kind == Kind.CYCLIC_SHARED) {
+      return brute ? Step.done(Knot.brute(seed)) : Step.forward(new Knot(seed, 0)).then(value -> Step.done("" + value));
+    }
+    if (kind == Kind.SHARED || kind == Kind.LONG_SHARED) {
+      Web top = new Web(kind == Kind.SHARED ? seed : -1 - seed, 0, kind == Kind.SHARED ? 9 : 6);
       return brute ? Step.done(top.brute(new HashMap<>())) : Step.forward(top).then(value -> Step.done(Web.show(value)));
     }
     Board board = new Board(seed, kind == Kind.CYCLIC_GAME);
@@ -232,6 +237,15 @@ public record Woods(Kind kind, long seed, boolean brute) implements Task<String>
     }
   }
 
+  /** Gives its array back, after it has handed out one of its own. */
+  record Echo(int[] mark, int times) implements Task<int[]> {
+    @Override
+    public Step<int[]> run() {
+      int[] own = {times};
+      return times == 0 ? Step.done(mark) : Step.all(List.of(new Echo(own, 0), new Echo(mark, 0))).then(back -> Step.done(back.get(0) == own ? back.get(1) : own));
+    }
+  }
+
   /** A shared task that travels as bytes. */
   record Boxed(int[] id, long seed, int level) implements SharedTask<Object> {
     @Override
@@ -240,14 +254,14 @@ public record Woods(Kind kind, long seed, boolean brute) implements Task<String>
     }
   }
 
-  /** Each is reached along many paths and at many depths. Its value is of any of several types. */
+  /** Each is reached along many paths and at many depths. Its value is of any of several types. With a negative seed some are long. */
   record Web(long seed, int id, int level) implements SharedTask<Object> {
     int of(int salt, int bound) {
       return pick(seed * 1009 + id * 17L + level, salt, bound);
     }
 
     List<Web> parts() {
-      if (seed % 3 == 0 && of(1, 30) == 0) {
+      if (seed % 3 == 0 && of(1, seed < 0 ? 8 : 30) == 0) {
         throw new IllegalStateException("failed");
       }
       List<Web> parts = new ArrayList<>();
@@ -259,7 +273,7 @@ public record Woods(Kind kind, long seed, boolean brute) implements Task<String>
 
     @Override
     public Step<Object> run() {
-      Arrays.fill(new long[of(4, 10) == 0 ? 100_000 : 10_000], 1);
+      Arrays.fill(new long[seed < 0 && of(4, 3) == 0 ? 2_500_000 : of(4, 10) == 0 ? 100_000 : 10_000], 1);
       List<Task<Object>> tasks = new ArrayList<>();
       for (Web part : parts()) {
         int way = of(part.id + 5, 40);
@@ -269,6 +283,12 @@ public record Woods(Kind kind, long seed, boolean brute) implements Task<String>
         List<Step<Boolean>> odd = new ArrayList<>();
         tasks.forEach(task -> odd.add(Step.forward(task).then(value -> Step.done(isOdd(show(value))))));
         return Step.anyOf(odd).then(Step::done);
+      }
+      if (of(102, 3) == 0) {
+        // Three tasks hold one array, which keeps a label from the depth at which it was made.
+        int[] mark = {id};
+        Step<List<int[]>> echoes = Step.all(List.of(new Echo(mark, 1), new Echo(mark, 0)));
+        return Step.both(echoes, Step.all(tasks), (back, values) -> Step.done(back.get(0) == mark && back.get(1) == mark ? value(values.stream().map(Web::show).toList()) : "apart"));
       }
       return Step.all(tasks).then(values -> Step.done(value(values.stream().map(Web::show).toList())));
     }
@@ -305,6 +325,53 @@ public record Woods(Kind kind, long seed, boolean brute) implements Task<String>
         known.put(this, shown);
       }
       return known.get(this);
+    }
+  }
+
+  /** An and/or graph in which any task may need any other. */
+  record Knot(long seed, int id) implements SharedTask<Boolean> {
+    static final int SIZE = 40;
+
+    int of(int salt, int bound) {
+      return pick(seed * 1009 + id, salt, bound);
+    }
+
+    boolean fails() {
+      return seed % 3 == 0 && of(1, 8) == 0;
+    }
+
+    boolean isAny() {
+      return of(2, 3) > 0;
+    }
+
+    List<Knot> parts() {
+      List<Knot> parts = new ArrayList<>();
+      for (int i = id > 0 && of(3, 4) == 0 ? 0 : 2 + of(4, 2); i > 0; i--) {
+        parts.add(new Knot(seed, of(10 + i, SIZE)));
+      }
+      return parts;
+    }
+
+    @Override
+    public Step<Boolean> run() {
+      if (fails()) {
+        throw new IllegalStateException("failed");
+      }
+      return isAny() ? Step.any(parts()) : Step.all(parts()).then(values -> Step.done(!values.contains(false)));
+    }
+
+    /** The least fixed point, by going over all the tasks until nothing can change. */
+    static String brute(long seed) {
+      String[] known = new String[SIZE];
+      Arrays.fill(known, "endless");
+      for (int turn = 0; turn < SIZE * SIZE; turn++) {
+        Knot knot = new Knot(seed, turn % SIZE);
+        List<String> parts = knot.parts().stream().map(part -> known[part.id]).toList();
+        String any = List.of("true", "endless", "failed").stream().filter(parts::contains).findFirst().orElse("false");
+        String all = parts.stream().filter(it -> it.equals("endless") || it.equals("failed")).findFirst().orElse("" + !parts.contains("false"));
+        known[knot.id] = knot.fails() ? "failed" : knot.isAny() ? any : all;
+      }
+      return known[0];
     }
   }
 }

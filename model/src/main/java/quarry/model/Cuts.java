@@ -2,6 +2,7 @@ package quarry.model;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import quarry.wire.StepOrder;
 
 /**
  * When a host cuts a subtree into steps, and how it tells a checker where. The times are the host's
@@ -35,10 +36,20 @@ public final class Cuts {
   private Cuts() {}
 
   /**
-   * A step that draws on a table has no such limit, since it may cost its checker far more than its
-   * host. A check that has come this far gives no result, and the next one starts with a fuller
-   * table. A few calls may each be very long.
+   * A step that draws on a table may cost its checker far more than its host, and nobody can say
+   * how much. So its check may pass the order's fuel by a minute or so. One that has come this far
+   * gives no result, and the next starts with a fuller table.
    */
+  public static long maxFuelWithTable(StepOrder check) {
+    return Math.clamp(check.getMaxFuel(), 0, Long.MAX_VALUE / 2) + 16 * MAX_FUEL;
+  }
+
+  /** What such a step reports. Its check takes nothing from those of the steps after it. */
+  public static long fuelWithTable(boolean isCheck, long usedFuel) {
+    return isCheck ? 0 : usedFuel;
+  }
+
+  /** Whatever its order allows, a check of a search ends here, unless it made few, long calls. */
   public static boolean isTooLongToCheck(long fuel, long calls) {
     return fuel > 16 * MAX_FUEL && calls > 50_000;
   }

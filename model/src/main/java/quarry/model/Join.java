@@ -33,6 +33,13 @@ public final class Join {
   /** A failure keeps this many of its innermost tasks, so a long chain cannot make it huge. */
   private static final int MAX_PATH = 200;
 
+  /**
+   * The limit on depth in a job with shared tasks. It has no path, and under an ANY it comes before
+   * other failures. So a cycle that nothing resolves ends in just this, wherever it is entered.
+   */
+  public static final Outcome ENDLESS =
+      failure("limit", "tasks are nested more than 100,000 deep: does a shared task need itself?");
+
   private final Graph graph;
   private final Listener listener;
   private final @Nullable Outcome[] outcomes;
@@ -256,6 +263,9 @@ public final class Join {
     List<Rope> values = new ArrayList<>();
     Set<Payload> payloads = new LinkedHashSet<>();
     long bytes = 0;
+    if (gate.getInputsList().stream().anyMatch(input -> ENDLESS.equals(outcomes[input]))) {
+      return ENDLESS;
+    }
     for (int i = 0; i < gate.getInputsCount(); i++) {
       Outcome input = input(gate, i);
       if (input.hasFailure()) {
@@ -291,7 +301,7 @@ public final class Join {
   }
 
   private static Outcome withPath(Vertex vertex, Outcome outcome) {
-    if (!outcome.hasFailure() || vertex.getPathCount() == 0) {
+    if (!outcome.hasFailure() || vertex.getPathCount() == 0 || outcome.equals(ENDLESS)) {
       return outcome;
     }
     List<String> path = new ArrayList<>(vertex.getPathList());

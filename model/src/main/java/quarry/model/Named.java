@@ -3,6 +3,7 @@ package quarry.model;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.stream.Stream;
+import quarry.wire.Graph;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;
 import quarry.wire.StepReport;
@@ -13,15 +14,17 @@ public final class Named {
   private Named() {}
 
   public static List<Payload> by(StepReport report) {
+    return by(report.getOutcome(), report.getGraph());
+  }
+
+  public static List<Payload> by(Outcome outcome, Graph graph) {
     Stream<Payload> inGraph =
-        report.getGraph().getVerticesList().stream()
+        graph.getVerticesList().stream()
             .flatMap(vertex ->
                 Stream.concat(
                     vertex.getTask().getPayloadsList().stream(),
                     vertex.getOutcome().getPayloadsList().stream()));
-    return Stream.concat(report.getOutcome().getPayloadsList().stream(), inGraph)
-        .distinct()
-        .toList();
+    return Stream.concat(outcome.getPayloadsList().stream(), inGraph).distinct().toList();
   }
 
   /** The outcome with its payloads read in, for whoever shows a value or replays a failure. */

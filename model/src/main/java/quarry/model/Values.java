@@ -54,6 +54,11 @@ public final class Values {
     return value.head().size() >= LIST_HEADER_BYTES && value.head().byteAt(0) == LIST_TAG;
   }
 
+  /** The elements of a list, in a row. */
+  public static Rope elementsOf(Rope list) {
+    return list.from(LIST_HEADER_BYTES);
+  }
+
   public static Rope concatOf(List<Rope> lists) {
     int count = 0;
     for (Rope list : lists) {

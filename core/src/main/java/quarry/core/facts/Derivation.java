@@ -1,6 +1,5 @@
 package quarry.core.facts;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,7 +34,7 @@ public final class Derivation {
   private final Set<Hash> opened = new HashSet<>();
 
   /** The steps that may still be run. */
-  private final Map<Long, ByteString> cuts = new HashMap<>();
+  private final Map<Long, CheckItem.Step> cuts = new HashMap<>();
 
   private final Map<Long, List<CheckItem.Witness>> witnesses = new HashMap<>();
 
@@ -51,7 +50,7 @@ public final class Derivation {
   public Derivation(
       Job job, Task task, List<CheckItem.Step> steps, List<CheckItem.Witness> witnesses) {
     this.job = job;
-    steps.forEach(step -> cuts.putIfAbsent(step.getTask(), step.getCut()));
+    steps.forEach(step -> cuts.putIfAbsent(step.getTask(), step));
     for (CheckItem.Witness witness : witnesses) {
       this.witnesses.computeIfAbsent(witness.getTask(), _ -> new ArrayList<>()).add(witness);
     }
@@ -89,9 +88,12 @@ public final class Derivation {
         continue;
       }
       Fact fact = known.get(frame.id);
-      ByteString cut = fact == null ? cuts.remove(frame.id.a()) : null;
-      if (cut != null) {
-        return StepOrder.newBuilder().setTask(frame.task).setCut(cut);
+      CheckItem.Step step = fact == null ? cuts.remove(frame.id.a()) : null;
+      if (step != null) {
+        return StepOrder.newBuilder()
+            .setTask(frame.task)
+            .setCut(step.getCut())
+            .setAdvice(step.getAdvice());
       } else if (fact == null || (frame.isWitness && !vouched.contains(frame.id))) {
         stack.pop();
       } else if (fact.hasOutcome()) {

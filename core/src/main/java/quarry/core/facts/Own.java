@@ -32,7 +32,8 @@ public final class Own implements Evidence.Sound {
   private static final long STEP_MICROS = 200;
 
   /** A step that ran here. */
-  private record Step(Fact result, ByteString cut, long fuel, long cpuMicros, boolean vouched) {}
+  private record Step(
+      Fact result, ByteString cut, ByteString advice, long fuel, long cpuMicros, boolean vouched) {}
 
   private final Task task;
   private final Fact claim;
@@ -51,7 +52,12 @@ public final class Own implements Evidence.Sound {
     parts.add(
         taskId,
         new Step(
-            result, report.getCut(), report.getFuel(), report.getCpuMicros(), report.getVouched()));
+            result,
+            report.getCut(),
+            report.getAdvice(),
+            report.getFuel(),
+            report.getCpuMicros(),
+            report.getVouched()));
     return result.hasOutcome() ? new Own(task, result, parts) : parts.derive(job, task);
   }
 
@@ -103,7 +109,8 @@ public final class Own implements Evidence.Sound {
   public CheckItem item() {
     CheckItem.Builder item = CheckItem.newBuilder().setTask(task).setCpuMicros(parts.cpuMicros);
     parts.steps.forEach((id, step) -> {
-      item.addSteps(CheckItem.Step.newBuilder().setTask(id.a()).setCut(step.cut()));
+      item.addSteps(
+          CheckItem.Step.newBuilder().setTask(id.a()).setCut(step.cut()).setAdvice(step.advice()));
       item.setFuel(item.getFuel() + step.fuel());
     });
     parts.facts.values().forEach(fact -> item.addFacts(fact.fact().toBuilder().clearSources()));
@@ -158,6 +165,7 @@ public final class Own implements Evidence.Sound {
       if (isNew(id)) {
         steps.put(id, step);
         cpuMicros += step.cpuMicros();
+        bytes += step.advice().size();
       }
     }
 

@@ -10,7 +10,7 @@ import quarry.runtime.sandbox.JobRecord;
  * 128 bits that stand for a task or a position in one worker's table. They depend on secrets of
  * that worker, so no job can be written to collide. One thread uses it, for one value at a time.
  */
-public final class Fingerprint {
+public final class Fingerprint implements JobRecord.Viewer {
   /** Random odd multipliers. */
   public record Secret(long high, long low) {
     public static Secret draw(RandomGenerator random) {
@@ -59,50 +59,35 @@ public final class Fingerprint {
     high = saltHigh ^ lowFactor;
     low = saltLow ^ highFactor;
     if (value != null && isFlat(value)) {
-      add(flatIndex);
-      for (Object field : ((JobRecord) value).quarry$fields()) {
-        add(bitsOf(field));
-      }
+      see(flatIndex);
+      ((JobRecord) value).quarry$show(this);
     } else {
       add(value instanceof ByteString bytes ? bytes : codec.encode(value, Style.TASK));
     }
-    add(0);
+    see(0);
   }
 
   private void add(ByteString bytes) {
     ByteBuffer rest = bytes.asReadOnlyByteBuffer();
-    add(-1L - rest.remaining());
+    see(-1L - rest.remaining());
     while (rest.hasRemaining()) {
-      add(rest.remaining() >= Long.BYTES ? rest.getLong() : rest.get());
+      see(rest.remaining() >= Long.BYTES ? rest.getLong() : rest.get());
     }
   }
 
-  private void add(long word) {
+  @Override
+  @SuppressWarnings("EnumOrdinal")
+  public void see(@Nullable Object component) {
+    see(component instanceof Enum<?> constant ? constant.ordinal() : -1);
+  }
+
+  @Override
+  public void see(long word) {
     high = fold(high ^ word, highFactor);
     low = fold(low + word, lowFactor);
   }
 
   private static long fold(long a, long b) {
     return (a * b) ^ Math.unsignedMultiplyHigh(a, b);
-  }
-
-  @SuppressWarnings({"IfChainToSwitch", "EnumOrdinal"}) // A type switch costs more.
-  private static long bitsOf(@Nullable Object field) {
-    if (field instanceof Long number) {
-      return number;
-    } else if (field instanceof Integer number) {
-      return number;
-    } else if (field instanceof Boolean truth) {
-      return truth ? 1 : 0;
-    } else if (field instanceof Double number) {
-      return Double.doubleToRawLongBits(number);
-    } else if (field instanceof Float number) {
-      return Float.floatToRawIntBits(number);
-    } else if (field instanceof Number number) {
-      return number.longValue();
-    } else if (field instanceof Character letter) {
-      return letter;
-    }
-    return field instanceof Enum<?> constant ? constant.ordinal() : -1;
   }
 }

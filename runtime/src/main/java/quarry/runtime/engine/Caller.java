@@ -6,8 +6,10 @@ import org.jspecify.annotations.Nullable;
 import quarry.api.CheckedTask;
 import quarry.api.Continuation;
 import quarry.api.Measured;
+import quarry.api.SharedTask;
 import quarry.api.Task;
 import quarry.api.Witnessed;
+import quarry.model.Join;
 import quarry.model.Malformed;
 import quarry.model.Packing;
 import quarry.model.Rope;
@@ -82,7 +84,7 @@ final class Caller {
     ranJobTask = false;
     workDone = 0;
     try {
-      if (use != Body.PACK && (depth < 0 || depth > Limits.MAX_TASK_DEPTH)) {
+      if (isTooDeep(use, depth)) {
         throw TaskFailure.limit("tasks are nested more than 100,000 deep");
       }
       Object result;
@@ -106,6 +108,10 @@ final class Caller {
     } catch (Throwable e) {
       return fail(e, owner, call, use, depth, input);
     }
+  }
+
+  private static boolean isTooDeep(byte use, int depth) {
+    return use != Body.PACK && (depth < 0 || depth > Limits.MAX_TASK_DEPTH);
   }
 
   private static boolean waits(byte use) {
@@ -222,11 +228,15 @@ final class Caller {
     Failures.rethrowIfLocal(cause);
     thrown = cause;
     Held.Failed failed =
-        Failures.carrying(
-            Failures.of(cause, owner),
-            Body.rope(call, use, codec),
-            depth,
-            waits(use) ? Held.rope(input, codec) : Rope.EMPTY);
+        codec.hasSharedTasks && isTooDeep(use, depth)
+            ? new Held.Failed(Join.ENDLESS, List.of())
+            : Failures.carrying(
+                Failures.of(cause, owner),
+                Body.rope(call, use, codec),
+                use == Body.RUN && owner instanceof SharedTask
+                    ? Math.min(depth, Limits.SHARED_DEPTH)
+                    : depth,
+                waits(use) ? Held.rope(input, codec) : Rope.EMPTY);
     workDone = 0;
     bytes = failed.size();
     fuel = usedFuel() + FUEL_PER_FAILURE;

@@ -1,6 +1,7 @@
 package quarry.runtime.engine;
 
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -15,21 +16,44 @@ import quarry.wire.Task;
 
 /** Takes a step's task off the wire, and puts what its report holds on it. */
 final class Cargo {
+  private static final int LIFT_BYTES = 1 + Integer.BYTES;
+
   final Codec codec;
   private final Depot depot;
 
   /** What the depot is known to have. */
   private final Set<Payload> stored = new HashSet<>();
 
+  /**
+   * What {@link Rounds} hand back must be deeper than they are, yet meet the limit on depth where
+   * it would have. So it is lifted by this much on the wire, and so is all that it spawns.
+   */
+  private int lift;
+
   Cargo(Codec codec, Depot depot) {
     this.codec = codec;
     this.depot = depot;
   }
 
-  /** Only the running task's payloads are sure to stay in the depot. */
-  void startStep(Task task) {
+  /** Gives the task at its true depth. Only its payloads are sure to stay in the depot. */
+  Task startStep(Task task) {
     stored.clear();
     stored.addAll(task.getPayloadsList());
+    Rope body = Rope.parse(task.getBody());
+    ByteString head = body.head();
+    if (head.size() < LIFT_BYTES || head.byteAt(0) != Body.LIFTED) {
+      lift = 0;
+      return task;
+    }
+    lift = head.substring(1).asReadOnlyByteBuffer().getInt();
+    return task.toBuilder()
+        .setBody(body.from(LIFT_BYTES).wire())
+        .setDepth(task.getDepth() - lift)
+        .build();
+  }
+
+  boolean isLifted() {
+    return lift != 0;
   }
 
   Rope unload(ByteString wire) {
@@ -49,8 +73,17 @@ final class Cargo {
   }
 
   Task task(Rope body, int depth) {
+    return lifted(body, depth, lift);
+  }
+
+  Task lifted(Rope body, int depth, int by) {
     store(body.stored());
-    return name(body, depth, Rope.EMPTY);
+    if (by == 0) {
+      return name(body, depth, Rope.EMPTY);
+    }
+    ByteBuffer head = ByteBuffer.allocate(LIFT_BYTES).put(Body.LIFTED).putInt(by).flip();
+    Rope whole = new Rope.Builder().add(ByteString.copyFrom(head)).add(body).build();
+    return name(whole, depth + by, Rope.EMPTY);
   }
 
   Outcome outcome(@Nullable Object held) {

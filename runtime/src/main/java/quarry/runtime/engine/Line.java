@@ -1,6 +1,8 @@
 package quarry.runtime.engine;
 
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.Meter;
 import quarry.runtime.search.Paths;
@@ -16,12 +18,10 @@ final class Line {
   private static final int USUAL_FRAMES = 32;
 
   private static final int MAX_FRAMES = 20_000;
-  private static final long MAX_UNSAVED_FUEL = Meter.FUEL_PER_MILLI;
+  private static final long MAX_UNSAVED_FUEL = 10 * Meter.FUEL_PER_MILLI;
 
-  /** Parts that have much in common are split only once they have taken some 100 ms. */
-  private static final long WHOLE_FUEL = 100 * Meter.FUEL_PER_MILLI;
-
-  private static final int MISSES_PER_HIT = 8;
+  /** Shared tasks are split only once they have taken this long. */
+  private static final long WHOLE_NANOS = 100_000_000;
 
   private final Sharing sharing;
   private int[] given = {};
@@ -64,9 +64,28 @@ final class Line {
     return isGiven() && followed == given.length;
   }
 
-  /** Whether another peer would mostly have to find what this worker has in its table. */
-  boolean isBetterLeftWhole(long fuel) {
-    return fuel < WHOLE_FUEL && sharing.hits * MISSES_PER_HIT > sharing.misses;
+  /** Whether the step has begun a shared task. */
+  boolean isAmongSharedTasks() {
+    return sharing.misses > 0;
+  }
+
+  /**
+   * Another peer would have to find again what this one has, and rounds need the task whole. A
+   * crowded stack is left to {@link #isOverdue}.
+   */
+  boolean isBetterLeftWhole(long ageNanos, boolean isCrowded) {
+    return isAmongSharedTasks() && (ageNanos < WHOLE_NANOS || isCrowded);
+  }
+
+  /** Whether a shared task on the stack needs itself, or the stack only ever grows. */
+  boolean looksEndless(Node top, int frames, boolean isOverdue) {
+    Set<Long> open = new HashSet<>();
+    for (@Nullable Node node = top; node != null; node = node.parent) {
+      if (node.keptAs != null && !open.add(node.keptAs.high())) {
+        return true;
+      }
+    }
+    return isOverdue && frames > Limits.FRONTIER_FRAMES;
   }
 
   /** Whether a host should stop, as it is doing much that a cut would have to throw away. */

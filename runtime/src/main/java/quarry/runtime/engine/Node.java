@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import quarry.model.Join;
 import quarry.model.Values;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Parcel;
@@ -153,6 +154,11 @@ final class Node {
         }
       }
       return resolve(new Held.Joined(results, null, packs()), LIST_HEADER_BYTES + bytes);
+    }
+    for (Object result : results) {
+      if (result instanceof Held.Failed failed && failed.outcome.equals(Join.ENDLESS)) {
+        return resolve(failed, failed.size());
+      }
     }
     List<@Nullable Object> parts = new ArrayList<>();
     for (Object result : results) {

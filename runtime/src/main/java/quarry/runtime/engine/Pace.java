@@ -88,6 +88,15 @@ final class Pace {
     return (double) (callNanos - startNanos) / Math.max(1, nowNanos - startNanos);
   }
 
+  /** As of the latest reading. */
+  long ageNanos() {
+    return nowNanos - startNanos;
+  }
+
+  long nanosInCall() {
+    return nowNanos - callNanos;
+  }
+
   /** Whether to end the step rather than start the top node's next input. */
   boolean cutsBefore(Node top, long fuel, long calls) {
     readIfDue(fuel);

@@ -13,8 +13,8 @@ import quarry.runtime.search.Table;
 
 /**
  * Keeps the values of the {@link SharedTask}s that a worker has run inline, and gives them in place
- * of a call. A value holds wherever its tasks would not pass the limit on depth. Failures are never
- * kept, since their path depends on who asked.
+ * of a call. A value holds wherever its tasks would not pass the limit on depth. Failures are not
+ * kept, since most end the job.
  */
 final class Sharing {
   /** What {@link #find} gives if the task has to run. */
@@ -35,14 +35,12 @@ final class Sharing {
   /** The task that was not found, if it is shared. */
   @Nullable Open missed;
 
-  long hits;
   long misses;
 
   /** The step's fuel that has gone into kept values. */
   long savedFuel;
 
   private final Codec codec;
-  private final Memory memory;
   private final Fingerprint print;
   private final Table.Cursor table;
   private final Results results;
@@ -52,14 +50,13 @@ final class Sharing {
 
   Sharing(Program program) {
     codec = program.codec();
-    memory = program.memory();
+    Memory memory = program.memory();
     print = memory.fingerprint(codec);
     table = memory.tables().large().cursor();
     results = memory.tables().results();
   }
 
   void startStep() {
-    hits = 0;
     misses = 0;
     savedFuel = 0;
   }
@@ -114,16 +111,13 @@ final class Sharing {
     }
   }
 
-  /** A step that found nothing costs a checker no more than it cost here. */
-  long fuelToReport(long fuel, boolean isCheck) {
-    long generous = memory.fuelToReport(fuel, isCheck);
-    return hits == 0 ? fuel : generous;
+  boolean isShared(Body body) {
+    return keyOf(body) != null;
   }
 
   private boolean fits(int depth, int height) {
     boolean fits = depth >= 0 && depth <= Limits.MAX_TASK_DEPTH - height;
     if (fits) {
-      hits++;
       deepest = Math.max(deepest, depth + height);
     }
     return fits;

@@ -1,5 +1,6 @@
 package quarry.runtime.engine;
 
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Cuts;
@@ -43,6 +44,12 @@ public final class StepRunner {
   // Both are null unless the job has shared tasks.
   private final @Nullable Sharing sharing;
   private final @Nullable Line line;
+
+  private Task running = Task.getDefaultInstance();
+  private @Nullable Rounds rounds;
+
+  /** The call at hand was stopped, so that rounds can take the step's task. */
+  private boolean turnsToRounds;
 
   private long maxCalls;
   private long maxFuel;
@@ -100,10 +107,14 @@ public final class StepRunner {
     startCpuNanos = host.cpuNanos();
     caller.vouched = false;
     outOfFuel = false;
+    turnsToRounds = false;
+    rounds = null;
     try {
       return timed(program.withInputs(() -> evaluate(order)), 1);
     } catch (StepStopped stop) {
-      if (!outOfFuel) {
+      if (turnsToRounds) {
+        return timed(beginRounds(), 1);
+      } else if (!outOfFuel) {
         throw stop;
       }
       return timed(outOfFuel(fuel + meter.used()), 1);
@@ -153,17 +164,25 @@ public final class StepRunner {
     }
     maxCalls = Math.min(orderedCalls, limits.stepCalls());
     isCheck = order.hasMaxFuel();
-    maxFuel = isCheck ? order.getMaxFuel() : Long.MAX_VALUE;
+    maxFuel =
+        !isCheck
+            ? Long.MAX_VALUE
+            : line == null ? order.getMaxFuel() : Cuts.maxFuelWithTable(order);
     pace.obey(order, orderedCalls != Long.MAX_VALUE || (line != null && line.isGiven()));
     lacksOrder = false;
   }
 
   private StepReport.Builder evaluate(StepOrder order) {
-    Task task = order.getTask();
-    cargo.startStep(task);
+    Task task = cargo.startStep(order.getTask());
+    running = task;
     Body body = Body.parse(cargo.unload(task.getBody()));
     if (body.kind() == Body.SEARCH) {
       return new Searches(program, host, caller, cargo, task).run(body, order);
+    } else if (body.kind() == Body.ROUND && sharing != null) {
+      rounds = new Rounds(caller, cargo, sharing, task);
+      return rounds.run(body);
+    } else if (order.getCut().equals(Rounds.CUT) && fitsRounds()) {
+      return beginRounds();
     }
     Object current =
         call(body, Body.RUN, task.getDepth(), Parcel.of(cargo.unload(task.getInput())));
@@ -183,7 +202,8 @@ public final class StepRunner {
         current = pop(node);
         continue;
       }
-      if (pace.cutsBefore(node, fuel, calls) && (line == null || !line.isBetterLeftWhole(fuel))) {
+      if (pace.cutsBefore(node, fuel, calls)
+          && (line == null || !line.isBetterLeftWhole(pace.ageNanos(), isCrowded()))) {
         maxCalls = calls;
       }
       StepReport.Builder cut =
@@ -225,8 +245,27 @@ public final class StepRunner {
     } else if (isCheck) {
       return isStuck(node) || Cuts.isTooLongToCheck(fuel, calls) ? outOfFuel(fuel) : null;
     }
-    boolean stops = line.isOverdue(frames, isCrowded(), fuel) || isStuck(node) || isDue(node);
-    return stops ? reportAt(line.choose(node, frames, fuel)) : null;
+    boolean isOverdue = line.isOverdue(frames, isCrowded(), fuel);
+    if (!isOverdue && !isStuck(node) && !isDue(node)) {
+      return null;
+    }
+    return mayTurnToRounds() && line.looksEndless(node, frames, isOverdue)
+        ? beginRounds()
+        : reportAt(line.choose(node, frames, fuel));
+  }
+
+  private boolean fitsRounds() {
+    return line != null
+        && !cargo.isLifted()
+        && Rounds.canCarry(Body.parse(cargo.unload(running.getBody())));
+  }
+
+  private boolean mayTurnToRounds() {
+    return line != null && line.isAmongSharedTasks() && !isCheck && !line.isGiven() && fitsRounds();
+  }
+
+  private StepReport.Builder beginRounds() {
+    return new Rounds(caller, cargo, Objects.requireNonNull(sharing), running).begin();
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -309,7 +348,7 @@ public final class StepRunner {
   }
 
   private StepReport.Builder report() {
-    long toCheck = sharing == null ? fuel : sharing.fuelToReport(fuel, isCheck);
+    long toCheck = sharing == null ? fuel : Cuts.fuelWithTable(isCheck, fuel);
     return StepReport.newBuilder().setFuel(toCheck).setTasks(tasks).setWorkDone(workDone);
   }
 
@@ -350,12 +389,20 @@ public final class StepRunner {
       outOfFuel = true;
       throw new StepStopped(StepStopped.Reason.CANCELLED, "out of fuel");
     }
-    if (pace.cutsInside(top, fuel + usedFuel, calls) && top != null && !isCrowded()) {
+    boolean cuts = pace.cutsInside(top, fuel + usedFuel, calls);
+    if (rounds != null) {
+      rounds.stopIfLong(usedFuel);
+    } else if (mayTurnToRounds()) {
+      turnsToRounds = Rounds.paysFor(usedFuel, pace.nanosInCall());
+      if (turnsToRounds) {
+        throw new StepStopped(StepStopped.Reason.CANCELLED, "rounds take over");
+      }
+    } else if (cuts && top != null && !isCrowded()) {
       Frontier frontier = new Frontier(top, cargo);
       StepReport report =
           timed(report(frontier, top).setBegun(frontier.nextCall()), pace.shareBeforeCall());
       host.begun(report);
-      cargo.startStep(Join.begunTask(report));
+      running = cargo.startStep(Join.begunTask(report));
       startStep();
       pace.startAtCall();
       lacksOrder = true;

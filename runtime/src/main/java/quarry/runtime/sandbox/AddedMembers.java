@@ -75,6 +75,7 @@ final class AddedMembers {
     if (type.isRecord()) {
       writeRecordMembers(out, components());
       writeRecordCopy(out, components());
+      writeRecordShow(out, components());
     } else if (isRoot && platformSuperclass != Enum.class) {
       writeHashAndText(out);
     }
@@ -218,6 +219,22 @@ final class AddedMembers {
                 .aload(1)
                 .invokespecial(self, INIT_NAME, constructor)
                 .areturn());
+  }
+
+  private void writeRecordShow(ClassBuilder out, List<Component> components) {
+    ClassDesc viewer = Platform.describe(JobRecord.Viewer.class);
+    out.withMethodBody(
+        JobClass.RESERVED + "show",
+        MethodTypeDesc.of(CD_void, viewer),
+        ACCESS,
+        code -> {
+          for (Component component : components) {
+            code.aload(1).aload(0).getfield(self, component.name(), component.type());
+            ClassDesc seen = Conversions.toBits(code, component.type());
+            code.invokeinterface(viewer, "see", MethodTypeDesc.of(CD_void, seen));
+          }
+          code.return_();
+        });
   }
 
   private void writeRecordMembers(ClassBuilder out, List<Component> components) {

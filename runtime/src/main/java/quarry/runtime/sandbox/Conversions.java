@@ -1,6 +1,7 @@
 package quarry.runtime.sandbox;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_long;
 
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.TypeKind;
@@ -41,6 +42,20 @@ final class Conversions {
   /** Whether one of the two types is the other's box. */
   static boolean isBoxing(ClassDesc a, ClassDesc b) {
     return b.equals(BOXES.get(a)) || a.equals(BOXES.get(b));
+  }
+
+  /** Turns a primitive on top of the stack into a long with its bits. Gives the type left there. */
+  static ClassDesc toBits(CodeBuilder code, ClassDesc from) {
+    switch (TypeKind.from(from)) {
+      case REFERENCE -> {
+        return CD_Object;
+      }
+      case DOUBLE -> Support.call(code, Double.class, "doubleToRawLongBits");
+      case FLOAT -> Support.call(code, Float.class, "floatToRawIntBits").i2l();
+      case LONG -> {}
+      default -> code.i2l();
+    }
+    return CD_long;
   }
 
   /** Casts, boxes, unboxes or widens the value on top of the stack. */

@@ -190,7 +190,7 @@ final class Bounding {
     }
     descent.enter(from);
     int[] end = cut.getRestCount() == 0 ? to : Paths.of(cut.getRest(0).getChoicesList());
-    boolean done = descent.walk(end, () -> timer.ticks() && timer.givesUp());
+    boolean done = descent.walk(end, () -> timer.ticks() && timer.givesUp(false));
     return done && (descent.found == null || !descent.found.beats(claim)) ? cut : null;
   }
 

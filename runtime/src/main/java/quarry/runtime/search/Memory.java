@@ -3,7 +3,6 @@ package quarry.runtime.search;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Hash;
 import quarry.runtime.codec.Codec;
@@ -16,11 +15,7 @@ import quarry.runtime.codec.Fingerprint;
 public final class Memory {
   private static final int MAX_SEARCHES = 64;
 
-  /** A checker may forget what this worker still knew. */
-  private static final int FUEL_MARGIN = 4;
-
   private final Fingerprint.Secret secret = Fingerprint.Secret.draw(ThreadLocalRandom.current());
-  private final AtomicLong tableFuel = new AtomicLong();
   private final Map<Hash, Incumbent> incumbents = new LinkedHashMap<>(4, 0.75f, true);
   private @Nullable Tables tables;
 
@@ -37,15 +32,6 @@ public final class Memory {
       tables = Tables.get();
     }
     return tables;
-  }
-
-  /**
-   * Notes the fuel of a step that used the table, and gives what to report. A host reports enough
-   * for a checker who has to find again all that is in the table.
-   */
-  public long fuelToReport(long usedFuel, boolean isCheck) {
-    long total = tableFuel.addAndGet(usedFuel);
-    return isCheck ? usedFuel : FUEL_MARGIN * total;
   }
 
   synchronized Incumbent incumbent(Hash search) {

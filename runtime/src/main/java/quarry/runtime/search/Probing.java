@@ -1,19 +1,17 @@
 package quarry.runtime.search;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Minimax;
 import quarry.model.Cuts;
-import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.runtime.search.Setbacks.Question;
 import quarry.wire.Outcome;
 import quarry.wire.SearchTask;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
-import quarry.wire.Vertex;
 
 /**
  * Finds whether a position's score is above a number: alpha-beta with a null window. As under
@@ -29,26 +27,9 @@ final class Probing {
   private static final int STOPPED = Integer.MIN_VALUE + 1;
 
   /** Moving a smaller task costs more than running it, since the table stays behind. */
-  private static final long EAGER_MS = 50;
+  private static final long EAGER_MS = 100;
 
-  /** So many moves are tried one at a time where one is expected to make the others needless. */
-  private static final int ELDERS = 3;
-
-  private static final int MAX_TASKS_PER_PLY = 8;
   private static final int MAX_CUT_PLIES = 64;
-
-  /** A position whose moves are being searched. */
-  private static final class Frame {
-    Object position = this;
-    int above;
-    int first;
-    int move;
-    int end;
-    long openedFuel;
-
-    /** The leftmost among the moves so far. */
-    @Nullable Outcome failure;
-  }
 
   private final SearchStep step;
   private final Engine engine;
@@ -58,8 +39,7 @@ final class Probing {
   private final Visit visit;
   private final Timer timer;
   private final Scores scores;
-  private final Hash salt;
-  private final Frame[] frames = new Frame[Visit.MAX_PLIES + 2];
+  private final Ply[] frames = new Ply[Visit.MAX_PLIES + 2];
   private final Setbacks setbacks;
 
   /** The given cut, or null if the clock is to choose one. */
@@ -72,6 +52,9 @@ final class Probing {
   private @Nullable Outcome failure;
   private int height;
 
+  /** What the entries that were used stand for. Each counts half, since their proofs overlap. */
+  private long borrowedFuel;
+
   Probing(SearchStep step, Minimax<Object> game, StepOrder order) {
     this.step = step;
     this.order = order;
@@ -80,9 +63,8 @@ final class Probing {
     probe = step.task.getProbe();
     visit = new Visit(game, calls);
     timer = new Timer(engine, calls, order);
-    scores = new Scores(step.memory.tables());
+    scores = new Scores(step.memory.tables(), calls.print, step.named().hash());
     setbacks = step.memory.tables().setbacks();
-    salt = step.named().hash();
   }
 
   static StepReport.Builder negate(Engine engine) {
@@ -107,36 +89,58 @@ final class Probing {
       timer.restart();
       report = attempt(start);
     }
-    return (report == null ? StepReport.newBuilder().setOutOfFuel(true) : report)
+    if (report == null) {
+      report = StepReport.newBuilder().setOutOfFuel(true);
+    }
+    return report
         .setTasks(calls.visits)
-        .setFuel(step.memory.fuelToReport(calls.fuel, order.hasMaxFuel()));
+        .setFuel(Cuts.fuelWithTable(order.hasMaxFuel(), calls.fuel));
   }
 
   private StepReport.@Nullable Builder attempt(Object start) {
     boolean onLine = line != null && line.length > 0;
+    int above = probe.getAbove();
+    Advice advice = Advice.parse(order.getAdvice());
     int bound;
     if (probe.getTo() == 0) {
-      bound = search(start, probe.getAbove(), 0, onLine);
+      bound = search(start, above, 0, onLine, advice);
     } else if (visit.moves(start)) {
       int end = Math.min(probe.getTo(), visit.moves.length);
-      bound = searchMoves(start, probe.getAbove(), 0, onLine, probe.getFrom(), end);
+      bound = searchMoves(open(start, above, 0, probe.getFrom(), end), 0, onLine, advice);
     } else {
-      bound = failed(start, probe.getAbove(), 0);
+      bound = failed(start, above, 0);
     }
+    if (bound == STOPPED && cutPlies == 0) {
+      return null;
+    }
+    List<Ply> cut = List.of(Arrays.copyOf(frames, bound == STOPPED ? cutPlies : 0));
+    StepReport.Builder report =
+        bound == STOPPED
+            ? Remainder.of(cut, step)
+            : StepReport.newBuilder()
+                .setOutcome(
+                    bound == FAILED
+                        ? Objects.requireNonNull(failure)
+                        : engine.outcome(bound > above));
+    if (order.hasMaxFuel()) {
+      return report;
+    }
+    Adviser adviser = new Adviser(visit, calls, scores, probe.getPly());
     if (bound == STOPPED) {
-      return cutPlies == 0 ? null : rest();
+      adviser.beside(cut);
+    } else if (probe.getTo() == 0) {
+      adviser.at(start, above, 0);
+    } else if (bound != FAILED) {
+      adviser.below(ply(0));
     }
-    return StepReport.newBuilder()
-        .setOutcome(
-            bound == FAILED
-                ? Objects.requireNonNull(failure)
-                : engine.outcome(bound > probe.getAbove()));
+    return report.setAdvice(adviser.advice());
   }
 
   /**
    * Gives a number above {@code above} that the score reaches, or else one that it does not pass.
    */
-  private int search(Object position, int above, int level, boolean onLine) {
+  private int search(
+      Object position, int above, int level, boolean onLine, @Nullable Advice advice) {
     int ply = probe.getPly() + level;
     if (!visit.bounds(position, ply)) {
       return failed(position, above, level);
@@ -147,16 +151,20 @@ final class Probing {
     if (least > above || most <= above) {
       return least > above ? least : most;
     }
-    calls.print.take(position, salt.a(), salt.b());
-    long high = calls.print.high;
-    long low = calls.print.low;
+    scores.name(position);
+    long high = scores.high;
+    long low = scores.low;
     int knownHeight = 0;
-    if (!onLine && scores.find(high, low, ply, scores.isLarge(ply))) {
+    int knownRefutation = Ply.NONE;
+    boolean isLarge = scores.isLarge(ply);
+    if (!onLine && scores.find(ply, isLarge)) {
       knownHeight = scores.height;
+      knownRefutation = scores.refutation;
       least = scores.least;
       most = scores.most;
       if (least > above || most <= above) {
         height = knownHeight;
+        borrowedFuel += scores.fuel / 2;
         return least > above ? least : most;
       }
     }
@@ -167,15 +175,17 @@ final class Probing {
       }
     }
     long visitsBefore = calls.visits;
+    long fuelBefore = calls.fuel + borrowedFuel;
     if (!visit.moves(position)) {
       return failed(position, above, level);
     } else if (visit.moves.length == 0) {
       return Math.clamp(visit.score, least, most);
     }
+    Ply frame = open(position, above, level, 0, visit.moves.length);
     int bound =
-        !onLine && scores.isLarge(ply) && hasKnownRefutation(above, ply)
+        !onLine && isLarge && hasKnownRefutation(frame, ply)
             ? -scores.most
-            : searchMoves(position, above, level, onLine, 0, visit.moves.length);
+            : searchMoves(frame, level, onLine, advice);
     if (bound == FAILED) {
       step.memory.hasSetbacks = true;
       setbacks.put(new Question(high, low, above, ply), Objects.requireNonNull(failure));
@@ -184,32 +194,36 @@ final class Probing {
       height = Math.max(height, knownHeight);
       scores.least = bound > above ? bound : least;
       scores.most = bound > above ? most : bound;
+      scores.refutation = bound > above ? frame.refutation : knownRefutation;
       scores.height = height;
+      scores.fuel = calls.fuel + borrowedFuel - fuelBefore;
       scores.put(high, low, ply, calls.visits - visitsBefore);
     }
     return bound;
   }
 
-  /** Whether the table has one of the latest visit's moves as good enough. It then holds that. */
-  private boolean hasKnownRefutation(int above, int ply) {
-    for (Object move : visit.moves) {
-      calls.print.take(move, salt.a(), salt.b());
-      if (scores.find(calls.print.high, calls.print.low, ply + 1, true) && -scores.most > above) {
+  /** Whether the table has one of the moves as good enough. It then holds that. */
+  private boolean hasKnownRefutation(Ply frame, int ply) {
+    for (int move = 0; move < frame.end; move++) {
+      scores.name(frame.moves[move]);
+      if (scores.find(ply + 1, true) && -scores.most > frame.above) {
         height = scores.height + 1;
+        borrowedFuel += scores.fuel / 2;
+        frame.refutation = move;
         return true;
       }
     }
     return false;
   }
 
-  /** Searches some of the moves of the latest visit. */
-  private int searchMoves(
-      Object position, int above, int level, boolean onLine, int first, int end) {
-    Object[] moves = visit.moves;
-    Frame frame = open(position, above, level, first, end);
+  /** The order of moves bears on no result, so one that is said to refute the rest goes first. */
+  private int searchMoves(Ply frame, int level, boolean onLine, @Nullable Advice advice) {
+    int advised = advice == null || onLine ? Ply.NONE : advice.refutation;
+    boolean isAdvised = advised >= frame.first && advised < frame.end;
     int best = -Minimax.MAX_SCORE - 1;
     int highest = 0;
-    for (int move = first; move < end; move++) {
+    for (int turn = isAdvised ? frame.first - 1 : frame.first; turn < frame.end; turn++) {
+      int move = turn < frame.first ? advised : turn;
       frame.move = move;
       boolean staysOnLine = onLine && Objects.requireNonNull(line)[level] == move;
       if (staysOnLine && level + 1 == Objects.requireNonNull(line).length) {
@@ -218,13 +232,20 @@ final class Probing {
       } else if (timer.ticks() && stops(level)) {
         return STOPPED;
       }
-      int reply = search(moves[move], -above - 1, level + 1, staysOnLine);
+      int reply =
+          search(
+              frame.moves[move],
+              -frame.above - 1,
+              level + 1,
+              staysOnLine,
+              advice == null ? null : advice.below(move));
       if (reply == STOPPED) {
         return STOPPED;
       } else if (reply == FAILED) {
-        frame.failure = frame.failure == null ? failure : frame.failure;
-      } else if (-reply > above) {
+        frame.failure = frame.failure == null && turn == move ? failure : frame.failure;
+      } else if (-reply > frame.above) {
         height++;
+        frame.refutation = move;
         return -reply;
       } else {
         best = Math.max(best, -reply);
@@ -239,23 +260,23 @@ final class Probing {
     return best;
   }
 
-  private Frame open(Object position, int above, int level, int first, int end) {
-    Frame frame = frames[level];
-    if (frame == null) {
-      frame = new Frame();
-      frames[level] = frame;
-    }
-    frame.position = position;
-    frame.above = above;
-    frame.first = first;
-    frame.end = end;
+  /** Takes the moves of the latest visit. */
+  private Ply open(Object position, int above, int level, int first, int end) {
+    Ply frame = ply(level);
+    frame.open(position, above, visit.moves, first, end);
     frame.openedFuel = calls.fuel;
-    frame.failure = null;
     return frame;
   }
 
+  private Ply ply(int level) {
+    if (frames[level] == null) {
+      frames[level] = new Ply();
+    }
+    return frames[level];
+  }
+
   private int failed(Object position, int above, int level) {
-    failure = visit.failure(engine, taskAt(position, above, level).build());
+    failure = visit.failure(engine, Remainder.probe(step, position, above, level).build());
     return FAILED;
   }
 
@@ -266,7 +287,7 @@ final class Probing {
   private boolean stops(int level) {
     cutPlies = 0;
     if (line != null) {
-      return timer.givesUp();
+      return timer.givesUp(true);
     }
     long dueMs = timer.isEager() && !step.memory.hasSetbacks ? EAGER_MS : Cuts.LAST_TASK_MS;
     if (timer.ageNanos < dueMs * Timer.MS) {
@@ -276,54 +297,10 @@ final class Probing {
     boolean advances = false;
     int plies = 0;
     while (plies <= level && plies < MAX_CUT_PLIES && frames[plies].openedFuel <= halfFuel) {
-      Frame frame = frames[plies++];
+      Ply frame = frames[plies++];
       advances |= frame.end - frame.first > 1 || plies > 1;
     }
     cutPlies = advances ? plies : 0;
     return advances;
-  }
-
-  /** The graph of what is left, from the bottom of the line to its top. */
-  private StepReport.Builder rest() {
-    Sketch graph = new Sketch(engine);
-    int[] moves = new int[cutPlies];
-    int below = -1;
-    for (int level = cutPlies - 1; level >= 0; level--) {
-      Frame frame = frames[level];
-      moves[level] = frame.move;
-      List<Integer> inputs = new ArrayList<>();
-      int next = frame.move;
-      if (below >= 0) {
-        SearchTask.Builder negation = taskAt(frame.position, frame.above, level);
-        inputs.add(graph.waiting(Vertex.Kind.THEN, below, negation.setNegate(negation.getProbe())));
-        next++;
-      }
-      for (int tasks = MAX_TASKS_PER_PLY; next < frame.end; tasks--) {
-        int end = next + (tasks > 2 ? 1 : Math.ceilDiv(frame.end - next, tasks));
-        SearchTask.Builder part = taskAt(frame.position, frame.above, level);
-        part.getProbeBuilder().setFrom(next).setTo(end);
-        // A host runs its deepest task next, and lends its shallowest.
-        inputs.add(graph.spawn(part, level + (below < 0 && next == frame.move ? 2 : 1)));
-        next = end;
-      }
-      // If the first move has failed at the position above, the others there most likely will too.
-      boolean expectsRefutation = level > 0 && frames[level - 1].move > 0;
-      int elders = Math.clamp((expectsRefutation ? ELDERS : 1) - frame.move, 0, inputs.size());
-      for (int i = elders - 1; i >= 0; i--) {
-        List<Integer> younger = inputs.subList(i, inputs.size());
-        int gate = graph.inTurn(younger);
-        younger.clear();
-        inputs.add(gate);
-      }
-      inputs.addFirst(graph.done(frame.failure == null ? engine.outcome(false) : frame.failure));
-      below = graph.inTurn(inputs);
-    }
-    return graph.report().setCut(Paths.wire(moves).toByteString());
-  }
-
-  private SearchTask.Builder taskAt(Object position, int above, int level) {
-    return SearchTask.newBuilder()
-        .setStart(calls.bytesOf(position))
-        .setProbe(SearchTask.Probe.newBuilder().setAbove(above).setPly(probe.getPly() + level));
   }
 }

@@ -1,6 +1,8 @@
 package quarry.runtime.search;
 
 import java.util.Arrays;
+import quarry.model.Hash;
+import quarry.runtime.codec.Fingerprint;
 
 /**
  * One step's view of what this worker has proved about positions. A look into the large table
@@ -10,21 +12,35 @@ import java.util.Arrays;
 final class Scores {
   private static final int LARGE_VISITS = 32;
 
+  /** A proof this large is kept for {@link Adviser}, however little of it was new. */
+  private static final long LARGE_FUEL = 1 << 17;
+
   /** The average at a ply is a sum over about so many of its latest searches. */
   private static final int AVERAGED = 16;
 
-  // What was found last: bounds on the score, and how many plies their proof takes.
+  // What was found last: bounds on the score, the move that gets the lower one, and how many plies
+  // and about how much fuel their proof takes.
   int least;
   int most;
+  int refutation;
   int height;
+  long fuel;
+
+  // The fingerprint of the position that was named last.
+  long high;
+  long low;
 
   private final Table.Cursor small;
   private final Table.Cursor large;
-  private final int[] visits = new int[Visit.MAX_PLIES + 2];
+  private final Fingerprint print;
+  private final Hash salt;
+  private final int[] visits = new int[Visit.MAX_PLIES + 3];
 
-  Scores(Tables tables) {
+  Scores(Tables tables, Fingerprint print, Hash salt) {
     small = tables.small().cursor();
     large = tables.large().cursor();
+    this.print = print;
+    this.salt = salt;
     Arrays.fill(visits, AVERAGED * LARGE_VISITS);
   }
 
@@ -32,8 +48,14 @@ final class Scores {
     return visits[ply] >= AVERAGED * LARGE_VISITS;
   }
 
-  /** {@code far} says whether it is worth a look into the large table. */
-  boolean find(long high, long low, int ply, boolean far) {
+  void name(Object position) {
+    print.take(position, salt.a(), salt.b());
+    high = print.high;
+    low = print.low;
+  }
+
+  /** Looks for the position that was named last, and if {@code far} in the large table too. */
+  boolean find(int ply, boolean far) {
     Table.Cursor found =
         small.find(high, low) ? small : far && large.find(high, low) ? large : null;
     if (found == null || ply + found.height > Visit.MAX_PLIES) {
@@ -41,17 +63,19 @@ final class Scores {
     }
     least = (int) (found.value >> Integer.SIZE);
     most = (int) found.value;
+    refutation = found.kind - 1;
     height = found.height;
+    fuel = 1L << Math.min(found.effort, 40) >> 1;
     return true;
   }
 
-  /** Keeps the bounds and the height that the fields hold. */
+  /** Keeps what the fields hold. {@code work} is the visits that it took here and now. */
   void put(long high, long low, int ply, long work) {
     long bounds = ((long) least << Integer.SIZE) | Integer.toUnsignedLong(most);
     visits[ply] += (int) Math.min(work, 32 * LARGE_VISITS) - visits[ply] / AVERAGED;
-    small.put(high, low, bounds, 0, height, 1);
-    if (work >= LARGE_VISITS) {
-      large.put(high, low, bounds, 0, height, work);
+    small.replace(high, low, bounds, refutation + 1, height, fuel);
+    if (work >= LARGE_VISITS || fuel > LARGE_FUEL) {
+      large.put(high, low, bounds, refutation + 1, height, fuel);
     }
   }
 }

@@ -1,32 +1,42 @@
 package quarry.runtime.search;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+
 /**
  * One long for each of many fingerprints, in bounded memory. Of two entries that want one place,
  * the one that took more work stays. Threads share it without locks: an entry's words are mixed
  * into its key, so one that is half written matches nothing.
  */
 public final class Table {
-  public static final int MAX_HEIGHT = (1 << 17) - 1;
+  /** They are aligned, but a check of that would cost time. */
+  private static final ValueLayout.OfLong WORD = JAVA_LONG_UNALIGNED;
 
-  private static final int ENTRY = 3;
+  // An entry's words. A bucket of two fills one line of the cache.
+  private static final int LOW = 0;
+  private static final int HIGH = Long.BYTES;
+  private static final int VALUE = 2 * Long.BYTES;
+  private static final int NOTES = 3 * Long.BYTES;
+  private static final int ENTRY = 4 * Long.BYTES;
   private static final int BUCKET = 2 * ENTRY;
-  private static final int FIRST_BUCKETS = 1 << 14;
-  private static final int GROWTH = 16;
-  private static final long MAX_BUCKETS =
-      Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 8) / (BUCKET * Long.BYTES);
 
-  // The second word holds 38 bits of the key, then the kind, the height and the work.
-  private static final int WORK_BITS = 6;
-  private static final int KIND_SHIFT = WORK_BITS + 17;
-  private static final int KIND_MASK = 7;
-  private static final long KEY_MASK = -1L << (KIND_SHIFT + 3);
+  private static final long FIRST_BYTES = 256 << 10;
+  private static final int GROWTH = 8;
+  private static final long MAX_BYTES =
+      Long.highestOneBit(Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 7));
 
-  private final long maxBuckets;
-  private volatile long[] words = new long[FIRST_BUCKETS * BUCKET];
+  // The notes hold the height, the kind and the logarithm of the work.
+  private static final int KIND_SHIFT = 8;
+  private static final int HEIGHT_SHIFT = 32;
 
-  /** It starts with 768 KiB. */
+  private final long maxBytes;
+  private volatile MemorySegment words = Pages.zeroed(FIRST_BYTES);
+
+  /** One that does not grow fits in a core's own cache. */
   Table(boolean grows) {
-    maxBuckets = grows ? MAX_BUCKETS : FIRST_BUCKETS;
+    maxBytes = grows ? MAX_BYTES : FIRST_BYTES;
   }
 
   /** One thread's way in. The fields describe what {@link #find} found last. */
@@ -36,57 +46,69 @@ public final class Table {
     /** The entry holds wherever this many more levels are allowed below. */
     public int height;
 
-    /** From 0 to 7, for its user to tell what the value is. */
+    /** Up to 24 bits, for its user to say more about the value. */
     public int kind;
 
-    private long[] seen = words;
+    /** The logarithm of its work. */
+    int effort;
+
+    private MemorySegment seen = words;
     private long evictions;
 
     public boolean find(long high, long low) {
-      long[] all = seen;
-      int at = bucket(all, low);
-      return matches(all, at, high, low) || matches(all, at + ENTRY, high, low);
+      long at = bucket(seen, low);
+      return matches(at, high, low) || matches(at + ENTRY, high, low);
     }
 
     /** {@code work} is any count that grows with what it took to find the value. */
     public void put(long high, long low, long value, int kind, int height, long work) {
-      long[] all = seen;
-      int at = bucket(all, low);
-      int effort = Long.SIZE - Long.numberOfLeadingZeros(work);
-      long first = all[at + 1];
-      if (((first ^ low) & KEY_MASK) == 0) {
-        effort = Math.max(effort, effortOf(first));
+      MemorySegment all = seen;
+      long at = bucket(all, low);
+      int effort = effortOf(work);
+      int firstEffort = (byte) all.get(WORD, at + NOTES);
+      if (all.get(WORD, at + LOW) == low) {
+        effort = Math.max(effort, firstEffort);
       } else {
-        evictions += all[at + ENTRY + 1] == 0 ? 0 : 1;
+        evictions += all.get(WORD, at + ENTRY + LOW) == 0 ? 0 : 1;
         // Now and then any entry gives way, or those of finished jobs would stay for ever.
-        if (effort >= effortOf(first) || (high & 255) == 0) {
-          all[at + ENTRY] = all[at];
-          all[at + ENTRY + 1] = first;
-          all[at + ENTRY + 2] = all[at + 2];
+        if (effort >= firstEffort || (high & 255) == 0) {
+          move(all, at, all, at + ENTRY);
         } else {
           at += ENTRY;
         }
       }
-      long second =
-          (low & KEY_MASK) | ((long) kind << KIND_SHIFT) | ((long) height << WORK_BITS) | effort;
-      all[at] = high ^ second ^ value;
-      all[at + 1] = second;
-      all[at + 2] = value;
-      if (evictions > FIRST_BUCKETS) {
+      write(at, high, low, value, kind, height, effort);
+      if (evictions > all.byteSize() / BUCKET / 16) {
         evictions = 0;
         seen = grown(all);
       }
     }
 
-    private boolean matches(long[] all, int at, long high, long low) {
-      long second = all[at + 1];
-      value = all[at + 2];
-      if ((all[at] ^ second ^ value) != high || ((second ^ low) & KEY_MASK) != 0) {
+    /** Keeps an entry whatever gives way to it, which takes no look at the others. */
+    void replace(long high, long low, long value, int kind, int height, long work) {
+      write(bucket(seen, low) + (low & ENTRY), high, low, value, kind, height, effortOf(work));
+    }
+
+    private void write(long at, long high, long low, long value, int kind, int height, int effort) {
+      MemorySegment all = seen;
+      long notes = ((long) height << HEIGHT_SHIFT) | ((long) kind << KIND_SHIFT) | effort;
+      all.set(WORD, at + LOW, low);
+      all.set(WORD, at + HIGH, high ^ value ^ notes);
+      all.set(WORD, at + VALUE, value);
+      all.set(WORD, at + NOTES, notes);
+    }
+
+    private boolean matches(long at, long high, long low) {
+      MemorySegment all = seen;
+      if (all.get(WORD, at + LOW) != low) {
         return false;
       }
-      height = (int) (second >>> WORK_BITS) & MAX_HEIGHT;
-      kind = (int) (second >>> KIND_SHIFT) & KIND_MASK;
-      return true;
+      value = all.get(WORD, at + VALUE);
+      long notes = all.get(WORD, at + NOTES);
+      height = (int) (notes >>> HEIGHT_SHIFT);
+      kind = (int) notes >>> KIND_SHIFT;
+      effort = (byte) notes;
+      return (all.get(WORD, at + HIGH) ^ value ^ notes) == high;
     }
   }
 
@@ -94,22 +116,32 @@ public final class Table {
     return new Cursor();
   }
 
-  /** The entries are dropped, since their places cannot be told from what they keep. */
-  @SuppressWarnings("ReferenceEquality")
-  private synchronized long[] grown(long[] full) {
-    long buckets = Math.min(maxBuckets, (long) GROWTH * full.length / BUCKET);
-    if (words == full && buckets > full.length / BUCKET) {
-      words = new long[(int) (2 * buckets > maxBuckets ? maxBuckets : buckets) * BUCKET];
+  private synchronized MemorySegment grown(MemorySegment full) {
+    if (words.equals(full) && full.byteSize() < maxBytes) {
+      MemorySegment larger = Pages.zeroed(Math.min(maxBytes, GROWTH * full.byteSize()));
+      for (long from = 0; from < full.byteSize(); from += ENTRY) {
+        long low = full.get(WORD, from + LOW);
+        if (low != 0) {
+          long to = bucket(larger, low);
+          move(full, from, larger, larger.get(WORD, to + LOW) == 0 ? to : to + ENTRY);
+        }
+      }
+      words = larger;
     }
     return words;
   }
 
-  private static int effortOf(long second) {
-    return (int) second & ((1 << WORK_BITS) - 1);
+  private static void move(MemorySegment source, long from, MemorySegment target, long to) {
+    for (int word = 0; word < ENTRY; word += Long.BYTES) {
+      target.set(WORD, to + word, source.get(WORD, from + word));
+    }
   }
 
-  /** From the bits of the key that the entry does not keep. */
-  private static int bucket(long[] all, long low) {
-    return (int) (((low & ~KEY_MASK) * (all.length / BUCKET)) >>> (KIND_SHIFT + 3)) * BUCKET;
+  private static int effortOf(long work) {
+    return Long.SIZE - Long.numberOfLeadingZeros(work);
+  }
+
+  private static long bucket(MemorySegment all, long low) {
+    return low & (all.byteSize() - BUCKET);
   }
 }

@@ -46,9 +46,10 @@ final class Timer {
   }
 
   /** Whether following a given cut has taken more than a check may, or than a host should. */
-  boolean givesUp() {
+  boolean givesUp(boolean hasTable) {
     return order.hasMaxFuel()
-        ? calls.fuel > order.getMaxFuel() || Cuts.isTooLongToCheck(calls.fuel, calls.visits)
+        ? calls.fuel > (hasTable ? Cuts.maxFuelWithTable(order) : order.getMaxFuel())
+            || Cuts.isTooLongToCheck(calls.fuel, calls.visits)
         : ageNanos > 4 * Cuts.LONGEST_MS * MS;
   }
 }

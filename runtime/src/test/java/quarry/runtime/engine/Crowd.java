@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import quarry.model.Join;
 import quarry.runtime.search.Memory;
+import quarry.runtime.search.Paths;
 import quarry.wire.Lead;
 import quarry.wire.Outcome;
 import quarry.wire.StepOrder;
@@ -18,24 +21,35 @@ import quarry.wire.Task;
 
 /**
  * A few workers, each with a memory of its own, which take a job's steps in a random order and cut
- * them at random. Every step is checked, and liars spoil leads and cuts. Use it on a step thread.
+ * them at random. Every step is checked, and liars spoil leads, advice and cuts. Use it on a step
+ * thread.
  */
 final class Crowd {
   int steps;
   int spoiltCutsConfirmed;
-  long hostTasks;
+  int rounds;
+
+  /** Sees each step of a host's. */
+  BiConsumer<Task, StepReport> watcher = (_, _) -> {};
 
   private final Program program;
   private final Random random;
   private final long longestTickNanos;
   private final List<Program> workers;
   private final List<Lead> leads = new ArrayList<>();
+  private boolean hasLiars = true;
 
   Crowd(Program program, long seed, long longestTickNanos) {
     this.program = program;
     this.longestTickNanos = longestTickNanos;
     random = new Random(seed);
     workers = Stream.generate(this::newWorker).limit(3).toList();
+  }
+
+  /** No cut is then spoilt. */
+  Crowd withoutLiars() {
+    hasLiars = false;
+    return this;
   }
 
   Outcome solve(Task task) {
@@ -58,17 +72,18 @@ final class Crowd {
   private StepReport step(Task task) {
     steps++;
     StepReport report = run(anyWorker(), order(task).setEager(random.nextBoolean()));
-    hostTasks += report.getTasks();
+    rounds += task.getBody().byteAt(0) == Body.ROUND ? 1 : 0;
+    watcher.accept(task, report);
     StepOrder.Builder check = order(task).setCut(report.getCut()).setMaxFuel(report.getFuel());
     for (Program checker : List.of(anyWorker(), newWorker())) {
-      StepReport again = run(checker, check);
+      StepReport again = run(checker, check.setAdvice(anyAdvice(report.getAdvice())));
       assertThat(resultOf(again)).isEqualTo(resultOf(report));
       assertThat(again.getFuel()).isLessThanOrEqualTo(report.getFuel());
     }
-    if (random.nextInt(4) > 0) {
+    if (random.nextInt(4) > 0 || !hasLiars) {
       return report;
     }
-    ByteString spoilt = spoil(report.getCut());
+    ByteString spoilt = random.nextInt(8) == 0 ? Rounds.CUT : spoil(report.getCut());
     StepOrder.Builder lie = order(task).setCut(spoilt).setMaxFuel(Long.MAX_VALUE);
     StepReport first = run(anyWorker(), lie);
     StepReport second = run(newWorker(), lie);
@@ -97,6 +112,17 @@ final class Crowd {
       leads.add(report.getLead());
     }
     return report;
+  }
+
+  /** The host's own, or a line of moves that are each said to refute the rest. */
+  private ByteString anyAdvice(ByteString own) {
+    int[] line = new int[2 * random.nextInt(8)];
+    Arrays.setAll(line, i -> i % 2 == 0 ? i / 2 : random.nextInt(12));
+    return switch (random.nextInt(3)) {
+      case 0 -> own;
+      case 1 -> spoil(own);
+      default -> Paths.wire(line).toByteString();
+    };
   }
 
   private ByteString spoil(ByteString bytes) {

@@ -2,6 +2,8 @@ package quarry.runtime.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -9,28 +11,43 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import quarry.model.Join;
+import quarry.model.Named;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.SequentialRun;
 import quarry.runtime.job.TestJobs;
+import quarry.runtime.search.Memory;
 import quarry.wire.Failure;
 import quarry.wire.Outcome;
+import quarry.wire.StepOrder;
 import quarry.wire.Task;
 
 class SearchTest {
   private static final int SEEDS = Integer.getInteger("search.seeds", 1);
 
   @ParameterizedTest
-  @CsvSource({"TREE, 60, 3", "GAME, 30, 30", "CYCLIC_GAME, 12, 6", "SHARED, 40, 150"})
-  void anyCrowdFindsWhatBruteForceDoes(String kind, int seeds, long tickMs) throws Exception {
+  @CsvSource({
+    "TREE, 60, 3, 8",
+    "GAME, 30, 30, 8",
+    "CYCLIC_GAME, 12, 6, 8",
+    "SHARED, 40, 150, 8",
+    "LONG_SHARED, 9, 20, 4",
+    "CYCLIC_SHARED, 30, 5, 1"
+  })
+  void anyCrowdFindsWhatBruteForceDoes(String kind, int seeds, long tickMs, int stepsEach)
+      throws Exception {
     Program program = TestJobs.load(TestJobs.resource("Woods", kind, "0", "true"));
     Set<Boolean> failed = new HashSet<>();
     int steps = 0;
+    int rounds = 0;
     int confirmed = 0;
     for (long seed = 0; seed < (long) seeds * SEEDS; seed++) {
       String expected = (String) TestJobs.answerOf(alone(program, root(program, kind, seed, true)));
       Task root = root(program, kind, seed, false);
       Outcome outcome = alone(program, root);
-      if (outcome.hasValue() || kind.equals("TREE")) {
+      if (outcome.equals(Join.ENDLESS)) {
+        assertThat(expected).as("seed %d", seed).isEqualTo("endless");
+      } else if (outcome.hasValue() || kind.equals("TREE")) {
         Object answer =
             outcome.hasValue() ? TestJobs.answerOf(outcome) : outcome.getFailure().getMessage();
         assertThat(answer).as("seed %d", seed).isEqualTo(expected);
@@ -38,15 +55,21 @@ class SearchTest {
         assertThat(expected).as("seed %d: %s", seed, outcome).isEqualTo("failed");
       }
       Crowd crowd = new Crowd(program, seed, tickMs * 1_000_000);
+      if (kind.equals("CYCLIC_SHARED")) {
+        // A false cut would send its checkers round the cycle until their fuel is spent.
+        crowd.withoutLiars();
+      }
       Outcome together = TestJobs.with(program, _ -> crowd.solve(root));
       assertThat(together).as("seed %d", seed).isEqualTo(outcome);
       failed.add(outcome.hasFailure());
       steps += crowd.steps;
+      rounds += crowd.rounds;
       confirmed += crowd.spoiltCutsConfirmed;
     }
     assertThat(failed).hasSize(2);
-    assertThat(steps).isGreaterThan(8 * seeds);
-    assertThat(confirmed).isPositive();
+    assertThat(steps).isGreaterThan(stepsEach * seeds);
+    assertThat(confirmed > 0).isEqualTo(!kind.equals("CYCLIC_SHARED"));
+    assertThat(rounds).isPositive();
   }
 
   @Test
@@ -132,6 +155,89 @@ class SearchTest {
     Object answer =
         outcome.hasValue() ? TestJobs.answerOf(outcome) : outcome.getFailure().getMessage();
     assertThat(answer.toString()).contains(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 8", "false, 8", "true, 5000"})
+  void aLongSharedTaskRunsOnceInAllTheCrowd(boolean worksFirst, int valueLongs) throws Exception {
+    JobPackage job =
+        TestJobs.source(
+            """
+            public record Job(int n, boolean worksFirst, int longs) implements SharedTask<long[]> {
+              long[] work(long seed) {
+                for (int i = 0; i < 2_000_000; i++) seed = seed * 31 + i;
+                long[] value = new long[longs];
+                Arrays.fill(value, seed);
+                return value;
+              }
+              public Step<long[]> run() {
+                long[] own = worksFirst ? work(n) : new long[1];
+                List<Job> parts = new ArrayList<>();
+                for (int less : new int[] {1, 3, 4}) if (n >= less) parts.add(new Job(n - less, worksFirst, longs));
+                return Step.all(parts).then(values -> {
+                  long sum = own[0];
+                  for (long[] value : values) sum = 7 * sum + value[longs - 1];
+                  Arrays.fill(own, sum);
+                  return Step.done(worksFirst ? own : work(sum));
+                });
+              }
+            }
+            """,
+            "20",
+            "" + worksFirst,
+            "" + valueLongs);
+    Program program = TestJobs.load(job);
+    Crowd crowd = new Crowd(program, 1, 20_000_000).withoutLiars();
+    List<Long> longSteps = new ArrayList<>();
+    crowd.watcher =
+        (_, report) -> longSteps.add(report.hasOutcome() ? report.getFuel() / 10_000_000 : 0);
+    Outcome together = TestJobs.with(program, _ -> crowd.solve(job.root()));
+    assertThat(Named.readInto(together, TestHost.DEPOT)).isEqualTo(alone(program, job.root()));
+    assertThat(longSteps).filteredOn(fuel -> fuel > 0).hasSize(21);
+  }
+
+  @Test
+  void roundsHandBackWhatTheyCannotCarry() throws Exception {
+    JobPackage job =
+        TestJobs.source(
+            """
+            public record Job(int n) implements SharedTask<Integer> {
+              record Nim() implements Minimax<Integer> {
+                public List<Integer> moves(Integer n) { return n > 1 ? List.of(n - 1, n - 2) : List.of(); }
+                public int score(Integer n) { return -1; }
+              }
+              public Step<Integer> run() {
+                Arrays.fill(new long[4_000_000], 1);
+                return n < 2 ? Step.score(new Nim(), 30 + n) : Step.both(Step.forward(new Job(n - 1)), Step.forward(new Job(n - 2)), (a, b) -> Step.done(3 * a + b));
+              }
+            }
+            """,
+            "4");
+    Program program = TestJobs.load(job);
+    Crowd crowd = new Crowd(program, 1, 20_000_000);
+    Outcome together = TestJobs.with(program, _ -> crowd.solve(job.root()));
+    assertThat(together).isEqualTo(alone(program, job.root()));
+    assertThat(together.hasValue()).isTrue();
+    assertThat(crowd.rounds).isPositive();
+  }
+
+  @Test
+  void adviceSparesACheckerMostOfTheSearch() throws Exception {
+    JobPackage job = TestJobs.prepare(TestJobs.ROOT.resolve("examples/Score.java"), "5", "5", "-");
+    Program program = TestJobs.load(job);
+    long[] visits = new long[2];
+    Crowd crowd = new Crowd(program, 1, 1).withoutLiars();
+    crowd.watcher =
+        (task, report) -> {
+          for (int i = 0; i < 2; i++) {
+            StepOrder.Builder check = TestHost.order(task).setMaxFuel(report.getFuel());
+            check.setAdvice(i == 0 ? ByteString.EMPTY : report.getAdvice());
+            visits[i] +=
+                TestHost.run(program.with(new Memory()), check, () -> 0).getFirst().getTasks();
+          }
+        };
+    TestJobs.with(program, _ -> crowd.solve(job.root()));
+    assertThat(visits[1]).isLessThan(visits[0] / 2);
   }
 
   private static Task root(Program program, String kind, long seed, boolean brute)

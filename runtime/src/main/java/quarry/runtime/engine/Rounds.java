@@ -1,0 +1,270 @@
+package quarry.runtime.engine;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import quarry.model.Join;
+import quarry.model.Malformed;
+import quarry.model.Named;
+import quarry.model.Packing;
+import quarry.model.Rope;
+import quarry.model.Values;
+import quarry.runtime.codec.Parcel;
+import quarry.runtime.sandbox.StepStopped;
+import quarry.runtime.search.Tabling;
+import quarry.wire.Graph;
+import quarry.wire.Outcome;
+import quarry.wire.Payload;
+import quarry.wire.Round;
+import quarry.wire.Round.Known;
+import quarry.wire.StepReport;
+import quarry.wire.Task;
+import quarry.wire.Vertex;
+
+/**
+ * Lets long shared tasks meet across peers, and ends cycles among them. Each round is a task that
+ * walks from the goal with {@link Tabling}, spawns the long calls that it needs, and hands what is
+ * known to the next. These are pure tasks like any other, so no peer takes another's word.
+ *
+ * <p>Rounds give the outcome of the plain recursion. Where they cannot tell that, they hand the
+ * goal back to it.
+ */
+final class Rounds implements Tabling.Caller {
+  /** The cut of a step that leaves its whole task to rounds. It is no path. */
+  static final ByteString CUT = ByteString.copyFrom(new byte[] {0});
+
+  /** A few tenths of a millisecond. A call that takes more is worth a step of its own. */
+  private static final long SHORT_FUEL = 1_000_000;
+
+  private static final long LONG_NANOS = 15_000_000;
+
+  /** What a cell costs beside its call. */
+  private static final long CELL_FUEL = 20_000;
+
+  // A round's results must fit in a join, and what it knows in a message and a worker.
+  private static final int MAX_RESULT_BYTES = 256 << 10;
+  private static final int MAX_ROUND_BYTES = 16 << 20;
+  private static final long MAX_PAYLOAD_BYTES = 256 << 20;
+
+  private final Caller caller;
+  private final Cargo cargo;
+  private final Sharing sharing;
+  private final Task running;
+  private final Set<Payload> atHand;
+  private final Graph.Builder graph = Graph.newBuilder();
+  private final StepReport.Builder report = StepReport.newBuilder();
+  private boolean isTrying;
+  private boolean wasLong;
+
+  Rounds(Caller caller, Cargo cargo, Sharing sharing, Task running) {
+    this.sharing = sharing;
+    this.caller = caller;
+    this.cargo = cargo;
+    this.running = running;
+    atHand = Set.copyOf(running.getPayloadsList());
+  }
+
+  static boolean canCarry(Body body) {
+    return !Body.isNeverInlined(body) && body.kind() != Body.CHECK && body.kind() != Body.ROUND;
+  }
+
+  /** Whether calls like one that has taken so much are worth making only once in the grid. */
+  static boolean paysFor(long fuel, long nanos) {
+    return fuel > 10 * SHORT_FUEL && nanos > LONG_NANOS;
+  }
+
+  /** Leaves the running task to rounds. */
+  StepReport.Builder begin() {
+    Round first = Round.newBuilder().setGoal(running).build();
+    add(Vertex.Kind.SPAWN, List.of(), task(first));
+    return report.setGraph(graph).setCut(CUT);
+  }
+
+  StepReport.Builder run(Body body) {
+    Round round = parse(body.parcel().rope());
+    if (round.getCallsCount() == 1) {
+      return report.setOutcome(resultOf(round.getCalls(0)));
+    } else if (round.getCallsCount() > 1) {
+      spawn(round.getCallsList());
+      return report.setGraph(graph);
+    }
+    Task goal = round.getGoal();
+    Tabling walk;
+    try {
+      walk = new Tabling(round.toBuilder().addAllKnown(results()).build(), this);
+    } catch (Malformed fromAFalseHint) {
+      return handBack(goal);
+    }
+    Outcome outcome = walk.outcome();
+    if (outcome != null) {
+      boolean fits =
+          Integer.toUnsignedLong(goal.getDepth()) + walk.height() <= Limits.MAX_TASK_DEPTH;
+      // Any other task that fails shows its depth, which is not the one that it had here.
+      boolean isSame = outcome.hasValue() || isShared(outcome.getFailure().getTask());
+      return fits && isSame ? report.setOutcome(outcome) : handBack(goal);
+    } else if (walk.isEndless()) {
+      return report.setOutcome(Join.ENDLESS);
+    }
+    Round next = walk.goesOn() ? walk.next() : null;
+    if (next == null
+        || next.getSerializedSize() > MAX_ROUND_BYTES
+        || namedBy(next).stream().mapToLong(Payload::getSize).sum() > MAX_PAYLOAD_BYTES) {
+      return handBack(goal);
+    }
+    add(Vertex.Kind.THEN, List.of(spawn(walk.wanted)), task(next));
+    return report.setGraph(graph);
+  }
+
+  /** From the meter's hook: ends a call that is only being tried, once it is surely long. */
+  void stopIfLong(long usedFuel) {
+    if (isTrying && usedFuel > SHORT_FUEL + Caller.POLL_FUEL) {
+      wasLong = true;
+      throw new StepStopped(StepStopped.Reason.CANCELLED, "the call is long");
+    }
+  }
+
+  @Override
+  public Known.@Nullable Builder callIfShort(Task task) {
+    long fuelBefore = fuel();
+    long tasksBefore = report.getTasks();
+    isTrying = true;
+    wasLong = false;
+    try {
+      Known.Builder result = call(task);
+      // A payload that is new in this step cannot be read in it.
+      if (fuel() - fuelBefore <= SHORT_FUEL
+          && atHand.containsAll(Named.by(result.getOutcome(), result.getGraph()))) {
+        return result;
+      }
+    } catch (StepStopped stop) {
+      if (!wasLong) {
+        throw stop;
+      }
+    } finally {
+      isTrying = false;
+    }
+    report.setFuel(fuelBefore + SHORT_FUEL + Caller.POLL_FUEL).setTasks(tasksBefore);
+    return null;
+  }
+
+  @Override
+  public long fuel() {
+    return report.getFuel();
+  }
+
+  private Known.Builder call(Task task) {
+    Known.Builder result = Known.newBuilder();
+    Body body = Body.parse(cargo.unload(task.getBody()));
+    if (!canCarry(body)) {
+      return result;
+    }
+    Object held =
+        caller.call(body, Body.RUN, task.getDepth(), Parcel.of(cargo.unload(task.getInput())));
+    report.setFuel(fuel() + CELL_FUEL + caller.fuel);
+    report.setTasks(report.getTasks() + (caller.ranJobTask ? 1 : 0));
+    if (held instanceof Node node) {
+      result.setGraph(new Frontier(node, cargo).graph());
+      for (Vertex.Builder vertex : result.getGraphBuilder().getVerticesBuilderList()) {
+        if (vertex.getKind() == Vertex.Kind.SPAWN && isShared(vertex.getTask())) {
+          vertex.getTaskBuilder().setDepth(Limits.SHARED_DEPTH);
+        }
+      }
+    } else {
+      result.setOutcome(cargo.outcome(held));
+    }
+    boolean isPlain =
+        result.getGraph().getVerticesList().stream()
+            .noneMatch(vertex -> vertex.getKind() == Vertex.Kind.CHECK);
+    return isPlain && result.build().getSerializedSize() <= MAX_RESULT_BYTES
+        ? result
+        : result.clear();
+  }
+
+  private boolean isShared(Task task) {
+    return sharing.isShared(Body.parse(cargo.unload(task.getBody())));
+  }
+
+  /** A list of one result, so that a round's results are joined as ranges are. */
+  private Outcome resultOf(Task call) {
+    Round result = Round.newBuilder().addKnown(call(call).setName(Tabling.nameOf(call))).build();
+    report.setWorkDone(caller.workDone);
+    Rope list = Values.listOf(List.of(Packing.of(Rope.of(result.toByteString()))));
+    Outcome stored = cargo.outcome(Parcel.of(list));
+    return stored.toBuilder()
+        .clearPayloads()
+        .addAllPayloads(union(stored.getPayloadsList(), result))
+        .build();
+  }
+
+  /** Messages in a row read as one. */
+  private List<Known> results() {
+    Rope list = cargo.unload(running.getInput());
+    return Values.isList(list) ? parse(Values.elementsOf(list)).getKnownList() : List.of();
+  }
+
+  private int spawn(List<Task> calls) {
+    List<Integer> parts = new ArrayList<>();
+    int size = Math.ceilDiv(calls.size(), Limits.FAN_OUT);
+    for (int from = 0; from < calls.size(); from += size) {
+      List<Task> part = calls.subList(from, Math.min(calls.size(), from + size));
+      parts.add(
+          add(Vertex.Kind.SPAWN, List.of(), task(Round.newBuilder().addAllCalls(part).build())));
+    }
+    graph.addVerticesBuilder().setKind(Vertex.Kind.CONCAT).addAllInputs(parts);
+    return graph.getVerticesCount() - 1;
+  }
+
+  /** The goal as a task that is deeper than this round, and yet counts from its own depth. */
+  private StepReport.Builder handBack(Task goal) {
+    int lift = running.getDepth() + 1 - goal.getDepth();
+    Task plain = cargo.lifted(cargo.unload(goal.getBody()), goal.getDepth(), lift);
+    if (goal.getInput().isEmpty()) {
+      add(Vertex.Kind.SPAWN, List.of(), plain);
+    } else {
+      graph
+          .addVerticesBuilder()
+          .setOutcome(cargo.outcome(Parcel.of(cargo.unload(goal.getInput()))));
+      add(Vertex.Kind.THEN, List.of(0), plain);
+    }
+    return report.setGraph(graph);
+  }
+
+  private int add(Vertex.Kind kind, List<Integer> inputs, Task task) {
+    graph.addVerticesBuilder().setKind(kind).addAllInputs(inputs).setTask(task);
+    return graph.getVerticesCount() - 1;
+  }
+
+  private Task task(Round round) {
+    Rope packed = Packing.of(Rope.of(round.toByteString()));
+    Task task = cargo.task(new Body(Body.ROUND, Parcel.of(packed)).rope(), running.getDepth() + 1);
+    return task.toBuilder()
+        .clearPayloads()
+        .addAllPayloads(union(task.getPayloadsList(), round))
+        .build();
+  }
+
+  private static Set<Payload> union(List<Payload> own, Round round) {
+    Set<Payload> all = new LinkedHashSet<>(own);
+    all.addAll(namedBy(round));
+    return all;
+  }
+
+  private static Set<Payload> namedBy(Round round) {
+    Set<Payload> named = new LinkedHashSet<>(round.getGoal().getPayloadsList());
+    round.getCallsList().forEach(call -> named.addAll(call.getPayloadsList()));
+    round.getKnownList().forEach(it -> named.addAll(Named.by(it.getOutcome(), it.getGraph())));
+    return named;
+  }
+
+  private static Round parse(Rope rope) {
+    try {
+      return Round.parseFrom(rope.bytes());
+    } catch (InvalidProtocolBufferException fromALiar) {
+      return Round.getDefaultInstance();
+    }
+  }
+}

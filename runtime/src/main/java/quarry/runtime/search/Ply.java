@@ -1,0 +1,36 @@
+package quarry.runtime.search;
+
+import org.jspecify.annotations.Nullable;
+import quarry.wire.Outcome;
+
+/** A position whose moves are being searched. One object serves all those at its depth in turn. */
+final class Ply {
+  static final int NONE = -1;
+
+  Object position = this;
+  Object[] moves = {};
+  int above;
+
+  // The moves to search, and the one at hand.
+  int first;
+  int end;
+  int move;
+
+  /** The move that has got more than {@link #above}, if one has. */
+  int refutation = NONE;
+
+  /** The leftmost among the moves so far. */
+  @Nullable Outcome failure;
+
+  long openedFuel;
+
+  void open(Object position, int above, Object[] moves, int first, int end) {
+    this.position = position;
+    this.above = above;
+    this.moves = moves;
+    this.first = first;
+    this.end = end;
+    refutation = NONE;
+    failure = null;
+  }
+}

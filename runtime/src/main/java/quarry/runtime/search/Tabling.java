@@ -1,0 +1,261 @@
+package quarry.runtime.search;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import quarry.model.Hasher;
+import quarry.model.Join;
+import quarry.model.Named;
+import quarry.wire.Graph;
+import quarry.wire.Outcome;
+import quarry.wire.Payload;
+import quarry.wire.Round;
+import quarry.wire.Round.Known;
+import quarry.wire.Task;
+import quarry.wire.Vertex;
+
+/**
+ * One round: it walks from a goal as far as short calls and known results go, and lists the long
+ * calls that it comes to. Equal tasks are one cell. Shared ones all come with one depth, from which
+ * those below count. A task on a cycle waits like any other, so values are the least fixed point.
+ * No clock or table of this worker's has a say.
+ */
+public final class Tabling {
+  /** Makes one call of the job's code. */
+  public interface Caller {
+    /** Null if the call is long. */
+    Known.@Nullable Builder callIfShort(Task task);
+
+    /** Of all calls so far. */
+    long fuel();
+  }
+
+  private static final int NAME_BYTES = 16;
+  private static final int MAX_CELLS = 100_000;
+  private static final long MAX_FUEL = 10_000_000_000L;
+  private static final int MAX_LONG_CALLS = 1024;
+
+  /** Under {@code any} and {@code first}, later inputs are begun only to make up so many. */
+  private static final int FEW_LONG_CALLS = 16;
+
+  /** A call that takes less is made again in each round, which is cheaper than carrying it. */
+  private static final long KEPT_FUEL = 100_000;
+
+  /** The room for results that no task waits for now. A payload counts as a share of its size. */
+  private static final long SPARE_BYTES = 1 << 20;
+
+  private static final int PAYLOAD_BYTES_PER_BYTE = 64;
+
+  private record Wait(Cell cell, int vertex) {}
+
+  private static final class Cell implements Join.Listener {
+    final ByteString name;
+    final TreeMap<Integer, Task> ready = new TreeMap<>();
+    final List<Wait> waits = new ArrayList<>(1);
+    final List<Cell> parts = new ArrayList<>(0);
+    @Nullable Join join;
+    @Nullable Outcome outcome;
+    int height;
+    int openParts;
+    boolean isSearch;
+    boolean isContinuation;
+
+    /** Whether it has taken a call that is not worth making again. */
+    boolean isCostly;
+
+    Cell(ByteString name) {
+      this.name = name;
+    }
+
+    @Override
+    public void ready(int vertex, Task task) {
+      ready.put(vertex, task);
+    }
+
+    @Override
+    public void needless(int vertex) {
+      ready.remove(vertex);
+    }
+  }
+
+  /** The long calls that the next round needs. */
+  public final List<Task> wanted = new ArrayList<>();
+
+  private final Round round;
+  private final Caller caller;
+  private final LinkedHashMap<ByteString, Known> known = new LinkedHashMap<>();
+  private final Map<ByteString, Cell> cells = new LinkedHashMap<>();
+  private final ArrayDeque<Cell> agenda = new ArrayDeque<>();
+  private final Cell goal;
+  private boolean isBeyondRounds;
+
+  public Tabling(Round round, Caller caller) {
+    this.round = round;
+    this.caller = caller;
+    round.getKnownList().forEach(each -> known.put(each.getName(), each));
+    goal = cellOf(round.getGoal());
+    while (!agenda.isEmpty() && goal.outcome == null && !isBeyondRounds && !isFull()) {
+      advance(agenda.getFirst());
+    }
+    isBeyondRounds |= !agenda.isEmpty() && isFull() && wanted.size() < FEW_LONG_CALLS;
+  }
+
+  public static ByteString nameOf(Task task) {
+    Hasher hasher = Hasher.of("shared").add(task.getBody()).add(task.getInput());
+    return hasher.add(task.getDepth()).hash().bytes().substring(0, NAME_BYTES);
+  }
+
+  /** The goal's, if it has one. */
+  public @Nullable Outcome outcome() {
+    return goal.outcome;
+  }
+
+  /** How many levels of tasks that took. */
+  public int height() {
+    return goal.height;
+  }
+
+  /** Whether another round would get further. */
+  public boolean goesOn() {
+    return goal.outcome == null && !isBeyondRounds && !wanted.isEmpty();
+  }
+
+  /** Whether the goal waits for a cycle that nothing can resolve. */
+  public boolean isEndless() {
+    return goal.outcome == null && !isBeyondRounds && wanted.isEmpty();
+  }
+
+  /** What the next round starts from, but for the results of the wanted calls. */
+  public Round next() {
+    Map<ByteString, Known> needed = new LinkedHashMap<>();
+    for (Cell cell : cells.values()) {
+      if (cell.outcome == null) {
+        needed.compute(cell.name, (name, _) -> known.get(name));
+        cell.parts.stream()
+            .filter(part -> part.outcome != null)
+            .forEach(part -> needed.put(part.name, resultOf(part)));
+      }
+    }
+    known.keySet().removeAll(needed.keySet());
+    ArrayDeque<Known> kept = new ArrayDeque<>(needed.values());
+    long bytes = 0;
+    for (Known each : known.sequencedValues().reversed()) {
+      bytes += weightOf(each);
+      if (bytes <= SPARE_BYTES) {
+        kept.addFirst(each);
+      }
+    }
+    return Round.newBuilder().setGoal(round.getGoal()).addAllKnown(kept).build();
+  }
+
+  private boolean isFull() {
+    return wanted.size() == MAX_LONG_CALLS || cells.size() > MAX_CELLS || caller.fuel() > MAX_FUEL;
+  }
+
+  private void advance(Cell cell) {
+    Outcome result = Objects.requireNonNull(cell.join).result();
+    boolean rests = cell.isSearch && cell.openParts > 0 && wanted.size() >= FEW_LONG_CALLS;
+    if (result != null || cell.ready.isEmpty() || rests) {
+      agenda.pop();
+      if (result != null && cell.outcome == null) {
+        finish(cell, result);
+      }
+      return;
+    }
+    Map.Entry<Integer, Task> next = cell.ready.pollFirstEntry();
+    Cell part = cellOf(next.getValue());
+    Wait wait = new Wait(cell, next.getKey());
+    cell.parts.add(part);
+    cell.openParts++;
+    if (part.outcome == null) {
+      part.waits.add(wait);
+    } else {
+      deliver(part, wait);
+    }
+  }
+
+  private Cell cellOf(Task task) {
+    ByteString name = nameOf(task);
+    Cell cell = cells.get(name);
+    if (cell == null) {
+      cell = new Cell(name);
+      cell.isContinuation = !task.getInput().isEmpty();
+      cells.put(name, cell);
+      open(cell, task);
+    }
+    return cell;
+  }
+
+  private void open(Cell cell, Task task) {
+    Known result = known.get(cell.name);
+    cell.isCostly = result != null;
+    if (result == null) {
+      long fuelBefore = caller.fuel();
+      Known.Builder called = caller.callIfShort(task);
+      if (called == null) {
+        wanted.add(task);
+        return;
+      }
+      result = called.setName(cell.name).build();
+      cell.isCostly = caller.fuel() - fuelBefore > KEPT_FUEL;
+    }
+    if (cell.isCostly) {
+      known.putLast(cell.name, result);
+    }
+    cell.height = result.getHeight();
+    if (result.hasOutcome()) {
+      cell.outcome = result.getOutcome();
+    } else if (result.hasGraph()) {
+      cell.isSearch = isSearch(result.getGraph());
+      cell.join = new Join(result.getGraph(), cell);
+      agenda.push(cell);
+    } else {
+      isBeyondRounds = true;
+    }
+  }
+
+  private void finish(Cell cell, Outcome result) {
+    cell.outcome = result;
+    cell.parts.stream().filter(part -> part.isContinuation).forEach(it -> known.remove(it.name));
+    if (cell.isCostly) {
+      known.putLast(cell.name, resultOf(cell));
+    }
+    for (Wait wait : cell.waits) {
+      if (wait.cell.outcome == null) {
+        deliver(cell, wait);
+        agenda.push(wait.cell);
+      }
+    }
+  }
+
+  private static void deliver(Cell part, Wait wait) {
+    Cell cell = wait.cell;
+    cell.openParts--;
+    cell.isCostly |= part.isCostly;
+    cell.height = Math.max(cell.height, part.height + 1);
+    Objects.requireNonNull(cell.join).resolve(wait.vertex, Objects.requireNonNull(part.outcome));
+  }
+
+  private static Known resultOf(Cell cell) {
+    Known.Builder result = Known.newBuilder().setName(cell.name).setHeight(cell.height);
+    return result.setOutcome(Objects.requireNonNull(cell.outcome)).build();
+  }
+
+  private static boolean isSearch(Graph graph) {
+    return graph.getVerticesList().stream()
+        .map(Vertex::getKind)
+        .anyMatch(kind -> kind == Vertex.Kind.ANY || kind == Vertex.Kind.FIRST);
+  }
+
+  private static long weightOf(Known each) {
+    return each.getSerializedSize()
+        + Named.by(each.getOutcome(), each.getGraph()).stream().mapToLong(Payload::getSize).sum()
+            / PAYLOAD_BYTES_PER_BYTE;
+  }
+}
