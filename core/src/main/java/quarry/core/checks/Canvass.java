@@ -5,11 +5,11 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Person;
-import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
@@ -33,15 +33,13 @@ final class Canvass {
 
   private final Env env;
   private final Deck deck;
-  private final Job job;
   private final Map<PeerId, Deck.Card> asked = new LinkedHashMap<>();
   private final List<Bid> bids = new ArrayList<>();
   private long dueMs;
 
-  Canvass(Env env, Deck deck, Job job) {
+  Canvass(Env env, Deck deck) {
     this.env = env;
     this.deck = deck;
-    this.job = job;
   }
 
   boolean isUnderWay() {
@@ -55,14 +53,14 @@ final class Canvass {
   /**
    * Draws cards, and says whether there were any. With no {@code ask}, they are taken as they come.
    */
-  boolean start(int needed, Set<Person> excluded, CheckMessage.@Nullable Builder ask) {
+  boolean start(int needed, Predicate<Identity> wanted, CheckMessage.@Nullable Builder ask) {
     int spare =
         ask == null
             ? 0
             : ask.getAsk().getMicros() >= Timings.LONG_CHECK_MICROS
                 ? SPARE_CARDS_IF_LONG
                 : SPARE_CARDS;
-    List<Deck.Card> cards = deck.draw(job, needed + spare, excluded);
+    List<Deck.Card> cards = deck.draw(needed + spare, wanted);
     for (Deck.Card card : cards) {
       if (ask == null || card.isOverdue() || cards.size() <= needed) {
         bids.add(new Bid(card, 0, false));

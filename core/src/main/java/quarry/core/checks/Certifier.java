@@ -20,7 +20,6 @@ import quarry.core.payloads.Payloads;
 import quarry.model.Hash;
 import quarry.wire.CheckItem;
 import quarry.wire.CheckMessage;
-import quarry.wire.Discord;
 import quarry.wire.Fact;
 import quarry.wire.Vote;
 
@@ -39,6 +38,7 @@ public final class Certifier {
   final Scrutiny scrutiny;
   final Payloads payloads;
   final Deck deck;
+  final Discords discords;
   private final LieProofs lies;
   private final Scheduler scheduler;
   private final Library library;
@@ -62,6 +62,7 @@ public final class Certifier {
     this.scrutiny = scrutiny;
     this.lies = lies;
     deck = new Deck(env, standing.members());
+    discords = new Discords(env, standing.members());
   }
 
   /** Questions that need no other vote are settled before this returns. */
@@ -112,6 +113,11 @@ public final class Certifier {
     }
   }
 
+  /** Someone has been shunned, which may end a dispute. */
+  public void doubt() {
+    List.copyOf(inquiries.values()).forEach(Inquiry::advance);
+  }
+
   public void unreachable(PeerId peer) {
     List.copyOf(inquiries.values()).forEach(inquiry -> inquiry.unreachable(peer));
   }
@@ -133,17 +139,6 @@ public final class Certifier {
     }
     Fact fact = question.answer(answer).toBuilder().addAllVotes(votes).build();
     question.settle(Certified.verify(job, fact, env.trust().signatures()));
-  }
-
-  /** Has the task's failure certified, which anyone can do from the votes alone. */
-  void split(Account account, Question question, Discord discord) {
-    Job job = account.job();
-    env.monitor().event("checks_unrepeatable", "task " + question.taskId + " of job " + job.id());
-    CheckItem proof =
-        CheckItem.newBuilder().setTask(question.item.getTask()).setDiscord(discord).build();
-    CheckItem item = Facts.dated(proof, job, env.clock().wallMs());
-    Fact failure = Discords.verify(job, item, env.trust().signatures());
-    certify(job, List.of(question.replace(job, item, failure)), true);
   }
 
   void closed(Inquiry inquiry) {

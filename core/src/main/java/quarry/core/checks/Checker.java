@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
+import quarry.core.cache.Lru;
 import quarry.core.cores.Account;
 import quarry.core.cores.Library;
 import quarry.core.cores.Scheduler;
@@ -53,6 +54,9 @@ public final class Checker {
   private final Certifier certifier;
   private final Rations rations;
   private final Map<Key, Batch> batches = new LinkedHashMap<>();
+
+  /** What long items came to, by basis. A liar may put one to all, who then all call panels. */
+  private final Lru<Hash, Fact> longAnswers = new Lru<>(8);
 
   public Checker(Env env, Scheduler scheduler, Library library, Certifier certifier) {
     this.env = env;
@@ -186,6 +190,7 @@ public final class Checker {
     long microsLeft;
     long usedMicros;
     long longestMicros;
+    int agreed;
     Clock.Timer asking = () -> {};
 
     Batch(Key key, Identity from, Job job, CheckMessage.Request request) {
@@ -221,7 +226,10 @@ public final class Checker {
       if (!isOpen()) {
         return;
       } else if (hasCode) {
-        evaluations.forEach(Evaluation::advance);
+        for (Evaluation evaluation : evaluations) {
+          Optional.ofNullable(longAnswers.get(basisOf(evaluation)))
+              .ifPresentOrElse(fact -> found(evaluation, fact), evaluation::advance);
+        }
       } else {
         refuse();
       }
@@ -255,8 +263,18 @@ public final class Checker {
     }
 
     @Override
+    public boolean isOwnerServed() {
+      return batches.values().stream()
+          .filter(batch -> batch.owner.equals(owner))
+          .anyMatch(batch -> batch.evaluations.stream().anyMatch(Evaluation::isRunning));
+    }
+
+    @Override
     public void found(Evaluation evaluation, @Nullable Fact fact) {
       microsLeft -= Math.min(evaluation.item.getCpuMicros(), Integer.MAX_VALUE);
+      if (fact != null && evaluation.cpuMicros >= Timings.LONG_CHECK_MICROS) {
+        longAnswers.put(basisOf(evaluation), fact);
+      }
       found.put(evaluation, Optional.ofNullable(fact));
       if (found.size() == evaluations.size()) {
         vote(evaluations.stream().map(each -> found.getOrDefault(each, Optional.empty())).toList());
@@ -288,11 +306,25 @@ public final class Checker {
       if (batches.remove(key, this)) {
         asking.cancel();
         for (Evaluation evaluation : evaluations) {
-          Optional.ofNullable(evaluation.turn).ifPresent(scheduler::cancel);
+          Turn turn = evaluation.turn;
+          if (turn != null) {
+            // Or an owner could have every core for nothing, by withdrawing just before the end.
+            long micros = 1000 * turn.ranMs(env.clock().nowMs());
+            rations.charge(owner, micros);
+            longestMicros = Math.max(longestMicros, micros);
+            scheduler.cancel(turn);
+          }
+        }
+        if (agreed < evaluations.size() && longestMicros >= Timings.LONG_CHECK_MICROS) {
+          rations.forfeit(owner);
         }
         library.close(job);
         scheduler.close(account);
       }
+    }
+
+    private Hash basisOf(Evaluation evaluation) {
+      return claims.get(evaluations.indexOf(evaluation)).basis();
     }
 
     private boolean isOpen() {
@@ -320,7 +352,9 @@ public final class Checker {
         }
         entry.setVote(votes.removeFirst());
         Hash mask = claims.get(i).mask();
-        if (!mask.equals(Facts.mask(Facts.answer(fact), key.requester()))) {
+        if (mask.equals(Facts.mask(Facts.answer(fact), key.requester()))) {
+          agreed++;
+        } else {
           entry.setDissent(fact);
           // A panel runs the item several times more, which a liar could ask of every peer.
           if (!disputed

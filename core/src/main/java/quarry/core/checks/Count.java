@@ -16,7 +16,10 @@ final class Count {
   private static final int MAX_UNPROVEN = 3;
 
   /** Where there are people to ask, so many must all differ before the job is blamed. */
-  private static final int ALL_DIFFERENT = 8;
+  private static final int ALL_DIFFERENT = 9;
+
+  /** Liars who do not agree with each other are within the promise, so it is never fewer. */
+  private static final int MIN_ALL_DIFFERENT = 5;
 
   /** What the votes come to. */
   sealed interface Verdict {}
@@ -25,7 +28,8 @@ final class Count {
 
   record Carried(Hash answer, List<Vote> votes) implements Verdict {}
 
-  record Split(Discord discord) implements Verdict {}
+  /** The task does not repeat. {@code sides} are two that prove it, or none if all differ. */
+  record Split(List<Discord.Side> sides) implements Verdict {}
 
   record Unproven() implements Verdict {}
 
@@ -54,25 +58,20 @@ final class Count {
   Verdict of(Question question, boolean nobodyLeft) {
     Hash leader = question.leader(this::counts);
     List<Vote> votes = question.support(leader, this::counts);
-    List<Question.Ballot> against = question.against(leader);
     // Each further dissenter calls for one more vote, so that liars who agree seldom make a panel.
-    int dissenters = (int) against.stream().filter(ballot -> counts(ballot.voter())).count();
-    int needed =
-        question.against(question.ownAnswer).isEmpty()
-            ? votesNeeded
-            : Math.min(Facts.MAX_VOTES, panel + Math.max(0, dissenters - 1));
+    // The shunned count too, since each side of a job with two answers convicts the other.
+    int more = Math.max(0, question.against(leader).size() - 1) + Math.max(0, job.collusion() - 1);
+    int needed = question.isContested() ? Math.min(Facts.MAX_VOTES, panel + more) : votesNeeded;
     if (votes.size() >= needed) {
       return new Carried(leader, votes);
     }
-    Discord discord = question.sides(this::counts);
-    List<Integer> sizes =
-        discord.getSidesList().stream().map(Discord.Side::getVotesCount).sorted().toList();
-    // Liars who disagree look like a job that never repeats, until two honest peers are heard.
-    int enough = votes.size() > 1 ? panel : ALL_DIFFERENT;
-    if ((dissenters >= enough || nobodyLeft) && Discords.proves(job, sizes)) {
-      return new Split(discord);
+    List<Discord.Side> sides = question.sides(job.electorate()::admits);
+    if (isTwoSided(sides, nobodyLeft)) {
+      return new Split(sides.subList(0, 2));
+    } else if (isScattered(sides, nobodyLeft)) {
+      return new Split(List.of());
     }
-    int rivals = sizes.size() < 2 ? 0 : sizes.get(sizes.size() - 2);
+    int rivals = size(question.sides(this::counts), 1);
     // A grid too small for a panel or a witness still keeps the promise, which asks for f + 1.
     if (nobodyLeft
         && votes.size() > Math.max(job.collusion(), rivals)
@@ -82,5 +81,22 @@ final class Count {
     return question.unproven >= (nobodyLeft ? 1 : MAX_UNPROVEN)
         ? new Unproven()
         : new Lacking(needed - votes.size());
+  }
+
+  /** A few liars who agree are outvoted long before they and other dissenters make a panel. */
+  private boolean isTwoSided(List<Discord.Side> sides, boolean nobodyLeft) {
+    int outvoted = sides.stream().skip(1).mapToInt(Discord.Side::getVotesCount).sum();
+    return size(sides, 1) >= Discords.leastSide(job) && (outvoted >= panel || nobodyLeft);
+  }
+
+  /** Liars who disagree look like a job that never repeats, until two honest peers are heard. */
+  private boolean isScattered(List<Discord.Side> sides, boolean nobodyLeft) {
+    int least = Math.clamp(3L * standing.members().size() / 4, MIN_ALL_DIFFERENT, ALL_DIFFERENT);
+    int enough = Math.max(nobodyLeft ? least : ALL_DIFFERENT, 2 * job.collusion() + 2);
+    return sides.size() >= (size(sides, 0) == 1 ? enough : Facts.MAX_VOTES);
+  }
+
+  private static int size(List<Discord.Side> sides, int place) {
+    return place < sides.size() ? sides.get(place).getVotesCount() : 0;
   }
 }

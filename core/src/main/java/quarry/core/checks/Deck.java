@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import quarry.core.cache.Lru;
+import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Person;
-import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.members.Member;
@@ -51,12 +51,11 @@ final class Deck {
     this.members = members;
   }
 
-  /** Takes up to {@code count} cards of different people, none of them excluded. */
-  List<Card> draw(Job job, int count, Set<Person> excluded) {
+  /** Takes up to {@code count} cards of different people, all of them wanted. */
+  List<Card> draw(int count, Predicate<Identity> wanted) {
     refresh();
-    Set<Person> taken = new HashSet<>(excluded);
-    Predicate<Member> fit =
-        it -> job.reliesOn(it.identity(), env.trust()) && !taken.contains(it.person());
+    Set<Person> taken = new HashSet<>();
+    Predicate<Member> fit = it -> wanted.test(it.identity()) && !taken.contains(it.person());
     List<Card> drawn = new ArrayList<>();
     for (Iterator<Card> each = cards.iterator(); each.hasNext() && drawn.size() < count; ) {
       Card card = each.next();

@@ -1,63 +1,73 @@
 package quarry.core.checks;
 
-import com.google.protobuf.ByteString;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import quarry.core.cache.Lru;
 import quarry.core.facts.Facts;
-import quarry.core.identity.Identity;
-import quarry.core.identity.Signatures;
 import quarry.core.job.Job;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.Timings;
+import quarry.core.kernel.WorkMessages;
+import quarry.core.members.Member;
+import quarry.core.members.Members;
 import quarry.model.Hash;
-import quarry.model.Malformed;
-import quarry.wire.CheckItem;
+import quarry.model.Hasher;
 import quarry.wire.Discord;
 import quarry.wire.Fact;
 import quarry.wire.Failure;
 import quarry.wire.Outcome;
 
 /**
- * Proofs that a task does not repeat. Honest votes on one basis agree, so votes that still disagree
- * whichever f people lied show that the job has found a way to differ from run to run.
+ * Tells a job's keepers that one of its tasks does not repeat, which ends the whole job. The news
+ * does not climb the loans, since each side of such a job is meanwhile convicting the other.
  */
 final class Discords {
-  /** Liars who do not agree with each other are within the promise, so it takes this many. */
-  private static final int MIN_ALL_DIFFERENT = 5;
+  /** Twice a usual committee, since the list has changed since the keepers were picked. */
+  private static final int LIKELY_KEEPERS = 16;
 
-  private Discords() {}
+  /** No item has it, so such a vote can never prove a lie. */
+  private static final Hash BASIS = Hasher.of("discord 1").hash();
 
-  /** Takes the number of people who voted for each answer. */
-  static boolean proves(Job job, List<Integer> sides) {
-    long large = sides.stream().filter(size -> size >= Math.max(2, job.collusion() + 1)).count();
-    return large >= 2
-        || (sides.size() >= Math.max(MIN_ALL_DIFFERENT, 2 * job.collusion() + 2)
-            && sides.stream().allMatch(size -> size == 1));
+  private final Env env;
+  private final Members members;
+  private final Lru<Hash, Long> quietUntilMs = new Lru<>(64);
+
+  Discords(Env env, Members members) {
+    this.env = env;
+    this.members = members;
   }
 
-  /** The task's failure. Throws {@link Malformed} unless the item proves it. */
-  static Fact verify(Job job, CheckItem item, Signatures signatures) {
-    Hash taskId = job.taskId(item.getTask());
-    List<Discord.Side> sides = item.getDiscord().getSidesList();
-    Malformed.unless(sides.size() <= Facts.MAX_VOTES, "a discord has too many sides");
-    Set<ByteString> answers = new HashSet<>();
-    Set<ByteString> bases = new HashSet<>();
-    List<Identity> everyone = new ArrayList<>();
-    List<Integer> sizes = new ArrayList<>();
-    for (Discord.Side side : sides) {
-      everyone.addAll(
-          Facts.voters(taskId, Hash.from(side.getAnswer()), side.getVotesList(), signatures));
-      sizes.add(side.getVotesCount());
-      answers.add(side.getAnswer());
-      side.getVotesList().forEach(vote -> bases.add(vote.getBasis()));
+  /** This peer has run the task, and those whom it drew itself could not agree on it. */
+  void report(Job job, Question question, List<Discord.Side> sides) {
+    long nowMs = env.clock().nowMs();
+    if (quietUntilMs.getOrDefault(job.id(), nowMs) > nowMs) {
+      return;
     }
-    Malformed.unless(
-        answers.size() == sides.size()
-            && bases.size() == 1
-            && !bases.contains(Facts.SEEN.bytes())
-            && job.electorate().count(everyone) == everyone.size()
-            && proves(job, sizes),
-        "a discord proves nothing");
+    quietUntilMs.put(job.id(), nowMs + Timings.TICK_MS);
+    env.monitor().event("checks_unrepeatable", "task " + question.taskId + " of job " + job.id());
+    Discord.Builder discord = signed(job, env);
+    if (!sides.isEmpty()) {
+      discord.setTask(question.item.getTask()).addAllSides(sides);
+    }
+    for (Member keeper : members.surest(Job.keepersKey(job.id().a()), LIKELY_KEEPERS)) {
+      WorkMessages.send(env, keeper.peer(), discord);
+    }
+  }
+
+  /** The fewest signers that each of two answers needs. */
+  static int leastSide(Job job) {
+    return Math.max(2, job.collusion() + 1);
+  }
+
+  /** This peer's vote for the job's failure. */
+  static Discord.Builder signed(Job job, Env env) {
+    Facts.Claim claim = Facts.Claim.of(failure(job), BASIS, env.self().peer());
+    return Discord.newBuilder()
+        .setJobId(job.id().bytes())
+        .setVote(Facts.sign(List.of(claim), env.signer()).getFirst());
+  }
+
+  /** It has no votes yet. */
+  static Fact failure(Job job) {
     Failure.Builder failure =
         Failure.newBuilder()
             .setKind("unrepeatable")
@@ -65,7 +75,7 @@ final class Discords {
                 "a task gave different results on different machines, so the job has no one answer."
                     + " Job code should not be able to do that: please report it");
     return Fact.newBuilder()
-        .setTaskId(taskId.bytes())
+        .setTaskId(job.rootId().bytes())
         .setOutcome(Outcome.newBuilder().setFailure(failure))
         .build();
   }

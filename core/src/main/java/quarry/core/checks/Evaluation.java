@@ -25,6 +25,9 @@ final class Evaluation implements Turn.Errand {
 
     void ran(long micros);
 
+    /** Whether a step that the same owner asked for has a core. */
+    boolean isOwnerServed();
+
     /** Takes the unsigned fact, or null if it could not be found. */
     void found(Evaluation evaluation, @Nullable Fact fact);
   }
@@ -35,7 +38,6 @@ final class Evaluation implements Turn.Errand {
   @Nullable Turn turn;
   private final Within batch;
   private final Derivation derivation;
-  private final @Nullable Fact failure;
   private StepOrder order = StepOrder.getDefaultInstance();
   private long fuelLeft;
 
@@ -49,21 +51,20 @@ final class Evaluation implements Turn.Errand {
             (1 + Math.clamp(item.getCpuMicros(), 0, 1L << 40)) * Own.MAX_FUEL_PER_MICRO);
     derivation = new Derivation(job, item.getTask(), item.getStepsList(), item.getWitnessesList());
     Items.verify(job, item, signatures).forEach(derivation::know);
-    failure = item.hasDiscord() ? Discords.verify(job, item, signatures) : null;
   }
 
   void advance() {
     turn = null;
     StepOrder.Builder next;
     try {
-      next = failure == null ? derivation.advance() : null;
+      next = derivation.advance();
     } catch (Malformed e) {
       // Only more than f liars can certify a graph that is none.
       batch.found(this, null);
       return;
     }
     if (next == null) {
-      batch.found(this, failure == null ? derivation.result() : failure);
+      batch.found(this, derivation.result());
     } else {
       order = next.setMaxFuel(fuelLeft).build();
       queue();
@@ -78,6 +79,16 @@ final class Evaluation implements Turn.Errand {
         this,
         order.getTask().getPayloadsList(),
         leftMicros < -Timings.EXPRESS_MICROS ? cpuMicros : Math.max(0, leftMicros));
+  }
+
+  /** A step is charged when it ends, so an owner could otherwise pile long ones on every core. */
+  @Override
+  public boolean mayDisplace() {
+    return !batch.isOwnerServed();
+  }
+
+  boolean isRunning() {
+    return turn != null && turn.isRunning();
   }
 
   @Override

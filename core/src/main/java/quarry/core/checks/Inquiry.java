@@ -1,12 +1,12 @@
 package quarry.core.checks;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cores.Account;
 import quarry.core.facts.Facts;
@@ -72,13 +72,14 @@ final class Inquiry {
 
   private final Map<PeerId, Engagement> engaged = new LinkedHashMap<>();
   private Clock.@Nullable Timer timer;
+  private List<Identity> parties = List.of();
   private int engagements;
   private boolean closed;
 
   Inquiry(Certifier certifier, Account account, List<Question> questions, Purpose purpose) {
     this.certifier = certifier;
     this.account = account;
-    this.questions = new ArrayList<>(questions);
+    this.questions = questions;
     this.purpose = purpose;
     env = certifier.env;
     job = account.job();
@@ -86,7 +87,7 @@ final class Inquiry {
     sinceMs = env.clock().nowMs();
     micros = micros(questions);
     count = new Count(job, env.trust(), certifier.standing, certifier.scrutiny);
-    canvass = new Canvass(env, certifier.deck, job);
+    canvass = new Canvass(env, certifier.deck);
     witnessed =
         purpose != Purpose.DISPUTE
             && questions.stream().noneMatch(question -> question.own.getOutcome().hasFailure())
@@ -95,6 +96,7 @@ final class Inquiry {
 
   /** This peer signs first, and only then learns who will check it. */
   void start(List<Identity> parties) {
+    this.parties = parties;
     parties.forEach(party -> heard.add(party.person()));
     PeerId self = env.self().peer();
     List<Facts.Claim> claims =
@@ -201,7 +203,7 @@ final class Inquiry {
     }
   }
 
-  private void advance() {
+  void advance() {
     int missing = decide(false);
     if (closeIfOver()) {
       return;
@@ -235,9 +237,9 @@ final class Inquiry {
   /** Settles the questions whose votes allow it, and says how many more the others need. */
   private int decide(boolean nobodyLeft) {
     int missing = 0;
-    for (Question question : List.copyOf(questions)) {
-      // Nobody checks for a shunned peer, and after a lift its old answer would convict it again.
-      boolean isMoot = purpose == Purpose.DISPUTE && !count.counts(env.self());
+    for (Question question : questions) {
+      // The accused is convicted already, or this peer is, and a lift must not let that recur.
+      boolean isMoot = purpose == Purpose.DISPUTE && !parties.stream().allMatch(count::counts);
       if (!question.isOpen()) {
         continue;
       }
@@ -246,9 +248,9 @@ final class Inquiry {
             certifier.carried(job, question, answer, votes);
         case Count.Lacking(int votes) when !isMoot && !(nobodyLeft && purpose == Purpose.DISPUTE) ->
             missing = Math.max(missing, votes);
-        case Count.Split(Discord discord) when purpose != Purpose.DISPUTE -> {
-          questions.remove(question);
-          certifier.split(account, question, discord);
+        case Count.Split(List<Discord.Side> sides) -> {
+          certifier.discords.report(job, question, sides);
+          question.settle(null);
         }
         default -> {
           env.monitor().event("checks_unproven", "task " + question.taskId);
@@ -260,8 +262,12 @@ final class Inquiry {
   }
 
   private boolean startCanvass(int missing) {
-    Set<Person> excluded = new HashSet<>(heard);
-    excluded.addAll(tried);
+    if (!count.counts(env.self())) {
+      // Everyone would refuse, as fast as this peer could ask.
+      return false;
+    }
+    Predicate<Identity> wanted =
+        it -> !heard.contains(it.person()) && !tried.contains(it.person()) && count.counts(it);
     long openMicros = micros(open());
     // A witness signs at once, however busy it is, and a short check runs beside the slots.
     long worthMicros =
@@ -271,7 +277,7 @@ final class Inquiry {
         .setMicros(openMicros)
         .setResearcher(job.owner().bytes())
         .setAttainedMicros(account.attainedMicros());
-    return canvass.start(missing, excluded, witnessed || openMicros < worthMicros ? null : ask);
+    return canvass.start(missing, wanted, witnessed || openMicros < worthMicros ? null : ask);
   }
 
   private void endCanvass() {

@@ -119,20 +119,25 @@ public final class Question {
         .toList();
   }
 
+  boolean isContested() {
+    return !against(ownAnswer).isEmpty();
+  }
+
   List<Ballot> against(Hash answer) {
     return ballots.values().stream().filter(ballot -> !ballot.isFor(answer)).toList();
   }
 
-  /** The votes that count, by answer. */
-  Discord sides(Predicate<Identity> counts) {
-    Discord.Builder discord = Discord.newBuilder();
-    for (Hash answer : answers.keySet()) {
-      List<Vote> votes = support(answer, counts);
-      if (!votes.isEmpty()) {
-        discord.addSidesBuilder().setAnswer(answer.bytes()).addAllVotes(votes);
-      }
-    }
-    return discord.build();
+  /** The votes that count, by answer, the largest side first. */
+  List<Discord.Side> sides(Predicate<Identity> counts) {
+    return answers.keySet().stream()
+        .map(answer ->
+            Discord.Side.newBuilder()
+                .setAnswer(answer.bytes())
+                .addAllVotes(support(answer, counts))
+                .build())
+        .filter(side -> side.getVotesCount() > 0)
+        .sorted(Comparator.comparingInt(Discord.Side::getVotesCount).reversed())
+        .toList();
   }
 
   Fact answer(Hash answer) {
@@ -142,12 +147,5 @@ public final class Question {
   void settle(@Nullable Certified certified) {
     open = false;
     listener.settled(certified, cost);
-  }
-
-  /** Gives the question that takes its place, and whose end is its end. */
-  Question replace(Job job, CheckItem other, Fact found) {
-    Question next = new Question(job, other, found, List.of(), (fact, _) -> settle(fact));
-    whenWithdrawn(next::withdraw);
-    return next;
   }
 }

@@ -40,6 +40,14 @@ final class Rations {
     paidOffMs.put(owner, Math.min(untilMs, nowMs + MAX_DEBT_MS));
   }
 
+  /**
+   * Takes away what is left of the owner's burst, for a long check that confirmed nothing. Two of
+   * those in a row, asked of every peer at once, would stop the whole grid.
+   */
+  void forfeit(OwnerId owner) {
+    paidOffMs.merge(owner, clock.nowMs() + BURST_MS + BURST_MS / 2, Math::max);
+  }
+
   /** How long the owner's next check must wait; 0 if it need not. */
   long delayMs(OwnerId owner) {
     long nowMs = clock.nowMs();

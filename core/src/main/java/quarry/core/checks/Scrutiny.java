@@ -1,5 +1,6 @@
 package quarry.core.checks;
 
+import quarry.core.facts.Conviction;
 import quarry.core.facts.Defences;
 import quarry.core.facts.LieProofs;
 import quarry.core.job.Job;
@@ -52,7 +53,7 @@ public final class Scrutiny {
    */
   int panelFor(Job job, int gridSize) {
     int extra = Math.min(MAX_EXTRA_PANELLISTS, gridSize / PEERS_PER_EXTRA_PANELLIST);
-    return Math.max(job.collusion() + 1, env.trust().charter().getBody().getPanel() + extra);
+    return Conviction.panelSize(job.collusion(), env.trust()) + extra;
   }
 
   /**

@@ -141,9 +141,11 @@ public final class Scheduler {
         break;
       }
       boolean hasCore =
-          hasSlot
+          free
               || slots.fitsExpress(turn.expectedMicros)
-              || (turn.kind == Turn.Kind.CHECK && slots.yieldsToCheck(turn.expectedMicros));
+              || ((hasSlot
+                      || (turn.kind == Turn.Kind.CHECK && slots.yieldsToCheck(turn.expectedMicros)))
+                  && turn.errand.mayDisplace());
       // Or one idle core would draw all of a job's tasks, and their payloads, to this peer.
       if (hasCore && (account.fetching < slots.count() || !lacksPayloads(turn))) {
         return turn;

@@ -28,6 +28,11 @@ public final class Turn {
       return false;
     }
 
+    /** Whether it may start in place of a running step, which then shares its core. */
+    default boolean mayDisplace() {
+      return true;
+    }
+
     /** It will run here, and its payloads are on their way. */
     default void fetching() {}
 

@@ -1,6 +1,7 @@
 package quarry.core.facts;
 
 import java.util.List;
+import quarry.core.identity.Identity;
 import quarry.core.identity.Signatures;
 import quarry.core.job.Job;
 import quarry.model.Hash;
@@ -10,20 +11,26 @@ import quarry.wire.Fact;
 public final class Certified implements Evidence.Sound {
   private final Hash taskId;
   private final Fact fact;
+  private final List<Identity> voters;
 
-  private Certified(Fact fact) {
+  private Certified(Fact fact, List<Identity> voters) {
+    this.voters = List.copyOf(voters);
     taskId = Hash.from(fact.getTaskId());
     this.fact = fact;
   }
 
   /** Throws {@link Malformed} unless f + 1 people who may vote in the job have signed the fact. */
   public static Certified verify(Job job, Fact fact, Signatures signatures) {
-    Facts.requireCertified(job, fact, signatures);
-    return new Certified(fact);
+    return new Certified(fact, Facts.requireVotes(job, job.electorate(), fact, signatures));
   }
 
   public Hash taskId() {
     return taskId;
+  }
+
+  /** In the order of the votes. */
+  public List<Identity> voters() {
+    return voters;
   }
 
   @Override
@@ -33,6 +40,6 @@ public final class Certified implements Evidence.Sound {
 
   /** Sources are not signed, so they can be changed. */
   Certified withSources(List<Fact.Source> sources) {
-    return new Certified(fact.toBuilder().clearSources().addAllSources(sources).build());
+    return new Certified(fact.toBuilder().clearSources().addAllSources(sources).build(), voters);
   }
 }

@@ -7,6 +7,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.Person;
 import quarry.core.identity.Trust;
 import quarry.core.job.Electorate;
+import quarry.core.job.Job;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Incoming;
@@ -20,6 +21,7 @@ import quarry.wire.LieProof;
  * @param id what the operator names to lift it
  * @param researcher in whose job it was told
  * @param panel who found another answer on the same basis
+ * @param collusion the f of that job
  * @param toldMs when the lie was told, which is when its shunning counts from
  * @param proof an encoded {@link LieProof}, in the bytes that the bulletin holds anyway
  */
@@ -29,6 +31,7 @@ public record Conviction(
     Person researcher,
     Hash taskId,
     List<Identity> panel,
+    int collusion,
     long toldMs,
     long foundMs,
     long untilMs,
@@ -49,8 +52,10 @@ public record Conviction(
         Facts.voters(taskId, answer, proof.getPanelList(), trust.signatures()).stream()
             .filter(electorate::admits)
             .toList();
+    int collusion = proof.getBasis().getCollusion();
+    Job.checkCollusion(collusion);
     Malformed.unless(
-        isPanel(panel, trust)
+        isPanel(panel, collusion, trust)
             && proof.getPanelList().stream().allMatch(vote -> vote.getBasis().equals(basis))
             && !lie.mask().equals(Facts.mask(answer, liar.peer()))
             && proof.getFoundMs() >= 0,
@@ -61,22 +66,36 @@ public record Conviction(
     long untilMs = toldMs + charter.getShunMs();
     Person researcher = new Person(proof.getBasis().getResearcher());
     return new Conviction(
-        id, liar, researcher, taskId, panel, toldMs, proof.getFoundMs(), untilMs, encoded);
+        id,
+        liar,
+        researcher,
+        taskId,
+        panel,
+        collusion,
+        toldMs,
+        proof.getFoundMs(),
+        untilMs,
+        encoded);
   }
 
   /** Whether enough of the panel are left under a later charter. */
   boolean hasPanel(Trust trust) {
-    return isPanel(panel, trust);
+    return isPanel(panel, collusion, trust);
+  }
+
+  /** How many people must contradict a vote to convict its signer: never as few as f. */
+  public static int panelSize(int collusion, Trust trust) {
+    return Math.max(collusion + 1, trust.charter().getBody().getPanel());
   }
 
   /** Today's revocations hold the job's, and let the operator undo what a plot has proven. */
-  private static boolean isPanel(List<Identity> voters, Trust trust) {
+  private static boolean isPanel(List<Identity> voters, int collusion, Trust trust) {
     return voters.stream()
             .filter(voter -> !trust.isRevoked(voter))
             .map(Identity::person)
             .distinct()
             .count()
-        >= trust.charter().getBody().getPanel();
+        >= panelSize(collusion, trust);
   }
 
   private static LieProof parse(ByteString encoded) {

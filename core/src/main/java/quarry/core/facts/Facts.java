@@ -104,6 +104,7 @@ public final class Facts {
         .setResearcher(job.researcher().name())
         .setCreatedMs(job.body().getCreatedMs())
         .setDatedMs(item.getDatedMs())
+        .setCollusion(job.collusion())
         .setItemHash(itemHash.bytes())
         .build();
   }
@@ -131,7 +132,7 @@ public final class Facts {
     return claim;
   }
 
-  static boolean isWitness(Vote vote) {
+  public static boolean isWitness(Vote vote) {
     return vote.getBasis().equals(SEEN.bytes());
   }
 
@@ -208,22 +209,20 @@ public final class Facts {
     requireVotes(job, electorate, fact, signatures);
   }
 
-  /** Throws {@link Malformed} unless f + 1 people who may vote in the job have signed the fact. */
-  public static void requireCertified(Job job, Fact fact, Signatures signatures) {
-    requireVotes(job, job.electorate(), fact, signatures);
-  }
-
   private static void requireAbout(Hash taskId, Fact fact) {
     Malformed.unless(
         fact.hasOutcome() && fact.getTaskId().equals(taskId.bytes()),
         "the fact is another task's outcome");
   }
 
-  private static void requireVotes(
+  /** Gives the voters. */
+  static List<Identity> requireVotes(
       Job job, Electorate electorate, Fact fact, Signatures signatures) {
+    List<Identity> voters = voters(fact, signatures);
     Malformed.unless(
-        electorate.count(voters(fact, signatures)) > job.collusion(),
+        electorate.count(voters) > job.collusion(),
         "too few people who may vote in the job signed a fact");
+    return voters;
   }
 
   private static Hash batchDigest(Hash root) {

@@ -91,7 +91,7 @@ public final class LieProofs {
   public void expose(
       Basis basis, Hash taskId, Hash answer, List<Vote> panel, Hash lieMask, Vote lie) {
     Identity liar = Facts.signerOf(lie);
-    if (panel.size() >= env.trust().charter().getBody().getPanel()
+    if (panel.size() >= Conviction.panelSize(basis.getCollusion(), env.trust())
         && !env.trust().shuns(liar.owner(), new Person(basis.getResearcher()))) {
       LieProof proof =
           LieProof.newBuilder()

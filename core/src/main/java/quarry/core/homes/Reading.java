@@ -23,7 +23,6 @@ import quarry.core.members.Members;
 import quarry.core.payloads.Payloads;
 import quarry.model.Hash;
 import quarry.model.Malformed;
-import quarry.wire.Fact;
 import quarry.wire.HomeMessage;
 import quarry.wire.Ledger;
 import quarry.wire.LoanMessage;
@@ -183,8 +182,9 @@ public final class Reading {
       boolean credible = fromHolder || homesAgreeing >= Math.min(2, homes.size() - 1);
       int rank = fromHolder ? HOLDER_RANK : (credible ? 4 : 1) + (isNamed ? 2 : 0);
       if (entry.hasFact()) {
-        store.add(Certified.verify(job, entry.getFact(), env.trust().signatures()), rank);
-        locate(entry.getFact(), ledger);
+        Certified fact = Certified.verify(job, entry.getFact(), env.trust().signatures());
+        store.add(fact, rank);
+        locate(fact, ledger);
       } else if (entry.hasCut()) {
         store.addCut(entry.getTask(), entry.getCut(), rank);
       }
@@ -205,10 +205,10 @@ public final class Reading {
   }
 
   /** A home has no payloads. The writer knows who has, and the voters outlast its stock. */
-  private void locate(Fact fact, Ledger ledger) {
-    List<Payload> named = Facts.payloads(fact);
+  private void locate(Certified fact, Ledger ledger) {
+    List<Payload> named = Facts.payloads(fact.fact());
     if (!named.isEmpty()) {
-      for (Identity voter : Facts.voters(fact, env.trust().signatures())) {
+      for (Identity voter : fact.voters()) {
         payloads.heldBy(job, named, voter.peer());
       }
       payloads.heard(job, named, PeerId.from(ledger.getWriter()), ledger.getStockList());

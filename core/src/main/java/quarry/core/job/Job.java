@@ -100,6 +100,11 @@ public record Job(Hash id, OwnerId owner, Submission submission, Hash scope) {
     return Hasher.of("place 1").add(body.getOwnerKey()).add(body.getNonce()).hash().a();
   }
 
+  /** The key by which the keepers of a job at this place are picked, and found again. */
+  public static Hash keepersKey(long place) {
+    return Hasher.of("keepers 1").add(place).hash();
+  }
+
   public Submission.Body body() {
     return submission.getBody();
   }

@@ -9,7 +9,6 @@ import quarry.core.identity.PeerId;
 import quarry.core.identity.Signatures;
 import quarry.core.job.Electorate;
 import quarry.model.Hash;
-import quarry.model.Hasher;
 import quarry.model.Malformed;
 import quarry.wire.Ballot;
 import quarry.wire.Seating;
@@ -51,11 +50,6 @@ public final class Committee {
         electorate.count(keepers) == keepers.size(),
         "two keepers are one person, or one may not vote in the job");
     return this;
-  }
-
-  /** The key by which the keepers of a job at this place are picked, and found again. */
-  public static Hash key(long place) {
-    return Hasher.of("keepers 1").add(place).hash();
   }
 
   public Seating seating() {

@@ -9,6 +9,7 @@ import quarry.core.blobs.BlobStore;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Signatures;
+import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
@@ -53,7 +54,7 @@ record Context(Env env, Members members, BlobStore blobs, PayloadStore payloads,
 
   /** The peers that should keep jobs at this place, the best first. */
   List<Member> closest(long place, int count) {
-    return members.surest(Committee.key(place), count);
+    return members.surest(Job.keepersKey(place), count);
   }
 
   /** The peers that hold the list of a researcher's jobs. */

@@ -2,6 +2,7 @@ package quarry.core.kernel;
 
 import quarry.core.identity.PeerId;
 import quarry.wire.CheckMessage;
+import quarry.wire.Discord;
 import quarry.wire.HomeMessage;
 import quarry.wire.LoanMessage;
 import quarry.wire.Message;
@@ -21,6 +22,10 @@ public final class WorkMessages {
 
   public static void send(Env env, PeerId to, CheckMessage.Builder message) {
     send(env, to, WorkMessage.newBuilder().setCheck(message));
+  }
+
+  public static void send(Env env, PeerId to, Discord.Builder message) {
+    send(env, to, WorkMessage.newBuilder().setDiscord(message));
   }
 
   private static void send(Env env, PeerId to, WorkMessage.Builder message) {

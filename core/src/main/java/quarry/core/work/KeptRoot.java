@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.core.checks.DiscordTally;
 import quarry.core.cores.Account;
 import quarry.core.cores.Slots;
 import quarry.core.facts.Certified;
@@ -29,6 +30,7 @@ import quarry.core.placement.Reports;
 import quarry.core.placement.Retries;
 import quarry.core.placement.Site;
 import quarry.model.Hash;
+import quarry.wire.Discord;
 import quarry.wire.Fact;
 import quarry.wire.LoanMessage;
 import quarry.wire.Payload;
@@ -50,6 +52,7 @@ final class KeptRoot implements Lent, Offering {
   private final BooleanSupplier isAccepting;
   private final Lending lending;
   private final Retries retries = new Retries();
+  private final DiscordTally discords;
   private final Hash rootId;
   private List<PeerId> committee = List.of();
   private Consumer<Fact> certified = _ -> {};
@@ -81,6 +84,7 @@ final class KeptRoot implements Lent, Offering {
     this.isAccepting = isAccepting;
     env = services.env();
     account = services.scheduler().open(job);
+    discords = new DiscordTally(env, services.standing().members(), job);
     rootId = job.rootId();
     lending = services.lender().lending(this);
     retryAtMs = env.clock().nowMs();
@@ -168,6 +172,13 @@ final class KeptRoot implements Lent, Offering {
     }
     if (isNew) {
       lending.restartFor(holder);
+    }
+  }
+
+  void hear(Discord discord) {
+    Certified failure = discords.hear(discord, committee);
+    if (failure != null && payloads == null) {
+      end(failure);
     }
   }
 
@@ -283,12 +294,9 @@ final class KeptRoot implements Lent, Offering {
       return false;
     }
     last = loan.progress();
-    due = Deadline.Due.NOTHING;
-    onOffer = false;
-    lending.close(false);
     List<Payload> named = fact.fact().getOutcome().getPayloadsList();
     services.payloads().heard(job(), named, loan.holder(), result.getStockList());
-    payloads = services.payloads().fetch(job(), named, fetched -> fetched(fact, fetched));
+    end(fact);
     return true;
   }
 
@@ -319,6 +327,14 @@ final class KeptRoot implements Lent, Offering {
 
   @Override
   public void misled(PeerId holder) {}
+
+  private void end(Certified fact) {
+    due = Deadline.Due.NOTHING;
+    onOffer = false;
+    lending.close(false);
+    List<Payload> named = fact.fact().getOutcome().getPayloadsList();
+    payloads = services.payloads().fetch(job(), named, fetched -> fetched(fact, fetched));
+  }
 
   private void fetched(Certified fact, Payloads.Fetched fetched) {
     if (fetched.missing().isEmpty()) {

@@ -136,6 +136,9 @@ public final class Work {
         case LOAN -> receive(from, message.getLoan());
         case HOME -> receive(from, message.getHome());
         case CHECK -> receive(from, message.getCheck());
+        case DISCORD ->
+            Optional.ofNullable(roots.of(Hash.from(message.getDiscord().getJobId())))
+                .ifPresent(root -> root.hear(message.getDiscord()));
         case KIND_NOT_SET -> throw new Malformed("an empty work message");
       }
     } finally {
@@ -224,6 +227,7 @@ public final class Work {
 
   private void doubt() {
     checker.abandon(env.trust()::shuns);
+    certifier.doubt();
     holdings.all().forEach(holding -> holding.share.placement.doubt(holding.root));
   }
 

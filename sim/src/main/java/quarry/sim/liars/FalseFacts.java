@@ -51,6 +51,8 @@ final class FalseFacts {
       boolean mute =
           (liar.tells(Lie.FALSE_HINTS) || liar.tells(Lie.NO_CERTIFICATES))
               && (check.hasRequest() || check.hasShow());
+      // Half of a flood is withdrawn before it ends, and half runs on.
+      mute |= liar.tells(Lie.ENDLESS_CHECKS) && check.hasWithdraw() && check.getInquiry() % 2 == 0;
       return mute ? Liar.silence() : message(check(to, check));
     }
     return truth;

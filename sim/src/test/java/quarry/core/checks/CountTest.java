@@ -5,13 +5,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quarry.core.Script;
+import quarry.core.facts.Conviction;
 import quarry.core.facts.Defences;
 import quarry.core.facts.Facts;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+import quarry.core.kernel.Env;
 import quarry.model.Malformed;
+import quarry.wire.Basis;
 import quarry.wire.CheckItem;
 import quarry.wire.Discord;
 import quarry.wire.Fact;
+import quarry.wire.LieProof;
 import quarry.wire.Task;
 
 /** Votes are letters, one for each answer, and the first is this peer's own. */
@@ -45,40 +53,93 @@ class CountTest {
   }
 
   @Test
-  void aSplitIsAProofThatAnyoneCanCheck() {
-    for (Count.Verdict verdict :
-        List.of(of("abab", true), of("abcde", true), of("abcdefghi", false))) {
-      Fact failure = verify(((Count.Split) verdict).discord());
-      assertThat(failure.getOutcome().getFailure().getKind()).isEqualTo("unrepeatable");
+  void theShunnedStillCountAgainstAnAnswer() {
+    script.env.trust().setCaught(script.who(1).owner(), script.job.researcher(), true);
+
+    assertThat(of("abbaaa", false)).isEqualTo(new Count.Lacking(1));
+    assertThat(of("abab", true)).isInstanceOf(Count.Split.class);
+  }
+
+  @Test
+  void twoSidesAreAProofThatMakesAKeeperSign() {
+    Discord proof = discord(script.job, 1, ((Count.Split) of("abab", true)).sides());
+    DiscordTally tally = tally(script.job);
+
+    assertThat(tally.hear(proof, List.of(script.id(0)))).isNull();
+    Discord own = script.takeSent().getFirst().message().getWork().getDiscord();
+    assertThat(tally.hear(own, List.of()).fact().getOutcome().getFailure().getKind())
+        .isEqualTo("unrepeatable");
+  }
+
+  @Test
+  void answersThatAllDifferAreOnlyTheWordOfWhoeverDrewThem() {
+    assertThat(of("abcde", true)).isInstanceOf(Count.Lacking.class);
+    assertThat(of("abcdefghi", false)).isEqualTo(new Count.Split(List.of()));
+
+    Job job = script.job(0, 2, 0);
+    DiscordTally tally = tally(job);
+    for (int host : List.of(1, 1, 2)) {
+      assertThat(tally.hear(discord(job, host, List.of()), List.of(script.id(0)))).isNull();
     }
+    assertThat(script.takeSent()).isEmpty();
+    assertThat(tally.hear(discord(job, 3, List.of()), List.of())).isNotNull();
   }
 
   @Test
   void fewerVotesOrOnePersonTwiceOrTwoBasesProveNothing() {
-    Discord proof = question("aabb").sides(_ -> true);
+    Discord proof = discord(script.job, 1, sides("aabb"));
     Discord.Builder twice = proof.toBuilder();
     twice.getSidesBuilder(1).setVotes(1, proof.getSides(1).getVotes(0));
     Discord.Builder mixed = proof.toBuilder();
     mixed.getSidesBuilder(1).setVotes(1, script.vote(answer("b"), script.job.id(), 3));
-    Discord.Builder same =
-        proof.toBuilder().setSides(1, question("bbaa").sides(_ -> true).getSides(1));
+    Discord.Builder same = proof.toBuilder().setSides(1, sides("bbaa").get(1));
+    List<PeerId> committee = List.of(script.id(0));
 
     for (Discord discord :
         List.of(
-            question("aaab").sides(_ -> true),
-            question("abcd").sides(_ -> true),
-            twice.build(),
-            mixed.build(),
-            same.build())) {
-      assertThatThrownBy(() -> verify(discord)).isInstanceOf(Malformed.class);
+            discord(script.job, 1, sides("abcde")), twice.build(), mixed.build(), same.build())) {
+      assertThatThrownBy(() -> tally(script.job).hear(discord, committee))
+          .isInstanceOf(Malformed.class);
     }
-    assertThat(Discords.proves(script.job(0, 2, 0), List.of(2, 5))).isFalse();
-    assertThat(Discords.proves(script.job(0, 0, 0), List.of(1, 1))).isFalse();
+    assertThat(tally(script.job).hear(discord(script.job, 1, sides("aaab")), committee)).isNull();
+    assertThat(script.takeSent()).isEmpty();
+    assertThat(Discords.leastSide(script.job(0, 2, 0))).isEqualTo(3);
+    assertThat(Discords.leastSide(script.job(0, 0, 0))).isEqualTo(2);
   }
 
-  private Fact verify(Discord discord) {
-    return Discords.verify(
-        script.job, ITEM.toBuilder().setDiscord(discord).build(), script.env.trust().signatures());
+  @ParameterizedTest
+  @CsvSource({"1, 4", "4, 5", "6, 7"})
+  void aPanelThatConvictsIsLargerThanTheJobsF(int collusion, int panel) {
+    Basis basis = Facts.basis(script.job(0, collusion, 0), ITEM);
+    Fact found = answer("b");
+    LieProof.Builder proof =
+        LieProof.newBuilder()
+            .setBasis(basis)
+            .setTaskId(found.getTaskId())
+            .setAnswer(Facts.answer(found).bytes())
+            .setLieMask(Facts.mask(Facts.answer(answer("a")), script.id(0)).bytes())
+            .setLie(script.vote(answer("a"), Facts.hash(basis), 0));
+    for (int host = 1; host <= panel; host++) {
+      assertThatThrownBy(() -> Conviction.verify(proof.build().toByteString(), script.env.trust()))
+          .isInstanceOf(Malformed.class);
+      proof.addPanel(script.vote(found, Facts.hash(basis), host));
+    }
+
+    assertThat(Conviction.verify(proof.build().toByteString(), script.env.trust()).liar())
+        .isEqualTo(script.who(0));
+  }
+
+  private DiscordTally tally(Job job) {
+    return new DiscordTally(script.env, script.members, job);
+  }
+
+  private Discord discord(Job job, int host, List<Discord.Side> sides) {
+    Env env = script.grid.hosts().get(host).machine().env();
+    return Discords.signed(job, env).setTask(TASK).addAllSides(sides).build();
+  }
+
+  private List<Discord.Side> sides(String votes) {
+    return question(votes).sides(_ -> true);
   }
 
   private void assertCarried(Count.Verdict verdict, String letter) {

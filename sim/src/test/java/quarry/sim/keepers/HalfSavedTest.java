@@ -9,8 +9,8 @@ import quarry.core.client.Answer;
 import quarry.core.client.JobStatus;
 import quarry.core.client.Submitted;
 import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
 import quarry.core.keepers.Chain;
-import quarry.core.keepers.Committee;
 import quarry.core.keepers.Limits;
 import quarry.core.members.Member;
 import quarry.sim.world.SimDisk;
@@ -145,7 +145,7 @@ class HalfSavedTest {
             .getFirst()
             .membership
             .members()
-            .closestAcrossCampuses(Committee.key(job.id().a()), 8, _ -> true)
+            .closestAcrossCampuses(Job.keepersKey(job.id().a()), 8, _ -> true)
             .stream()
             .map(Member::peer)
             .toList();

@@ -13,8 +13,8 @@ import quarry.core.client.Answer;
 import quarry.core.client.Client;
 import quarry.core.client.JobStatus;
 import quarry.core.client.Submitted;
+import quarry.core.job.Job;
 import quarry.core.keepers.Chain;
-import quarry.core.keepers.Committee;
 import quarry.core.keepers.Statements;
 import quarry.model.Hash;
 import quarry.wire.Ballot;
@@ -170,7 +170,7 @@ class LiarsTest {
         liar
             .membership
             .members()
-            .closestAcrossCampuses(Committee.key(job.id().a()), 60, _ -> true)
+            .closestAcrossCampuses(Job.keepersKey(job.id().a()), 60, _ -> true)
             .stream()
             .map(m -> bench.stations.stream().filter(s -> s.machine.id().equals(m.peer())).toList())
             .map(List::getFirst)

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quarry.sim.faults.Misconduct;
@@ -27,16 +26,15 @@ class UnrepeatableTest {
   @ParameterizedTest
   @CsvSource({"8, 1", "8, 200", "100, 1"})
   void aJobThatGivesEachMachineAnotherAnswerFails(int peers, int leaves) {
-    assertThat(failures(peers, leaves, SEEDS, host -> host.machine().index()))
+    assertThat(failures(peers, leaves, 1, SEEDS, host -> host.machine().index()))
         .containsOnly("unrepeatable");
   }
 
-  /** Now and then one half has convicted the other in this job first, and its value stands. */
-  @Test
-  void aJobWithTwoAnswersMostlyFails() {
-    assertThat(failures(8, 200, 8, host -> host.machine().index() % 2))
-        .filteredOn("unrepeatable"::equals)
-        .hasSizeGreaterThan(4);
+  @ParameterizedTest
+  @CsvSource({"8, 1, 20", "16, 0, 10", "16, 1, 20", "16, 2, 10", "24, 3, 10", "100, 1, 3"})
+  void aJobWithTwoAnswersFails(int peers, int collusion, int seeds) {
+    assertThat(failures(peers, 200, collusion, seeds, host -> host.machine().index() % 2))
+        .containsOnly("unrepeatable");
   }
 
   @ParameterizedTest
@@ -57,12 +55,13 @@ class UnrepeatableTest {
 
   /** The kind of each seed's failure. No seed may have anyone shunned beyond that researcher. */
   private static List<String> failures(
-      int peers, int leaves, int seeds, ToLongFunction<Host> quirk) {
+      int peers, int leaves, int collusion, int seeds, ToLongFunction<Host> quirk) {
     List<String> kinds = new ArrayList<>();
     for (int seed = 1; seed <= seeds; seed++) {
       Grid grid = new Grid(seed, Fleet.uniform(peers));
       grid.forEveryHost(host -> differ(host, quirk.applyAsLong(host)));
-      Order order = grid.start().newResearcher(0).submit(JobSpec.of(Shape.BINARY, leaves, 200), 1);
+      Order order =
+          grid.start().newResearcher(0).submit(JobSpec.of(Shape.BINARY, leaves, 200), collusion);
 
       assertThat(grid.finish(120_000)).as("seed %d ends", seed).isTrue();
       kinds.add(order.chain().outcome().getFailure().getKind());
