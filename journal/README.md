@@ -14,7 +14,7 @@ To see why the design is as it is, begin with [prior art](prior-art.md), [checki
 | Losing little | [Prior art](prior-art.md), [recovery](recovery.md), [backups](backups.md), [two holders of one task](rivals.md), [ledgers](ledgers.md), [one backup policy](deadlines.md) |
 | Scheduling | [Finding work](finding-work.md), [search](search.md), [fair shares](fair-shares.md), [small jobs](small-jobs.md), [speculation](speculation.md), [filling the grid](filling-the-grid.md), [turns](turns.md) |
 | Members | [The cost of gossip](gossip-cost.md), [false deaths](false-deaths.md), [the order of owners](member-order.md), [working without the list](working-without-the-list.md) |
-| The network | [Transport](transport.md), [relays](relays.md), [sending a credential once](naming-repeats.md), [what a peer may pass on](passing-on.md), [serving a blob to a crowd](blob-crowds.md), [moving payloads](payloads.md) |
+| The network | [Transport](transport.md), [relays](relays.md), [sending a credential once](naming-repeats.md), [what a peer may pass on](passing-on.md), [serving a blob to a crowd](blob-crowds.md), [moving payloads](payloads.md), [matrices](tables.md) |
 | Researchers | [First use](first-use.md), [the launcher](launcher.md), [HTTP](http-submission.md), [the Python client](python-client.md), [the page and the demo](page.md), [status and profiles](status.md), [replay with mended code](mended-replay.md) |
 | Volunteers and operators | [Idle capacity](volunteer.md), [the service](service.md), [machines as they are](real-machines.md), [rotating the root key](root-rotation.md), [jobs across an upgrade](upgrading.md) |
 | Speed and scale | [The baseline](baseline.md), [goodput](goodput.md), [waking the peer](waking-the-peer.md), [memory](memory.md), [what broke at 1,000 processes](what-broke-at-scale.md), [the figures of 0.1.0](release-0.1.0-figures.md) |

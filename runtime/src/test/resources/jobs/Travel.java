@@ -78,6 +78,18 @@ public record Travel(String name) implements Task<String> {
     return pairs;
   }
 
+  static int[][] table() {
+    Random random = new Random(1);
+    int[][] rows = new int[40][];
+    Arrays.setAll(rows, i -> random.ints(30 + i, 0, 10).toArray());
+    return rows;
+  }
+
+  static Step<String> rounds(int[][] rows, int left) {
+    if (left == 0) return Step.done(Arrays.deepToString(rows));
+    return Step.all(2, i -> new Use<>(rows, Arrays::deepHashCode)).then(v -> { rows[39][left] = v.hashCode(); return rounds(rows, left - 1); });
+  }
+
   static Supplier<Integer> constant() { return () -> 1; }
 
   public Step<String> run() {
@@ -99,6 +111,24 @@ public record Travel(String name) implements Task<String> {
       case "own equals": return after(new Near(1), n -> n.equals(n) + " " + n.equals(new Near(1)) + " " + Objects.equals(n, n) + " " + n.equals(new Near(2)));
       case "compare's short cut": return after(List.of(five, five, new Item(5)), l -> Objects.compare(l.get(0), l.get(1), NEVER_TIES) + " " + Objects.compare(l.get(0), l.get(2), NEVER_TIES)
           + " " + Arrays.mismatch(new Item[] {l.get(0), l.get(0)}, new Item[] {l.get(1), l.get(2)}, NEVER_TIES));
+      case "table with repeated rows": {
+        int[][] rows = table(); rows[7] = rows[3]; rows[9] = null; rows[11] = WEIGHTS;
+        return after(List.of(rows[5], rows, rows.clone()), l -> { int[][] t = (int[][]) l.get(1); t[3][0]++; t[5][1]++; return Arrays.deepToString(l.toArray()) + (t[11] == WEIGHTS); });
+      }
+      case "rows that come back": {
+        int[][] rows = table();
+        return Step.all(200, i -> new Use<>(rows, t -> t[i % 40].length)).then(n -> Step.all(200, i -> new Give<>(new int[][] {rows[i * 7 % 40], rows[i % 3].clone(), rows[39 - i % 40]}))
+            .then(back -> { back.forEach(some -> Arrays.stream(some).forEach(row -> row[0]++)); return Step.done(n + Arrays.deepToString(rows)); }));
+      }
+      case "table changed between rounds": return rounds(table(), 3);
+      case "table changed by its maker": {
+        int[][] rows = table();
+        return text(Step.all(3, i -> { rows[30][1] += i; return new Use<>(Arrays.stream(rows).map(int[]::clone).toArray(int[][]::new), Arrays::deepToString); }));
+      }
+      case "one row of a table is shared": {
+        int[][] rows = table();
+        return text(Step.all(List.of(new Use<>(rows, t -> t[1][0] += t[0][1]), new Use<>(new int[][] {rows[0]}, t -> t[0][1]))));
+      }
       case "long chain": {
         Cons stop = null;
         for (int i = 0; i < 100_000; i++) stop = new Cons(0, stop);
@@ -286,6 +316,10 @@ public record Travel(String name) implements Task<String> {
       case "siblings of a changing maker" -> {
         Map<Integer, List<Integer>> lists = new HashMap<>();
         yield text(Step.all(2, i -> new Use<>(lists.computeIfAbsent(0, _ -> new ArrayList<>()), l -> i == 0 ? l.add(1) : l)));
+      }
+      case "row of a shared table" -> {
+        int[][] rows = table();
+        yield text(Step.all(100, i -> new Use<>(rows, t -> t[20][5] += i / 99)));
       }
       case "cousins" -> {
         long[] out = new long[1000];

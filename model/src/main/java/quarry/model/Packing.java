@@ -23,12 +23,22 @@ public final class Packing {
 
   /** Whether {@link #of} would change it. It reads no payload. */
   public static boolean isLoose(Rope rope) {
-    return rope.size() > Piece.LOOSE_BYTES && (hasLongLiterals(rope) || isScattered(rope));
+    return isLoose(rope, Piece.LOOSE_BYTES);
+  }
+
+  private static boolean isLoose(Rope rope, int literalBytes) {
+    return rope.size() > Piece.LOOSE_BYTES
+        && (longLiteralBytes(rope) > literalBytes || isScattered(rope));
   }
 
   /** The same bytes in other pieces. It reads and hashes nothing yet. */
   public static Rope of(Rope rope) {
-    if (!isLoose(rope)) {
+    return of(rope, Piece.LOOSE_BYTES);
+  }
+
+  /** The same, if long literal stretches may take only so many bytes. */
+  public static Rope of(Rope rope, int literalBytes) {
+    if (!isLoose(rope, literalBytes)) {
       return rope;
     }
     boolean merges = isScattered(rope);
@@ -60,9 +70,8 @@ public final class Packing {
     }
   }
 
-  private static boolean hasLongLiterals(Rope rope) {
-    return rope.pieces().stream().filter(Packing::isLongLiteral).mapToInt(it -> it.size).sum()
-        > Piece.LOOSE_BYTES;
+  private static int longLiteralBytes(Rope rope) {
+    return rope.pieces().stream().filter(Packing::isLongLiteral).mapToInt(it -> it.size).sum();
   }
 
   private static boolean isScattered(Rope rope) {

@@ -40,6 +40,9 @@ public final class Baggage implements JobRecord.Copier {
   /** Those that this run has packed, and that cannot have changed since. */
   private @Nullable Set<Object> packed;
 
+  /** The tables that were unpacked or packed, by their first rows. */
+  private @Nullable IdentityHashMap<Object, Table> tables;
+
   /** How much of the latest parcel is arrays that were {@link #packed} already. */
   private long repeatedBytes;
 
@@ -58,6 +61,7 @@ public final class Baggage implements JobRecord.Copier {
   public @Nullable Object begin(Object held, int runDepth) {
     depth = runDepth;
     bulks = null;
+    tables = null;
     packed = null;
     remembered = null;
     watch.clear();
@@ -83,7 +87,7 @@ public final class Baggage implements JobRecord.Copier {
         if (!(part instanceof JobRecord record && isDealtOut(record))) {
           for (Object object : Reading.allIn(Collections.singletonList(part))) {
             if (Watch.canChange(object)) {
-              watch(Tag.WATCHED, object, null, 0);
+              watch(Tag.WATCHED, object, null, null, 0);
             }
           }
         }
@@ -165,12 +169,20 @@ public final class Baggage implements JobRecord.Copier {
     if (packed != null) {
       packed.removeIf(array -> codec.mayWrite(code.getClass(), array));
     }
+    if (tables != null) {
+      tables.forEach((row, table) -> table.packed &= !codec.mayWrite(code.getClass(), row));
+    }
   }
 
   /** A marked object has arrived in that component, or with no holder, as a value. */
-  void watch(byte mark, Object object, @Nullable JobType holder, int component) {
+  void watch(
+      byte mark,
+      Object object,
+      Table.@Nullable Place source,
+      @Nullable JobType holder,
+      int component) {
     JobType place = holder == null ? codec.holderOf(running) : holder;
-    watch.arrived(mark, object, mayWrite(object), place, holder == null ? -1 : component);
+    watch.arrived(mark, object, source, mayWrite(object), place, holder == null ? -1 : component);
   }
 
   /** Where the running code is, for a value that lies in no record. */
@@ -205,10 +217,28 @@ public final class Baggage implements JobRecord.Copier {
     repeatedBytes += repeated ? Bulk.bytesOf(array) : 0;
     Bulk bulk = bulks().get(array);
     if (bulk == null || !(repeated || Objects.deepEquals(array, bulk.array))) {
-      bulk = Bulk.of(array);
+      bulk = Bulk.of(Bulk.copyOf(array));
       bulks().put(array, bulk);
     }
     return bulk;
+  }
+
+  /** The same for the rows of a table, which have so many elements. */
+  Bulk bulkOf(List<Object> rows, Class<?> element, int length) {
+    Table table = tables == null ? null : tables.get(rows.getFirst());
+    if (table == null || !table.holds(rows)) {
+      table = remember(rows, Bulk.of(Table.flatten(rows, element, length)));
+    }
+    repeatedBytes += table.packed ? Bulk.bytesOf(table.bulk.array) : 0;
+    table.packed = true;
+    return table.bulk;
+  }
+
+  Table remember(List<Object> rows, Bulk bulk) {
+    tables = tables == null ? new IdentityHashMap<>() : tables;
+    Table table = new Table(rows, bulk);
+    tables.put(rows.getFirst(), table);
+    return table;
   }
 
   /** Two parcels may hold one array, and a run that is given both must still see two. */

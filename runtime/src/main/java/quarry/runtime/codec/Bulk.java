@@ -52,8 +52,9 @@ final class Bulk {
     }
   }
 
-  static Bulk of(Object original) {
-    return new Bulk(copyOf(original), List.of());
+  /** For an array that nobody else has. */
+  static Bulk of(Object array) {
+    return new Bulk(array, List.of());
   }
 
   /** The array whose elements are in those pieces. Throws {@link Malformed}. */

@@ -49,7 +49,7 @@ class Decoder extends Reader {
   @Override
   @Nullable Object watched(byte mark, @Nullable Object object) {
     if (object != null) {
-      baggage.watch(mark, object, holder, component);
+      baggage.watch(mark, object, placeOf(object), holder, component);
     }
     return object;
   }
@@ -58,7 +58,7 @@ class Decoder extends Reader {
   @Nullable Object labelled(long label, @Nullable Object copy) {
     Object first = baggage.labels.earlierCopy(label, Objects.requireNonNull(copy));
     if (first == null) {
-      return baggage.labels.labelOf(copy) == Labels.NONE ? copy : watched(Tag.WATCHED, copy);
+      return baggage.labels.isReleased(label) ? copy : watched(Tag.LABELLED, copy);
     }
     Watch.mustBeAlike(first, copy, holder, component);
     built.set(built.size() - 1, first);
@@ -115,6 +115,11 @@ class Decoder extends Reader {
   @Override
   Object bulk(Bulk bulk) {
     return baggage.arrayOf(bulk);
+  }
+
+  @Override
+  void copied(List<Object> rows, Bulk bulk) {
+    baggage.remember(rows, bulk);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package quarry.runtime.codec;
 
 import com.google.protobuf.ByteString;
+import java.lang.reflect.Array;
 import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -24,6 +25,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Witnessed;
+import quarry.runtime.codec.Arrivals.Arrival;
 import quarry.runtime.sandbox.JobRecord;
 
 /** Writes one value. Whatever it accepts, the {@link Decoder} can build again. */
@@ -50,6 +52,11 @@ final class Encoder {
   private @Nullable JobType holder;
 
   private int component;
+
+  /** While a table is written, its rows so far, and how many elements they have. */
+  private @Nullable List<Object> rows;
+
+  private long rowElements;
 
   /** An entry of a map or set, as positions in the output. */
   private record Entry(int start, int keyEnd, int end) {}
@@ -81,7 +88,8 @@ final class Encoder {
     }
     Set<Object> shared = Collections.newSetFromMap(new IdentityHashMap<>());
     originals.forEach((original, views) -> {
-      if ((views > 1 && original instanceof Map) || written.find(original) >= 0) {
+      if ((views > 1 && original instanceof Map)
+          || numberOf(original, baggage.labels.arrivalOf(original)) >= 0) {
         shared.add(original);
       }
     });
@@ -132,7 +140,8 @@ final class Encoder {
       out.tag(Tag.COMPACT_CONSTANT, 4).putInt(constant);
       return;
     }
-    int earlier = constant >= 0 ? -1 : written.find(value);
+    Arrival arrival = baggage.labels.arrivalOf(value);
+    int earlier = constant >= 0 ? -1 : numberOf(value, arrival);
     if (earlier >= 0) {
       mustFit(value, declared);
       out.tag(Tag.EARLIER, 4).putInt(written.size() - 1 - earlier);
@@ -141,21 +150,32 @@ final class Encoder {
     if (constant >= 0) {
       out.tag(Tag.NAMED_CONSTANT, 4).putInt(constant);
     } else {
-      mark(value);
+      mark(value, baggage.labels.labelOf(arrival));
     }
     int from = out.size();
     long wholeFrom = out.wholeSize();
     contents(value, declared);
     out.ended(from, wholeFrom);
-    written.add(value);
+    if (arrival != null) {
+      arrival.writtenIn = written;
+      arrival.number = written.skip();
+    } else {
+      written.add(value);
+    }
+  }
+
+  /** Among the objects that were written, or -1. */
+  private int numberOf(Object value, @Nullable Arrival arrival) {
+    return arrival == null
+        ? written.find(value)
+        : written.equals(arrival.writtenIn) ? arrival.number : -1;
   }
 
   /** Writes what says that others hold the object too. */
-  private void mark(Object value) {
+  private void mark(Object value, long label) {
     boolean mayChange = mayChange(value);
     changeable += mayChange ? 1 : 0;
     byte arrivedWith = baggage.watch.markOf(value);
-    long label = baggage.labels.labelOf(value);
     boolean isTied =
         arrivedWith == Tag.TIED || isTied(value) || (mayChange && baggage.isRemembered(value));
     if (mayChange && !isTied && codec.handover.isScratch(Views.original(value))) {
@@ -204,6 +224,7 @@ final class Encoder {
         out.tag(Tag.STRING, 0);
         out.text(text);
       }
+      case Object[] array when style != Style.CONTENTS && Table.suits(array) -> table(array);
       case Object[] array -> array(array);
       case BigInteger number when number.getClass() == BigInteger.class -> {
         out.tag(Tag.BIG_INTEGER, 0);
@@ -228,7 +249,11 @@ final class Encoder {
         write(pair.witness(), Object.class);
       }
       default -> {
-        if (value.getClass().isArray()) {
+        if (rows != null) {
+          out.tag(Tag.ROW, 4).putInt(Array.getLength(value));
+          rows.add(value);
+          rowElements += Array.getLength(value);
+        } else if (value.getClass().isArray()) {
           out.primitives(value, style == Style.CONTENTS ? null : baggage);
         } else if (style == Style.CONTENTS) {
           plainCollection(value, declared);
@@ -329,6 +354,26 @@ final class Encoder {
     out.room(4).putInt(array.length);
     for (Object value : array) {
       write(value, element);
+    }
+  }
+
+  /** Which rows need their elements is known only at the end, since some were written before. */
+  private void table(@Nullable Object[] array) {
+    Class<?> element = array.getClass().getComponentType().getComponentType();
+    int at = out.tag(Tag.TABLE, 5).put((byte) Tag.PRIMITIVES.indexOf(element)).putInt(0).position();
+    out.room(4).putInt(array.length);
+    List<Object> own = new ArrayList<>(array.length);
+    rows = own;
+    rowElements = 0;
+    for (Object row : array) {
+      write(row, Object.class);
+    }
+    rows = null;
+    long length = rowElements;
+    if (length > 0) {
+      out.leaveOut(
+          at, length * Tag.width(element), () -> baggage.bulkOf(own, element, (int) length));
+      out.room(0).putInt(at - 4, (int) length);
     }
   }
 

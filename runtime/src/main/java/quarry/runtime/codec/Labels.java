@@ -4,10 +4,11 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,10 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class Labels {
   static final long NONE = -1;
 
-  private @Nullable Map<Long, Object> objects;
-
-  /** Those that stay on. */
-  private @Nullable IdentityHashMap<Object, Long> labels;
+  private @Nullable Map<Class<?>, Arrivals> arrived;
 
   private int depth;
 
@@ -60,8 +58,7 @@ final class Labels {
 
   void begin(int runDepth) {
     depth = runDepth;
-    objects = null;
-    labels = null;
+    arrived = null;
     released = null;
     shown = null;
   }
@@ -90,38 +87,48 @@ final class Labels {
       shown = shown == null ? new IdentityHashMap<>() : shown;
       shown.put(view, label);
     }
-    return objects == null ? null : objects.get(label);
+    return arrived == null
+        ? null
+        : arrived.values().stream()
+            .map(ofClass -> ofClass.withLabel(label))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
   }
 
   /** The label of what the object is a view of, or was before it travelled. */
   long labelShownBy(Object view) {
     Object original = Views.original(view);
     Long label = shown == null ? null : shown.getOrDefault(view, shown.get(original));
-    return label != null ? label : labelOf(original);
+    return label != null ? label : labelOf(arrivalOf(original));
   }
 
   boolean isEmpty() {
-    return labels == null;
+    return arrived == null;
   }
 
-  long labelOf(Object object) {
-    return labels == null ? NONE : labels.getOrDefault(object, NONE);
+  Arrivals.@Nullable Arrival arrivalOf(Object object) {
+    Arrivals ofClass = arrived == null ? null : arrived.get(object.getClass());
+    return ofClass == null ? null : ofClass.of(object);
+  }
+
+  /** The label that stays on it. */
+  long labelOf(Arrivals.@Nullable Arrival arrival) {
+    return arrival == null || isReleased(arrival.label) ? NONE : arrival.label;
   }
 
   /** A copy has arrived. Gives the one that came before it, if any. */
   @Nullable Object earlierCopy(long label, Object copy) {
-    if (objects == null || labels == null) {
-      objects = new HashMap<>();
-      labels = new IdentityHashMap<>();
-    }
-    Object first = objects.putIfAbsent(label, copy);
-    if (first == null && !isReleased(label)) {
-      labels.put(copy, label);
+    arrived = arrived == null ? new LinkedHashMap<>() : arrived;
+    Arrivals ofClass = arrived.computeIfAbsent(copy.getClass(), _ -> new Arrivals());
+    Object first = ofClass.withLabel(label);
+    if (first == null) {
+      ofClass.add(copy, label);
     }
     return first;
   }
 
-  private boolean isReleased(long label) {
+  boolean isReleased(long label) {
     return released != null
         && label >>> Integer.SIZE == depth
         && (released.length == 0 || Arrays.binarySearch(released, (int) label) >= 0);

@@ -22,7 +22,7 @@ final class Numbering {
     if (many != null) {
       return many.getOrDefault(object, -1);
     }
-    for (int i = size - 1; i >= 0; i--) {
+    for (int i = Math.min(size, few.length) - 1; i >= 0; i--) {
       if (few[i] == object) {
         return i;
       }
@@ -30,18 +30,25 @@ final class Numbering {
     return -1;
   }
 
+  /** Uses up a number, for an object that the caller will know again. */
+  int skip() {
+    return size++;
+  }
+
   void add(Object object) {
-    if (many == null && size == FEW) {
+    if (many == null && size >= FEW) {
       many = new IdentityHashMap<>(4 * FEW);
-      for (int i = 0; i < size; i++) {
-        many.put(few[i], i);
+      for (int i = 0; i < few.length; i++) {
+        if (few[i] != null) {
+          many.put(few[i], i);
+        }
       }
     }
     if (many != null) {
       many.put(object, size++);
       return;
     }
-    if (size == few.length) {
+    if (size >= few.length) {
       few = Arrays.copyOf(few, FEW);
     }
     few[size++] = object;

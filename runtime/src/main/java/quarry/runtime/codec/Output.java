@@ -7,6 +7,7 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Piece;
 import quarry.model.Values;
@@ -66,7 +67,8 @@ final class Output {
       if (spans.isEmpty()) {
         spans = new ArrayList<>();
       }
-      spans.add(new Parcel.Span(from, size()));
+      boolean isTable = buffer.get(from) == Tag.TABLE;
+      spans.add(new Parcel.Span(from, size(), isTable ? Table.LITERAL_BYTES : Piece.LOOSE_BYTES));
     }
   }
 
@@ -104,12 +106,17 @@ final class Output {
       Elements.write(array, 0, Array.getLength(array), room(bytes));
       return;
     }
+    leaveOut(size(), bytes, () -> bulks.bulkOf(array));
+  }
+
+  /** The elements of a bulk, of that size, belong there. No later gap has been left yet. */
+  void leaveOut(int at, long bytes, Supplier<Bulk> bulk) {
     gapBytes += bytes;
     mustFit(wholeSize());
     if (gaps.isEmpty()) {
       gaps = new ArrayList<>();
     }
-    gaps.add(new Parcel.Gap(size(), bulks.bulkOf(array).pieces()));
+    gaps.add(new Parcel.Gap(at, bulk.get().pieces()));
   }
 
   Parcel toParcel(@Nullable Class<?> type) {

@@ -23,8 +23,11 @@ public final class Parcel {
   /** Where in the frame an array's elements belong. */
   record Gap(int at, List<Piece> pieces) {}
 
-  /** A large value within the frame. Each follows those that it holds. */
-  record Span(int from, int to) {}
+  /**
+   * A large value within the frame. Each follows those that it holds. See {@link
+   * quarry.model.Packing#of(Rope, int)}.
+   */
+  record Span(int from, int to, int literalBytes) {}
 
   /** Bytes that belong before the value that starts there. */
   record Insertion(int at, ByteString bytes) {}
@@ -88,7 +91,9 @@ public final class Parcel {
         };
     spans =
         spans.stream()
-            .map(span -> new Span(end.applyAsInt(span.from + 1) - 1, end.applyAsInt(span.to)))
+            .map(span ->
+                new Span(
+                    end.applyAsInt(span.from + 1) - 1, end.applyAsInt(span.to), span.literalBytes))
             .toList();
     List<Gap> gaps =
         frame().gaps.stream().map(gap -> new Gap(end.applyAsInt(gap.at), gap.pieces)).toList();

@@ -30,6 +30,12 @@ abstract class Reader {
   private final List<Parcel.Gap> gaps;
   private int gapsPassed;
 
+  /** While a table is read: its elements, the rows so far, and how many elements those took. */
+  private @Nullable Object flat;
+
+  private List<Object> rows = List.of();
+  private int taken;
+
   Reader(Parcel parcel, int depth) {
     in = ByteBuffer.wrap(parcel.frame().bytes().toByteArray());
     gaps = parcel.frame().gaps();
@@ -80,6 +86,9 @@ abstract class Reader {
     return bulk.array;
   }
 
+  /** The rows of a table were copied from that bulk. */
+  void copied(List<Object> rows, Bulk bulk) {}
+
   @Nullable Object labelled(long label, @Nullable Object object) {
     return object;
   }
@@ -92,8 +101,20 @@ abstract class Reader {
     throw new Malformed(NOT_CANONICAL);
   }
 
-  final int position() {
-    return in.position();
+  /** The elements of a table count as each row takes them. */
+  final long position() {
+    return flat == null
+        ? in.position()
+        : in.position()
+            - (long) (Array.getLength(flat) - taken)
+                * Tag.width(flat.getClass().getComponentType());
+  }
+
+  /** Where the object was copied from, if it is the row that was just read. */
+  final Table.@Nullable Place placeOf(Object object) {
+    return flat != null && !rows.isEmpty() && rows.getLast().equals(object)
+        ? new Table.Place(flat, taken - Array.getLength(object))
+        : null;
   }
 
   final @Nullable Object readWhole() {
@@ -153,6 +174,8 @@ abstract class Reader {
       case Tag.MAP -> map(sorted(true));
       case Tag.PRIMITIVE_ARRAY -> primitives(primitiveArray());
       case Tag.ARRAY -> array(text(), elements());
+      case Tag.TABLE -> table();
+      case Tag.ROW -> primitives(row());
       case Tag.WITNESSED -> witnessed(read(), read());
       case Tag.NAMED_ENUM -> namedEnum(text(), in.getChar(), text());
       case Tag.NAMED_RECORD -> namedRecord(text());
@@ -264,13 +287,55 @@ abstract class Reader {
   }
 
   private Object primitiveArray() {
+    Class<?> element = primitive();
+    int length = in.getInt();
+    Bulk bulk = leftOut(element, length);
+    return bulk == null ? inPlace(element, length) : bulk(bulk);
+  }
+
+  private Object table() {
+    Malformed.unless(flat == null, NOT_CANONICAL);
+    Class<?> element = primitive();
+    int length = in.getInt();
+    Bulk bulk = leftOut(element, length);
+    flat = bulk == null ? inPlace(element, length) : bulk.array;
+    rows = new ArrayList<>();
+    taken = 0;
+    List<@Nullable Object> elements = elements();
+    Malformed.unless(taken == length, NOT_CANONICAL);
+    flat = null;
+    if (bulk != null) {
+      copied(rows, bulk);
+    }
+    return array(element.arrayType().getTypeName(), elements);
+  }
+
+  @SuppressWarnings("SuspiciousSystemArraycopy")
+  private Object row() {
+    int length = in.getInt();
+    if (flat == null || length < 0 || length > Array.getLength(flat) - taken) {
+      throw new Malformed("a row is not within a table");
+    }
+    Object row = Array.newInstance(flat.getClass().getComponentType(), length);
+    System.arraycopy(flat, taken, row, 0, length);
+    taken += length;
+    rows.add(row);
+    return row;
+  }
+
+  private Class<?> primitive() {
     int kind = in.get();
     Malformed.unless(kind >= 0 && kind < Tag.PRIMITIVES.size(), "a value has an unknown tag");
-    Class<?> element = Tag.PRIMITIVES.get(kind);
-    int length = in.getInt();
-    if (gapsPassed < gaps.size() && gaps.get(gapsPassed).at() == in.position()) {
-      return bulk(Bulk.in(gaps.get(gapsPassed++).pieces(), element, length));
-    }
+    return Tag.PRIMITIVES.get(kind);
+  }
+
+  private @Nullable Bulk leftOut(Class<?> element, int length) {
+    return gapsPassed < gaps.size() && gaps.get(gapsPassed).at() == in.position()
+        ? Bulk.in(gaps.get(gapsPassed++).pieces(), element, length)
+        : null;
+  }
+
+  private Object inPlace(Class<?> element, int length) {
     count(length, Tag.width(element));
     Object array = Array.newInstance(element, length);
     Elements.read(in, array, 0, length);

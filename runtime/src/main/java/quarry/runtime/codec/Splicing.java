@@ -27,7 +27,7 @@ final class Splicing {
   static Rope of(Parcel.Frame frame, List<Parcel.Span> spans) {
     Splicing splicing = new Splicing(frame);
     for (Parcel.Span span : spans) {
-      Rope packed = Packing.of(splicing.join(span.from(), span.to()));
+      Rope packed = Packing.of(splicing.join(span.from(), span.to()), span.literalBytes());
       splicing.done.add(new Done(span, packed));
     }
     return splicing.join(0, frame.bytes().size());

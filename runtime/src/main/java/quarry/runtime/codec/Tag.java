@@ -93,6 +93,15 @@ final class Tag {
   /** Precedes a continuation: a count, and the numbers of the labels that it releases. */
   static final byte RELEASING = 35;
 
+  /**
+   * A {@link Table}: the elements of its rows as for {@link #PRIMITIVE_ARRAY}, a count, then the
+   * rows.
+   */
+  static final byte TABLE = 36;
+
+  /** In a table, an array of so many of its next elements. */
+  static final byte ROW = 37;
+
   static final List<Class<?>> PRIMITIVES =
       List.of(
           boolean.class,
@@ -109,6 +118,8 @@ final class Tag {
   /** Whether the tag starts an object that {@link #EARLIER} counts. */
   static boolean startsObject(byte tag) {
     return tag == LIST
+        || tag == TABLE
+        || tag == ROW
         || (tag >= STRING && tag <= PARTS && tag != NAMED_ENUM && tag != COMPACT_ENUM);
   }
 

@@ -24,16 +24,20 @@ final class Watch {
   private final List<Given> given = new ArrayList<>();
   private @Nullable IdentityHashMap<Object, Byte> marks;
 
+  /** Otherwise no array of primitives need be hashed. */
+  private boolean marksPrimitives;
+
   void clear() {
-    if (marks != null) {
+    if (marks != null || !given.isEmpty()) {
       marks = null;
+      marksPrimitives = false;
       given.clear();
     }
   }
 
   /** The mark that the object, or what it is a view of, arrived with; or 0. */
   byte markOf(Object object) {
-    if (marks == null) {
+    if (marks == null || (!marksPrimitives && isPrimitiveArray(object))) {
       return 0;
     }
     Byte mark = marks.get(object);
@@ -45,14 +49,23 @@ final class Watch {
 
   /** A marked object has arrived. It needs no check if the running code cannot write to it. */
   void arrived(
-      byte mark, Object object, boolean mayBeWritten, @Nullable JobType holder, int component) {
-    if (marks == null) {
-      marks = new IdentityHashMap<>();
+      byte mark,
+      Object object,
+      Table.@Nullable Place source,
+      boolean mayBeWritten,
+      @Nullable JobType holder,
+      int component) {
+    // Its label marks it wherever it goes, and nothing can be a view of it.
+    if (mark != Tag.LABELLED || !isPrimitiveArray(object)) {
+      marks = marks == null ? new IdentityHashMap<>() : marks;
+      byte kept = mark == Tag.LABELLED ? Tag.WATCHED : mark;
+      marks.putIfAbsent(Views.original(object), kept);
+      marks.putIfAbsent(object, kept);
+      marksPrimitives |= isPrimitiveArray(object);
     }
-    marks.putIfAbsent(Views.original(object), mark);
-    marks.putIfAbsent(object, mark);
     if (mayBeWritten && canChange(object)) {
-      given.add(new Given(mark, object, stateOf(object), holder, component));
+      given.add(
+          new Given(mark, object, source != null ? source : stateOf(object), holder, component));
     }
   }
 
@@ -75,15 +88,11 @@ final class Watch {
   /** Two copies of one object differ only if it was changed between the making of two tasks. */
   static void mustBeAlike(Object first, Object second, @Nullable JobType holder, int component) {
     boolean alike =
-        first.getClass() == second.getClass()
-            && (!canChange(first)
-                || matches(
-                    first.getClass().isArray() && !(first instanceof Object[])
-                        ? first
-                        : stateOf(first),
-                    second,
-                    (a, b) ->
-                        !(Constants.isPlain(a) || a instanceof String) || Objects.equals(a, b)));
+        (!canChange(first)
+            || matches(
+                isPrimitiveArray(first) ? first : stateOf(first),
+                second,
+                (a, b) -> !(Constants.isPlain(a) || a instanceof String) || Objects.equals(a, b)));
     if (!alike) {
       throw TaskFailure.mistake(
           "an array or collection"
@@ -101,6 +110,10 @@ final class Watch {
     return kind != null ? kind.canChange() : object.getClass().isArray();
   }
 
+  private static boolean isPrimitiveArray(Object object) {
+    return object.getClass().isArray() && !(object instanceof Object[]);
+  }
+
   private static Object stateOf(Object object) {
     if (object instanceof Object[] elements) {
       return Arrays.asList(elements.clone());
@@ -116,7 +129,9 @@ final class Watch {
   private static boolean matches(
       Object state, Object object, BiPredicate<@Nullable Object, @Nullable Object> same) {
     if (!(state instanceof List<?> before)) {
-      return Objects.deepEquals(object, state);
+      return state instanceof Table.Place source
+          ? source.holds(object)
+          : Objects.deepEquals(object, state);
     }
     Object[] now = ((List<?>) stateOf(object)).toArray();
     return Arrays.equals(before.toArray(), now, (a, b) -> same.test(a, b) ? 0 : 1);

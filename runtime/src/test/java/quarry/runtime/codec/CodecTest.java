@@ -111,8 +111,10 @@ class CodecTest {
             Arbitraries.integers()
                 .array(int[].class)
                 .ofMaxSize(3)
+                .injectNull(0.1)
+                .injectDuplicates(0.1)
                 .array(int[][].class)
-                .ofMaxSize(3));
+                .ofMaxSize(24));
     return containers(containers(containers(leaves)));
   }
 
@@ -241,6 +243,15 @@ class CodecTest {
     assertThatThrownBy(() -> PlainValues.decode(bytes))
         .isInstanceOf(Malformed.class)
         .hasMessageContaining("repeats more than");
+  }
+
+  @Example
+  void aTableThatRepeatsOneRowIsSmallAndIsNotWrittenOut() {
+    long[][] table = new long[1000][];
+    Arrays.fill(table, new long[100_000]);
+    ByteString bytes = codec.encode(table, Style.VALUE);
+    assertThat(bytes.size()).isLessThan(810_000);
+    assertThatThrownBy(() -> PlainValues.decode(bytes)).hasMessageContaining("repeats more than");
   }
 
   @Example

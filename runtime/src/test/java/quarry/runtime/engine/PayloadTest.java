@@ -61,6 +61,7 @@ class PayloadTest {
             case "values" -> Step.all(n, Make::new).then(Job::count);
             case "formula" -> Step.allOf(reads.stream().map(Step::forward).toList());
             case "rounds" -> round(n, new long[1 << 20]);
+            case "matrix rounds" -> rounds(n, n, matrix);
             case "fails" -> Step.forward(new Read(-1, array));
             default -> Step.all(reads).then(Job::count);
           };
@@ -68,6 +69,10 @@ class PayloadTest {
         static Step<Integer> round(int left, long[] state) {
           if (left == 0) return Step.done(0);
           return Step.all(2, i -> new Read(i, state)).then(v -> round(left - 1, state.clone()));
+        }
+        static Step<Integer> rounds(int left, int n, double[][] data) {
+          if (left == 0) return Step.done(n);
+          return Step.all(2, i -> new Read(i, data)).then(v -> rounds(left - 1, n, data));
         }
         static Step<Integer> count(List<?> values) { return Step.done(values.size()); }
         record Read(int i, Object data) implements Task<Integer> {
@@ -195,6 +200,7 @@ class PayloadTest {
     "array, 2000, 600",
     "captured, 2000, 600",
     "matrix, 200, 100",
+    "matrix rounds, 20, 150",
     "list, 200, 100",
     "none, 40000, 1500",
     "own, 2000, 30000",

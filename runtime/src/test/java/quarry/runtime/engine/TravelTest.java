@@ -67,6 +67,7 @@ class TravelTest {
           siblings      | changes .* .in Use.value at Travel.java:\\d+.* change a copy
           siblings of a maker | changes .* .in Use.value at Travel.java:\\d+.* change a copy
           siblings of a changing maker | changes .* .in Use.value at Travel.java:\\d+.* change a copy
+          row of a shared table | changes .* .in Use.value at Travel.java:\\d+.* change a copy
           cousins       | changes .* .in Fill.out at Travel.java:\\d+.* change a copy
           task passed on | changes .* .in Fill.out at Travel.java:\\d+.* return the data
           changed between two tasks | was changed after one task was made .* a copy
