@@ -20,6 +20,10 @@ public final class NativeSha256 {
   private final AtomicLong hashedBytes = new AtomicLong();
   private volatile @Nullable Provider provider;
 
+  /** Each has a finalizer. */
+  @SuppressWarnings("ThreadLocalUsage") // A process has one of this class.
+  private final ThreadLocal<MessageDigest> digests = ThreadLocal.withInitial(this::newDigest);
+
   private NativeSha256() {}
 
   public static void install() {
@@ -34,8 +38,12 @@ public final class NativeSha256 {
           .name("quarry-sha")
           .start(() -> provider = Conscrypt.newProvider());
     }
+    return provider == null ? Hasher.digest() : digests.get();
+  }
+
+  private MessageDigest newDigest() {
     try {
-      return provider == null ? Hasher.digest() : MessageDigest.getInstance("SHA-256", provider);
+      return MessageDigest.getInstance("SHA-256", provider);
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("BoringSSL has SHA-256", e);
     }

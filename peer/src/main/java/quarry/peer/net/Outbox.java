@@ -1,6 +1,7 @@
 package quarry.peer.net;
 
-import java.nio.ByteBuffer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -54,17 +55,20 @@ final class Outbox {
             : (Packets.isSmall(bytes) ? small : large).add(new Packets(frame)));
   }
 
-  @Nullable ByteBuffer nextPacket() {
+  @Nullable ByteBuf nextPacket() {
     Queue<Packets> queue = small.isEmpty() ? nextLarge() : small;
     Packets frame = queue.peek();
     if (frame == null) {
       return null;
     }
-    ByteBuffer packet = frame.next();
+    ByteBuf packet =
+        Packets.isSmall(frame.frameBytes())
+            ? Unpooled.wrappedBuffer(glossary.abridge(frame.next()))
+            : frame.nextOffHeap();
     if (!frame.hasNext()) {
       free(queue.remove());
     }
-    return Packets.isSmall(frame.frameBytes()) ? glossary.abridge(packet) : packet;
+    return packet;
   }
 
   boolean hasLarge() {

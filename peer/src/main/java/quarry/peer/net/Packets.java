@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
+import java.util.function.IntFunction;
 import quarry.core.kernel.Network;
 import quarry.wire.Frame;
 
@@ -83,22 +84,32 @@ final class Packets implements Iterator<ByteBuffer> {
 
   @Override
   public ByteBuffer next() {
+    return next(ByteBuffer::allocate);
+  }
+
+  /** For a part of a large frame, which waits in its link. The caller releases it. */
+  ByteBuf nextOffHeap() {
+    ByteBuf room = ByteBufAllocator.DEFAULT.directBuffer(HEADER_BYTES + MAX_BODY_BYTES);
+    return room.writerIndex(next(size -> room.nioBuffer(0, size)).remaining());
+  }
+
+  private ByteBuffer next(IntFunction<ByteBuffer> room) {
     if (!hasNext()) {
       throw new NoSuchElementException();
     }
     boolean first = !started;
     started = true;
     if (first && !isSmall(bytes.size())) {
-      return packet(START, Integer.BYTES).putInt(bytes.size()).flip();
+      return packet(room, START, Integer.BYTES).putInt(bytes.size()).flip();
     }
     int length = Math.min(MAX_BODY_BYTES, bytes.size() - sent);
-    ByteBuffer packet = packet(first ? WHOLE : PART, length);
+    ByteBuffer packet = packet(room, first ? WHOLE : PART, length);
     bytes.substring(sent, sent + length).copyTo(packet);
     sent += length;
     return packet.flip();
   }
 
-  private static ByteBuffer packet(int kind, int length) {
-    return ByteBuffer.allocate(HEADER_BYTES + length).putInt(kind << 24 | length);
+  private static ByteBuffer packet(IntFunction<ByteBuffer> room, int kind, int length) {
+    return room.apply(HEADER_BYTES + length).putInt(kind << 24 | length);
   }
 }

@@ -136,10 +136,10 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private void flush() {
     flushDue = false;
     long bytes = 0;
-    ByteBuffer packet;
+    ByteBuf packet;
     while (channel.isWritable() && (packet = outbox.nextPacket()) != null) {
-      bytes += packet.remaining();
-      channel.write(Unpooled.wrappedBuffer(packet));
+      bytes += packet.readableBytes();
+      channel.write(packet);
     }
     channel.flush();
     monitor.count("net_bytes_sent", bytes);
