@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * How a worker's JVM compiles the loader, which checks and rewrites each job's classes. It runs for
- * a few milliseconds a job, and the job's first step waits for it.
+ * How a worker's JVM compiles the runtime's own code. The optimising compiler would otherwise spend
+ * more on that than on the jobs, whose loops wait behind it.
  */
 public final class CompilerFlags {
   /** Most of the loader runs too seldom to leave the interpreter otherwise. */
@@ -15,6 +15,36 @@ public final class CompilerFlags {
           "-XX:Tier3InvocationThreshold=30",
           "-XX:Tier3MinInvocationThreshold=16",
           "-XX:Tier3CompileThreshold=300");
+
+  /** Optimising a method takes as long as some 100,000 calls save. Loops are optimised as ever. */
+  private static final List<String> LATE =
+      List.of(
+          "-XX:Tier4InvocationThreshold=100000",
+          "-XX:Tier4MinInvocationThreshold=5000",
+          "-XX:Tier4CompileThreshold=150000");
+
+  /**
+   * Where the engine is compiled in parts. As a whole it takes seconds, and again whenever a new
+   * job takes a branch that none had.
+   */
+  static final List<String> SEAMS =
+      List.of(
+          """
+          codec.Baggage::bulkOf codec.Baggage::handOut codec.Baggage::pack codec.Baggage::watch
+          codec.Decoder::read codec.Elements::read codec.Elements::write codec.Encoder::contents
+          codec.Encoder::encode codec.Encoder::mark codec.Encoder::object codec.Encoder::write
+          codec.Holders::add codec.Holders::finish codec.Output::primitives codec.Reader::read
+          codec.Reader::readWhole codec.Watch::failIfChanged engine.Caller::call engine.Cargo::outcome
+          engine.Cargo::task engine.Held::open engine.Held::rope engine.Making::ofJoin
+          engine.Making::ofRange engine.Planner::buildRarer engine.Planner::encode engine.Planner::label
+          engine.Planner::node engine.Planner::plan engine.Sharing::find engine.Sharing::keep
+          engine.StepRunner::allowanceSpent engine.StepRunner::report sandbox.Meter::refill\
+          """
+              .split("\\s"));
+
+  /** Nor is a job's code compiled into the engine, which outlives it. */
+  private static final List<String> ENTRIES =
+      List.of("*::run()Lquarry/api/Step;", "*::resume(Ljava/lang/Object;)Lquarry/api/Step;");
 
   /** Patterns for the loader's larger classes. They must match none that job code calls. */
   private static final String LOADER =
@@ -26,16 +56,18 @@ public final class CompilerFlags {
 
   private CompilerFlags() {}
 
-  /**
-   * The optimising compiler would spend more on the loader than on the jobs, whose loops wait
-   * behind it. With no room for nodes it gives a method up at once, to the quick compiler.
-   */
+  /** With no room for nodes, the optimising compiler leaves the loader to the quick one. */
   public static List<String> all() {
     Stream<String> own =
         Stream.of(LOADER.split("\\s")).map(name -> "quarry.runtime.sandbox." + name);
     Stream<String> unoptimised =
         Stream.concat(own, Stream.of("jdk.internal.classfile.*", "java.lang.classfile.*"))
             .map(type -> "-XX:CompileCommand=MaxNodeLimit," + type + "::*,1");
-    return Stream.concat(EARLY.stream(), unoptimised).toList();
+    Stream<String> apart =
+        Stream.concat(SEAMS.stream().map(method -> "quarry.runtime." + method), ENTRIES.stream())
+            .map(method -> "-XX:CompileCommand=dontinline," + method);
+    return Stream.of(EARLY.stream(), LATE.stream(), unoptimised, apart)
+        .flatMap(flags -> flags)
+        .toList();
   }
 }
