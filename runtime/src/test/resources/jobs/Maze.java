@@ -45,7 +45,7 @@ public record Maze(long seed, int size, long[] scratch) implements Task<Long> {
       case 7, 8 -> slots(parts.getFirst(), width > 1 ? parts.getLast() : new Maze(seed, 1, new long[2]), next);
       case 9 -> {
         List<long[]> rows = List.of(new long[1], new long[random.nextBoolean() ? 1 : 900]);
-        yield Step.forward(new Echo(rows, size)).then(back -> next.after(back.stream().map(row -> row[0]++).toList()));
+        yield Step.forward(new Echo(rows, size, random.ints(300 << random.nextInt(3), 0, 9).mapToObj(n -> "" + n).toList())).then(back -> next.after(back.stream().map(row -> row[0]++).toList()));
       }
       default -> Step.all(parts).then(values -> Step.done((long) values.hashCode()));
     };
@@ -68,12 +68,12 @@ public record Maze(long seed, int size, long[] scratch) implements Task<Long> {
   }
 
   /** Gives its rows back many times, and they must still be two. */
-  record Echo(List<long[]> rows, int size) implements Task<List<long[]>> {
+  record Echo(List<long[]> rows, int size, List<String> words) implements Task<List<long[]>> {
     @Override
     public Step<List<long[]>> run() {
       return size <= 1
           ? Step.done(rows)
-          : Step.all(2, i -> new Echo(rows, size / 4)).then(all -> Step.done(all.stream().flatMap(List::stream).toList()));
+          : Step.all(2, i -> new Echo(rows, size / 4, i == 0 ? words : words.subList(1, words.size()))).then(all -> Step.done(all.stream().flatMap(List::stream).toList()));
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.JobRecord;
 
@@ -48,6 +49,8 @@ public final class Baggage implements JobRecord.Copier {
 
   private @Nullable Set<Object> remembered;
 
+  private @Nullable Crates crates;
+
   public Baggage(Codec codec) {
     this.codec = codec;
     holders = new Holders(codec);
@@ -64,6 +67,7 @@ public final class Baggage implements JobRecord.Copier {
     tables = null;
     packed = null;
     remembered = null;
+    crates = null;
     watch.clear();
     labels.begin(runDepth);
     holders.clear();
@@ -251,6 +255,21 @@ public final class Baggage implements JobRecord.Copier {
       bulks().put(copy, bulk);
     }
     return copy;
+  }
+
+  /** The crate of the collection's elements, unless one of them can change. */
+  @Nullable Bulk crateOf(
+      Object collection, List<@Nullable Object> elements, Supplier<byte @Nullable []> encoder) {
+    Bulk crate = crates().pack(collection, elements, encoder);
+    repeatedBytes += crate != null && crates().repeated ? Bulk.bytesOf(crate.array) : 0;
+    return crate;
+  }
+
+  Crates crates() {
+    if (crates == null) {
+      crates = new Crates();
+    }
+    return crates;
   }
 
   private IdentityHashMap<Object, Bulk> bulks() {

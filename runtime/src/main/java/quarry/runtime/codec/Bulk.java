@@ -2,6 +2,7 @@ package quarry.runtime.codec;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.lang.ref.SoftReference;
 import java.lang.reflect.Array;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -35,6 +36,10 @@ final class Bulk {
   }
 
   final Object array;
+
+  /** For a {@linkplain Crates crate}: what its bytes stand for. */
+  volatile SoftReference<@Nullable List<@Nullable Object>> decoded = new SoftReference<>(null);
+
   private final List<Piece> pieces = new ArrayList<>();
 
   /** {@code arrivedAs} lends its names, if it is split as this array would be. */

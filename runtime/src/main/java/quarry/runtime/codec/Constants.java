@@ -75,6 +75,11 @@ final class Constants {
     return hasAny(object.getClass()) ? numbers.getOrDefault(handover.originalOf(object), -1) : -1;
   }
 
+  /** Whether all tasks get the one object, and not each its copy. */
+  boolean isShared(int number) {
+    return !handover.isCopied(all.get(number));
+  }
+
   boolean hasAny(Class<?> type) {
     return classes.contains(type);
   }

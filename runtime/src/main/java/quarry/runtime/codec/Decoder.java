@@ -1,5 +1,6 @@
 package quarry.runtime.codec;
 
+import com.google.protobuf.UnsafeByteOperations;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Witnessed;
 import quarry.model.Malformed;
@@ -29,6 +31,7 @@ class Decoder extends Reader {
   private @Nullable JobType holder;
 
   private int component;
+  private boolean inCrate;
 
   Decoder(Codec codec, Style style, Parcel parcel, int depth, Baggage baggage) {
     super(parcel, depth);
@@ -39,6 +42,7 @@ class Decoder extends Reader {
 
   @Override
   @Nullable Object read(byte tag) {
+    Malformed.unless(!inCrate || Tag.fitsInCrate(tag), NOT_CANONICAL);
     Object value = super.read(tag);
     if (value != null && Tag.startsObject(tag)) {
       built.add(value);
@@ -76,6 +80,30 @@ class Decoder extends Reader {
   }
 
   @Override
+  @Nullable Object fromCrate(Bulk crate, Function<List<@Nullable Object>, @Nullable Object> build) {
+    Malformed.unless(style == Style.TASK && !inCrate, NOT_CANONICAL);
+    List<@Nullable Object> elements =
+        baggage
+            .crates()
+            .open(
+                crate,
+                () -> {
+                  Decoder inner =
+                      alike(Parcel.of(UnsafeByteOperations.unsafeWrap((byte[]) crate.array)));
+                  inner.inCrate = true;
+                  return inner.readCrate();
+                });
+    Object whole = Objects.requireNonNull(build.apply(new ArrayList<>(elements)));
+    baggage.crates().arrived(whole, elements, crate);
+    return whole;
+  }
+
+  /** A decoder for other bytes of the same task. */
+  Decoder alike(Parcel parcel) {
+    return new Decoder(codec, style, parcel, 0, baggage);
+  }
+
+  @Override
   void releasing(int[] numbers) {
     Malformed.unless(style == Style.TASK, WRONG_TYPE);
     baggage.labels.releasing(numbers);
@@ -90,7 +118,9 @@ class Decoder extends Reader {
   @Override
   @Nullable Object compactConstant(int number) {
     Malformed.unless(style == Style.TASK, WRONG_TYPE);
-    return codec.constants.at(number);
+    Object constant = codec.constants.at(number);
+    Malformed.unless(!inCrate || codec.constants.isShared(number), NOT_CANONICAL);
+    return constant;
   }
 
   @Override

@@ -42,6 +42,11 @@ final class Encoder {
   private int depth;
   private int changeable;
 
+  /** It writes a crate, and has found what cannot be in one. */
+  private boolean inCrate;
+
+  private boolean unfit;
+
   /** What the views so far show, and how many show each. */
   private @Nullable IdentityHashMap<Object, Integer> originals;
 
@@ -136,7 +141,10 @@ final class Encoder {
       return;
     }
     int constant = codec.constants.numberOf(value);
-    if (constant >= 0 && style == Style.TASK) {
+    if (inCrate && !fitsInCrate(value, constant)) {
+      unfit = true;
+      return;
+    } else if (constant >= 0 && style == Style.TASK) {
       out.tag(Tag.COMPACT_CONSTANT, 4).putInt(constant);
       return;
     }
@@ -149,7 +157,7 @@ final class Encoder {
     }
     if (constant >= 0) {
       out.tag(Tag.NAMED_CONSTANT, 4).putInt(constant);
-    } else {
+    } else if (!inCrate) {
       mark(value, baggage.labels.labelOf(arrival));
     }
     int from = out.size();
@@ -169,6 +177,13 @@ final class Encoder {
     return arrival == null
         ? written.find(value)
         : written.equals(arrival.writtenIn) ? arrival.number : -1;
+  }
+
+  /** Decoding these runs none of the job's code, and gives the same to every task. */
+  private boolean fitsInCrate(Object value, int constant) {
+    return value instanceof String
+        || value.getClass() == BigInteger.class
+        || (value instanceof JobRecord && (constant < 0 || codec.constants.isShared(constant)));
   }
 
   /** Writes what says that others hold the object too. */
@@ -277,10 +292,36 @@ final class Encoder {
       originals.merge(original, 1, Integer::sum);
     }
     List<@Nullable Object> parts = kind.parts(value);
-    out.tag(Tag.PARTS, 5).put((byte) kind.ordinal()).putInt(parts.size());
-    for (Object part : parts) {
-      write(part, Object.class);
+    out.tag(Tag.PARTS, 1).put((byte) kind.ordinal());
+    elements(value, parts, Object.class);
+  }
+
+  private void elements(Object whole, List<@Nullable Object> parts, Class<?> declared) {
+    Bulk crate = mayCrate(parts.size()) ? baggage.crateOf(whole, parts, () -> crated(parts)) : null;
+    if (crate != null) {
+      out.crate(crate);
+      return;
     }
+    out.room(4).putInt(parts.size());
+    for (Object part : parts) {
+      write(part, declared);
+    }
+  }
+
+  /** A crate's elements are apart from all other objects, which {@code ==} would show. */
+  private boolean mayCrate(int elements) {
+    return elements >= Crates.MIN_ELEMENTS && style == Style.TASK && !codec.comparesObjects;
+  }
+
+  /** Null if something in them can change. */
+  private byte @Nullable [] crated(List<@Nullable Object> parts) {
+    Encoder inner = new Encoder(codec, style, baggage, null);
+    inner.inCrate = true;
+    inner.out.room(4).putInt(parts.size());
+    for (int i = 0; i < parts.size() && !inner.unfit; i++) {
+      inner.write(parts.get(i), Object.class);
+    }
+    return inner.unfit ? null : inner.out.toBytes();
   }
 
   private void plainCollection(Object value, Class<?> declared) {
@@ -351,10 +392,7 @@ final class Encoder {
     }
     out.tag(Tag.ARRAY, 0);
     out.text(element.getTypeName());
-    out.room(4).putInt(array.length);
-    for (Object value : array) {
-      write(value, element);
-    }
+    elements(array, Arrays.asList(mayCrate(array.length) ? array.clone() : array), element);
   }
 
   /** Which rows need their elements is known only at the end, since some were written before. */

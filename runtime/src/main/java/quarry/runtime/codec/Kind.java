@@ -259,6 +259,8 @@ enum Kind {
   List<@Nullable Object> parts(Object object) {
     if (!isCollection() && !isMap()) {
       return fields(object);
+    } else if (object.getClass() == ArrayList.class) {
+      return new ArrayList<>((List<?>) object);
     }
     List<Object> parts = new ArrayList<>();
     if (header() > 0) {

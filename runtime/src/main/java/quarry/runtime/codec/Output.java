@@ -6,6 +6,7 @@ import java.lang.reflect.Array;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +110,12 @@ final class Output {
     leaveOut(size(), bytes, () -> bulks.bulkOf(array));
   }
 
+  void crate(Bulk crate) {
+    int bytes = Array.getLength(crate.array);
+    room(2 * Integer.BYTES).putInt(Crates.COUNT).putInt(bytes);
+    leaveOut(size(), bytes, () -> crate);
+  }
+
   /** The elements of a bulk, of that size, belong there. No later gap has been left yet. */
   void leaveOut(int at, long bytes, Supplier<Bulk> bulk) {
     gapBytes += bytes;
@@ -117,6 +124,10 @@ final class Output {
       gaps = new ArrayList<>();
     }
     gaps.add(new Parcel.Gap(at, bulk.get().pieces()));
+  }
+
+  byte[] toBytes() {
+    return Arrays.copyOf(buffer.array(), size());
   }
 
   Parcel toParcel(@Nullable Class<?> type) {

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
 
@@ -97,6 +98,10 @@ abstract class Reader {
     return view;
   }
 
+  @Nullable Object fromCrate(Bulk crate, Function<List<@Nullable Object>, @Nullable Object> build) {
+    throw new Malformed(NOT_CANONICAL);
+  }
+
   void releasing(int[] numbers) {
     throw new Malformed(NOT_CANONICAL);
   }
@@ -173,7 +178,10 @@ abstract class Reader {
       case Tag.SET -> set(sorted(false));
       case Tag.MAP -> map(sorted(true));
       case Tag.PRIMITIVE_ARRAY -> primitives(primitiveArray());
-      case Tag.ARRAY -> array(text(), elements());
+      case Tag.ARRAY -> {
+        String elementClass = text();
+        yield fromElements(elements -> array(elementClass, elements));
+      }
       case Tag.TABLE -> table();
       case Tag.ROW -> primitives(row());
       case Tag.WITNESSED -> witnessed(read(), read());
@@ -184,7 +192,7 @@ abstract class Reader {
       case Tag.PARTS -> {
         int kind = in.get();
         Malformed.unless(kind >= 0 && kind < Kind.ALL.size(), "a value has an unknown tag");
-        yield parts(Kind.ALL.get(kind), elements());
+        yield fromElements(elements -> parts(Kind.ALL.get(kind), elements));
       }
       case Tag.WATCHED, Tag.TIED -> {
         Malformed.unless(
@@ -227,6 +235,29 @@ abstract class Reader {
         "a value is cut short");
     elementsLeft -= count;
     return count;
+  }
+
+  private @Nullable Object fromElements(Function<List<@Nullable Object>, @Nullable Object> build) {
+    if (in.remaining() < Integer.BYTES || in.getInt(in.position()) != Crates.COUNT) {
+      return build.apply(elements());
+    }
+    in.getInt();
+    int length = in.getInt();
+    Bulk left = leftOut(byte.class, length);
+    Bulk crate = left != null ? left : Bulk.of(inPlace(byte.class, length));
+    Malformed.unless(crate.array instanceof byte[], NOT_CANONICAL);
+    return fromCrate(crate, build);
+  }
+
+  /** Reads a whole crate. */
+  final List<@Nullable Object> readCrate() {
+    try {
+      List<@Nullable Object> elements = elements();
+      Malformed.unless(!in.hasRemaining(), "bytes follow a value");
+      return elements;
+    } catch (BufferUnderflowException e) {
+      throw new Malformed("a value is cut short");
+    }
   }
 
   private List<@Nullable Object> elements() {

@@ -123,6 +123,16 @@ final class Tag {
         || (tag >= STRING && tag <= PARTS && tag != NAMED_ENUM && tag != COMPACT_ENUM);
   }
 
+  /** Other tasks get what a crate holds too, so nothing that can change may be decoded in one. */
+  static boolean fitsInCrate(byte tag) {
+    return (tag <= BIG_INTEGER && tag != LIST)
+        || tag == NAMED_ENUM
+        || tag == COMPACT_ENUM
+        || tag == COMPACT_RECORD
+        || tag == EARLIER
+        || tag == COMPACT_CONSTANT;
+  }
+
   /** The bytes that one element takes in an array of a primitive type. */
   static int width(Class<?> primitive) {
     if (primitive == long.class || primitive == double.class) {

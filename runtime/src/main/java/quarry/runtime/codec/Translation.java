@@ -76,6 +76,11 @@ public record Translation(Version from, Version to) {
     }
 
     @Override
+    Decoder alike(Parcel parcel) {
+      return new Translator(parcel.rope().bytes(), Style.TASK);
+    }
+
+    @Override
     @Nullable Object compactConstant(int number) {
       ByteString named = from.codec.encode(super.compactConstant(number), Style.VALUE);
       return new Translator(named, Style.VALUE).readWhole();

@@ -14,6 +14,7 @@ import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
 import java.util.AbstractCollection;
@@ -31,6 +32,8 @@ import quarry.runtime.sandbox.RecordMethods.Component;
 /** The members that the sandbox adds to a job's class: for records, copies, hash codes and text. */
 final class AddedMembers {
   static final String HASH_FIELD = JobClass.RESERVED + "hash";
+
+  static final String ONLY_ONE_FIELD = JobClass.RESERVED + "onlyOne";
 
   private static final String HASH_METHOD = JobClass.RESERVED + "inheritedHash";
   private static final int ACCESS = ClassFile.ACC_PUBLIC | ClassFile.ACC_SYNTHETIC;
@@ -65,10 +68,47 @@ final class AddedMembers {
 
   List<ClassDesc> interfaces() {
     if (type.isRecord()) {
-      boolean single = type.is(AccessFlag.SYNTHETIC) && type.fields.isEmpty();
-      return List.of(Platform.describe(single ? Identity.Single.class : JobRecord.class));
+      return List.of(Platform.describe(isSingle() ? Identity.Single.class : JobRecord.class));
     }
     return isCopiable() ? List.of(Platform.describe(JobObject.class)) : List.of();
+  }
+
+  private boolean isSingle() {
+    return type.isRecord() && type.is(AccessFlag.SYNTHETIC) && type.fields.isEmpty();
+  }
+
+  /** Whether the method makes a lambda that captures nothing. */
+  boolean makesTheOnlyOne(JobClass.Method method) {
+    return isSingle() && method.name.equals(Lambdas.FACTORY) && method.type.parameterCount() == 0;
+  }
+
+  /**
+   * Writes it to give one object, as the JVM does. That exists once the class is initialised, and
+   * is made on demand only for an interface that is initialised first and uses it.
+   */
+  void writeTheOnlyOne(JobClass.Method factory, ClassBuilder out) {
+    int access = ClassFile.ACC_STATIC | ClassFile.ACC_SYNTHETIC;
+    out.withField(ONLY_ONE_FIELD, self, access | ClassFile.ACC_PRIVATE);
+    out.withMethodBody(
+        factory.name,
+        factory.type,
+        access,
+        code ->
+            code.getstatic(self, ONLY_ONE_FIELD, self)
+                .ifThen(
+                    Opcode.IFNULL,
+                    none ->
+                        none.new_(self)
+                            .dup()
+                            .invokespecial(self, INIT_NAME, MTD_void)
+                            .putstatic(self, ONLY_ONE_FIELD, self))
+                .getstatic(self, ONLY_ONE_FIELD, self)
+                .areturn());
+    out.withMethodBody(
+        ConstantDescs.CLASS_INIT_NAME,
+        MTD_void,
+        ClassFile.ACC_STATIC,
+        code -> code.invokestatic(self, factory.name, factory.type).pop().return_());
   }
 
   void write(ClassBuilder out) {

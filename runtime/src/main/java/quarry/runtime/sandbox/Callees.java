@@ -94,8 +94,7 @@ final class Callees {
       case Checker.OwnField(JobClass.Field field) ->
           (field.is(AccessFlag.STATIC) || reach.classes.isEnum(field.owner()))
               && !isInert(((FieldInstruction) instruction).typeSymbol());
-      default ->
-          instruction.opcode() == Opcode.IF_ACMPEQ || instruction.opcode() == Opcode.IF_ACMPNE;
+      default -> false;
     };
   }
 

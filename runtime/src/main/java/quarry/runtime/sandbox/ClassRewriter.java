@@ -56,7 +56,13 @@ final class ClassRewriter {
         .withInterfaceSymbols(interfaces);
     type.model.elementStream().filter(ClassRewriter::isKept).forEach(out::with);
     type.fields.values().forEach(field -> writeField(field, out));
-    type.methods.values().stream().filter(reach::isReached).forEach(m -> writeMethod(m, out));
+    for (JobClass.Method method : type.methods.values()) {
+      if (reach.isReached(method) && added.makesTheOnlyOne(method)) {
+        added.writeTheOnlyOne(method, out);
+      } else if (reach.isReached(method)) {
+        writeMethod(method, out);
+      }
+    }
     added.write(out);
   }
 

@@ -1,10 +1,12 @@
 package quarry.runtime.sandbox;
 
+import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -28,15 +30,18 @@ public final class Costs {
   private static final int COVERED_FACTOR_BYTES = 64;
   private static final int MAX_PREPAID_ELEMENTS = 1 << 25;
 
+  private static final MethodHandle LARGE_VALUE = JdkFields.getter(BigDecimal.class, "intVal");
+
   private Costs() {}
 
   /** The call reads or makes all of this. */
   public static void ofSize(@Nullable Object operand) {
-    Meter.current().allocateAll(bytes(operand));
     if (operand instanceof BigDecimal number) {
-      ofDigits(number.scale());
+      ofSize(number);
     } else if (operand instanceof MathContext context) {
-      ofDigits(context.getPrecision());
+      ofSize(context);
+    } else {
+      Meter.allocate(bytes(operand));
     }
   }
 
@@ -48,6 +53,17 @@ public final class Costs {
 
   public static void ofSize(@Nullable BigInteger number) {
     Meter.allocate(number == null ? 0 : number.bitLength() / 8);
+  }
+
+  public static void ofSize(@Nullable BigDecimal number) {
+    if (number != null) {
+      Meter.allocate(bytesOf(number));
+      ofDigits(number.scale());
+    }
+  }
+
+  public static void ofSize(@Nullable MathContext context) {
+    ofDigits(context == null ? 0 : context.getPrecision());
   }
 
   public static void ofSize(@Nullable StringBuilder text) {
@@ -70,8 +86,8 @@ public final class Costs {
 
   /** The call searches a collection, which is quick only in a set. */
   public static void ofSearch(@Nullable Object collection) {
-    if (!(collection instanceof Set)) {
-      ofSize(collection);
+    if (collection instanceof ArrayList || !(collection instanceof Set)) {
+      Meter.allocate(bytes(collection));
     }
   }
 
@@ -96,6 +112,18 @@ public final class Costs {
 
   public static void ofArithmetic(@Nullable BigInteger a, @Nullable BigInteger b) {
     ofMultiplying(a == null ? 0 : a.bitLength() / 8, b == null ? 0 : b.bitLength() / 8);
+  }
+
+  public static void ofArithmetic(@Nullable BigDecimal a, @Nullable BigDecimal b) {
+    ofMultiplying(a == null ? 0 : bytesOf(a), b == null ? 0 : bytesOf(b));
+  }
+
+  /** Its {@code unscaledValue} would make an object for a small number. */
+  private static long bytesOf(BigDecimal number) {
+    return JdkFields.read(LARGE_VALUE, number) instanceof BigInteger large
+            && large.bitLength() > Long.SIZE
+        ? large.bitLength() / 8
+        : Long.BYTES;
   }
 
   static void ofMultiplying(long bytesA, long bytesB) {
@@ -146,9 +174,15 @@ public final class Costs {
 
   /** A size that depends on content alone, never on capacity or on how the JVM lays it out. */
   static long bytes(@Nullable Object operand) {
+    // A type switch costs more than many of the calls that are priced by it.
+    return operand instanceof ArrayList<?> list && list.getClass() == ArrayList.class
+        ? (long) REFERENCE_BYTES * list.size()
+        : operand instanceof String text ? text.length() : otherBytes(operand);
+  }
+
+  private static long otherBytes(@Nullable Object operand) {
     return switch (operand) {
       case null -> 0;
-      case String text -> text.length();
       case Object[] array -> (long) REFERENCE_BYTES * array.length;
       case int[] array -> 4L * array.length;
       case long[] array -> 8L * array.length;
@@ -160,7 +194,7 @@ public final class Costs {
       case CharSequence text -> text.length();
       case StringJoiner text -> text.length();
       case BigInteger number -> number.bitLength() / 8;
-      case BigDecimal number -> bytes(number.unscaledValue());
+      case BigDecimal number -> bytesOf(number);
 
       case BitSet bits -> bits.length() / 8;
       case ByteBuffer buffer -> buffer.remaining();

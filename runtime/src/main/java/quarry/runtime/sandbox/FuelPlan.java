@@ -2,6 +2,7 @@ package quarry.runtime.sandbox;
 
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.util.ArrayDeque;
@@ -26,6 +27,12 @@ final class FuelPlan {
 
   /** What a caller pays for a method that may not settle its tab. */
   private static final int FLAT_FUEL = 128;
+
+  /**
+   * The JDK calls these a bounded number of times for what its own call costs, so a short one that
+   * calls nothing back needs no tick.
+   */
+  private static final String KEY_METHODS = "hashCode|equals|compare|compareTo";
 
   /** Makes and remembers the plans of one job's methods. */
   static final class Planner {
@@ -74,6 +81,9 @@ final class FuelPlan {
   private boolean recurses;
   private boolean paysFlatPrices;
 
+  /** It may be charged as it runs, which in an {@code equals} the meter must give back. */
+  private boolean paysBySize;
+
   /** The longest chain of calls below it. */
   private int height;
 
@@ -120,7 +130,13 @@ final class FuelPlan {
     // The JDK pays for no call, and nor does a loop that has just lost its tick.
     baseCase = countsDepth && !fromOutside && !lostTicks ? BaseCase.match(opening()) : null;
     BitSet loops = (BitSet) ticks.clone();
-    metered = fromOutside || countsDepth || !ticks.isEmpty() || total > MAX_UNMETERED_FUEL;
+    boolean isPaidByTheJdk =
+        fromOutside && !paysFlatPrices && !paysBySize && method.name.matches(KEY_METHODS);
+    metered =
+        (fromOutside && !isPaidByTheJdk)
+            || countsDepth
+            || !ticks.isEmpty()
+            || total > MAX_UNMETERED_FUEL;
     // A flat price is too low by a bounded factor, which must not compound from call to call.
     waivesSmallTab = metered && !fromOutside && !countsDepth && !paysFlatPrices;
     sumAhead(loopConditions);
@@ -281,6 +297,11 @@ final class FuelPlan {
   private int fuelOf(Instruction instruction, Planner planner) {
     Checker.Use use = planner.reach.checker.check(instruction);
     mayCallBack |= planner.callees.mayCallBack(instruction, use);
+    paysBySize |=
+        use instanceof Checker.Call(var _, Rule rule, var _)
+            ? !rule.hasFixedPrice()
+            : instruction.opcode() == Opcode.GETSTATIC
+                || instruction.opcode().name().endsWith("NEWARRAY");
     return switch (use) {
       case Checker.Call call -> call.rule().fuel();
       case Checker.OwnCall(JobClass.Method named) -> {
@@ -309,6 +330,7 @@ final class FuelPlan {
       return callee != null && callee.waivesSmallTab ? FLAT_FUEL : CALL_FUEL;
     }
     mayCallBack |= callee.mayCallBack;
+    paysBySize |= callee.paysBySize || callee.metered;
     height = Math.max(height, callee.height + 1);
     paysFlatPrices |= callee.metered ? callee.waivesSmallTab : callee.paysFlatPrices;
     return callee.priceForCallers();

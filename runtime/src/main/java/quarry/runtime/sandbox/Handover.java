@@ -109,11 +109,15 @@ public final class Handover {
   /** Whether a task that is given this object of a static field can do it no harm. */
   public boolean isKeptSafe(Object object) {
     Class<?> element = object.getClass().getComponentType();
-    return statics.survey.homes().containsKey(object)
+    return isCopied(object)
         || (statics.survey.shared().contains(object)
             && (element == null
                 || guarded.contains(
                     element == boolean.class ? TypeKind.BYTE : TypeKind.from(element))));
+  }
+
+  public boolean isCopied(Object original) {
+    return statics.survey.homes().containsKey(original);
   }
 
   /** The object of a static field that this is the running task's copy of, or else itself. */

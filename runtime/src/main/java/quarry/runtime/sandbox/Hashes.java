@@ -27,13 +27,11 @@ public final class Hashes {
   }
 
   public static int hashCode(Object object) {
-    return switch (object) {
-      case Enum<?> _, JobRecord _, JobObject _ -> object.hashCode();
-      default ->
-          Identity.isPlainValue(object) || JobClassLoader.defined(object.getClass())
-              ? object.hashCode()
-              : inheritedHash(object);
-    };
+    return Identity.isPlainValue(object)
+            || object instanceof Enum
+            || JobClassLoader.defined(object.getClass())
+        ? object.hashCode()
+        : inheritedHash(object);
   }
 
   /** The hash code that the JDK would give, with none that depends on an address. */

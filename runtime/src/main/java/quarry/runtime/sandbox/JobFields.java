@@ -31,7 +31,10 @@ public final class JobFields {
   static List<Field> declaredFields(Class<?> type) {
     Field[] fields = type.getDeclaredFields();
     Field.setAccessible(fields, true);
-    return Arrays.stream(fields).sorted(Comparator.comparing(Field::toString)).toList();
+    return Arrays.stream(fields)
+        .filter(field -> !field.getName().equals(AddedMembers.ONLY_ONE_FIELD))
+        .sorted(Comparator.comparing(Field::toString))
+        .toList();
   }
 
   static List<Field> instanceFields(Object object) {

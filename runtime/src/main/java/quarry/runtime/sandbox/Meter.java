@@ -28,7 +28,13 @@ public final class Meter {
           "-XX:CompileCommand=inline,quarry.runtime.sandbox.Meter::current",
           "-XX:CompileCommand=inline,quarry.runtime.sandbox.Meter::tick",
           "-XX:CompileCommand=inline,quarry.runtime.sandbox.Meter::enter",
-          "-XX:CompileCommand=inline,quarry.runtime.sandbox.Meter::leave");
+          "-XX:CompileCommand=inline,quarry.runtime.sandbox.Meter::leave",
+          // These have seen the keys of the runtime and of every job. Only a caller knows its own.
+          "-XX:CompileCommand=inline,java.util.HashMap::hash",
+          "-XX:CompileCommand=inline,java.util.HashMap::getNode",
+          "-XX:CompileCommand=inline,java.util.HashMap::putVal",
+          "-XX:CompileCommand=inline,java.util.HashMap::computeIfAbsent",
+          "-XX:CompileCommand=inline,java.util.HashMap::merge");
 
   static final int MAX_CALL_DEPTH = 50_000;
   static final long MAX_ALLOCATION_BYTES = 512L << 20;

@@ -16,7 +16,10 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.Method;
+import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.AbstractMap;
@@ -30,6 +33,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Writes one allowed call to the JDK or the job API, as its rule's tags say. */
 final class PlatformCall {
@@ -38,10 +42,13 @@ final class PlatformCall {
           Platform.describe(HashMap.class), Platform.describe(HashTables.OfKeys.class),
           Platform.describe(HashSet.class), Platform.describe(HashTables.OfElements.class));
   private static final ClassDesc BIG_INTEGER = Platform.describe(BigInteger.class);
+  private static final ClassDesc BIG_DECIMAL = Platform.describe(BigDecimal.class);
   private static final Set<ClassDesc> SIZED =
       Set.of(
           CD_String,
           BIG_INTEGER,
+          BIG_DECIMAL,
+          Platform.describe(MathContext.class),
           Platform.describe(StringBuilder.class),
           Platform.describe(BitSet.class));
   private static final Set<String> TAGS_THAT_NEED_NO_OPERANDS =
@@ -147,6 +154,7 @@ final class PlatformCall {
     ClassDesc argument = operands.get(operand);
     return argument.isArray()
         || !(argument.isPrimitive()
+            || argument.equals(Platform.describe(RoundingMode.class))
             || SIZELESS_PACKAGES.contains(argument.packageName())
             || (argument.equals(CD_Object) && Platform.isApi(use.owner())));
   }
@@ -192,9 +200,12 @@ final class PlatformCall {
           code.aconst_null();
         }
       }
-      boolean whole =
-          operands.stream().limit(2).allMatch(t -> t.isPrimitive() || t.equals(BIG_INTEGER));
-      ClassDesc number = whole ? BIG_INTEGER : CD_Object;
+      ClassDesc number =
+          Stream.of(BIG_INTEGER, BIG_DECIMAL)
+              .filter(both ->
+                  operands.stream().limit(2).allMatch(t -> t.isPrimitive() || t.equals(both)))
+              .findFirst()
+              .orElse(CD_Object);
       Support.call(code, Costs.class, "ofArithmetic", number, number);
     }
     if (rule.has("sort") && loadLengthOfPart(0)) {

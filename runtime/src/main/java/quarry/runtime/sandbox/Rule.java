@@ -45,6 +45,10 @@ record Rule(Map<String, String> tags, @Nullable String advice) {
     return has("fuel") ? number("fuel") : DEFAULT_FUEL;
   }
 
+  boolean hasFixedPrice() {
+    return Set.of("plain", "fuel").containsAll(tags.keySet());
+  }
+
   boolean leavesCallUnchanged() {
     return PRICE_TAGS.containsAll(tags.keySet());
   }

@@ -154,4 +154,41 @@ class TravelTest {
             """);
     assertThat(answerOf(source)).isEqualTo("11");
   }
+
+  /** Together the tasks hold more than one step may spawn, unless they share the elements. */
+  @Test
+  void tasksShareTheElementsOfALargeCollectionAndNotTheCollection() throws Exception {
+    JobPackage source =
+        TestJobs.source(
+            """
+            public record Job() implements Task<String> {
+              record Word(String text, int n) {}
+              record Leaf(List<Word> all, TreeMap<Integer, String> own, Word[] some, int i)
+                  implements Task<List<Word>> {
+                public Step<List<Word>> run() {
+                  if (i % 100 == 0) {
+                    own.put(-i, "new");
+                    return Step.forward(new Leaf(all, own, some.clone(), i + 1));
+                  }
+                  Word last = new Word(own.pollFirstEntry().getValue(), own.size());
+                  return Step.done(List.of(all.get(i), some[i % 300], last));
+                }
+              }
+              public Step<String> run() {
+                List<Word> all = new ArrayList<>();
+                TreeMap<Integer, String> map = new TreeMap<>();
+                for (int i = 0; i < 2000; i++) all.add(new Word(("w" + i).repeat(200), i));
+                for (int i = 1; i < 200; i++) map.put(i, "v" + i);
+                Word[] some = all.subList(0, 300).toArray(Word[]::new);
+                List<Leaf> leaves = new ArrayList<>();
+                for (int i = 0; i < 400; i++) leaves.add(new Leaf(all, new TreeMap<>(map), some, i));
+                return Step.all(leaves).then(v -> Step.done("" + v.toString().hashCode()));
+              }
+            }
+            """);
+    SequentialRun.Result inline = SequentialRun.run(source, SILENT);
+    assertThat(answerOf(inline.outcome())).isEqualTo(PlainRun.of(source, List.of()).run());
+    SequentialRun.Result cut = SequentialRun.run(source, Limits.NO_INLINING, SILENT);
+    assertThat(cut.outcome()).isEqualTo(inline.outcome());
+  }
 }

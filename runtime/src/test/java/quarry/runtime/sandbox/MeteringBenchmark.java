@@ -20,6 +20,7 @@ import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.PlainRun;
 import quarry.runtime.job.RefusedJob;
 import quarry.runtime.job.SequentialRun;
+import quarry.runtime.worker.CompilerFlags;
 
 /**
  * Thread CPU time of metered code over that of the same classes as plain Java: the median of
@@ -41,6 +42,7 @@ final class MeteringBenchmark {
   static void main(String[] arguments) throws IOException {
     List<String> flags = new ArrayList<>(Meter.JVM_FLAGS);
     flags.addAll(List.of("-XX:+UseCompactObjectHeaders", "--sun-misc-unsafe-memory-access=allow"));
+    flags.addAll(CompilerFlags.all());
     flags.addAll(HEAP);
     Process child =
         ChildJvm.builder(flags, Metered.class, arguments)
