@@ -67,18 +67,59 @@ public final class Fingerprint implements JobRecord.Viewer {
     see(0);
   }
 
+  /** The same for a node that a search holds. A record's parts are no one object twice. */
+  public void takeNode(Object held, long saltHigh, long saltLow) {
+    if (isFlat(held) || !(held instanceof JobRecord record)) {
+      take(held, saltHigh, saltLow);
+      return;
+    }
+    high = saltHigh ^ lowFactor;
+    low = saltLow ^ highFactor;
+    see(codec.typeOf(record).index);
+    record.quarry$show(this);
+    see(0);
+  }
+
   private void add(ByteString bytes) {
-    ByteBuffer rest = bytes.asReadOnlyByteBuffer();
+    add(bytes.asReadOnlyByteBuffer());
+  }
+
+  private void add(ByteBuffer rest) {
     see(-1L - rest.remaining());
     while (rest.hasRemaining()) {
       see(rest.remaining() >= Long.BYTES ? rest.getLong() : rest.get());
     }
   }
 
+  /** The first word for each tells its type and size. */
   @Override
-  @SuppressWarnings("EnumOrdinal")
-  public void see(@Nullable Object component) {
-    see(component instanceof Enum<?> constant ? constant.ordinal() : -1);
+  @SuppressWarnings({"EnumOrdinal", "IfChainToSwitch"}) // A type switch costs more.
+  public void see(@Nullable Object part) {
+    if (part instanceof Enum<?> constant && codec.owns(constant.getDeclaringClass())) {
+      see(
+          head(
+              1,
+              codec.indexOf(constant.getDeclaringClass()) << Character.SIZE | constant.ordinal()));
+    } else if (part instanceof int[] values) {
+      see(head(2, values.length));
+      for (int value : values) {
+        see(value);
+      }
+    } else if (part instanceof byte[] values) {
+      see(head(3, values.length));
+      add(ByteBuffer.wrap(values));
+    } else if (part instanceof int[][] rows) {
+      see(head(4, rows.length));
+      for (int[] row : rows) {
+        see(row);
+      }
+    } else {
+      add(codec.encode(part, Style.TASK));
+    }
+  }
+
+  private static long head(long type, int size) {
+    return type << Integer.SIZE | Integer.toUnsignedLong(size);
   }
 
   @Override

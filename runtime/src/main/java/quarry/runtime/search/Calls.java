@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.runtime.codec.Baggage;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Fingerprint;
+import quarry.runtime.codec.SimpleNodes;
 import quarry.runtime.codec.Style;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.sandbox.JobRecord;
@@ -15,7 +16,7 @@ import quarry.runtime.sandbox.StepStopped;
 /**
  * Runs the author's code on one node at a time. Each visit is like a task: it has its own fuel,
  * static fields and copy of the node, so it cannot tell which nodes were visited before it. Between
- * visits a node is held as itself if it cannot change, and otherwise as its encoding.
+ * visits a node is held as itself if it cannot change, and otherwise as a copy or an encoding.
  */
 final class Calls {
   private static final long FIRST_ALLOWANCE = 250_000;
@@ -34,12 +35,19 @@ final class Calls {
   long visits;
 
   private final Codec codec;
-  private final Baggage copier;
+  private final SimpleNodes simple;
+  private final JobRecord.Copier copier;
   private final Meter meter = Meter.current();
 
   Calls(Codec codec, Memory memory) {
     this.codec = codec;
-    copier = new Baggage(codec);
+    simple = new SimpleNodes(codec);
+    Baggage baggage = new Baggage(codec);
+    copier =
+        part -> {
+          Object copy = SimpleNodes.copyOf(part);
+          return copy == null ? baggage.copy(part) : copy;
+        };
     print = memory.fingerprint(codec);
   }
 
@@ -71,7 +79,11 @@ final class Calls {
 
   /** Holds a node in the one way that its contents call for. */
   Object hold(@Nullable Object node) {
-    if (node instanceof JobRecord && codec.smallBytes(node, Style.TASK) >= 0) {
+    JobRecord snapshot = node instanceof JobRecord record ? simple.snapshot(record) : null;
+    if (snapshot != null) {
+      meter.charge(2L * simple.elements());
+      return snapshot;
+    } else if (node instanceof JobRecord && codec.smallBytes(node, Style.TASK) >= 0) {
       return node;
     }
     ByteString bytes = encode(node, codec);

@@ -17,22 +17,30 @@ import java.lang.invoke.MethodHandle;
 final class Pages {
   private static final int PAGE_BYTES = 4096;
   private static final int MADV_HUGEPAGE = 14;
-  private static final Linker C = Linker.nativeLinker();
-  private static final MethodHandle CALLOC =
-      function("calloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
-  private static final MethodHandle FREE = function("free", FunctionDescriptor.ofVoid(ADDRESS));
+
+  /** The first call into C takes a few tenths of a second, which a small search should not pay. */
+  private static final long LARGE_BYTES = 32 << 20;
 
   private Pages() {}
 
-  /** It is freed once nothing refers to it. An arena's own would touch it before the advice. */
+  /** It is freed once nothing refers to it. An arena would touch it before the advice. */
   static MemorySegment zeroed(long bytes) {
-    MemorySegment block = (MemorySegment) call(CALLOC, 1L, bytes + PAGE_BYTES);
+    if (bytes < LARGE_BYTES) {
+      return Arena.ofAuto().allocate(bytes, PAGE_BYTES);
+    }
+    MemorySegment block =
+        (MemorySegment)
+            call(
+                function("calloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG)),
+                1L,
+                bytes + PAGE_BYTES);
     if (block.address() == 0) {
       throw new OutOfMemoryError("no memory for a search's table");
     }
+    MethodHandle free = function("free", FunctionDescriptor.ofVoid(ADDRESS));
     MemorySegment pages =
         block
-            .reinterpret(bytes + PAGE_BYTES, Arena.ofAuto(), unused -> call(FREE, unused))
+            .reinterpret(bytes + PAGE_BYTES, Arena.ofAuto(), unused -> call(free, unused))
             .asSlice(-block.address() & (PAGE_BYTES - 1), bytes);
     if (System.getProperty("os.name").equals("Linux")) {
       var advise = function("madvise", FunctionDescriptor.ofVoid(ADDRESS, JAVA_LONG, JAVA_INT));
@@ -42,7 +50,8 @@ final class Pages {
   }
 
   private static MethodHandle function(String name, FunctionDescriptor signature) {
-    return C.downcallHandle(C.defaultLookup().findOrThrow(name), signature);
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
   }
 
   private static Object call(MethodHandle function, Object... arguments) {

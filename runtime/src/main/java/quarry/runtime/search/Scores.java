@@ -49,7 +49,7 @@ final class Scores {
   }
 
   void name(Object position) {
-    print.take(position, salt.a(), salt.b());
+    print.takeNode(position, salt.a(), salt.b());
     high = print.high;
     low = print.low;
   }

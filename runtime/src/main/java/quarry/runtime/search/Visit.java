@@ -1,5 +1,7 @@
 package quarry.runtime.search;
 
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Minimax;
@@ -23,15 +25,25 @@ final class Visit {
 
   private final Minimax<Object> game;
   private final Calls calls;
+  private final boolean hasBounds;
   private @Nullable Throwable thrown;
   private @Nullable Object failed;
 
   Visit(Minimax<Object> game, Calls calls) {
     this.game = game;
     this.calls = calls;
+    hasBounds =
+        Arrays.stream(game.getClass().getMethods())
+            .filter(method -> List.of("atLeast", "atMost").contains(method.getName()))
+            .anyMatch(method -> method.getDeclaringClass() != Minimax.class);
   }
 
   boolean bounds(Object held, int ply) {
+    if (!hasBounds && ply >= 0 && ply <= MAX_PLIES) {
+      least = -Minimax.MAX_SCORE;
+      most = Minimax.MAX_SCORE;
+      return true;
+    }
     Object position = null;
     calls.begin();
     try {

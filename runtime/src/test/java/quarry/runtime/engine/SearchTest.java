@@ -11,6 +11,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.model.Join;
 import quarry.model.Named;
 import quarry.runtime.job.JobPackage;
@@ -194,6 +195,51 @@ class SearchTest {
     Outcome together = TestJobs.with(program, _ -> crowd.solve(job.root()));
     assertThat(Named.readInto(together, TestHost.DEPOT)).isEqualTo(alone(program, job.root()));
     assertThat(longSteps).filteredOn(fuel -> fuel > 0).hasSize(21);
+  }
+
+  /** Each call spoils its copy. With {@code twice} a node holds one array in two places. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPositionOfArraysAndListsIsCopiedWhole(boolean twice) throws Exception {
+    JobPackage job =
+        TestJobs.source(
+            """
+            public record Job(boolean twice) implements Task<List<Integer>> {
+              enum Side { LEFT, RIGHT }
+              record Heaps(int[][] big, byte[] small, byte[] same, List<Integer> more, Side side) {}
+              record Nim(boolean twice) implements Minimax<Heaps> {
+                Heaps of(int[] n, Side side) {
+                  byte[] small = {(byte) n[2]};
+                  return new Heaps(new int[][] {{n[0]}, {n[1]}}, small, twice ? small : small.clone(), new ArrayList<>(List.of(n[3])), side);
+                }
+                public int atMost(Heaps h) {
+                  h.big[0][0] = h.small[0] = 99;
+                  h.more.clear();
+                  return (h.same[0] == 99) == twice ? 1 : -1;
+                }
+                public List<Heaps> moves(Heaps h) {
+                  int[] n = {h.big[0][0], h.big[1][0], h.small[0], h.more.getFirst()};
+                  List<Heaps> moves = new ArrayList<>();
+                  for (int i = 0; i < 4; i++) {
+                    for (int[] m = n.clone(); m[i]-- > 0; ) moves.add(of(m, Side.values()[1 - h.side.ordinal()]));
+                  }
+                  return moves;
+                }
+                public int score(Heaps h) { return -1; }
+              }
+              public Step<List<Integer>> run() {
+                Nim nim = new Nim(twice);
+                return Step.allOf(List.of(
+                    Step.score(nim, nim.of(new int[] {1, 3, 5, 7}, Side.LEFT)),
+                    Step.score(nim, nim.of(new int[] {2, 3, 5, 7}, Side.LEFT))));
+              }
+            }
+            """,
+            "" + twice);
+    Program program = TestJobs.load(job);
+    Crowd crowd = new Crowd(program, 1, 60_000_000);
+    Outcome together = TestJobs.with(program, _ -> crowd.solve(job.root()));
+    assertThat(TestJobs.answerOf(together)).isEqualTo(List.of(-1, 1));
   }
 
   @Test
