@@ -138,6 +138,26 @@ class ApiTest {
     assertThat(api.post(200, path + "/cancel").get("state").asString()).isEqualTo("cancelled");
   }
 
+  @ParameterizedTest
+  @CsvSource({"Tsp, 60 1, '\\d+, at Route.*'", "Score, 7 7 -, 'a score of -?\\d+ to \\d+'"})
+  void aSearchShowsItsBestSoFarAndKeepsItWhenCancelled(String example, String args, String best)
+      throws IOException {
+    String path = "/v1/jobs/" + api.save(job(example, "", (Object[]) args.split(" ", -1)));
+    eventually("there is a best", () -> api.get(200, path).has("provisional_best"));
+    assertThat(api.get(200, path).get("provisional_best").asString()).matches(best);
+    api.post(200, path + "/cancel");
+    JsonNode ended = api.get(200, path);
+    assertThat(ended.get("state").asString()).isEqualTo("cancelled");
+    assertThat(ended.path("provisional_best").asString()).matches(best);
+  }
+
+  @Test
+  void aSearchThatHasItsAnswerShowsNothingProvisional() throws IOException {
+    String id = api.save(job("Score", "", 5, 4, "-"));
+    assertThat(api.await(id).get("value").asInt()).isZero();
+    assertThat(api.get(200, "/v1/jobs/" + id).has("provisional_best")).isFalse();
+  }
+
   @Test
   void aCancelledJobResumesWithOrWithoutItsFiles() throws IOException {
     Map<String, Object> job = new HashMap<>(job("Tree", "long", "binary", 100_000, 20));

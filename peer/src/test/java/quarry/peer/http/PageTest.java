@@ -129,6 +129,18 @@ class PageTest {
   }
 
   @Test
+  void aSearchsBestIsProvisionalAndOutlastsACancel() throws IOException {
+    String id = api.save(job("Score", "game", 7, 7, "-"));
+    choose(id);
+    await("#job-best", "Best so far (provisional): a score of");
+    api.post(200, "/v1/jobs/" + id + "/cancel");
+    await("#job-" + id, "cancelled");
+    browser.navigate().refresh();
+    await("#job", "cancelled");
+    await("#job-best", "a score of");
+  }
+
+  @Test
   void aJobIsCancelledByKeyboardAndStaysOnShow() throws IOException {
     String id = api.save(job("Tree", "watched", "binary", 100_000, 20));
     String newer = api.save(job("Tree", "newer", "binary", 100_000, 20));
