@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.cli.grid.Examples;
 import quarry.lab.script.Recipe;
+import quarry.lab.solvers.Solver;
 import quarry.model.Malformed;
 import quarry.peer.client.Draft;
 import quarry.peer.client.JobJson;
@@ -118,6 +119,15 @@ public final class ComputingJobs implements Jobs {
             return new Solved(draft, state, text(outcome), ms, 0, 0);
           });
       return () -> await(run);
+    } else if (recipe.isSearch()) {
+      Solver solver = Solver.of(recipe.example(), recipe.args()).orElse(null);
+      PlainRun run = plain(recipe);
+      Future<Timed> timed = busy.submit(() -> solver == null ? time(run) : time(solver));
+      return () -> {
+        Timed plain = await(timed);
+        return new Solved(
+            draft, State.DONE, Json.write(plain.value()), Math.round(plain.cpuMs()), 0, 0);
+      };
     } else if (recipe.hasLeafMs()) {
       // Only a run tells how many leaves a game visits.
       PlainRun run =
@@ -180,6 +190,12 @@ public final class ComputingJobs implements Jobs {
     return first.cpuMs() > SHORT_MS
         ? first
         : new Timed(first.value(), Math.min(first.cpuMs(), timeOnce(run).cpuMs()));
+  }
+
+  private static Timed time(Solver solver) {
+    long beforeNanos = PathClock.threadCpuNanos();
+    long value = solver.solve(false);
+    return new Timed(value, (PathClock.threadCpuNanos() - beforeNanos) / 1e6);
   }
 
   /** The job's own sequential program if it has one, or else its tasks as plain recursion. */

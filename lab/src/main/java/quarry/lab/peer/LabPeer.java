@@ -162,7 +162,12 @@ public final class LabPeer implements Hooks {
     Env slowed =
         env.withNetwork(recorder.wrap(network.wrap(env)))
             .withWorkers(
-                Misconduct.workers(recorded, new Misbehaviour(() -> conduct, recorded, env)));
+                Misconduct.workers(
+                    recorded,
+                    new FalseSearches(
+                        () -> conduct.lie(),
+                        new Misbehaviour(() -> conduct, recorded, env),
+                        env.monitor())));
     keys.add(env.signer());
     Plot plot = new Plot(options.quirk(), keys);
     falseGateway = new FalseGateway(env, plot);

@@ -23,6 +23,8 @@ final class RealLoad {
   private static final long LONGEST_ROUND_MS = 90_000;
   private static final double STEADY_LOAD = 0.7;
 
+  private static final double SEARCH_SHARE = 0.2;
+
   /** These can use a whole fleet, and so are its largest jobs. */
   private static final List<RealJob> LARGE_KINDS =
       List.of(
@@ -36,6 +38,12 @@ final class RealLoad {
 
   static void real(Author author) {
     calm(author);
+    Campus.hazards(author);
+  }
+
+  static void withSearches(Author author) {
+    orders(author, 1 - SEARCH_SHARE, 1 / 3.0);
+    Searching.orders(author, SEARCH_SHARE);
     Campus.hazards(author);
   }
 

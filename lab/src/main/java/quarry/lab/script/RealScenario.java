@@ -20,6 +20,7 @@ public enum RealScenario {
   REAL_CALM("real with no faults, liars or slow machines", 60, RealLoad::calm),
   REAL_STEADY("the same jobs at 70% of capacity, arriving all the time", 60, RealLoad::steady),
   REAL_DEATHS("real-steady, and two peers die at peak load", 60, RealLoad::deaths),
+  REAL_SEARCH("real, with searches for a fifth of its plain time", 60, RealLoad::withSearches),
   ALONE("one job of each of those kinds, one after another", 60, RealLoad::alone),
   ORPHANS("the hosts of a deep spine and a wide join die in pairs", 40, RealScenario::orphans),
   PARTITION(
@@ -58,7 +59,7 @@ public enum RealScenario {
   SOLUTION("the same for searches that end at one solution", 60, Checking::solution),
   CHAIN("the same for a long critical path, on twice the peers it can use", 80, Checking::chain),
   SEARCH(
-      "branch and bound, scored games and shared tasks, with the faults of campus",
+      "branch and bound, scored games and shared tasks, with faults, and liars about all three",
       60,
       Searching::write),
   TREE("one tree with no faults, as a benchmark", 30, RealScenario::tree);
@@ -90,7 +91,8 @@ public enum RealScenario {
 
   /** Whether it has jobs for which the simulator has no stand-in. */
   public boolean mustCompute() {
-    return List.of(WITNESS, GAME, SOLUTION, CHAIN, SEARCH, MIXED_JVMS, ALONE).contains(this);
+    return List.of(WITNESS, GAME, SOLUTION, CHAIN, SEARCH, REAL_SEARCH, MIXED_JVMS, ALONE)
+        .contains(this);
   }
 
   /** Whether its job is the simulator's alone. */

@@ -44,7 +44,12 @@ public record Recipe(String example, List<String> args, long nominalMs) {
   }
 
   public boolean needsSandbox() {
-    return List.of(QUIRKS, "Tsp", "Score", "Perft").contains(example);
+    return example.equals(QUIRKS);
+  }
+
+  /** Whether only its plain program can run it without the runtime. */
+  public boolean isSearch() {
+    return List.of("Tsp", "Score", "Perft", "Workshop", "Reversi", "Lattice").contains(example);
   }
 
   /** Whether its last argument is the length of a leaf, which does not change the answer. */

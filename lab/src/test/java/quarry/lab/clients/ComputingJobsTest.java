@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.cli.grid.Examples;
 import quarry.lab.script.Recipe;
+import quarry.lab.solvers.Solver;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.PlainRun;
 import quarry.runtime.job.SequentialRun;
@@ -39,7 +43,13 @@ class ComputingJobsTest {
                 "Bootstrap 1000 5 3 1",
                 "Duel 9 7 3 1",
                 "Tune 3 5 1000 1",
-                "Outbreaks 20 100 5000 1")
+                "Outbreaks 20 100 5000 1",
+                "Tsp 14 3",
+                "Score 5 4 2",
+                "Perft 9",
+                "Workshop 8 5 1",
+                "Reversi 11 1",
+                "Lattice 5 4 10 1")
             .map(ComputingJobsTest::recipe)
             .toList();
     ComputingJobs jobs = new ComputingJobs(1, 2, folder);
@@ -47,6 +57,17 @@ class ComputingJobsTest {
       assertThat(jobs.text(SequentialRun.run(prepare(job.getKey()), System.err).outcome()))
           .as("%s", job.getKey())
           .isEqualTo(job.getValue().result());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Tsp 18 3", "Score 5 5 -", "Score 6 4 12", "Perft 9"})
+  void aSolverGivesOneAnswerOnAnyNumberOfThreads(String line) {
+    Recipe job = recipe(line);
+    Solver alone = Solver.of(job.example(), job.args()).orElseThrow();
+    Solver together = Solver.of(job.example(), job.args()).orElseThrow();
+    try (ForkJoinPool pool = new ForkJoinPool(2)) {
+      assertThat(pool.submit(() -> together.solve(true)).join()).isEqualTo(alone.solve(false));
     }
   }
 
