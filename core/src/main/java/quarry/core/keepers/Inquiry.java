@@ -97,7 +97,7 @@ abstract class Inquiry {
   private List<PeerId> audienceOf(Committee committee) {
     return committee.peers().stream()
         .sorted(
-            Comparator.comparing(
+            Comparator.comparingInt(
                 peer -> peer.equals(context.self()) ? 0 : asked.contains(peer) ? 1 : 2))
         .limit(audience(committee.shape()))
         .toList();
