@@ -34,6 +34,9 @@ import quarry.wire.Vertex;
 final class Bounding {
   private static final int MAX_PARTS = 4;
 
+  /** An eager step ends this soon. Its parts then take longer to run than to move. */
+  private static final long EAGER_MS = 10;
+
   /** A step that has news ends this soon, so that the news spreads. */
   private static final long NEWS_MS = 20;
 
@@ -147,15 +150,14 @@ final class Bounding {
                 return false;
               }
               long dueMs =
-                  timer.isEager()
-                      ? Cuts.EAGER_MS
-                      : incumbent.get() == before ? Cuts.STEP_MS : NEWS_MS;
+                  timer.isEager() ? EAGER_MS : incumbent.get() == before ? Cuts.STEP_MS : NEWS_MS;
               return timer.ageNanos >= dueMs * Timer.MS;
             });
     ExploreCut.Builder cut = ExploreCut.newBuilder();
     if (!done) {
-      cut.addRest(Paths.wire(descent.here()));
-      List<int[]> spare = descent.spare(to);
+      int[] here = descent.here();
+      cut.addRest(Paths.wire(here));
+      List<int[]> spare = descent.spare(here, to);
       int parts = Math.min(MAX_PARTS, spare.size());
       for (int i = 0; i < parts; i++) {
         // Promising branches come first and are the largest, so the first parts hold the fewest.

@@ -20,11 +20,9 @@ final class Descent {
   private static final int MAX_DEPTH = 10_000;
   private static final Object[] NONE = {};
 
-  /** How many branches of a node are looked at before it is split. */
-  private static final int MAX_LOOK_AHEAD = 256;
-
-  /** Nodes that take longer are not visited twice just to split well. */
-  private static final long LOOK_AHEAD_FUEL = 200_000;
+  // A branch is worth a task if it outlasts this share of the step, or a millisecond or two.
+  private static final long SCOUTED_SHARE = 8;
+  private static final long MAX_SCOUTED_FUEL = 10_000_000;
 
   /** What the latest visit threw, and the node that it had. */
   @Nullable Throwable thrown;
@@ -125,41 +123,42 @@ final class Descent {
   }
 
   /**
-   * The nodes after {@link #here} and before {@code to} that are worth a task of their own, from
-   * the shallowest level that has any.
+   * The nodes after {@code here} and before {@code to} that are worth a task of their own, from the
+   * shallowest level that has any. Most are pruned almost at once, so each is walked for a moment.
    */
-  List<int[]> spare(int[] to) {
-    boolean looksAhead = calls.fuel / calls.visits < LOOK_AHEAD_FUEL;
-    int[] here = here();
+  List<int[]> spare(int[] here, int[] to) {
+    long eachFuel = Math.min(calls.fuel / SCOUTED_SHARE, MAX_SCOUTED_FUEL);
+    long lastFuel = calls.fuel + calls.fuel / 2;
     List<int[]> spare = new ArrayList<>();
-    for (int level = 0; level < here.length && spare.isEmpty(); level++) {
-      Object[] siblings = branches[level];
-      int visited = 0;
-      for (int i = here[level] + 1; i < siblings.length; i++) {
-        path[level] = i;
-        if (to.length > 0 && !isBefore(level + 1, to)) {
-          break;
-        }
-        depth = level + 1;
-        if (!looksAhead || ++visited > MAX_LOOK_AHEAD || hasBranches(siblings[i])) {
-          spare.add(Arrays.copyOf(path, level + 1));
+    for (int level = 0; level < here.length && here[level] < branches[level].length; level++) {
+      int[] next = Arrays.copyOf(here, level + 1);
+      while (++next[level] < branches[level].length
+          && (to.length == 0 || Arrays.compare(next, to) < 0)) {
+        if (calls.fuel > lastFuel || outlasts(next, eachFuel)) {
+          spare.add(next.clone());
         }
       }
-      path[level] = here[level];
+      if (!spare.isEmpty()) {
+        break;
+      }
+      revisit(Arrays.copyOf(here, level + 1));
     }
     return spare;
   }
 
-  /** Leaves the frame of the path's own node as it was. */
-  private boolean hasBranches(Object held) {
-    makeRoom();
-    double bound = bounds[depth];
-    Object[] own = branches[depth];
-    visit(held, incumbent.get());
-    boolean any = branches[depth].length > 0;
-    bounds[depth] = bound;
-    branches[depth] = own;
-    return any;
+  /** Whether the walk below that node takes more than so much fuel. */
+  private boolean outlasts(int[] node, long fuel) {
+    long lastFuel = calls.fuel + fuel;
+    revisit(node);
+    return !walk(new int[0], () -> depth < node.length || calls.fuel > lastFuel)
+        && depth >= node.length;
+  }
+
+  /** Goes to a node whose parent's frame is still filled. */
+  private void revisit(int[] node) {
+    System.arraycopy(node, 0, path, 0, node.length);
+    depth = node.length - 1;
+    descend();
   }
 
   private void descend() {

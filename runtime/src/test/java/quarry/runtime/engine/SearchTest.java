@@ -28,7 +28,7 @@ class SearchTest {
 
   @ParameterizedTest
   @CsvSource({
-    "TREE, 60, 3, 8",
+    "TREE, 60, 15, 8",
     "GAME, 30, 30, 8",
     "CYCLIC_GAME, 12, 6, 8",
     "SHARED, 40, 150, 8",
