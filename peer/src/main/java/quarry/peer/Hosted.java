@@ -116,6 +116,7 @@ final class Hosted implements Receiver, Suspends.Sleeper {
   }
 
   Peer start() {
+    peer.work().obstacles().setShortOfTraffic(offer.shortOfTraffic());
     peer.start(presence, List.of(), offer.slots());
     network.start();
     tick();
@@ -146,6 +147,7 @@ final class Hosted implements Receiver, Suspends.Sleeper {
     if (next.slots() != offer.slots() && !leaving && !dozing) {
       peer.work().setSlots(next.slots());
     }
+    peer.work().obstacles().setShortOfTraffic(next.shortOfTraffic());
     network.trafficCap().setCeilingBytes(next.trafficCeilingBytes());
     offer = next;
   }

@@ -11,6 +11,9 @@ import quarry.wire.Progress;
 
 /** A running job's progress in words. */
 final class ProgressText {
+  /** Before any real task has ended, a percentage compares a few splits. */
+  private static final long LEAST_COMPARED_MICROS = 100_000;
+
   private ProgressText() {}
 
   /** The most telling parts come first, as a narrow terminal cuts the line. */
@@ -32,7 +35,9 @@ final class ProgressText {
     parts.add(Units.count(progress.getTasksDone(), "task") + " done");
     parts.add(progress.getRunning() + " running on " + peers(progress));
     parts.add("CPU " + Units.time(progress.getCpuMicros() / 1000));
-    parts.add("checks +" + ofCpu(progress.getCheckCpuMicros(), progress));
+    if (progress.getCheckCpuMicros() >= LEAST_COMPARED_MICROS) {
+      parts.add("checks +" + ofCpu(progress.getCheckCpuMicros(), progress));
+    }
     if (progress.getRecoveries() > 0) {
       parts.add(Units.count(progress.getRecoveries(), "loan") + " recovered");
     }
@@ -78,7 +83,8 @@ final class ProgressText {
   }
 
   private static String extra(long micros, Progress progress) {
-    return Units.time(micros / 1000) + " (+" + ofCpu(micros, progress) + ")";
+    return Units.time(micros / 1000)
+        + (micros < LEAST_COMPARED_MICROS ? "" : " (+" + ofCpu(micros, progress) + ")");
   }
 
   private static String ofCpu(long micros, Progress progress) {

@@ -86,6 +86,10 @@ public final class Certifier {
     return isOver(isSmall(account) ? 2 * MAX_BATCHES : MAX_BATCHES);
   }
 
+  public boolean isChecking(Account account) {
+    return inquiries.values().stream().anyMatch(inquiry -> inquiry.account == account);
+  }
+
   /** Why one of the job's batches has waited far longer than it takes, or empty. */
   public String waitReason(Account account) {
     for (Inquiry inquiry : inquiries.values()) {

@@ -28,6 +28,7 @@ public final class Scheduler {
   private final Payloads payloads;
   private final Runnable settle;
   private final Slots slots;
+  private final Obstacles obstacles;
   private final Map<Hash, Account> accounts = new LinkedHashMap<>();
   private ToLongFunction<OwnerId> rank = _ -> 0;
   private long serial;
@@ -39,6 +40,11 @@ public final class Scheduler {
     this.payloads = payloads;
     this.settle = settle;
     slots = new Slots(env.clock());
+    obstacles = new Obstacles(slots, env.workers());
+  }
+
+  public Obstacles obstacles() {
+    return obstacles;
   }
 
   public Slots slots() {

@@ -63,6 +63,10 @@ public final class Loan {
     return confirmed;
   }
 
+  public boolean isSilent() {
+    return unanswered > 1;
+  }
+
   public boolean isKept() {
     return kept;
   }

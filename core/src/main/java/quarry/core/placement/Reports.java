@@ -11,7 +11,6 @@ import quarry.core.kernel.Timings;
 import quarry.core.loans.Loan;
 import quarry.model.Hash;
 import quarry.wire.Lead;
-import quarry.wire.Payload;
 import quarry.wire.Progress;
 import quarry.wire.Task;
 
@@ -24,6 +23,7 @@ public final class Reports {
   public static Progress.Builder of(Placement placement, Root root) {
     long nowMs = placement.site.nowMs();
     Progress.Builder sum = root.finished().setMsSinceProgress(nowMs - root.progressedMs());
+    boolean isStill = sum.getMsSinceProgress() >= Timings.TICK_MS;
     List<Map.Entry<Node, Loan>> loans = new ArrayList<>();
     for (Node node : root.nodes()) {
       Place place = node.root() == root ? placement.placeOf(node) : null;
@@ -36,7 +36,10 @@ public final class Reports {
       sum.setRunning(sum.getRunning() + (place.state == Place.State.RUNNING ? 1 : 0));
       sum.setReady(sum.getReady() + (place.state == Place.State.READY ? 1 : 0));
       if (sum.getWaitReason().isEmpty()) {
-        sum.setWaitReason(waitReason(place, nowMs));
+        sum.setWaitReason(Stalls.trouble(place));
+      }
+      if (isStill && sum.getStall().isEmpty()) {
+        sum.setStall(Stalls.of(place, placement.site));
       }
     }
     // Between two steps, or while it is being checked, a peer is still at work.
@@ -52,10 +55,9 @@ public final class Reports {
         add(sum, node.id(), node.task(), loan.getValue(), 1);
       } else {
         Tally.add(sum, below);
-        sum.setWaitReason(
-            sum.getWaitReason().isEmpty() && node.isWanted()
-                ? below.getWaitReason()
-                : sum.getWaitReason());
+        if (node.isWanted()) {
+          addReasons(sum, below);
+        }
       }
     }
     Lead own = placement.site.account().leads().latest();
@@ -73,9 +75,7 @@ public final class Reports {
     if (below.getTasksDone() > 0) {
       sum.setMsSinceProgress(Math.min(sum.getMsSinceProgress(), below.getMsSinceProgress()));
     }
-    if (sum.getWaitReason().isEmpty()) {
-      sum.setWaitReason(below.getWaitReason());
-    }
+    addReasons(sum, below);
     if (sum.getPartsCount() < MAX_PARTS) {
       sum.addPartsBuilder()
           .setTaskId(taskId.bytes())
@@ -85,22 +85,18 @@ public final class Reports {
     }
   }
 
-  private static String waitReason(Place place, long nowMs) {
-    Node node = place.node;
-    if (!place.retries.reason().isEmpty()
-        && place.state != Place.State.RUNNING
-        && place.state != Place.State.LENT) {
-      return place.retries.describe(node.id(), node.task());
-    } else if (place.state != Place.State.FETCHING || nowMs - place.sinceMs < Timings.EXPLAIN_MS) {
-      return "";
+  private static void addReasons(Progress.Builder sum, Progress below) {
+    if (sum.getWaitReason().isEmpty()) {
+      sum.setWaitReason(below.getWaitReason());
     }
-    long bytes = node.task().getPayloadsList().stream().mapToLong(Payload::getSize).sum();
-    return "task %s has waited %d s for %d MB of data"
-        .formatted(node.id(), (nowMs - place.sinceMs) / 1000, Math.ceilDiv(bytes, 1_000_000));
+    if (sum.getStall().isEmpty()) {
+      sum.setStall(below.getStall());
+    }
   }
 
   private static Progress trimmed(Progress progress, int levels) {
-    Progress.Builder trimmed = progress.toBuilder().clearParts().clearWaits().clearBest();
+    Progress.Builder trimmed =
+        progress.toBuilder().clearParts().clearWaits().clearBest().clearStall();
     for (int i = 0; levels > 0 && i < Math.min(MAX_PARTS, progress.getPartsCount()); i++) {
       Progress.Part part = progress.getParts(i);
       trimmed.addParts(part.toBuilder().setProgress(trimmed(part.getProgress(), levels - 1)));

@@ -320,9 +320,9 @@ final class Holding {
 
   private Progress.Builder progress() {
     Progress.Builder progress = Reports.of(share.placement, root).setElapsedMs(ageMs());
-    return progress.getWaitReason().isEmpty()
-        ? progress.setWaitReason(share.waitReason(progress))
-        : progress;
+    return progress.getMsSinceProgress() < Timings.TICK_MS
+        ? progress.clearStall()
+        : progress.setStall(share.stall(progress.getStall()));
   }
 
   /** Tells whoever takes the lender's task next that this part of it is done, or in hand. */

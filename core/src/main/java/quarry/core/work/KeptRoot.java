@@ -53,6 +53,7 @@ final class KeptRoot implements Lent, Offering {
   private final Lending lending;
   private final Retries retries = new Retries();
   private final DiscordTally discords;
+  private final RootStatus status;
   private final Hash rootId;
   private List<PeerId> committee = List.of();
   private Consumer<Fact> certified = _ -> {};
@@ -86,6 +87,7 @@ final class KeptRoot implements Lent, Offering {
     account = services.scheduler().open(job);
     discords = new DiscordTally(env, services.standing().members(), job);
     rootId = job.rootId();
+    status = new RootStatus(env.clock());
     lending = services.lender().lending(this);
     retryAtMs = env.clock().nowMs();
   }
@@ -122,18 +124,21 @@ final class KeptRoot implements Lent, Offering {
     if (lending.loans().isEmpty()) {
       // Between two holders, what the last one finished still stands.
       Tally.add(sum, last);
-      sum.setWaitReason(outcome != null ? "" : waitReason());
+      if (payloads == null && !retries.reason().isEmpty()) {
+        sum.setWaitReason(retries.describe(rootId, job().body().getRoot()));
+      }
+      status.explain(sum, this::whyUnheld);
     } else {
       Loan loan =
           lending.loans().stream()
               .max(Comparator.comparingLong(it -> it.progress().getCpuMicros()))
               .orElseThrow();
       last = loan.progress().getTasksDone() > 0 ? loan.progress() : last;
-      sum.setMsSinceProgress(loan.progress().getMsSinceProgress());
       Reports.add(sum, rootId, job().body().getRoot(), loan, PART_LEVELS);
       if (sum.getTasksDone() == 0) {
         Tally.add(sum, last);
       }
+      status.explain(sum, () -> RootStatus.held(loan));
     }
     return sum.setSpanMicros(last.getSpanMicros())
         .setWaits(last.getWaits())
@@ -397,13 +402,15 @@ final class KeptRoot implements Lent, Offering {
         && job().reliesOn(env.self(), env.trust());
   }
 
-  private String waitReason() {
-    if (!retries.reason().isEmpty()) {
-      return retries.describe(rootId, job().body().getRoot());
+  private String whyUnheld() {
+    if (outcome != null) {
+      return "it has its result, and its keepers have yet to agree on its end";
+    } else if (payloads != null) {
+      return "its keepers are fetching its result";
     }
-    int memoryMib = job().body().getMemoryMib();
-    return "no peer has taken the root task yet (all may be busy or paused"
-        + (memoryMib > 0 ? ", or have less than " + memoryMib + " MiB for jobs)" : ")");
+    return !onOffer && isGridReturning()
+        ? "the grid is starting again, and more peers are coming back with its finished work"
+        : RootStatus.untaken(services.scheduler().obstacles(), account);
   }
 
   private Deadline.Pace pace(int rank) {

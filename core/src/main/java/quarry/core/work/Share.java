@@ -14,7 +14,6 @@ import quarry.core.graph.TaskGraph;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
-import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.loans.Suspects;
 import quarry.core.placement.Placement;
@@ -22,7 +21,6 @@ import quarry.core.placement.Site;
 import quarry.core.placement.StepTimes;
 import quarry.model.Hash;
 import quarry.wire.LoanMessage;
-import quarry.wire.Progress;
 
 /** This peer's share of one job: its graph, and the parts that work on that. */
 final class Share {
@@ -102,15 +100,16 @@ final class Share {
     List.copyOf(holdings.values()).forEach(Holding::tick);
   }
 
-  /** Why the work here is held up, if no one task shows it. */
-  String waitReason(Progress.Builder progress) {
-    if (progress.getMsSinceProgress() < Timings.EXPLAIN_MS) {
-      return "";
+  /** Why nothing has finished lately. {@code ofTasks} is what the tasks themselves show. */
+  String stall(String ofTasks) {
+    String lateChecks = certifier.waitReason(site.account());
+    if (!hasCode) {
+      return "a peer is fetching its code and inputs";
+    } else if (!lateChecks.isEmpty()) {
+      return lateChecks;
     }
-    String checks = certifier.waitReason(site.account());
-    boolean starved = progress.getRunning() == 0 && progress.getReady() > 0;
-    return checks.isEmpty() && starved
-        ? "its ready tasks are waiting for a core, which other jobs have"
-        : checks;
+    return ofTasks.isEmpty() && certifier.isChecking(site.account())
+        ? "finished work is being checked"
+        : ofTasks;
   }
 }

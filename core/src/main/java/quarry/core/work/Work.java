@@ -10,6 +10,7 @@ import quarry.core.checks.Checker;
 import quarry.core.checks.Scrutiny;
 import quarry.core.checks.Witness;
 import quarry.core.cores.Library;
+import quarry.core.cores.Obstacles;
 import quarry.core.cores.Scheduler;
 import quarry.core.facts.Defences;
 import quarry.core.facts.LieProofs;
@@ -128,6 +129,10 @@ public final class Work {
       handover.giveAllBack();
     }
     settle();
+  }
+
+  public Obstacles obstacles() {
+    return scheduler.obstacles();
   }
 
   public void receive(Identity from, WorkMessage message) {

@@ -50,7 +50,12 @@ public final class Volunteer {
   }
 
   /** What the peer may do now. The ceiling is on all traffic since the process started. */
-  public record Offer(int slots, boolean mostlyAwake, long diskBytes, long trafficCeilingBytes) {}
+  public record Offer(
+      int slots,
+      boolean mostlyAwake,
+      long diskBytes,
+      long trafficCeilingBytes,
+      boolean shortOfTraffic) {}
 
   private final Profile profile;
   private final Controls controls;
@@ -161,12 +166,12 @@ public final class Volunteer {
       next.setYieldsToUser(true);
     }
     status = next.setSlots(slots).setPausedBecause(objection.orElse("")).build();
+    boolean shortOfTraffic = Willingness.isNearTrafficLimit(preferences, bytesToday);
     boolean mostlyAwake =
-        (dedicated || ledger.isMostlyAwake())
-            && noRoom.isEmpty()
-            && !Willingness.isNearTrafficLimit(preferences, bytesToday);
+        (dedicated || ledger.isMostlyAwake()) && noRoom.isEmpty() && !shortOfTraffic;
     long ceilingBytes = bytes - bytesToday + preferences.trafficBytesPerDay();
-    return new Offer(slots, mostlyAwake, (long) preferences.diskMb() << 20, ceilingBytes);
+    return new Offer(
+        slots, mostlyAwake, (long) preferences.diskMb() << 20, ceilingBytes, shortOfTraffic);
   }
 
   /** Saves the status if it has news, or totals that have waited long enough. */

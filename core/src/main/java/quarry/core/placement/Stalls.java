@@ -1,0 +1,50 @@
+package quarry.core.placement;
+
+import quarry.core.graph.Node;
+import quarry.core.loans.Loan;
+import quarry.wire.Payload;
+
+/** Puts into words what holds a task up. */
+public final class Stalls {
+  private Stalls() {}
+
+  /** A fault, which is worth telling even while the rest of the job gets on. */
+  static String trouble(Place place) {
+    boolean held = place.state != Place.State.RUNNING && place.state != Place.State.LENT;
+    return held && !place.retries.reason().isEmpty()
+        ? place.retries.describe(place.node.id(), place.node.task())
+        : "";
+  }
+
+  /** An ordinary wait. Empty if the task runs, is not needed yet, or its holder knows better. */
+  static String of(Place place, Site site) {
+    Node node = place.node;
+    long waitedMs = site.nowMs() - place.sinceMs;
+    return switch (place.state) {
+      case NOWHERE, RUNNING, ASIDE -> "";
+      case READY -> place.turn == null ? "" : forCore(site);
+      case FETCHING ->
+          "task %s has waited %d s for %d MB of data"
+              .formatted(node.id(), waitedMs / 1000, megabytes(node));
+      case READING ->
+          "task %s has changed hands, and what was done of it is being gathered"
+              .formatted(node.id());
+      case LENT -> place.loans.isEmpty() ? "" : of(place.loans.all().getLast());
+    };
+  }
+
+  /** Empty while its holder answers. */
+  public static String of(Loan loan) {
+    return loan.isSilent() ? "a peer that holds part of it has stopped answering" : "";
+  }
+
+  private static long megabytes(Node node) {
+    long bytes = node.task().getPayloadsList().stream().mapToLong(Payload::getSize).sum();
+    return Math.ceilDiv(bytes, 1_000_000);
+  }
+
+  private static String forCore(Site site) {
+    String obstacle = site.services().scheduler().obstacles().of(site.account());
+    return obstacle.isEmpty() ? "" : "a peer that holds ready tasks " + obstacle;
+  }
+}

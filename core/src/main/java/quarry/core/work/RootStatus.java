@@ -1,0 +1,61 @@
+package quarry.core.work;
+
+import java.util.function.Supplier;
+import quarry.core.cores.Account;
+import quarry.core.cores.Obstacles;
+import quarry.core.kernel.Clock;
+import quarry.core.kernel.Timings;
+import quarry.core.loans.Loan;
+import quarry.core.placement.Stalls;
+import quarry.wire.Progress;
+
+/** A keeper's word on why its job stands still. It always has one. */
+final class RootStatus {
+  /** A new holder splits its task again, which is no progress. */
+  private static final long LEAST_PROGRESS_MICROS = 10_000;
+
+  private final Clock clock;
+  private long totalMicros;
+  private long changedMs;
+
+  RootStatus(Clock clock) {
+    this.clock = clock;
+    changedMs = clock.nowMs();
+  }
+
+  /** It times the stillness itself, since a holder's count starts again at each hand-over. */
+  void explain(Progress.Builder sum, Supplier<String> cause) {
+    long micros = sum.getCpuMicros() + sum.getCheckCpuMicros();
+    totalMicros = Math.min(totalMicros, micros);
+    if (micros - totalMicros >= LEAST_PROGRESS_MICROS) {
+      totalMicros = micros;
+      changedMs = clock.nowMs();
+    }
+    sum.setMsSinceProgress(clock.nowMs() - changedMs);
+    if (sum.getWaitReason().isEmpty() && sum.getMsSinceProgress() >= Timings.EXPLAIN_MS) {
+      sum.setWaitReason(cause.get());
+    }
+    sum.clearStall();
+  }
+
+  /** Any keeper that could take the root would have, so this one's obstacle is a true example. */
+  static String untaken(Obstacles obstacles, Account account) {
+    String obstacle = obstacles.of(account);
+    int memoryMib = account.job().body().getMemoryMib();
+    return "no peer has taken the root task yet"
+        + (memoryMib > 0 ? ", which needs " + memoryMib + " MiB" : "")
+        + (obstacle.isEmpty() ? "" : "; the keeper that says so " + obstacle);
+  }
+
+  static String held(Loan loan) {
+    Progress progress = loan.progress();
+    if (loan.isSilent()) {
+      return Stalls.of(loan);
+    } else if (!progress.getStall().isEmpty()) {
+      return progress.getStall();
+    } else if (progress.getRunning() > 0) {
+      return progress.getRunning() == 1 ? "a long task is running" : "long tasks are running";
+    }
+    return "its tasks are changing hands, or their holders are doing nothing";
+  }
+}

@@ -1,0 +1,106 @@
+package quarry.sim.work;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import quarry.sim.faults.Faults;
+import quarry.sim.grid.Fleet;
+import quarry.sim.grid.Grid;
+import quarry.sim.grid.Host;
+import quarry.sim.grid.Order;
+import quarry.sim.jobs.JobSpec;
+import quarry.sim.jobs.Shape;
+import quarry.wire.Progress;
+
+/** What keepers say of a job that stands still. */
+class WaitReasonsTest {
+  private final Grid grid = new Grid(1, Fleet.uniform(8));
+
+  @Test
+  void aLoneJobOfLongTasksBlamesNothingElse() {
+    grid.start();
+    Order order = submit(JobSpec.of(Shape.WIDE, 24, 20_000));
+    assertThat(reasons(order, 600))
+        .contains("long tasks are running")
+        .allMatch(reason -> reason.matches(".*(long task|check|changing hands).*"));
+    assertThat(order.isClosed()).isTrue();
+  }
+
+  @Test
+  void aJobThatGetsOnHasNoReason() {
+    grid.start();
+    assertThat(reasons(submit(JobSpec.of(Shape.BINARY, 2000, 100)), 600)).isEmpty();
+  }
+
+  @Test
+  void aLongCheckIsNamed() {
+    grid.start();
+    assertThat(reasons(submit(JobSpec.of(Shape.BINARY, 1, 20_000)), 600))
+        .startsWith("a long task is running")
+        .endsWith("finished work is being checked");
+  }
+
+  @Test
+  void pausedPeersAreNamedWithTheirTrafficLimit() {
+    grid.start().hosts().forEach(host -> host.peer().work().setSlots(0));
+    Order order = submit(JobSpec.of(Shape.BINARY, 4, 50));
+    assertThat(reasons(order, 10)).singleElement().asString().contains("root task", "has paused");
+    grid.hosts().forEach(host -> host.peer().work().obstacles().setShortOfTraffic(true));
+    assertThat(reasons(order, 2)).singleElement().asString().contains("daily limit of traffic");
+  }
+
+  @Test
+  void aJobWithNobodyToCheckItSaysSo() {
+    grid.start().hosts().stream().skip(1).forEach(host -> host.peer().work().setSlots(0));
+    Order order = submit(JobSpec.of(Shape.BINARY, 4, 50));
+    grid.world().runFor(8000);
+    assertThat(reasons(order, 20))
+        .anyMatch(reason -> reason.contains("needs checks by 1 other member"))
+        .allMatch(reason -> reason.contains("check"));
+  }
+
+  @Test
+  void aJobBehindAnotherSaysSo() {
+    grid.start();
+    submit(JobSpec.of(Shape.WIDE, 200, 30_000));
+    grid.world().runFor(2000);
+    assertThat(reasons(submit(JobSpec.of(Shape.WIDE, 40, 30_000)), 150))
+        .anyMatch(reason -> reason.contains("busy with other jobs"));
+  }
+
+  @Test
+  void noFaultLeavesAWaitUnexplained() {
+    grid.start();
+    Order order = submit(JobSpec.of(Shape.SKEWED, 64, 8000));
+    Faults faults = new Faults(grid);
+    faults.recur(120, host -> faults.crash(host, true, 6000));
+    assertThat(reasons(order, 200)).isNotEmpty().noneMatch(reason -> reason.contains("other jobs"));
+  }
+
+  private Order submit(JobSpec spec) {
+    Order order = grid.newResearcher(0).submit(spec, 1);
+    grid.world().runUntil(order::isSaved, 60_000);
+    return order;
+  }
+
+  /** Asks every keeper twice a second, and demands a reason for each wait of over 5 s. */
+  private Set<String> reasons(Order order, int seconds) {
+    Set<String> reasons = new LinkedHashSet<>();
+    for (int poll = 0; poll < 2 * seconds && !order.isClosed(); poll++) {
+      grid.world().runFor(500);
+      List<Host> awake = grid.hosts().stream().filter(it -> it.machine().isAwake()).toList();
+      for (Host keeper : awake) {
+        Progress progress = keeper.peer().work().roots().progress(order.id());
+        if (!progress.getWaitReason().isEmpty()) {
+          reasons.add(progress.getWaitReason());
+        } else {
+          assertThat(progress.getMsSinceProgress()).isLessThan(5000);
+        }
+      }
+    }
+    return reasons;
+  }
+}
