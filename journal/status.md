@@ -51,3 +51,20 @@ where many gateways are silent. That patience now follows the size of the job's 
 
 A resumed job inherits its ancestor's name. A retried HTTP request that resumed by name would then have found the new job, so a retry
 uses the ID from the first try.
+
+## A cause for every wait
+
+A holder with ready tasks and nothing running said "other jobs have the cores". Usually the cores had the same job's checks, or its other
+loans. Long tasks, long checks, fetches of code and readings of homes had no reason at all, and "last progress" stood still while
+leaves ended, because a holder left finished loans out of it.
+
+| Option | Result |
+|---|---|
+| More conditions in the one reason that holders pass up | not built: any one waiting holder would put "waiting" on a job that is getting on |
+| Two fields: a fault, which is always told, and a stall, which a keeper tells only when the job's totals have stood for 3 s | chosen |
+
+The stall is a switch over the states of a task, so a new state cannot lack words, and the keeper has a last resort. It times the stillness
+itself, since a hand-over restarts a holder's clock. `WaitReasonsTest` asks every keeper twice a second. We expected the last resort to show
+only with liars, but healthy jobs of 20 s tasks reach it for a poll at each hand-over.
+
+A paused peer tells researchers only whether its traffic limit is the cause. Its other reasons name the volunteer's folders and habits.
