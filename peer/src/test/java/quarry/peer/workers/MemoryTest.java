@@ -3,6 +3,7 @@ package quarry.peer.workers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.peer.workers.LonePeer.root;
 
+import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -146,6 +147,11 @@ class MemoryTest {
     }
   }
 
+  /** With no bound on its fuel, the clock would end the step sooner on a slow machine. */
+  private static StepOrder cutAt(Job job, ByteString cut) {
+    return root(job).toBuilder().setCut(cut).setMaxFuel(Long.MAX_VALUE).build();
+  }
+
   private static String failure(LonePeer peer, JobPackage job) throws InterruptedException {
     return peer.await(peer.solve(peer.job(job))).getOutcome().getFailure().getMessage();
   }
@@ -156,8 +162,7 @@ class MemoryTest {
     LonePeer.Ran last;
     try (LonePeer peer = new LonePeer(folder, 305)) {
       job = peer.job(prepare("values", 3, 5));
-      StepReport spawned =
-          peer.await(peer.start(job, root(job).toBuilder().setCut(Cuts.after(5)).build()));
+      StepReport spawned = peer.await(peer.start(job, cutAt(job, Cuts.after(5))));
       assertThat(Named.by(spawned)).hasSize(6);
       last = new LonePeer.Ran(job.body().getRoot(), spawned);
       peer.check(job, last);
@@ -168,7 +173,7 @@ class MemoryTest {
       var _ = new Join(last.report().getGraph(), (_, task) -> fired[0] = task);
       StepOrder order = StepOrder.newBuilder().setTask(fired[0]).build();
       assertThat(peer.await(peer.start(job, order)).getTrouble()).contains("not on this machine");
-      peer.await(peer.start(job, root(job).toBuilder().setCut(last.report().getCut()).build()));
+      peer.await(peer.start(job, cutAt(job, last.report().getCut())));
       assertThat(peer.await(peer.start(job, order)).getOutcome().hasValue()).isTrue();
     }
   }

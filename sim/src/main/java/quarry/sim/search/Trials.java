@@ -89,7 +89,7 @@ public final class Trials {
     field.world().runFor(3_000);
     field.resetMeters();
     for (int trial = 0; trial < trials; trial++) {
-      List<Pool> pair = field.draw(2);
+      List<Pool> pair = drawPair();
       boolean taskFirst = trial % 2 == 0 || trouble == Trouble.NEWCOMERS;
       Batch task = task(1);
       Runnable ready = () -> pair.get(1).submit(task);
@@ -121,6 +121,12 @@ public final class Trials {
     field.draw(1).getFirst().submit(new Batch(researcher, 1000L * cores, 2, _ -> LONG_MS));
     field.world().runUntil(() -> field.tally().busyCores() >= 0.9 * cores, GIVE_UP_MS);
     return (field.world().nowMs() - fromMs) / 1000.0;
+  }
+
+  /** Here newcomers are never listed and have no relays, so two of them could never meet. */
+  private List<Pool> drawPair() {
+    List<Pool> pair = field.draw(2);
+    return field.isListed(pair.get(1).machine().id()) ? pair : drawPair();
   }
 
   private static void occupy(List<Pool> pools) {
