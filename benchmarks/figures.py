@@ -113,7 +113,7 @@ def cells_of(row: Row, runs: list[dict[str, Any]]) -> list[str]:
     if runs and not failed:
         try:
             return [fill(cell, [run["report"] for run in runs]) for cell in row.cells]
-        except (LookupError, TypeError) as lack:
+        except (LookupError, TypeError, ValueError) as lack:
             sys.exit(f"the reports of {row.name} lack a figure that its cells name: {lack!r}")
     note = f"**{failed} of {len(runs)} runs failed**" if runs else "not measured"
     figures = [i for i, cell in enumerate(row.cells) if PLACEHOLDER.search(cell)]
