@@ -149,7 +149,11 @@ abstract class Inquiry {
         serving.values().stream()
             .filter(Tell::hasProgress)
             .map(Tell::getProgress)
-            .sorted(Comparator.comparingLong(Progress::getCpuMicros).reversed())
+            .sorted(
+                Comparator.comparingLong(Progress::getCpuMicros)
+                    .thenComparingLong(Progress::getCheckCpuMicros)
+                    .thenComparingLong(Progress::getMsSinceProgress)
+                    .reversed())
             .limit(context.charter().getLyingKeepers() + 1L)
             .toList();
     return reports.isEmpty() ? Progress.getDefaultInstance() : reports.getLast();

@@ -54,7 +54,7 @@ public final class Reports {
             Math.max(sum.getSpanMicros(), node.path().spanMicros() + below.getSpanMicros()));
         add(sum, node.id(), node.task(), loan.getValue(), 1);
       } else {
-        Tally.add(sum, below);
+        addWork(sum, below);
         if (node.isWanted()) {
           addReasons(sum, below);
         }
@@ -67,14 +67,11 @@ public final class Reports {
   /** Adds what a holder has reported, and names it as a part with so many levels of its own. */
   public static void add(Progress.Builder sum, Hash taskId, Task task, Loan loan, int levels) {
     Progress below = loan.progress();
-    Tally.add(sum, below);
+    addWork(sum, below);
     sum.setRunning(sum.getRunning() + below.getRunning())
         .setReady(sum.getReady() + below.getReady())
         .setWaiting(sum.getWaiting() + below.getWaiting())
         .setPeersAtWork(sum.getPeersAtWork() + below.getPeersAtWork());
-    if (below.getTasksDone() > 0) {
-      sum.setMsSinceProgress(Math.min(sum.getMsSinceProgress(), below.getMsSinceProgress()));
-    }
     addReasons(sum, below);
     if (sum.getPartsCount() < MAX_PARTS) {
       sum.addPartsBuilder()
@@ -82,6 +79,13 @@ public final class Reports {
           .setHolder(loan.holder().bytes())
           .setDepth(task.getDepth())
           .setProgress(trimmed(below, levels));
+    }
+  }
+
+  private static void addWork(Progress.Builder sum, Progress below) {
+    Tally.add(sum, below);
+    if (below.getTasksDone() > 0) {
+      sum.setMsSinceProgress(Math.min(sum.getMsSinceProgress(), below.getMsSinceProgress()));
     }
   }
 

@@ -134,6 +134,7 @@ final class KeptRoot implements Lent, Offering {
               .max(Comparator.comparingLong(it -> it.progress().getCpuMicros()))
               .orElseThrow();
       last = loan.progress().getTasksDone() > 0 ? loan.progress() : last;
+      sum.setMsSinceProgress(loan.progress().getMsSinceProgress());
       Reports.add(sum, rootId, job().body().getRoot(), loan, PART_LEVELS);
       if (sum.getTasksDone() == 0) {
         Tally.add(sum, last);

@@ -23,13 +23,17 @@ final class RootStatus {
     changedMs = clock.nowMs();
   }
 
-  /** It times the stillness itself, since a holder's count starts again at each hand-over. */
+  /**
+   * It times the stillness itself, since a holder's count starts again at each hand-over. That
+   * count only dates the news, which a keeper may hear late.
+   */
   void explain(Progress.Builder sum, Supplier<String> cause) {
     long micros = sum.getCpuMicros() + sum.getCheckCpuMicros();
     totalMicros = Math.min(totalMicros, micros);
     if (micros - totalMicros >= LEAST_PROGRESS_MICROS) {
       totalMicros = micros;
-      changedMs = clock.nowMs();
+      changedMs =
+          clock.nowMs() - Math.clamp(sum.getMsSinceProgress(), 0, clock.nowMs() - changedMs);
     }
     sum.setMsSinceProgress(clock.nowMs() - changedMs);
     if (sum.getWaitReason().isEmpty() && sum.getMsSinceProgress() >= Timings.EXPLAIN_MS) {

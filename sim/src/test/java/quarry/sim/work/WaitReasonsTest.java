@@ -6,16 +6,18 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import quarry.core.client.Answer;
+import quarry.core.client.Client;
+import quarry.core.client.JobStatus;
 import quarry.sim.faults.Faults;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
-import quarry.sim.grid.Host;
 import quarry.sim.grid.Order;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
-import quarry.wire.Progress;
+import quarry.sim.world.World;
 
-/** What keepers say of a job that stands still. */
+/** What status says of a job that stands still. */
 class WaitReasonsTest {
   private final Grid grid = new Grid(1, Fleet.uniform(8));
 
@@ -49,7 +51,7 @@ class WaitReasonsTest {
     Order order = submit(JobSpec.of(Shape.BINARY, 4, 50));
     assertThat(reasons(order, 10)).singleElement().asString().contains("root task", "has paused");
     grid.hosts().forEach(host -> host.peer().work().obstacles().setShortOfTraffic(true));
-    assertThat(reasons(order, 2)).singleElement().asString().contains("daily limit of traffic");
+    assertThat(reasons(order, 3)).singleElement().asString().contains("daily limit of traffic");
   }
 
   @Test
@@ -86,20 +88,31 @@ class WaitReasonsTest {
     return order;
   }
 
-  /** Asks every keeper twice a second, and demands a reason for each wait of over 5 s. */
+  /** Asks as a researcher would, and demands a reason whenever no task has ended for 5 s. */
   private Set<String> reasons(Order order, int seconds) {
+    World world = grid.world();
+    long[] endedMs = {world.nowMs()};
+    grid.engine()
+        .listen(
+            (_, job, _) -> endedMs[0] = job.id().equals(order.id()) ? world.nowMs() : endedMs[0]);
+    Client client = grid.newResearcher(0).client(List.of());
     Set<String> reasons = new LinkedHashSet<>();
     for (int poll = 0; poll < 2 * seconds && !order.isClosed(); poll++) {
-      grid.world().runFor(500);
-      List<Host> awake = grid.hosts().stream().filter(it -> it.machine().isAwake()).toList();
-      for (Host keeper : awake) {
-        Progress progress = keeper.peer().work().roots().progress(order.id());
-        if (!progress.getWaitReason().isEmpty()) {
-          reasons.add(progress.getWaitReason());
-        } else {
-          assertThat(progress.getMsSinceProgress()).isLessThan(5000);
-        }
-      }
+      long stillMs = world.nowMs() - endedMs[0];
+      client.status(
+          order.id(),
+          answer -> {
+            if (answer instanceof Answer.Got<JobStatus>(JobStatus status)
+                && !status.chain().hasEnded()) {
+              String reason = status.progress().getWaitReason();
+              if (reason.isEmpty()) {
+                assertThat(Math.min(stillMs, world.nowMs() - endedMs[0])).isLessThanOrEqualTo(5000);
+              } else {
+                reasons.add(reason);
+              }
+            }
+          });
+      world.runFor(500);
     }
     return reasons;
   }
