@@ -67,4 +67,7 @@ The stall is a switch over the states of a task, so a new state cannot lack word
 itself, since a hand-over restarts a holder's clock. `WaitReasonsTest` asks every keeper twice a second. We expected the last resort to show
 only with liars, but healthy jobs of 20 s tasks reach it for a poll at each hand-over.
 
+One gap is left. After the root's holder crashed, keepers that hear every 4 s learnt of older work from its successor and took that for
+progress, so a wait of 6 s had no reason. Believing the keepers with the longest stillness instead would give healthy jobs false reasons.
+
 A paused peer tells researchers only whether its traffic limit is the cause. Its other reasons name the volunteer's folders and habits.

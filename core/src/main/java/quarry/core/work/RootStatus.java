@@ -17,6 +17,7 @@ final class RootStatus {
   private final Clock clock;
   private long totalMicros;
   private long changedMs;
+  private long wholeMs;
 
   RootStatus(Clock clock) {
     this.clock = clock;
@@ -29,7 +30,11 @@ final class RootStatus {
    */
   void explain(Progress.Builder sum, Supplier<String> cause) {
     long micros = sum.getCpuMicros() + sum.getCheckCpuMicros();
-    totalMicros = Math.min(totalMicros, micros);
+    // The total dips for a moment at a hand-over. Only a lasting dip is work that was lost.
+    if (micros >= totalMicros || clock.nowMs() - wholeMs > Timings.EXPLAIN_MS) {
+      totalMicros = Math.min(totalMicros, micros);
+      wholeMs = clock.nowMs();
+    }
     if (micros - totalMicros >= LEAST_PROGRESS_MICROS) {
       totalMicros = micros;
       changedMs =
