@@ -127,7 +127,7 @@ final class KeptRoot implements Lent, Offering {
       if (payloads == null && !retries.reason().isEmpty()) {
         sum.setWaitReason(retries.describe(rootId, job().body().getRoot()));
       }
-      status.explain(sum, this::whyUnheld);
+      status.explain(sum, false, this::whyUnheld);
     } else {
       Loan loan =
           lending.loans().stream()
@@ -139,7 +139,7 @@ final class KeptRoot implements Lent, Offering {
       if (sum.getTasksDone() == 0) {
         Tally.add(sum, last);
       }
-      status.explain(sum, () -> RootStatus.held(loan));
+      status.explain(sum, isRenewedSeldom(), () -> RootStatus.held(loan));
     }
     return sum.setSpanMicros(last.getSpanMicros())
         .setWaits(last.getWaits())

@@ -28,7 +28,7 @@ final class RootStatus {
    * It times the stillness itself, since a holder's count starts again at each hand-over. That
    * count only dates the news, which a keeper may hear late.
    */
-  void explain(Progress.Builder sum, Supplier<String> cause) {
+  void explain(Progress.Builder sum, boolean hearsSeldom, Supplier<String> cause) {
     long micros = sum.getCpuMicros() + sum.getCheckCpuMicros();
     // The total dips for a moment at a hand-over. Only a lasting dip is work that was lost.
     if (micros >= totalMicros || clock.nowMs() - wholeMs > Timings.EXPLAIN_MS) {
@@ -41,7 +41,8 @@ final class RootStatus {
           clock.nowMs() - Math.clamp(sum.getMsSinceProgress(), 0, clock.nowMs() - changedMs);
     }
     sum.setMsSinceProgress(clock.nowMs() - changedMs);
-    if (sum.getWaitReason().isEmpty() && sum.getMsSinceProgress() >= Timings.EXPLAIN_MS) {
+    long lagMs = hearsSeldom ? (Timings.SELDOM_TICKS - 1) * Timings.TICK_MS : 0;
+    if (sum.getWaitReason().isEmpty() && sum.getMsSinceProgress() >= Timings.EXPLAIN_MS + lagMs) {
       sum.setWaitReason(cause.get());
     }
     sum.clearStall();
