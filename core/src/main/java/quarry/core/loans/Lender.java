@@ -126,7 +126,7 @@ public final class Lender {
           && loan.unanswered == 0
           && ticks % Timings.SELDOM_TICKS != 0
           && lent.isRenewedSeldom()) {
-        continue;
+        // Other lenders watch its holder meanwhile.
       } else if (loan.unanswered++ >= Timings.LOST_TICKS || gone) {
         loan.lending.lose(loan);
       } else {
