@@ -152,6 +152,7 @@ abstract class Inquiry {
             .sorted(
                 Comparator.comparingLong(Progress::getCpuMicros)
                     .thenComparingLong(Progress::getCheckCpuMicros)
+                    .thenComparing(report -> !report.getWaitReason().isEmpty())
                     .thenComparingLong(Progress::getMsSinceProgress)
                     .reversed())
             .limit(context.charter().getLyingKeepers() + 1L)
