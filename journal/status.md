@@ -64,10 +64,13 @@ leaves ended, because a holder left finished loans out of it.
 | Two fields: a fault, which is always told, and a stall, which a keeper tells only when the job's totals have stood for 3 s | chosen |
 
 The stall is a switch over the states of a task, so a new state cannot lack words, and the keeper has a last resort. It times the stillness
-itself, since a hand-over restarts a holder's clock. `WaitReasonsTest` asks every keeper twice a second. We expected the last resort to show
+itself, since a hand-over restarts a holder's clock. `WaitReasonsTest` asks for the status twice a second. We expected the last resort to show
 only with liars, but healthy jobs of 20 s tasks reach it for a poll at each hand-over.
 
-One gap is left. After the root's holder crashed, keepers that hear every 4 s learnt of older work from its successor and took that for
-progress, so a wait of 6 s had no reason. Believing the keepers with the longest stillness instead would give healthy jobs false reasons.
+Most keepers hear of a job only every 4 s, and the gateway passed on whichever was furthest. They first gave healthy jobs false reasons. With a
+longer threshold they left waits of 5.5 to 9 s unexplained. Now they say that they lag, and the reason comes from a keeper that does not.
+
+A wait counts from when the figures stop moving. Reports climb one loan a second, and after crashes old work arrives piece by piece. In 12 seeds,
+the longest time with no task ending and no reason was 4.0 to 7.5 s with no faults, and 5.7 to 15.5 s with each peer crashing twice a minute.
 
 A paused peer tells researchers only whether its traffic limit is the cause. Its other reasons name the volunteer's folders and habits.

@@ -151,13 +151,20 @@ abstract class Inquiry {
             .map(Tell::getProgress)
             .sorted(
                 Comparator.comparingLong(Progress::getCpuMicros)
-                    .thenComparingLong(Progress::getCheckCpuMicros)
-                    .thenComparing(report -> !report.getWaitReason().isEmpty())
                     .thenComparingLong(Progress::getMsSinceProgress)
                     .reversed())
-            .limit(context.charter().getLyingKeepers() + 1L)
             .toList();
-    return reports.isEmpty() ? Progress.getDefaultInstance() : reports.getLast();
+    if (reports.isEmpty()) {
+      return Progress.getDefaultInstance();
+    }
+    Progress furthest =
+        reports.get(Math.min(context.charter().getLyingKeepers(), reports.size() - 1));
+    Progress freshest =
+        reports.stream().filter(it -> !it.getIsLagging()).findFirst().orElse(furthest);
+    return furthest.toBuilder()
+        .setWaitReason(freshest.getWaitReason())
+        .setMsSinceProgress(freshest.getMsSinceProgress())
+        .build();
   }
 
   private void note(Chain known, int seat, Tell tell) {

@@ -189,5 +189,8 @@ public final class Timings {
   /** Status names the cause of any wait that is longer than this. */
   public static final long EXPLAIN_MS = 3_000;
 
+  /** A job's totals dip when it changes hands. For this long, regaining them is not progress. */
+  public static final long REGAIN_MS = 30_000;
+
   private Timings() {}
 }

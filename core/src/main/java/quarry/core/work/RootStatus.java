@@ -30,8 +30,7 @@ final class RootStatus {
    */
   void explain(Progress.Builder sum, boolean hearsSeldom, Supplier<String> cause) {
     long micros = sum.getCpuMicros() + sum.getCheckCpuMicros();
-    // The total dips for a moment at a hand-over. Only a lasting dip is work that was lost.
-    if (micros >= totalMicros || clock.nowMs() - wholeMs > Timings.EXPLAIN_MS) {
+    if (micros >= totalMicros || clock.nowMs() - wholeMs > Timings.REGAIN_MS) {
       totalMicros = Math.min(totalMicros, micros);
       wholeMs = clock.nowMs();
     }
@@ -41,11 +40,16 @@ final class RootStatus {
           clock.nowMs() - Math.clamp(sum.getMsSinceProgress(), 0, clock.nowMs() - changedMs);
     }
     sum.setMsSinceProgress(clock.nowMs() - changedMs);
-    long lagMs = hearsSeldom ? (Timings.SELDOM_TICKS - 1) * Timings.TICK_MS : 0;
-    if (sum.getWaitReason().isEmpty() && sum.getMsSinceProgress() >= Timings.EXPLAIN_MS + lagMs) {
-      sum.setWaitReason(cause.get());
+    if (!hearsSeldom
+        && sum.getWaitReason().isEmpty()
+        && sum.getMsSinceProgress() >= Timings.EXPLAIN_MS) {
+      String lost =
+          totalMicros - micros >= LEAST_PROGRESS_MICROS
+              ? "it is regaining work that changed hands; "
+              : "";
+      sum.setWaitReason(lost + cause.get());
     }
-    sum.clearStall();
+    sum.clearStall().setIsLagging(hearsSeldom);
   }
 
   /** Any keeper that could take the root would have, so this one's obstacle is a true example. */

@@ -2,14 +2,15 @@ package quarry.sim.work;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import quarry.core.client.Answer;
 import quarry.core.client.Client;
 import quarry.core.client.JobStatus;
-import quarry.core.kernel.Timings;
 import quarry.sim.faults.Faults;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
@@ -17,11 +18,11 @@ import quarry.sim.grid.Order;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
 import quarry.sim.world.World;
+import quarry.wire.Progress;
 
 /** What status says of a job that stands still. */
 class WaitReasonsTest {
   private final Grid grid = new Grid(1, Fleet.uniform(8));
-  private long silentMs = 5000;
 
   @Test
   void aLoneJobOfLongTasksBlamesNothingElse() {
@@ -79,8 +80,6 @@ class WaitReasonsTest {
   void noFaultLeavesAWaitUnexplained() {
     grid.start();
     Order order = submit(JobSpec.of(Shape.SKEWED, 64, 8000));
-    // Most keepers hear seldom, and take old news from a new holder of the root for progress.
-    silentMs += Timings.SELDOM_TICKS * Timings.TICK_MS;
     Faults faults = new Faults(grid);
     faults.recur(120, host -> faults.crash(host, true, 6000));
     assertThat(reasons(order, 200)).isNotEmpty().noneMatch(reason -> reason.contains("other jobs"));
@@ -92,28 +91,27 @@ class WaitReasonsTest {
     return order;
   }
 
-  /** Asks as a researcher would, and demands a reason whenever no task has ended lately. */
+  /** Asks as a researcher would, and demands a reason whenever the figures have stood for 5 s. */
   private Set<String> reasons(Order order, int seconds) {
     World world = grid.world();
-    long[] endedMs = {world.nowMs()};
-    grid.engine()
-        .listen(
-            (_, job, _) -> endedMs[0] = job.id().equals(order.id()) ? world.nowMs() : endedMs[0]);
     Client client = grid.newResearcher(0).client(List.of());
+    Map<Long, Long> firstSeenMs = new HashMap<>();
     Set<String> reasons = new LinkedHashSet<>();
     for (int poll = 0; poll < 2 * seconds && !order.isClosed(); poll++) {
-      long stillMs = world.nowMs() - endedMs[0];
       client.status(
           order.id(),
           answer -> {
             if (answer instanceof Answer.Got<JobStatus>(JobStatus status)
                 && !status.chain().hasEnded()) {
-              String reason = status.progress().getWaitReason();
-              if (reason.isEmpty()) {
-                assertThat(Math.min(stillMs, world.nowMs() - endedMs[0]))
-                    .isLessThanOrEqualTo(silentMs);
+              Progress progress = status.progress();
+              long tenths = (progress.getCpuMicros() + progress.getCheckCpuMicros()) / 100_000;
+              firstSeenMs.keySet().retainAll(Set.of(tenths));
+              long stillMs =
+                  world.nowMs() - firstSeenMs.computeIfAbsent(tenths, _ -> world.nowMs());
+              if (progress.getWaitReason().isEmpty()) {
+                assertThat(stillMs).isLessThanOrEqualTo(5000);
               } else {
-                reasons.add(reason);
+                reasons.add(progress.getWaitReason());
               }
             }
           });
