@@ -83,7 +83,7 @@ final class SetupOptions {
   private @Nullable Lie lie;
 
   @Option(
-      names = "--one-member",
+      names = {"--one-member", "--one-owner"},
       description = "The liars are one member's machines, and hold each other's keys.")
   private boolean oneOwner;
 

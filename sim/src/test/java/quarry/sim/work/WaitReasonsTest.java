@@ -112,6 +112,7 @@ class WaitReasonsTest {
                 assertThat(stillMs).isLessThanOrEqualTo(5000);
               } else {
                 reasons.add(progress.getWaitReason());
+                firstSeenMs.clear();
               }
             }
           });
