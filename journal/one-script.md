@@ -19,3 +19,12 @@ simulated form of their own. `lab predict` plays the lab's form.
 A table of rows says what to run and which keys of the report to show. The reports are kept whole, so a cell can be reworded without a new
 run. A row that failed or was not run says so in the table, so that a rerun of a few rows cannot hide the others. The jobs that carry
 data were inputs from outside the repository, and `benchmarks/Carry.java` now stands for them.
+
+## The checks, side by side
+
+With eight cores or more, three modules run at once in several JVMs each, beside the Python and launcher tests. Modules still wait for those that
+they depend on. Testing each by itself would be quicker, but needs installed jars. The whole run takes 58 minutes of CPU on many cores. On two
+busy cores it took about 27 minutes in two parts, and found a test that an ordered cut's time limit could fail.
+
+To find tests that pass by luck, we added a constant to every world's seed and ran the simulator's tests, three times. Of 505, 3 to 7 failed each
+time, most of them bounds on shares, rework and windows. One more, on long steps, fails for 15 of 160 seeds.
