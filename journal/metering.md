@@ -243,6 +243,30 @@ the JVM's in a kernel, and was 1.78 in the cubature, probably by its branches. `
 
 `BigInteger` needed no new arithmetic: a job that works out pi was 1.0 to 1.1 before. Small operands now skip the pricing (1.15 before, 1.09 after).
 
+## Fifth round: the JDK's side
+
+The fourth round's worst programs leaned on the JDK, so they became tuning material (`studies`), with 16 kernels of that kind (`library`). Two JVM starts
+each, at a load of 45 to 70 on 32 cores; times plain Java.
+
+| Change | Kernel | Before | After |
+|---|---|---|---|
+| `BigDecimal` is priced by typed methods, which read its large value and make no object | money; decimal series | 4.3; 1.44 | 1.12; 0.98 |
+| A short `hashCode`, `equals`, `compare` or `compareTo` that calls nothing back has no tick | heap; nested keys | 1.52; 1.26 | 0.83; 1.13 |
+| A list's size needs no type switch, and under 256 bytes does not touch the meter | contains | 1.38 | 1.03 |
+| A lambda without captures is one object | trie | 1.60 | 1.35 |
+| `HashMap`'s inner methods are always inlined, since their own profile has every job's keys | trie; nested keys; k-mers | 1.35; 1.07; 1.10 | 1.12; 0.93; 1.00 |
+
+Sixteen new programs (`untuned`) were then written and run once, three starts each, at a load of 160. The geometric mean went from 0.99 to 0.96. Two of
+them ran at 0.45 before and after, for a reason not looked into. **Without those it went from 1.12 to 1.08**, which is within that day's noise of the target
+and not clearly under it. Most of the gain is one program (sales, 1.13 to 0.78), and one got worse (longest path, 1.18 to 1.36). The worst are
+recursions with a loop or a map in them, and text keys, at 1.3 to 1.4.
+
+These gained nothing:
+
+- No restart logic in a loop between two small constants: knight's tours 1.52 against 1.44. The JIT already drops a branch that is never taken.
+- Larger inlining limits, spilling to vector registers, or full object headers, on the same programs.
+- Remembering the last arrays that passed the store guard, for static tables with many rows: 6.5 against 1.2. The JIT lifts even the scan out of the job's loop, but not a guard that writes.
+
 ## Wrong guesses
 
 - That a subtraction and a branch per round were nearly free. They are in Tree, whose rounds wait on

@@ -44,9 +44,20 @@ One peer with 8 slots and no checks, by `WorkersBenchmark`, in single runs at a 
 | `Lcs 40 4000 true` | 5.3 s, for 30 s of CPU | | 69 KB | 37 MB |
 | `MergeSort 12000000` | 1.6 s | | 1 KB | 494 MB |
 
+## Large collections
+
+A list of 100,000 records was encoded and decoded for each task that held it. Sharing the decoded collection would need to know that no task writes to
+it, which the code cannot show for a `List`. But its elements mostly cannot change. So 256 or more such elements are encoded by themselves, as an
+array of bytes, which the worker hashes once and keeps like any large array, along with what it decodes to. Each task gets a new collection around those.
+
+A check must see the same objects with or without that cache. So the elements share nothing with the rest of the task, a run that is given one crate twice decodes it twice,
+and nothing goes in whose decoding runs the job's code. A job that compares objects with `==` gets no crates.
+
+Twenty tasks that hold that list and a map of 10,000 words took 0.95 to 1.08 s of a cold worker's time, and now take 0.22 to 0.24 s, most of it for the first.
+
 ## What is left
 
 - A graph of slots is one message, of about 50 bytes a slot.
-- A large structure of small objects is encoded again for each task that holds it, and hashed again for each that travels. It is
-  stored once. Only arrays of primitives are recognised without that.
+- A large structure whose small objects hold arrays or collections is encoded again for each task that holds it, and hashed again for each
+  that travels. It is stored once.
 - A peer fetches all of a task's payloads before a step, even for a range that only splits.

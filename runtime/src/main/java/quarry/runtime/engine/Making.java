@@ -92,12 +92,13 @@ final class Making {
 
   /** The gate for a range that is not wide. */
   static Node ofRange(Range.Indexed range, @Nullable Object maker, Planner planner) {
-    boolean mayChange = !cannotChange(maker, planner);
-    Body packed = mayChange ? planner.snapshot(maker, Body.RUN) : range.maker;
-    Making making = new Making(range.gate, maker, packed, range.from, planner);
+    Making making = new Making(range.gate, maker, range.maker, range.from, planner);
     making.alone = range.to - range.from == 1;
     making.makeBatch(range.to);
-    if (mayChange && making.hasChanged()) {
+    try {
+      // All that it holds is shared with the other ranges, and so is watched.
+      planner.baggage.end();
+    } catch (TaskFailure changed) {
       throw TaskFailure.mistake(
           Names.of(maker)
               + " makes a join's tasks and changes what it captures, but only for some of them:"
