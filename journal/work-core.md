@@ -52,6 +52,5 @@ Searches do not stretch, since a proof that needs any of a step needs all of it.
 
 ## Not explained
 
-- `Pi 10000000` on 8 peers costs the peers themselves 150 to 230 s of CPU, where 4 million digits cost a few seconds.
 - In one run across sites, of a build from before `b688865`, a turncoat told 3,141 lies and was never shunned. No answer was wrong. On `ee6828f` the same
   scenario shunned it after 154.
