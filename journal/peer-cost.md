@@ -39,7 +39,7 @@ Peers with different flags ran in one grid, and the CPU time of like events was 
 - **Garbage passed for a crowded heap.** The serial collector lets the old generation fill, so a merge of 96 MB found the heap half full, and its
   job was moved to a new second worker on every peer. The gauge now collects first, unless the task itself has filled the heap.
 - **Bulk was still promoted,** as parts that waited for the rest of their frame, and as packets that waited in several links at once. Both now
-  wait outside the heap. PEAK
+  wait outside the heap. A tree of 128 values of 20 MB now takes a peer to 338 MB; one of 256 had reached 694.
 - **[Matrices](tables.md)** were the worst gap in four new jobs.
 - **Lcs is bound by its messages.** Its 1,600 tiles of 18 ms cost 69 s in steps and 34 s in peers, and a goodput of 0.33 leaves the peers about 13 s.
   Half of its 27,600 messages fetch payloads of 16 KB. A file and a sync for each of those is a quarter of the peers' time. Packing them into shared
@@ -47,7 +47,8 @@ Peers with different flags ran in one grid, and the CPU time of like events was 
 - **MergeSort cannot gain.** Its 2 to 3 s of steps have a chain of 1 s, and it moves 400 to 900 MB, at 15 to 25 ns a byte in the peers.
 - **Withheld bytes.** With a quarter of 24 simulated peers lying, 2 to 9 values in a job have a liar as both host and checker. Each costs its whole
   subtree, whose parts are forgotten by then: 2.6 runs a step, as the mean of 80 seeds. Waiting for a hint's certificate before making its value
-  again gave 2.6 too.
+  again gave 2.6 too. A holder could also hide its checker from its lender, which now takes a fact's voters as holders: against liars that do so,
+  2.38 runs fell to 2.27 in 32 seeds.
 
 ## An idle peer
 
@@ -55,8 +56,8 @@ With 30,000 members, by `scripts/bench-idle-peer` after two minutes:
 
 | MiB, and of that private | Release 0.1.0 | Before | Now |
 |---|---|---|---|
-| A volunteer's peer, which has no worker when idle | 135, 74 | 158, 87 | IDLE1 |
-| A dedicated one, with its warm worker | 173, 104 | 212, 131 | IDLE2 |
+| A volunteer's peer, which has no worker when idle | 135, 74 | 158, 87 | 150, 78 |
+| A dedicated one, with its warm worker | 173, 104 | 212, 131 | 204, 122 |
 
 The live heap had grown by only 1 MB. Another 11 were garbage that the trimmer left for five minutes, since the heap had grown by less than half;
 the growth that it allows now falls with time. The worker is 13 MiB larger, for the loader that it compiles in advance. The rest is clean pages of

@@ -221,6 +221,9 @@ final class Loans implements Lent {
     if (!site.store().isUsable(fact)) {
       return false;
     }
+    // The stock is only the holder's word, and could hide its checkers.
+    fact.voters()
+        .forEach(voter -> site.services().payloads().heldBy(site.job(), payloads, voter.peer()));
     hear(loan, result, payloads);
     placement.graph.spent(node, costOf(loan));
     // The backups' work is not counted twice.

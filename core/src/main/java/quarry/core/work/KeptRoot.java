@@ -301,6 +301,7 @@ final class KeptRoot implements Lent, Offering {
     }
     last = loan.progress();
     List<Payload> named = fact.fact().getOutcome().getPayloadsList();
+    fact.voters().forEach(voter -> services.payloads().heldBy(job(), named, voter.peer()));
     services.payloads().heard(job(), named, loan.holder(), result.getStockList());
     end(fact);
     return true;

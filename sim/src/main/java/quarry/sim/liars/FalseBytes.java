@@ -10,6 +10,12 @@ final class FalseBytes {
   static Message change(Liar liar, Message truth) {
     ByteString data = truth.getPayloads().getAnswer().getData();
     boolean withholds = liar.tells(Lie.WITHHELD_BYTES);
+    if (withholds && truth.getWork().getLoan().getResult().getStockCount() > 0) {
+      // Nor does it say who else has them.
+      Message.Builder told = truth.toBuilder();
+      told.getWorkBuilder().getLoanBuilder().getResultBuilder().clearStock();
+      return told.build();
+    }
     if (data.isEmpty() || !(withholds || liar.tells(Lie.FALSE_BYTES))) {
       return truth;
     }
