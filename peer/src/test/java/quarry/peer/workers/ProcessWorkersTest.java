@@ -189,10 +189,15 @@ class ProcessWorkersTest {
   }
 
   @Test
-  void aCancelledStepThatIsStuckInALibraryCallEndsItsWorker() throws Exception {
+  void aCancelledStepThatIsStuckInALibraryCallEndsItsWorkerOnceNoLongerStepWouldBeLost()
+      throws Exception {
     Job job = job("stuck", 4_000_000);
     ProcessHandle worker = sharedWorker();
+    Workers.Step longer = runFor(job("spin", FOR_EVER), worker);
     runFor(job, worker).cancel();
+    awaitCpu(worker, 4);
+    assertThat(worker.isAlive()).isTrue();
+    longer.cancel();
     worker.onExit().get();
     assertThat(valueOf(await(start(job("spin", 5))))).isEqualTo(5L);
   }
@@ -219,12 +224,16 @@ class ProcessWorkersTest {
 
   /** Returns once the step is well into its work. */
   private static Workers.Step runFor(Job job, ProcessHandle worker) throws InterruptedException {
-    Duration before = cpuTime(worker);
     Workers.Step step = workers.run(job, root(job), _ -> {});
-    while (cpuTime(worker).minus(before).toSeconds() < 2) {
+    awaitCpu(worker, 2);
+    return step;
+  }
+
+  private static void awaitCpu(ProcessHandle worker, int seconds) throws InterruptedException {
+    Duration before = cpuTime(worker);
+    while (cpuTime(worker).minus(before).toSeconds() < seconds) {
       Optional.ofNullable(peer.events.poll(20, TimeUnit.MILLISECONDS)).ifPresent(Runnable::run);
     }
-    return step;
   }
 
   private static Duration cpuTime(ProcessHandle process) {
