@@ -29,5 +29,5 @@ no longer write to the others, and a row that came back would not be `==` to its
 
 ## What is left
 
-A task still copies the rows that it is given, and a maker's are walked three times for each batch. With 200,000 rows that is about 0.1 s a task,
-and as much again in collections. A flat array costs nothing. Lists of records gained nothing.
+A task still copies the rows that it is given. With 200,000 rows that was about 0.1 s a task, while a maker was still walked three times a batch,
+and as much again in collections. A flat array costs nothing.
