@@ -37,3 +37,9 @@ The last row wins here, but it would hold back every job's hot code for good, to
 
 Against the code of before the labels, in three runs each, the 16 jobs went from 18.4 to 15.9 s: optimising fell from 8.0 to 4.2 s, and steps rose from 8.7 to 9.9 s,
 since they wait longer for it. The tiny tasks went from 9.5 to 6.4 s.
+
+In `real-calm` on 8 peers, with one run each side by side at a load of 170, optimising fell from 43 to 22 s, steps rose from 369 to 383 s, and the workers'
+whole time fell from 448 to 439 s. That is 2%, and within the noise of one run. The labels are in the second run too. Goodput means nothing at that load, and
+has not been measured on an idle machine.
+
+The quick compiler's 2 s for each worker is mostly the loader, and is paid once. An AOT cache was not tried again: [it crashed](goodput.md) this JDK.

@@ -101,7 +101,8 @@ The task model defines three things that plain Java has no reading of:
 Also still silent: a view that a parent made, gave to a task and got back no longer follows its original once the label is released.
 
 Forty new jobs were written after the design, half of them to share something. Three differed silently at first: a row of a table that
-`Arrays.asList` had made look written, a lambda under `indexOf`, and an array from a memo that a continuation changed. All three are mended.
+`Arrays.asList` had made look written, a lambda under `indexOf`, and an array from a memo that a continuation changed. All three are mended. Of 21 more, written to be refused needlessly,
+five were, and are mended too: four kinds of memo key, and a nested continuation that counted as reading its whole task.
 
 ## The test
 

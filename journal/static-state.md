@@ -85,7 +85,7 @@ sees no collision between two tasks, which is the case that matters.
 
 `MemoKey` follows only operations that can be undone. Where that depends on a range, the code checks it: the low part is below the stride, a product does
 not overflow, a text does not hold its separator. The range is the same in every task, so no two tasks can collide. A key whose `equals` leaves out a field that
-the miss reads, a constructor that normalises, and a sorted map with a comparator are no memos. A stride that is not a constant fails, as does a negative part.
+the miss reads, a constructor that normalises, and a sorted map with a comparator are no memos. A stride that is neither a constant nor a static final field or length fails, as does a negative part.
 
 Libraries' static maps were all taken for caches, and a researcher's second package counts as a library. They now follow the same rules. Commons Math
 stores a rule of quadrature under the length of its array, which no analysis here can prove, so its two caches are named in `StaticPlan`.

@@ -33,10 +33,13 @@ public record Travel(String name) implements Task<String> {
     public Step<Long> run() { return levels > 0 ? Step.forward(new Fill(out, levels - 1)) : Step.done(++out[0]); }
   }
   record Boss(long[] scratch, int bonus) implements Task<String> {
-    public Step<String> run() { return Step.forward(new Fill(scratch, 1)).then(v -> Step.done("" + (v + bonus))); }
+    public Step<String> run() { return Step.forward(new Fill(scratch, 1)).then(v -> Step.done(v).then(w -> Step.done("" + (w + bonus)))); }
   }
 
   record Keys(Map<Integer, Integer> map) implements Task<Set<Integer>> { public Step<Set<Integer>> run() { return Step.done(map.keySet()); } }
+  record Later(long[] out) implements Task<Long> {
+    public Step<Long> run() { return Step.forward(new Fill(out, 0)).then(v -> Step.done(v).then(w -> Step.done(out[0]))); }
+  }
   record Edges(long[] down, long[] right) {}
   record Twice(int[] cells) implements Task<List<int[]>> {
     public Step<List<int[]>> run() { int[] own = cells.clone(); return Step.all(List.of(new Give<>(own), new Give<>(own), new Give<>(cells))); }
@@ -325,6 +328,7 @@ public record Travel(String name) implements Task<String> {
         long[] out = new long[1000];
         yield text(Step.all(List.of(new Fill(out, 2), new Fill(out, 1))));
       }
+      case "read later" -> text(Step.forward(new Later(new long[1])));
       case "task passed on" -> text(Step.forward(new Again(new long[1], 0)));
       case "changed between two tasks" -> Step.all(2, i -> { calls[0]++; return new Give<>(calls); }).then(v -> Step.done("" + v.get(0)[0]));
       case "waiters of one slot" -> {

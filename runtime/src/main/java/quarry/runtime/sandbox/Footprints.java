@@ -30,6 +30,9 @@ final class Footprints {
 
   private final Map<Object, List<Object>> callers = new HashMap<>();
 
+  /** The methods that make each lambda, which may then read for them. */
+  private final Map<Object, List<Object>> makers = new HashMap<>();
+
   /** What the JDK may call back from any task. */
   private final Set<Class<?>> writtenByCallbacks = new HashSet<>();
 
@@ -48,6 +51,11 @@ final class Footprints {
       for (Object caller : callers.getOrDefault(callee, List.of())) {
         if (by(caller).addAll(by(callee))) {
           changed.add(caller);
+        }
+      }
+      for (Object maker : makers.getOrDefault(callee, List.of())) {
+        if (by(maker).addAll(by(callee).stream().filter(String.class::isInstance).toList())) {
+          changed.add(maker);
         }
       }
     }
@@ -116,15 +124,18 @@ final class Footprints {
       return false;
     }
     DataFlow values = method.values();
-    return values.usersOf(DataFlow.parameter(0)).stream()
-        .anyMatch(user ->
-            !(values.instruction(user.at()) instanceof InvokeInstruction call
-                ? user.index() == 0
-                    && call.opcode() != Opcode.INVOKESTATIC
-                    && call.owner().asInternalName().equals(method.owner.name)
-                    && !OBJECT_METHODS.contains(
-                        call.name().stringValue() + call.type().stringValue())
-                : values.instruction(user.at()).opcode() == Opcode.GETFIELD));
+    return !values.usersOf(DataFlow.parameter(0)).stream()
+        .allMatch(user ->
+            values.instruction(user.at()) instanceof InvokeInstruction call
+                ? call.name().equalsString(Lambdas.FACTORY)
+                    || (user.index() == 0 && isOwnMethod(call, method.owner))
+                : values.instruction(user.at()).opcode() == Opcode.GETFIELD);
+  }
+
+  private static boolean isOwnMethod(InvokeInstruction call, JobClass owner) {
+    return call.opcode() != Opcode.INVOKESTATIC
+        && call.owner().asInternalName().equals(owner.name)
+        && !OBJECT_METHODS.contains(call.name().stringValue() + call.type().stringValue());
   }
 
   private void visit(JobClass.Method method, FieldInstruction access) {
@@ -146,6 +157,11 @@ final class Footprints {
     }
     if (reach.checker.check(call) instanceof Checker.OwnCall(JobClass.Method callee)) {
       calls(method, callee);
+      if (name.equals(Lambdas.FACTORY)) {
+        for (JobClass.Method body : callee.owner.methods.values()) {
+          makers.computeIfAbsent(body, _ -> new ArrayList<>()).add(method);
+        }
+      }
     }
   }
 }

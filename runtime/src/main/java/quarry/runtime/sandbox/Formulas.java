@@ -47,7 +47,10 @@ final class Formulas {
     return number;
   }
 
-  /** What a value is made from. For a new object, that is the arguments of its constructor. */
+  /**
+   * What a value is made from. For a new object, that is the arguments of its constructor, and for
+   * a new array each index and element.
+   */
   List<Set<Integer>> partsOf(int origin) {
     List<Set<Integer>> parts = new ArrayList<>(values.operandsOf(origin));
     if (origin >= 0 && values.instruction(origin).opcode() == Opcode.NEW) {
@@ -56,6 +59,13 @@ final class Formulas {
             && values.instruction(user.at()) instanceof InvokeInstruction call
             && call.name().equalsString("<init>")) {
           values.operandsOf(user.at()).stream().skip(1).forEach(parts::add);
+        }
+      }
+    }
+    if (origin >= 0 && values.instruction(origin).opcode() == Opcode.ANEWARRAY) {
+      for (DataFlow.Operand user : values.usersOf(origin)) {
+        if (user.index() == 0 && values.instruction(user.at()).opcode() == Opcode.AASTORE) {
+          parts.addAll(values.operandsOf(user.at()).subList(1, 3));
         }
       }
     }

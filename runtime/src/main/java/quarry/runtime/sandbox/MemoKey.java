@@ -24,8 +24,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +49,7 @@ final class MemoKey {
               + "|.*\\.(ordinal|name)");
 
   private static final int MAX_HELPERS = 4;
+  private static final int MAX_FIXED = 16;
 
   final Map<Site, Check> checks = new HashMap<>();
   private final JobClass.Method method;
@@ -128,6 +131,7 @@ final class MemoKey {
           case I2L, I2D, F2D, INEG, LNEG -> true;
           case L2I -> checked(at, "narrowed", Integer.SIZE);
           case NEW -> keepsItsArguments(at);
+          case ANEWARRAY -> isListedOut(parts);
           default -> instruction instanceof OperatorInstruction && packs(at, parts);
         };
     if (instruction instanceof InvokeInstruction call) {
@@ -135,9 +139,73 @@ final class MemoKey {
         return throughHelper(callee, parts);
       }
       String name = call.owner().asInternalName() + "." + call.name().stringValue();
-      all = FAITHFUL.matcher(name).matches();
+      all =
+          FAITHFUL.matcher(name).matches()
+              || (name.matches("java/lang/String.format(ted)?") && isSeparating(parts));
     }
     return all ? parts : List.of();
+  }
+
+  /** As the array is that holds a call's variable arguments. */
+  private boolean isListedOut(List<Set<Integer>> parts) {
+    return IntStream.range(0, parts.size() / 2)
+            .allMatch(i -> Long.valueOf(i).equals(constant(parts.get(2 * i + 1))))
+        && Long.valueOf(parts.size() / 2).equals(constant(parts.getFirst()));
+  }
+
+  /** Whether a format shows each of its arguments, as whole numbers with something between. */
+  private boolean isSeparating(List<Set<Integer>> call) {
+    int array = call.getLast().size() == 1 ? call.getLast().iterator().next() : -1;
+    int arguments = formulas.partsOf(array).size() / 2;
+    return call.getFirst().stream()
+        .allMatch(at ->
+            at >= 0
+                && values.instruction(at) instanceof ConstantInstruction literal
+                && literal.constantValue() instanceof String text
+                && arguments > 0
+                && text.matches("[^%]*(%d[^%\\d]+){" + (arguments - 1) + "}%d[^%]*"));
+  }
+
+  /**
+   * The instructions that work out a value which is the same in every task, such as {@code N + 1}
+   * or {@code TABLE.length}. Null for any other.
+   */
+  private @Nullable List<Instruction> fixed(Set<Integer> origins) {
+    int at = origins.size() == 1 ? origins.iterator().next() : -1;
+    if (at < 0) {
+      return null;
+    }
+    Instruction last = values.instruction(at);
+    boolean isFixed =
+        switch (last.opcode()) {
+          case IADD, ISUB, LADD, LSUB, I2L, ARRAYLENGTH -> true;
+          case GETSTATIC ->
+              reach.checker.check(last) instanceof Checker.OwnField(JobClass.Field field)
+                  && field.is(AccessFlag.FINAL);
+          default -> constant(origins) != null;
+        };
+    List<Instruction> all = new ArrayList<>();
+    for (Set<Integer> part : isFixed ? values.operandsOf(at) : List.<Set<Integer>>of()) {
+      List<Instruction> more = part.stream().allMatch(origin -> origin < at) ? fixed(part) : null;
+      if (more == null || all.size() > MAX_FIXED) {
+        return null;
+      }
+      all.addAll(more);
+    }
+    all.add(last);
+    return isFixed ? all : null;
+  }
+
+  /** The fixed factor of a product, if that is not a constant. */
+  private @Nullable List<Instruction> factorOf(Set<Integer> product) {
+    if (product.size() == 1 && (isMadeBy(product, Opcode.IMUL) || isMadeBy(product, Opcode.LMUL))) {
+      for (Set<Integer> factor : values.operandsOf(product.iterator().next())) {
+        if (constant(factor) == null && fixed(factor) != null) {
+          return fixed(factor);
+        }
+      }
+    }
+    return null;
   }
 
   private boolean packs(int at, List<Set<Integer>> parts) {
@@ -161,6 +229,20 @@ final class MemoKey {
                     || checked(at, "masked", 0));
         default -> false;
       };
+    }
+    List<Instruction> factor = factorOf(parts.getFirst());
+    String check = factor != null ? "lowSecond" : "lowFirst";
+    List<Instruction> width = factor != null ? factor : factorOf(parts.getLast());
+    if (name.equals("ADD") && width != null) {
+      return checked(
+          at,
+          check,
+          code -> {
+            width.forEach(code::with);
+            code.conversion(operator.typeKind(), TypeKind.LONG);
+          });
+    } else if (parts.stream().anyMatch(part -> fixed(part) != null)) {
+      return name.matches("ADD|SUB") || (name.equals("MUL") && checked(at, "product", bits));
     }
     long first = stride(parts.getFirst(), 0);
     long last = stride(parts.getLast(), 0);
@@ -217,6 +299,10 @@ final class MemoKey {
 
   /** Has that method of {@link KeyChecks} called with the instruction's operands. */
   private boolean checked(int at, String check, long argument) {
+    return checked(at, check, code -> code.loadConstant(argument));
+  }
+
+  private boolean checked(int at, String check, Consumer<CodeBuilder> argument) {
     Opcode opcode = values.instruction(at).opcode();
     TypeKind first = opcode.name().startsWith("L") ? TypeKind.LONG : TypeKind.INT;
     List<TypeKind> operands =
@@ -233,7 +319,8 @@ final class MemoKey {
             code.loadLocal(operands.get(i), slot + 2 * i)
                 .conversion(operands.get(i), TypeKind.LONG);
           }
-          Support.call(code.loadConstant(argument).ldc(place), KeyChecks.class, check);
+          argument.accept(code);
+          Support.call(code.ldc(place), KeyChecks.class, check);
           for (int i = 0; i < operands.size(); i++) {
             code.loadLocal(operands.get(i), slot + 2 * i);
           }

@@ -69,6 +69,7 @@ class TravelTest {
           siblings of a changing maker | changes .* .in Use.value at Travel.java:\\d+.* change a copy
           row of a shared table | changes .* .in Use.value at Travel.java:\\d+.* change a copy
           cousins       | changes .* .in Fill.out at Travel.java:\\d+.* change a copy
+          read later    | changes .* .in Fill.out at Travel.java:\\d+.* return the data
           task passed on | changes .* .in Fill.out at Travel.java:\\d+.* return the data
           changed between two tasks | was changed after one task was made .* a copy
           waiters of one slot | changes .* continuation at Travel.java:\\d+.* change a copy
