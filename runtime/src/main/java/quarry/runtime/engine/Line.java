@@ -64,9 +64,13 @@ final class Line {
     return isGiven() && followed == given.length;
   }
 
-  /** Whether the step has begun a shared task. */
-  boolean isAmongSharedTasks() {
-    return sharing.misses > 0;
+  /** Whether the call at hand is part of a shared task that this step has begun. */
+  boolean isWithinSharedTask(@Nullable Node top) {
+    Node node = top;
+    while (node != null && node.keptAs == null) {
+      node = node.parent;
+    }
+    return sharing.misses > 0 && (node != null || sharing.missed != null);
   }
 
   /**
@@ -74,7 +78,7 @@ final class Line {
    * crowded stack is left to {@link #isOverdue}.
    */
   boolean isBetterLeftWhole(long ageNanos, boolean isCrowded) {
-    return isAmongSharedTasks() && (ageNanos < WHOLE_NANOS || isCrowded);
+    return sharing.misses > 0 && (ageNanos < WHOLE_NANOS || isCrowded);
   }
 
   /** Whether a shared task on the stack needs itself, or the stack only ever grows. */

@@ -261,7 +261,11 @@ public final class StepRunner {
   }
 
   private boolean mayTurnToRounds() {
-    return line != null && line.isAmongSharedTasks() && !isCheck && !line.isGiven() && fitsRounds();
+    return line != null
+        && line.isWithinSharedTask(top)
+        && !isCheck
+        && !line.isGiven()
+        && fitsRounds();
   }
 
   private StepReport.Builder beginRounds() {
