@@ -5,7 +5,8 @@ and `Partitions 100 100` ran 128 million tasks for 5,000 distinct ones.
 
 **The method.** Single runs on 16 one-slot peers, pinned to 16 cores of an otherwise idle 32-core AMD EPYC, after one warm-up job.
 The plain programs are hand-written solvers with their own bounds and tables, timed with up to 15 of those cores busy.
-Goodput is their time over 16 times the elapsed time.
+Goodput is their time over 16 times the elapsed time. Figures marked *busy* are single runs on 8 peers while other work kept the load at 50 to 170 on 24 cores,
+with workers at normal priority. Only their counts and CPU times mean anything, and those leave out idle cores. Nothing after the first version has been timed on idle cores.
 
 ## One result for a task and a cut
 
@@ -36,7 +37,21 @@ cores, and the grid visits 0.9 to 1.9 times the nodes of one thread. The example
 costs 0.6 us against the plain program's 0.7 to 0.95, so part of the goodput is the example's. Checks at the end cost less CPU when the best tour
 comes late, and were kept for that. Elapsed times do not tell the two apart. For checks at once, make the `CHECK` in `Bounding` a `THEN`.
 
-## Games: a miss
+Two steps in three took under 3 ms, since most later branches are pruned at once. A host now walks each for a millisecond or two before it gives it a task. *Busy*, `Tsp 32 1` and `37 2`:
+
+| An eager step ends after | Branches are | Steps | Of under 5,000 visits |
+|---|---|---|---|
+| 2 ms | visited once | 2,708 | 1,689 |
+| 20 ms | visited once | 2,332 | 1,031 |
+| 8 ms | walked | 1,891 | 799 |
+| 20 ms | walked | 1,628 | 591 |
+
+10 ms with the walk was kept. CPU time did not tell them apart. On `Tsp 36 1`, whose first tour is poor, checks cost 36% of first runs, and on `Workshop 15 8 3` 25%.
+
+`Workshop`, a flow shop whose nodes hold two arrays, took 34 s on one thread against its plain program's 4, since each node was encoded and decoded. Copying
+such nodes field by field made that 13 s. Half of what is left is the example's own short loops under the meter.
+
+## Games: still a miss
 
 One thread, `Score 6 6 3`, CPU time with start-up on a busy machine. The two batches ran minutes apart.
 
@@ -60,25 +75,98 @@ With one table, 69% of the samples were in its lookup. The last two rows were ke
 | the same (kept) | 50 ms | 44.5 s, 0.10 | over 50 s |
 | the same | 200 ms | 45.7 s, 0.10 | over 50 s |
 
-So a game gains little from a grid, and at f = 1 no more than hand-split boolean probes did. The grid makes 2.1 billion visits, three times one
-thread's, since a position that two peers reach is searched by both. Waiting for elders halved the cancelled work, from about 95 s to 47 s, and
-changed little else, so speculation was the wrong guess. Steps account for only 415 of 740 CPU-seconds, and the rest is not explained. Status also showed
-single checks that had waited 6 to 38 s, even at f = 0. A likely cause is a step that found large subtrees in its table, which its checker must search on one core.
-Next to try: sending a position to a peer that is chosen by its hash, and ending a step once it has borrowed a second's work from its table.
+That was the first version. It made three times one thread's visits, and single checks waited up to 38 s.
 
-## Shared tasks: only within a worker
+### Where the time went
+
+- **The checks only seemed long.** A host claimed four times the fuel of its whole table, so that any checker could finish. Peers turn fuel into an expected time, so after ten seconds
+  each step passed for seconds of work, and that set the bids, the patience and the throttle. A host now claims its own fuel, and such a check may pass it by a fixed amount.
+  This was found by reading, and not isolated. Since then the longest check of `Score 7 6 444` has had 1.8 million visits, a third of a second.
+- **A checker searched again.** With the refuting moves of positions of 500 visits or more, checks take 9% of the first runs' CPU time on `Score 7 6 444`, for 8 MB of advice.
+- **A lookup missed the page table.** One thread, `Score 6 6 -`, side by side and *busy*: 33 s before, 24 s with the table on huge pages and prints that box nothing, and 22 s for the plain program.
+  No gain came from fetching all the moves' entries at once (24 s against 22), from a small table of 64 KB or 1 MB, or from a larger share in the large one (34 s, for 15% fewer visits).
+- **Peers search the same positions.** This is what is left. *Busy*, f = 1, `Score 7 6 444`: 1.7 billion visits, 278 s of first runs (55 s cancelled), 25 s of checks, 38 s more in the workers and 41 s in the
+  peers. The plain program needs about 90 s there, so goodput is at most 0.24. In the long probe 7.5 of 8 cores were at work.
+
+### Would sharing the table pay?
+
+A model in plain Java ran 16 searchers in lockstep, each with its own table, on `7 6 444`. It counts millions of nodes: 406 for the plain program, and 233 for one searcher of the model's.
+
+| Entries of 2,000 nodes or more are | A thief takes | Elders | Nodes | Idle | Sum |
+|---|---|---|---|---|---|
+| not shared | a random peer's shallowest move | 3 | 1,522 | 408 | 1,930 |
+| not shared | the shallowest of all | 1 | 1,245 | 76 | 1,321 |
+| shared once certified, 400 ms later | a random peer's | 3 | 772 | 283 | 1,055 |
+| shared unchecked, 20 ms later | a random peer's | 3 | 543 | 222 | 765 |
+
+Sharing with one elder was not modelled. Even unchecked sharing comes to 0.53 of the plain program before any overhead, so 0.55 is out of reach for a search of a minute.
+Certified entries would have to be checked whether or not the proof needs them, which gives most of their gain back at f = 1. Each checker would also need the job's whole log of them, and a false
+one would set honest votes against each other at f = 0. Sharing only the refuting moves is safe, but saved 15% on `6 6 3`. None was built. The model did show that a proof is small:
+of 22 million nodes, a second search took 18.5 without advice, 6.5 with it for positions of 2,000 nodes, and 4.3 for those of 20.
+
+On real peers, *busy*, `Score 6 6 3` and `6 6 -` together:
+
+| Elders | An eager step ends after | Steps | Visits, millions |
+|---|---|---|---|
+| 1 | 20 ms | 4,543 | 645 |
+| 1 | 50 ms | 2,430 | 593 |
+| 2 | 50 ms | 2,887 | 532 |
+| 3 | 50 ms | 3,450 | 557 |
+| 1 | 150 ms | 1,059 | 548 |
+
+One elder and 100 ms were kept. The code for three elders is in `a910233a`.
+
+### Another game
+
+`Reversi` has few transpositions and very cheap nodes: about 50 ns in plain Java, and 150 to 200 in the runtime, of which a third is the rules and a fifth the table. `Reversi 24 3` takes 25 s
+plain, and *busy* 160 s of first runs and 18 s of checks, so at most 0.11. Leaving the table out at plies whose searches are tiny gained 8%, which was within the noise, and was dropped.
+
+## Shared tasks
 
 | Job | Plain | f = 0 | f = 1 |
 |---|---|---|---|
-| `Perft 15` | 73 s | 11.5 s, 0.40 | 16.4 s, 0.28 |
-| `Partitions 300 300`, on 8 peers of a busy machine | | | 0.7 s |
+| `Perft 15`, first version | 73 s | 11.5 s, 0.40 | 16.4 s, 0.28 |
+| `Perft 15`, *busy*: CPU time of first runs + checks; of all processes | | 78 + 2 s; 96 s | 53 + 65 s; 158 s |
+| `Partitions 300 300`, *busy* | | | 0.7 to 1.2 s |
+| `Lattice 8 16 50000000 1`, 128 tasks of 95 ms, *busy*: runs of each | 12.2 s | 1.11 | 2.06 |
 
-The aims for `Perft` were 0.6 and 0.33. The example counts its last three moves without the table, and its last without a call. At f = 1 its checks took 139 s against 84 s
-of first runs, because a checker lacks its host's table. Splitting after a tenth of the work gave 17.4 s against 14.6 s at f = 0, in an earlier pair of runs.
+The aims for `Perft` were 0.6 and 0.33. The example counts its last three moves without the table. Its checks cost more than its first runs, because a checker lacks its host's table.
 
-Equal tasks on different peers do not meet. That needs an ID without the depth, and then a cycle is a deadlock across peers and no longer a failure at the limit on depth.
-Nobody has designed a certificate for such a failure. A graph of 31 shared tasks of about 100 ms, each needing
-three others, made 914 calls in place of 60 on 8 peers at f = 0. That is 15 runs of each against an aim of 1.2, since a task that was cut is never kept.
+With a table on each worker only, a graph of 100 ms tasks ran each 15 times, against aims of 1.2 and 2.4. Four ways to make them meet:
+
+| Way | Why not |
+|---|---|
+| an ID without the depth, and a home by hash | a cycle is a deadlock across peers, with no certificate. Each waiter is a lender with a deadline, so the top of the graph would be backed up again and again |
+| certified values by content, passed round | a value holds only where its height fits under the limit on depth, and under `any` the height depends on who came first |
+| certified single calls, passed round | where the work is in continuations, every peer unfolds and lends the whole graph before any call is made |
+| **rounds of pure tasks** | chosen: nothing new in the protocol, and a checker needs no table |
+
+The first three were rejected on paper. Rounds cost a barrier, and each walks all open tasks again on one peer, at some 20 us a task. That suits up to about 10,000 tasks of 100 ms, and larger graphs were not tried.
+
+A walk in which a task on a cycle just waits gives the least fixed point. The plain recursion gives the same, but for which failure it ends in: near the limit on depth, that depended on the
+heights of other branches. So in a job with shared tasks that failure has no path, and comes first under `any`. Every gate is then monotone, and the recursion can only approach the fixed point.
+The price is that the message names no task. Reachability among 20,000 nodes with cycles ends in 8 s, where it would never have ended.
+
+## What safety costs
+
+`quarry lab solve` runs the author-owned form on threads: a scratch table for each, one shared bound, and no meter, copy, message or check. CPU seconds, *busy*:
+
+| Job | One thread | Author-owned, 8 threads | Shipped, 8 peers: first runs | Checks at f = 1 |
+|---|---|---|---|---|
+| `Tsp 36 1` | 23 | 30 | 21 | 7 |
+| `Score 6 6 -` | 18 | 69 | 64, with eager steps of 50 ms | 11 |
+| `Perft 15` | 14 | 39 | 53 to 78 | 65 |
+
+So the loss in games comes from separate tables, and owning them would not mend it. These solvers are also the yardstick in `lab`. They are faster than the plain programs above: `Tsp` twice, and `Perft` five times.
+
+## Larger instances
+
+| Job | Plain program |
+|---|---|
+| `Tsp 39 2` | 128 s, *busy*. The tour is 4,878 |
+| `Tsp 48 2`, `Tsp 50 2` | at least 2.6 and 10.6 billion nodes by sampling the tree, or about 40 minutes and 2.5 hours. Not run |
+| `Score 7 6 -`, `Score 7 7 444444` | 688 s and 1,324 s, *busy*. The scores are 1 and 0 |
+| `Score 7 7 4444` | C4HOUR |
 
 ## What went wrong
 
@@ -87,5 +175,6 @@ three others, made 914 calls in place of 60 on 8 peers at f = 0. That is 15 runs
   the nodes, and each idle program kept its table. Now a memory belongs to a job, and all jobs share one table's room.
 - A check was told from a host's step by having a bound on fuel below the largest. A liar could name the largest.
 - Failed probes were first remembered for one step only, and a test with cyclic games did not end.
+- Rounds first made every call at depth 1. Then objects that several tasks hold got labels that name a depth, and those would have clashed. Now only a shared task starts again at 1.
 
-Not measured: a form in which the author owns the table, more than 16 cores, and several sites.
+Not measured: more than 16 cores, and several sites.

@@ -56,6 +56,7 @@ final class Adviser {
   void at(Object position, int above, int level) {
     scores.name(position);
     if (writer.isFull()
+        || seen.size() == Advice.MAX_MOVES
         || !scores.find(firstPly + level, true)
         || scores.fuel < leastFuel
         || (scores.least <= above && scores.most > above)
