@@ -141,7 +141,7 @@ With a table on each worker only, a graph of 100 ms tasks ran each 15 times, aga
 | certified single calls, passed round | where the work is in continuations, every peer unfolds and lends the whole graph before any call is made |
 | **rounds of pure tasks** | chosen: nothing new in the protocol, and a checker needs no table |
 
-The first three were rejected on paper. Rounds cost a barrier, and each walks all open tasks again on one peer, at some 20 us a task. That suits up to about 10,000 tasks of 100 ms, and larger graphs were not tried.
+The first three were rejected on paper. Rounds cost a barrier, and each walks all open tasks again on one peer, at some 20 us a task. 3,000 tasks of 29 ms ran 2.19 times each at f = 1, *busy*. Larger graphs were not tried.
 
 A walk in which a task on a cycle just waits gives the least fixed point. The plain recursion gives the same, but for which failure it ends in: near the limit on depth, that depended on the
 heights of other branches. So in a job with shared tasks that failure has no path, and comes first under `any`. Every gate is then monotone, and the recursion can only approach the fixed point.
@@ -166,7 +166,7 @@ So the loss in games comes from separate tables, and owning them would not mend 
 | `Tsp 39 2` | 128 s, *busy*. The tour is 4,878 |
 | `Tsp 48 2`, `Tsp 50 2` | at least 2.6 and 10.6 billion nodes by sampling the tree, or about 40 minutes and 2.5 hours. Not run |
 | `Score 7 6 -`, `Score 7 7 444444` | 688 s and 1,324 s, *busy*. The scores are 1 and 0 |
-| `Score 7 7 4444` | C4HOUR |
+| `Score 7 7 4444` | did not end within 50 minutes, *busy* |
 
 ## What went wrong
 
@@ -176,5 +176,7 @@ So the loss in games comes from separate tables, and owning them would not mend 
 - A check was told from a host's step by having a bound on fuel below the largest. A liar could name the largest.
 - Failed probes were first remembered for one step only, and a test with cyclic games did not end.
 - Rounds first made every call at depth 1. Then objects that several tasks hold got labels that name a depth, and those would have clashed. Now only a shared task starts again at 1.
+- The `search` scenario first had two liars. When both told one lie they were f + 1 signers, and two jobs failed as unrepeatable. The records show one checking the other
+  in both. With one liar the same seed ends right. `real-search` ends right on 9 peers too, but the machine was too busy for its goodput to mean anything.
 
 Not measured: more than 16 cores, and several sites.
