@@ -6,6 +6,7 @@ import quarry.core.blobs.BlobStore;
 import quarry.core.facts.Defences;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
 import quarry.core.keepers.Chain;
 import quarry.core.keepers.Keepers;
 import quarry.core.kernel.Env;
@@ -19,6 +20,7 @@ import quarry.core.work.Work;
 import quarry.model.Malformed;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
+import quarry.wire.JobRecord;
 import quarry.wire.Message;
 
 /** One peer's protocols, wired together. A real process and the simulator both drive this class. */
@@ -95,8 +97,22 @@ public final class Peer {
       work.lies().convictions().forEach(conviction -> lies.addProofs(conviction.proof()));
       reply.accept(ClientReply.newBuilder().setLies(lies).build());
     } else {
-      keepers.serve(client, request, reply);
+      keepers.serve(client, request, answer -> reply.accept(withConvicted(answer)));
     }
+  }
+
+  /** Adds the proofs that have discredited a job's result since it was decided. */
+  private ClientReply withConvicted(ClientReply answer) {
+    JobRecord record = answer.getFound().getRecord();
+    if (!record.getEnd().getMotion().hasOutcome()) {
+      return answer;
+    }
+    Job job = Job.verify(record.getSubmission(), env.trust().signatures());
+    ClientReply.Builder fuller = answer.toBuilder();
+    work.provenance()
+        .against(job, record.getEnd().getMotion().getOutcome())
+        .forEach(conviction -> fuller.getFoundBuilder().addConvicted(conviction.proof()));
+    return fuller.build();
   }
 
   /**

@@ -73,13 +73,14 @@ public final class ResultCommand implements Callable<Integer> {
       if (valueFile == null || outcome == null || outcome.hasFailure()) {
         return Results.show(status, client, grid.profile(output), output);
       }
-      Map<String, @Nullable Object> object = JobJson.result(chain);
+      Map<String, @Nullable Object> object = JobJson.result(status);
       try (OutputStream out = Files.newOutputStream(valueFile)) {
         Json.write(object.remove("value"), out);
         out.write('\n');
       }
       object.put("file", valueFile.toString());
       output.note(Results.assurance(chain));
+      Results.warnOfConvicted(status, output);
       output.answer(object, "The value is in " + valueFile);
       return Exit.OK;
     }

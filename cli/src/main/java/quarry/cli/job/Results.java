@@ -40,10 +40,11 @@ public final class Results {
     } else {
       output.note(assurance(chain));
     }
+    warnOfConvicted(status, output);
     if (outcome != null && outcome.hasValue()) {
-      output.answerValue(JobJson.result(chain));
+      output.answerValue(JobJson.result(status));
     } else {
-      output.answerScripts(JobJson.result(chain));
+      output.answerScripts(JobJson.result(status));
     }
     return exitStatus(chain);
   }
@@ -64,6 +65,14 @@ public final class Results {
     return collusion == 0
         ? "Audited, not certified: at --collusion 0, one liar could have changed this result."
         : "Certified: right unless %d members agreed on a lie.".formatted(collusion + 1);
+  }
+
+  static void warnOfConvicted(JobStatus status, Output output) {
+    if (!status.convicted().isEmpty()) {
+      output.note(
+          "Warning: a part of this result may rest on the word of %s alone, since convicted of a wrong answer (see `quarry lies`). Submit the job again before you rely on it."
+              .formatted(String.join(" and ", status.convictedNames())));
+    }
   }
 
   static int exitStatus(Chain chain) {

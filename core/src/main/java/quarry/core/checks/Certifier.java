@@ -3,6 +3,7 @@ package quarry.core.checks;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import quarry.core.cores.Account;
 import quarry.core.cores.Library;
 import quarry.core.cores.Scheduler;
@@ -21,6 +22,8 @@ import quarry.model.Hash;
 import quarry.wire.CheckItem;
 import quarry.wire.CheckMessage;
 import quarry.wire.Fact;
+import quarry.wire.LieProof;
+import quarry.wire.Specimen;
 import quarry.wire.Vote;
 
 /** Turns this peer's own answers into certified facts, a batch at a time. */
@@ -43,6 +46,7 @@ public final class Certifier {
   private final Scheduler scheduler;
   private final Library library;
   private final Map<Long, Inquiry> inquiries = new LinkedHashMap<>();
+  private Consumer<Specimen> onProof = _ -> {};
   private int disputes;
   private long pendingMicros;
 
@@ -63,6 +67,11 @@ public final class Certifier {
     this.lies = lies;
     deck = new Deck(env, standing.members());
     discords = new Discords(env, standing.members());
+  }
+
+  /** The listener hears of each lie that is proven here. */
+  public void onProof(Consumer<Specimen> listener) {
+    onProof = listener;
   }
 
   /** Questions that need no other vote are settled before this returns. */
@@ -138,8 +147,22 @@ public final class Certifier {
 
   void carried(Job job, Question question, Hash answer, List<Vote> votes) {
     for (Question.Ballot lie : question.against(answer)) {
-      lies.expose(
-          Facts.basis(job, question.item), question.taskId, answer, votes, lie.mask(), lie.vote());
+      LieProof proof =
+          lies.expose(
+              Facts.basis(job, question.item),
+              question.taskId,
+              answer,
+              votes,
+              lie.mask(),
+              lie.vote());
+      if (proof != null) {
+        onProof.accept(
+            Specimen.newBuilder()
+                .setSubmission(job.submission())
+                .setItem(question.item)
+                .setProof(proof)
+                .build());
+      }
     }
     Fact fact = question.answer(answer).toBuilder().addAllVotes(votes).build();
     question.settle(Certified.verify(job, fact, env.trust().signatures()));

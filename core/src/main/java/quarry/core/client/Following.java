@@ -1,6 +1,10 @@
 package quarry.core.client;
 
+import java.util.List;
 import java.util.function.Consumer;
+import quarry.core.facts.Conviction;
+import quarry.core.facts.Facts;
+import quarry.core.facts.Sources;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.Trust;
 import quarry.core.keepers.Chain;
@@ -8,6 +12,7 @@ import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
+import quarry.wire.Fact;
 import quarry.wire.Progress;
 
 /** Finds a job, and waits a while for its end. A gateway can hide an end, so the polls rotate. */
@@ -70,8 +75,17 @@ final class Following extends Errand<Answer<JobStatus>> {
       return;
     }
     if (chain.hasEnded()) {
+      List<Conviction> convicted =
+          found.getConvictedList().stream()
+              .limit(Facts.MAX_VOTES)
+              .map(it -> Conviction.verify(it, trust))
+              .toList();
+      Fact result = chain.record().getEnd().getMotion().getOutcome();
+      Malformed.unless(
+          convicted.isEmpty() || Sources.restOn(chain.job(), result, convicted),
+          "a peer named liars that the result does not rest on");
       rotation.prefer(gateway);
-      finish(new Answer.Got<>(new JobStatus(chain, chain.account().getProgress(), 0)));
+      finish(new Answer.Got<>(new JobStatus(chain, chain.account().getProgress(), 0, convicted)));
       return;
     }
     Progress progress = found.getProgress();

@@ -1,5 +1,7 @@
 package quarry.core.client;
 
+import java.util.List;
+import quarry.core.facts.Conviction;
 import quarry.core.keepers.Chain;
 import quarry.wire.Progress;
 
@@ -9,8 +11,20 @@ import quarry.wire.Progress;
  * @param chain verified. It has the state, the outcome, the submission and the record to export
  * @param progress as peers report it, with the reason for any wait; of an ended job, the last
  * @param keepersAnswering as the gateway reports it; 0 once the job has ended
+ * @param convicted verified proofs against members who may be the only voters on a part of its
+ *     result
  */
-public record JobStatus(Chain chain, Progress progress, int keepersAnswering) {
+public record JobStatus(
+    Chain chain, Progress progress, int keepersAnswering, List<Conviction> convicted) {
+  public JobStatus(Chain chain, Progress progress, int keepersAnswering) {
+    this(chain, progress, keepersAnswering, List.of());
+  }
+
+  /** The names of those members. */
+  public List<String> convictedNames() {
+    return convicted.stream().map(it -> it.liar().ownerName()).toList();
+  }
+
   /** Whether it runs, but too few of its keepers answer for it to end. */
   public boolean isStranded() {
     return !chain.hasEnded() && keepersAnswering < chain.committee().shape().quorum();

@@ -78,6 +78,14 @@ public record Conviction(
         encoded);
   }
 
+  /**
+   * The first lie of the latest period ranks highest. If the latest did, each of the many proofs
+   * that are found in the same second would flood the whole grid. Its ID breaks ties.
+   */
+  public long rank(long periodMs) {
+    return (toldMs - 2 * (toldMs % periodMs)) << 16 | (id.a() & 0xffff);
+  }
+
   /** Whether enough of the panel are left under a later charter. */
   boolean hasPanel(Trust trust) {
     return isPanel(panel, collusion, trust);

@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.Person;
@@ -62,8 +64,9 @@ public final class LieProofs {
     onShun = listener;
   }
 
-  boolean shunsAnyone() {
-    return !convictions.isEmpty();
+  /** The short names of all who are shunned in anyone's jobs. */
+  Set<Long> caught() {
+    return byShortName.keySet();
   }
 
   /** Whether anyone has been newly shunned for a lie that was found in the last so many ms. */
@@ -87,8 +90,10 @@ public final class LieProofs {
   /**
    * Publishes a proof against a verified vote, if it would be news and the votes for the answer
    * make a panel. All of them are on this basis, and are of people who may vote in the job.
+   *
+   * @return the proof, if it was published
    */
-  public void expose(
+  public @Nullable LieProof expose(
       Basis basis, Hash taskId, Hash answer, List<Vote> panel, Hash lieMask, Vote lie) {
     Identity liar = Facts.signerOf(lie);
     if (panel.size() >= Conviction.panelSize(basis.getCollusion(), env.trust())
@@ -104,7 +109,9 @@ public final class LieProofs {
               .setFoundMs(env.clock().wallMs())
               .build();
       bulletins.publish(TOPIC, proof.toByteString());
+      return proof;
     }
+    return null;
   }
 
   private Bulletins.Verdict read(ByteString news) {
@@ -118,26 +125,26 @@ public final class LieProofs {
     if (!isInForce(conviction)) {
       // A lifted proof must leave the board, or it would keep the next one from spreading.
       dropLapsed();
-      return new Bulletins.Verdict(subject, rank(conviction), 0);
+      return new Bulletins.Verdict(subject, conviction.rank(HOUR_MS), 0);
     }
     Conviction known = convictions.get(charge);
     if (known == null) {
       if (countByResearcher.getOrDefault(charge.researcher(), 0) >= MAX_PER_RESEARCHER) {
-        return new Bulletins.Verdict(subject, rank(conviction), 0);
+        return new Bulletins.Verdict(subject, conviction.rank(HOUR_MS), 0);
       }
       convict(charge, conviction);
-    } else if (rank(known) < rank(conviction)) {
+    } else if (known.rank(HOUR_MS) < conviction.rank(HOUR_MS)) {
       // The same proof as the board keeps, so that one lift is enough for every peer.
       convictions.put(charge, conviction);
     }
-    return new Bulletins.Verdict(subject, rank(conviction), conviction.untilMs());
+    return new Bulletins.Verdict(subject, conviction.rank(HOUR_MS), conviction.untilMs());
   }
 
   private void convict(Charge charge, Conviction conviction) {
     boolean news = !env.trust().isShunned(charge.liar());
     convictions.put(charge, conviction);
     countByResearcher.merge(charge.researcher(), 1, Integer::sum);
-    byShortName.put(Provenance.shortName(charge.liar()), charge.liar());
+    byShortName.put(Sources.shortName(charge.liar()), charge.liar());
     env.trust().setCaught(charge.liar(), charge.researcher(), true);
     reviewLater();
     if (news) {
@@ -149,15 +156,6 @@ public final class LieProofs {
       latestMs = Math.max(latestMs, Math.min(conviction.foundMs(), env.clock().wallMs()));
       onShun.run();
     }
-  }
-
-  /**
-   * The first lie of the latest hour wins. If the latest did, each of the many proofs that are
-   * found against one liar in the same second would flood the whole grid. Its ID breaks ties.
-   */
-  private static long rank(Conviction conviction) {
-    long toldMs = conviction.toldMs();
-    return (toldMs - 2 * (toldMs % HOUR_MS)) << 16 | (conviction.id().a() & 0xffff);
   }
 
   private boolean isInForce(Conviction conviction) {
@@ -188,7 +186,7 @@ public final class LieProofs {
             charge.researcher(), (_, count) -> count == 1 ? null : count - 1);
         env.trust().setCaught(charge.liar(), charge.researcher(), false);
         if (!env.trust().isCaught(charge.liar())) {
-          byShortName.remove(Provenance.shortName(charge.liar()));
+          byShortName.remove(Sources.shortName(charge.liar()));
         }
       }
     }

@@ -186,6 +186,15 @@ public final class Timings {
   /** One of the peers that a host draws its checkers from is replaced this often. */
   public static final long POOL_MS = 3_000;
 
+  /** A peer runs an item on which another was caught no more often than this, from its start on. */
+  public static final long SPECIMEN_GAP_MS = 300_000;
+
+  /** Until it may, it looks this often. */
+  public static final long SPECIMEN_POLL_MS = 20_000;
+
+  /** Such an item is passed on for so long. If the bug is still about by then, it gives another. */
+  public static final long SPECIMEN_MS = 3_600_000;
+
   /** Status names the cause of any wait that is longer than this. */
   public static final long EXPLAIN_MS = 3_000;
 

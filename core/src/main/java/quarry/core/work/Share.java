@@ -60,7 +60,7 @@ final class Share {
             site.account(),
             graph,
             certifier,
-            (fact, own) -> provenance.stamp(job, fact, own.facts(), site.times().longestMs()),
+            (fact, own) -> Provenance.stamp(job, fact, own.facts()),
             placement::unproven);
     graph.start(placement, batcher);
   }

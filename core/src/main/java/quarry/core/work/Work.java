@@ -8,6 +8,7 @@ import quarry.core.blobs.Blobs;
 import quarry.core.checks.Certifier;
 import quarry.core.checks.Checker;
 import quarry.core.checks.Scrutiny;
+import quarry.core.checks.Specimens;
 import quarry.core.checks.Witness;
 import quarry.core.cores.Library;
 import quarry.core.cores.Obstacles;
@@ -45,6 +46,7 @@ public final class Work {
   private final Env env;
   private final Scheduler scheduler;
   private final LieProofs lies;
+  private final Provenance provenance;
   private final Certifier certifier;
   private final Checker checker;
   private final Witness witness;
@@ -70,13 +72,17 @@ public final class Work {
     env = plain.withClock(new FollowedClock(plain.clock(), this::settle));
     Standing standing = new Standing(env, members);
     lies = new LieProofs(plain, bulletins);
-    Provenance provenance = new Provenance(env, standing, lies, defences);
+    provenance = new Provenance(standing, lies, defences);
     Scrutiny scrutiny = new Scrutiny(env, lies, defences);
     scheduler = new Scheduler(env, payloads, this::settle);
     Library library = new Library(plain, blobs, this::settle);
     certifier = new Certifier(env, standing, scheduler, library, payloads, scrutiny, lies);
     checker = new Checker(env, scheduler, library, certifier);
     witness = new Witness(env, library, checker);
+    Specimens specimens = new Specimens(env, bulletins, scheduler, library, certifier);
+    if (defences.specimens()) {
+      certifier.onProof(specimens::publish);
+    }
     lender = new Lender(env, standing);
     home = new Home(plain, provenance);
     readings = new Readings(env, members);
@@ -112,6 +118,10 @@ public final class Work {
 
   public LieProofs lies() {
     return lies;
+  }
+
+  public Provenance provenance() {
+    return provenance;
   }
 
   public void start(Finder finder, int slots) {

@@ -47,6 +47,19 @@ public final class JobJson {
     return object;
   }
 
+  /** The result, and the members on whose word alone it may rest and who were convicted since. */
+  public static Map<String, @Nullable Object> result(JobStatus status) {
+    return result(status, PlainValues::decode);
+  }
+
+  private static Map<String, @Nullable Object> result(JobStatus status, Decoder decoder) {
+    Map<String, @Nullable Object> object = result(status.chain(), decoder);
+    if (!status.convicted().isEmpty()) {
+      object.put("convicted", status.convictedNames());
+    }
+    return object;
+  }
+
   public static Map<String, @Nullable Object> outcome(Outcome outcome) {
     return outcome(outcome, PlainValues::decode);
   }
@@ -67,7 +80,7 @@ public final class JobJson {
   }
 
   public static Map<String, @Nullable Object> status(JobStatus status, Decoder decoder) {
-    Map<String, @Nullable Object> object = result(status.chain(), decoder);
+    Map<String, @Nullable Object> object = result(status, decoder);
     JobTimes times = JobTimes.of(status);
     object.putAll(card(status.chain().record().getCard().getBody()));
     Submission.Body job = status.chain().job().body();

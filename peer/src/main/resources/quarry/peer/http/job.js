@@ -91,8 +91,9 @@ async function cancel() {
 
 function drawEnd(status) {
   if (status.state === "cancelled") return [html("p", { class: "outcome" }, `It was cancelled. To go on from its finished work: quarry submit --resume ${status.id.slice(0, 10)}`)];
-  const assurance =
-    status.assurance === "certified"
+  const assurance = status.convicted
+    ? `A part of this result may rest on the word of ${status.convicted.join(" and ")} alone, since convicted of a wrong answer. Submit the job again.`
+    : status.assurance === "certified"
       ? `Certified: right unless ${status.collusion + 1} members agreed on a lie.`
       : "Audited, not certified.";
   if (status.state === "done") return [...drawValue(status, redraw), note(assurance)];

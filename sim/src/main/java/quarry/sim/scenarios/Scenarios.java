@@ -37,6 +37,10 @@ public final class Scenarios {
         new Scenario(
             "agreeing", "2% of 1,000 peers give the same wrong answers", Agreeing::byTurns),
         new Scenario(
+            "rare-bug",
+            "2% of the peers get the same 1 task in 1,000 wrong, in a job of an hour",
+            RareBug::byTurns),
+        new Scenario(
             "audits",
             "a cheat in a job with --collusion 0, which can be wrong",
             new Audits(Audits.Manner.CHEATING, 1, 400)::run),

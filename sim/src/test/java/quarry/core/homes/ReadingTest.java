@@ -25,8 +25,7 @@ class ReadingTest {
   private final List<String> heard = new ArrayList<>();
   private final FactStore store =
       new FactStore(
-          script.job,
-          new Provenance(script.env, script.standing, script.peer.work().lies(), Defences.DEFAULT));
+          script.job, new Provenance(script.standing, script.peer.work().lies(), Defences.DEFAULT));
   private final Reading reading =
       new Reading(
           script.env,
