@@ -55,7 +55,7 @@ public final class Peer {
     blobs.start();
     payloads.start();
     membership.start(presence, contacts);
-    work.start(stealing, slots);
+    work.start(stealing, keepers::ifEnded, slots);
     stealing.start();
     keepers.start();
   }

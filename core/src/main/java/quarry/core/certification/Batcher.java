@@ -197,6 +197,7 @@ public final class Batcher implements TaskGraph.Prover {
           Question.of(
               account.job(),
               own,
+              node.root().node().id(),
               env.clock().wallMs(),
               (fact, cost) -> settled(node, own, fact, cost, askedMs));
       asked.put(node, question);

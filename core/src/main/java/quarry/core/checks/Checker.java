@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.cores.Account;
@@ -27,6 +28,7 @@ import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.model.Hash;
 import quarry.model.Malformed;
+import quarry.wire.CheckItem;
 import quarry.wire.CheckMessage;
 import quarry.wire.Fact;
 import quarry.wire.Payload;
@@ -38,12 +40,19 @@ public final class Checker {
   private static final int MAX_BATCHES_PER_SLOT = 48;
   private static final long MAX_QUEUED_BYTES = 128 << 20;
   private static final int MAX_ITEMS = 4096;
+  private static final int ASKS_PER_DOUBT = 5;
+  private static final int BACKLOG_PER_SLOT = 3;
 
   /** An honest batch is at most one long step and a little more, so it is never stopped halfway. */
   private static final long GRACE_MICROS = 10 * Timings.BATCH_MICROS;
 
   /** A dissent on an item this short always calls a panel, and on a longer one only by chance. */
   private static final long CHEAP_MICROS = 1_000_000;
+
+  /** Hears of each answer on which this peer agrees with its host, with both votes. */
+  public interface Listener {
+    void agreed(Job job, PeerId host, CheckItem item, Fact fact);
+  }
 
   private record Key(PeerId requester, long inquiry) {}
 
@@ -53,12 +62,23 @@ public final class Checker {
   private final Library library;
   private final Certifier certifier;
   private final Rations rations;
+  private final Listener listener;
+  private final Consumer<Job> forsaken;
   private final Map<Key, Batch> batches = new LinkedHashMap<>();
 
   /** What long items came to, by basis. A liar may put one to all, who then all call panels. */
   private final Lru<Hash, Fact> longAnswers = new Lru<>(8);
 
-  public Checker(Env env, Scheduler scheduler, Library library, Certifier certifier) {
+  /** {@code forsaken} hears now and then of a job with a check here whose host has gone. */
+  public Checker(
+      Env env,
+      Scheduler scheduler,
+      Library library,
+      Certifier certifier,
+      Listener listener,
+      Consumer<Job> forsaken) {
+    this.listener = listener;
+    this.forsaken = forsaken;
     this.env = env;
     this.scheduler = scheduler;
     this.library = library;
@@ -73,7 +93,8 @@ public final class Checker {
       case ASK -> bid(from, key, message.getAsk());
       case REQUEST -> {
         Batch batch = accept(from, key, message.getRequest());
-        if (batch != null) {
+        // One with no steps is over already.
+        if (batch != null && batch.isOpen()) {
           batch.askLater();
         }
       }
@@ -89,6 +110,13 @@ public final class Checker {
         batch.refuse();
       }
     }
+  }
+
+  /** Drops the checks of a job that has ended. */
+  public void drop(Job job) {
+    List.copyOf(batches.values()).stream()
+        .filter(batch -> batch.job.id().equals(job.id()))
+        .forEach(Batch::close);
   }
 
   /** The host does not learn this check's number before the verdict, so it cannot withdraw it. */
@@ -113,13 +141,23 @@ public final class Checker {
   }
 
   private void bid(Identity from, Key key, CheckMessage.Ask ask) {
-    if (!hasRoomFor(from, 0)) {
+    if (!hasRoomFor(from, 0) || isBacklogged()) {
       reply(key, CheckMessage.newBuilder().setRefuse(true));
       return;
     }
     long waitMs =
         waitMs(OwnerId.from(ask.getResearcher()), ask.getAttainedMicros(), ask.getMicros());
     reply(key, CheckMessage.newBuilder().setWaitMs((int) waitMs));
+  }
+
+  /**
+   * Draws fall on slow and fast machines alike, so a slow one must turn some away. Otherwise its
+   * queue grows to minutes, and all that waits there is lost if its host goes.
+   */
+  private boolean isBacklogged() {
+    long micros = batches.values().stream().mapToLong(batch -> batch.microsLeft).sum();
+    return batches.size() >= BACKLOG_PER_SLOT * slots.count()
+        && micros > Timings.BACKLOG_MICROS * slots.count();
   }
 
   /** Not 0 unless a core is idle: a check that takes one from a step delays that. */
@@ -144,7 +182,8 @@ public final class Checker {
     Job job = library.admit(request.getSubmission());
     if (job == null
         || !job.reliesOn(from, env.trust())
-        || !hasRoomFor(from, request.getSerializedSize())) {
+        || !hasRoomFor(from, request.getSerializedSize())
+        || isBacklogged()) {
       reply(key, CheckMessage.newBuilder().setRefuse(true));
       return null;
     }
@@ -191,6 +230,7 @@ public final class Checker {
     long usedMicros;
     long longestMicros;
     int agreed;
+    int askedInVain;
     Clock.Timer asking = () -> {};
 
     Batch(Key key, Identity from, Job job, CheckMessage.Request request) {
@@ -218,6 +258,10 @@ public final class Checker {
                   Timings.STILL_WANTED_MS,
                   () -> {
                     reply(key, CheckMessage.newBuilder().setStillWanted(true));
+                    if (!certifier.standing.members().isAlive(key.requester())
+                        && askedInVain++ % ASKS_PER_DOUBT == 0) {
+                      forsaken.accept(job);
+                    }
                     askLater();
                   });
     }
@@ -354,6 +398,9 @@ public final class Checker {
         Hash mask = claims.get(i).mask();
         if (mask.equals(Facts.mask(Facts.answer(fact), key.requester()))) {
           agreed++;
+          Fact.Builder both = fact.toBuilder().addVotes(request.getEntries(i).getVote());
+          listener.agreed(
+              job, key.requester(), evaluation.item, both.addVotes(entry.getVote()).build());
         } else {
           entry.setDissent(fact);
           // A panel runs the item several times more, which a liar could ask of every peer.

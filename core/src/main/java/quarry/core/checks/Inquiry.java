@@ -49,6 +49,8 @@ final class Inquiry {
     }
   }
 
+  private static final int BUSY_PATIENCE = 8;
+
   final long id;
   final Account account;
   final Purpose purpose;
@@ -336,8 +338,10 @@ final class Inquiry {
     }
     // Patience grows with each checker, in case it is this peer's estimate that is wrong.
     long expectedMs = Math.min(waitMs, Timings.LONGEST_STEP_MS / 2) + micros(open) / 1000;
+    // If even the soonest is busy, its wait is a guess, and a second checker would be no quicker.
+    int factor = waitMs > 0 && micros(open) >= Timings.LONG_CHECK_MICROS ? BUSY_PATIENCE : 2;
     long patienceMs =
-        (Timings.CHECK_SLACK_MS + 2 * expectedMs) * (1 + engagements++ / count.votesNeeded());
+        (Timings.CHECK_SLACK_MS + factor * expectedMs) * (1 + engagements++ / count.votesNeeded());
     engaged.put(checker, new Engagement(open, env.clock().nowMs() + patienceMs));
     CheckMessage.Builder message = CheckMessage.newBuilder().setInquiry(id);
     WorkMessages.send(

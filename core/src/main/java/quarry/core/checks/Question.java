@@ -13,6 +13,7 @@ import quarry.core.facts.Own;
 import quarry.core.identity.Identity;
 import quarry.core.identity.Person;
 import quarry.core.job.Job;
+import quarry.core.kernel.Timings;
 import quarry.model.Hash;
 import quarry.wire.CheckItem;
 import quarry.wire.Discord;
@@ -58,10 +59,13 @@ public final class Question {
   private Runnable withdrawn = () -> {};
   private boolean open = true;
 
-  /** Only own evidence can be put to a vote. */
-  public static Question of(Job job, Own own, long wallMs, Listener listener) {
-    return new Question(
-        job, Facts.dated(own.item(), job, wallMs), own.fact(), own.payloads(), listener);
+  /** Only own evidence can be put to a vote. {@code under} is the task that this peer holds. */
+  public static Question of(Job job, Own own, Hash under, long wallMs, Listener listener) {
+    CheckItem item =
+        own.cpuMicros() < Timings.SALVAGED_MICROS
+            ? own.item()
+            : own.item().toBuilder().setUnder(under.bytes()).build();
+    return new Question(job, Facts.dated(item, job, wallMs), own.fact(), own.payloads(), listener);
   }
 
   /** {@code own} is what this peer has itself found for the item. */

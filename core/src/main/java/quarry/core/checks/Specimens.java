@@ -145,7 +145,6 @@ public final class Specimens {
   private static boolean isSmall(Job job, Specimen specimen) {
     CheckItem item = specimen.getItem();
     return specimen.getSerializedSize() <= MAX_BYTES
-        && !item.hasDiscord()
         && item.getCpuMicros() <= 1000 * Timings.LONGEST_STEP_MS
         && job.blobBytes()
                 + Items.payloads(item).stream()
@@ -204,6 +203,12 @@ public final class Specimens {
     @Override
     public void ran(long micros) {
       env.monitor().count("checks_specimen_micros", micros);
+    }
+
+    /** Nobody waits for it, so it takes no core from a step. */
+    @Override
+    public boolean isOwnerServed() {
+      return true;
     }
 
     @Override

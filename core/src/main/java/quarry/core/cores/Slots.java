@@ -32,6 +32,7 @@ public final class Slots {
   private final List<Turn> steps = new ArrayList<>();
   private int count;
   private long firstTurnsPaidMs = Long.MIN_VALUE;
+  private long lastStepMs;
   private boolean turnIsTimed;
 
   Slots(Clock clock) {
@@ -159,7 +160,12 @@ public final class Slots {
     }
   }
 
+  public long lastStepMs() {
+    return lastStepMs;
+  }
+
   void charge(Account account, long micros) {
+    lastStepMs = micros > Timings.EXPRESS_MICROS ? micros / 1000 : lastStepMs;
     if (hasHeadStart(account.job.owner(), account.attainedMicros())) {
       headStarts.charge(account.job.owner(), micros);
     }

@@ -57,12 +57,22 @@ public final class Home {
     Ledger ledger =
         old == null ? changes : merged(old.getLedger(), changes, deposit.getDroppedList());
     if (ledger.getSerializedSize() <= MAX_LEDGER_BYTES) {
-      store(key, from, Hash.from(deposit.getJobId()), ledger, rows.retentionMs());
+      // A backup's ledger may cross the outcome, and nobody would clear it again.
+      Rows.Key ending = new Rows.Key(key.taskId(), PeerId.from(deposit.getJobId()));
+      long keepMs =
+          old == null && rows.keysOf(key.taskId()).contains(ending)
+              ? Timings.ENDING_MS
+              : rows.retentionMs();
+      store(key, from, Hash.from(deposit.getJobId()), ledger, keepMs);
     }
     Reader reader = readers.get(key.taskId());
+    boolean isFactsAlone =
+        changes.getAgeMs() == 0
+            && changes.getEntriesList().stream().noneMatch(Ledger.Entry::hasHolder);
     if (reader != null
-        && !reader.peer().equals(from.peer())
-        && env.clock().nowMs() - reader.sinceMs() < Timings.LATE_NEWS_MS) {
+        && (isFactsAlone || !reader.peer().equals(from.peer()))
+        && env.clock().nowMs() - reader.sinceMs()
+            < (isFactsAlone ? Timings.LATE_FACTS_MS : Timings.LATE_NEWS_MS)) {
       answer(reader.peer(), key.taskId(), List.of(changes));
     }
   }

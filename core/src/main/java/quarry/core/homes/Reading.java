@@ -46,7 +46,7 @@ public final class Reading {
     void over(@Nullable Ledger last, List<PeerId> silentHolders);
 
     /** More has come since. */
-    void heardLate(boolean fromHolder);
+    void heardLate();
   }
 
   /** One entry of one writer's. */
@@ -60,6 +60,7 @@ public final class Reading {
   private final FactStore store;
   private final Listener listener;
   private final long ageMs;
+  private final long startMs;
   private final Map<PeerId, LoanMessage.Ticket> holders = new LinkedHashMap<>();
   private final Set<PeerId> awaitedHolders = new LinkedHashSet<>();
   private final Set<PeerId> awaitedHomes = new HashSet<>();
@@ -96,6 +97,7 @@ public final class Reading {
     this.ageMs = ageMs;
     this.store = store;
     this.listener = listener;
+    startMs = env.clock().nowMs();
   }
 
   void start(Members members, List<LoanMessage.Ticket> earlier) {
@@ -108,8 +110,8 @@ public final class Reading {
     env.clock().after(Timings.READ_MS, this::end);
   }
 
-  boolean isFor(FactStore other) {
-    return store == other;
+  boolean isOpenFor(FactStore other) {
+    return store == other && env.clock().nowMs() - startMs < Timings.LATE_NEWS_MS;
   }
 
   void takeOver(List<LoanMessage.Ticket> earlier) {
@@ -145,7 +147,7 @@ public final class Reading {
     }
     if (over) {
       takeNotes();
-      listener.heardLate(fromHolder);
+      listener.heardLate();
     } else {
       endIfAnswered();
     }

@@ -28,13 +28,13 @@ public final class Readings {
   public void start(Reading reading, List<LoanMessage.Ticket> earlier) {
     readings.put(reading.taskId, reading);
     reading.start(members, earlier);
-    env.clock().after(Timings.LATE_NEWS_MS, () -> readings.remove(reading.taskId, reading));
+    env.clock().after(Timings.LATE_FACTS_MS, () -> readings.remove(reading.taskId, reading));
   }
 
   /** Shows more tickets as a part of a look that is still open, and says whether there was one. */
   public boolean extend(Hash taskId, FactStore store, List<LoanMessage.Ticket> earlier) {
     Reading reading = readings.get(taskId);
-    if (reading == null || !reading.isFor(store)) {
+    if (reading == null || !reading.isOpenFor(store)) {
       return false;
     }
     reading.takeOver(earlier);

@@ -15,6 +15,7 @@ import quarry.core.work.Roots;
 import quarry.model.Hash;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
+import quarry.wire.JobRecord;
 import quarry.wire.KeepersMessage;
 import quarry.wire.Stand;
 
@@ -103,6 +104,24 @@ public final class Keepers {
   /** The callback runs exactly once, within 15 seconds, and maybe inside this call. */
   public void serve(Identity client, ClientRequest request, Consumer<ClientReply> reply) {
     gateway.serve(client, request, reply);
+  }
+
+  /** Runs the action if the job turns out to have ended. A keeper of it then knows that too. */
+  public void ifEnded(Hash id, Runnable action) {
+    var find = ClientRequest.Find.newBuilder().setJobId(id.bytes());
+    Identity self = context.env().self();
+    serve(
+        self,
+        ClientRequest.newBuilder().setFind(find).build(),
+        reply -> {
+          JobRecord record = reply.getFound().getRecord();
+          if (record.hasEnd()) {
+            if (custody.isRunning(id)) {
+              custody.learn(record, self.peer(), context.wallMs());
+            }
+            context.env().clock().after(0, action);
+          }
+        });
   }
 
   public void unreachable(PeerId peer) {

@@ -31,6 +31,11 @@ public final class Timings {
   /** The same if it has a step or a check in hand, which a liar could otherwise undo at will. */
   public static final int BUSY_ORPHAN_TICKS = 120;
 
+  /** An orphan asks the keepers whether its job has ended after so many, and then this often. */
+  public static final int FIRST_END_ASKED_TICK = 2;
+
+  public static final int END_ASKED_TICKS = 10;
+
   /** A new holder may be too young to take over when it is first told to, so it is told again. */
   public static final int MERGE_TICKS = 3;
 
@@ -105,6 +110,15 @@ public final class Timings {
   /** A home passes on what it gets so soon after a lookup, such as an orphan's note. */
   public static final long LATE_NEWS_MS = 10_000;
 
+  /** It passes facts on for longer, since a lost holder's checks may wait long for a core. */
+  public static final long LATE_FACTS_MS = 90_000;
+
+  /** A step this long is worth its checker's deposit, if its host has gone. */
+  public static final long SALVAGED_MICROS = 1_000_000;
+
+  /** By then gossip has told of a host that went just before its verdict. */
+  public static final long NOTICED_MS = 10_000;
+
   /** A home writes to its disk this often, which bounds what a power cut loses. */
   public static final long FLUSH_MS = 5_000;
 
@@ -174,6 +188,12 @@ public final class Timings {
 
   /** A check this long always does, since behind it another would wait for seconds. */
   public static final long LONG_CHECK_MICROS = 1_500_000;
+
+  /**
+   * A checker with more than this queued for each slot refuses. If many did, a liar would be drawn
+   * more often.
+   */
+  public static final long BACKLOG_MICROS = 30_000_000;
 
   public static final long BID_MS = 300;
 

@@ -39,6 +39,7 @@ public final class Lending {
   /** How long the step took that a holder says is being checked; negative if none has said so. */
   private long checkMs = -1;
 
+  private long checkedByMs = Long.MIN_VALUE;
   private boolean hasHistory;
 
   /** The peer that is about to adopt these loans. */
@@ -207,6 +208,10 @@ public final class Lending {
     if (stage == LoanMessage.Stage.CHECKING && checkMs < 0 && !loan.hasSpawned()) {
       checkMs = Math.min(lender.nowMs() - loan.sinceMs, Timings.LONGEST_STEP_MS);
       placedMs = Math.min(placedMs + checkMs, lender.nowMs());
+    } else if (stage == LoanMessage.Stage.CHECKING && checkMs < 0) {
+      // Its parts are done, so a backup has nothing to take over until their last checks are late.
+      checkMs = 0;
+      checkedByMs = lender.nowMs() + Timings.STEP_SLACK_MS + lent.pace().stepMs();
     }
     boolean wasFirst = loans.stream().allMatch(it -> it.stage == LoanMessage.Stage.FIRST_STEP);
     if (stage == LoanMessage.Stage.SPAWNED || stage == LoanMessage.Stage.CHECKING) {
@@ -267,10 +272,14 @@ public final class Lending {
   private void review() {
     int runs = (int) loans.stream().filter(loan -> loan.kept || !loan.hasSpawned()).count();
     Deadline.Pace pace = lent.pace();
-    Deadline.Pace withCheck =
-        new Deadline.Pace(
-            Math.max(pace.stepMs(), checkMs), pace.attainedMicros(), pace.staggerMs());
-    lent.due(lent.isParked() ? Deadline.Due.NOTHING : due(withCheck, runs));
+    // A long check first waits for other long steps to end, and so would that of a second run.
+    long stepMs =
+        Math.max(pace.stepMs(), checkMs) * (1000 * checkMs < Timings.LONG_CHECK_MICROS ? 1 : 2);
+    Deadline.Pace withCheck = new Deadline.Pace(stepMs, pace.attainedMicros(), pace.staggerMs());
+    lent.due(
+        lent.isParked() || lender.nowMs() < checkedByMs
+            ? Deadline.Due.NOTHING
+            : due(withCheck, runs));
   }
 
   void tick(boolean mayMerge) {

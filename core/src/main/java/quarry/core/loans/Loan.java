@@ -67,6 +67,10 @@ public final class Loan {
     return unanswered > 1;
   }
 
+  public boolean isChecking() {
+    return stage == LoanMessage.Stage.CHECKING;
+  }
+
   public boolean isKept() {
     return kept;
   }

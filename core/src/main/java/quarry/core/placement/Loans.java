@@ -175,7 +175,9 @@ final class Loans implements Lent {
     // A step that is still running here already shows how long the job's steps can be.
     long runningMs = site.services().scheduler().slots().longestRunMs(site.account());
     return new Deadline.Pace(
-        Math.max(site.times().longestMs(), runningMs), site.account().attainedMicros(), 0);
+        Math.max(placement.stepMs(lending().sinceMs()), runningMs),
+        site.account().attainedMicros(),
+        0);
   }
 
   @Override
@@ -272,12 +274,14 @@ final class Loans implements Lent {
   }
 
   private void hear(Loan loan, LoanMessage.Result result, List<Payload> payloads) {
+    site.times().sawOutcome();
     site.suspects().hear(result.getSuspectsList());
     site.services().payloads().heard(site.job(), payloads, loan.holder(), result.getStockList());
     Progress progress = result.getProgress();
     // A holder that has the lender wait for its claim has only to sit on the task to make it true.
     site.times()
-        .heard(Math.min(progress.getLongestStepMicros() / 1000, site.nowMs() - loan.sinceMs()));
+        .heard(
+            Math.min(progress.getLongestStepMicros() / 1000, site.nowMs() - lending().sinceMs()));
     if (!timed) {
       timed = true;
       Progress.Waits.Builder waits = place.takeWaits();

@@ -229,7 +229,7 @@ public final class Placement implements TaskGraph.Placer {
           && place.loans.isEmpty()
           && place.isMovableOnceRunning()) {
         // This machine may be slow or hung, and an idle core costs nothing.
-        boolean late = nowMs - place.sinceMs > Deadline.ofStep(site.times().longestMs());
+        boolean late = nowMs - place.sinceMs > Deadline.ofStep(stepMs(place.sinceMs));
         place.loans.due(late ? Deadline.Due.AN_IDLE_CORE : Deadline.Due.NOTHING);
       } else if (newSuspects
           && node.evidence() instanceof Evidence.Hinted(Fact _, PeerId hinter)
@@ -259,6 +259,18 @@ public final class Placement implements TaskGraph.Placer {
     return places.get(node);
   }
 
+  /**
+   * How long the job's steps are, for judging one that began then. Until a first result, several
+   * peers that are all still at work show that they are long. One alone may be hung.
+   */
+  long stepMs(long sinceMs) {
+    boolean allAtWork =
+        !site.times().hasSeenOutcome()
+            && holdersAtWork().stream().distinct().count() + (running.isEmpty() ? 0 : 1) > 1;
+    long shownMs = allAtWork ? Math.min(site.nowMs() - sinceMs, Timings.LONGEST_STEP_MS / 2) : 0;
+    return Math.max(site.times().longestMs(), shownMs);
+  }
+
   /** Whether a step that starts now should be cut as soon as that frees a task. */
   boolean wantsTasks(Node node) {
     boolean isYoung = site.nowMs() - node.root().sinceMs() < Timings.YOUNG_MS;
@@ -286,6 +298,9 @@ public final class Placement implements TaskGraph.Placer {
     long micros = report.getCpuMicros();
     site.account().attained(site.account().attainedMicros() + micros);
     site.times().ran(node, micros);
+    if (report.hasOutcome() || (report.getTasks() > 1 && micros > Timings.EXPRESS_MICROS)) {
+      site.times().sawOutcome();
+    }
     site.env().monitor().count("work_cpu_micros", micros);
     graph.spent(
         node,

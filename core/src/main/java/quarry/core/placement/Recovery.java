@@ -2,6 +2,7 @@ package quarry.core.placement;
 
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,10 @@ final class Recovery {
   private final Site site;
   private final Set<Place> unread = new LinkedHashSet<>();
   private final Map<Place, Long> lostMicros = new HashMap<>();
+
+  /** Those that were taken back, and left to their holder since it had just finished. */
+  private final Set<Place> excused = new HashSet<>();
+
   private int readings;
 
   Recovery(Placement placement) {
@@ -63,6 +68,7 @@ final class Recovery {
   void forget(Place place) {
     unread.remove(place);
     lostMicros.remove(place);
+    excused.remove(place);
   }
 
   /** Reads the homes of lost tasks, as far as there is room for what they hold. */
@@ -96,12 +102,12 @@ final class Recovery {
             if (isAwaited && place != null && place.state == Place.State.READING) {
               resume(place, last, silentHolders);
             } else {
-              heardLate(true);
+              heardLate();
             }
           }
 
           @Override
-          public void heardLate(boolean fromHolder) {
+          public void heardLate() {
             if (!node.isDropped()) {
               node.subtree(each -> each.outcome() == null)
                   .forEach(each -> applyLate(each, startMs));
@@ -158,6 +164,11 @@ final class Recovery {
 
   private void resume(Place place, @Nullable Ledger last, List<PeerId> silentHolders) {
     Node node = place.node;
+    // Its guesses are in no ledger. A liar could say so each time, so it is believed once.
+    if (place.loans.all().stream().anyMatch(Loan::isChecking) && excused.add(place)) {
+      place.become(Place.State.LENT);
+      return;
+    }
     if (node.id().equals(site.job().rootId())) {
       // An honest holder answers even if it will not hand over.
       silentHolders.forEach(holder -> site.suspects().add(holder, false));

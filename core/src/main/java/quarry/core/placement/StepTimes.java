@@ -8,6 +8,7 @@ import quarry.wire.Vertex;
 public final class StepTimes {
   private long longestMs;
   private long joinMicros;
+  private boolean hasSeenOutcome;
 
   /** Of those that have finished. A running one is not passed on, as it may be hung. */
   public long longestMs() {
@@ -17,6 +18,15 @@ public final class StepTimes {
   /** Takes a peer's word, up to a point. */
   public void heard(long stepMs) {
     longestMs = Math.max(longestMs, Math.min(stepMs, Timings.LONGEST_STEP_MS / 2));
+  }
+
+  /** Until then, nothing shows how long its leaves are. */
+  boolean hasSeenOutcome() {
+    return hasSeenOutcome;
+  }
+
+  void sawOutcome() {
+    hasSeenOutcome = true;
   }
 
   void ran(Node node, long micros) {

@@ -224,8 +224,10 @@ final class Thief {
     return slots;
   }
 
+  /** A backup may take as long as its last step did, which is not worth a short gap in its work. */
   private boolean takesBackups() {
-    return members.settled() && idleSinceMs <= env.clock().nowMs() - BACKUPS_AFTER_MS;
+    return members.settled()
+        && idleSinceMs <= env.clock().nowMs() - Math.max(BACKUPS_AFTER_MS, workload.lastStepMs());
   }
 
   private void watch(PeerId victim) {

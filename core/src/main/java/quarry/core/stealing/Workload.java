@@ -29,6 +29,9 @@ public interface Workload {
   /** A guess at how long a new loan would wait for a core: the age of the youngest step. */
   long waitMs();
 
+  /** How long the latest step or check here took, leaving out those that needed no core. */
+  long lastStepMs();
+
   /** Whether it would start a new loan soon. Not while paused, or far ahead of its checks. */
   boolean accepting();
 

@@ -57,6 +57,10 @@ final class Handover {
             && node.parent() == null
             && !holding.root.isOneStep()
             && !successor.equals(env.self().peer());
+    if (node.outcome() != null) {
+      // Before the ledger, so that a lender that has just given this peer up waits for the check.
+      holding.sendReport(successor, ticket);
+    }
     Set<Node> kept = handsOver ? cannotMove(holding, true) : Set.of();
     Ledger ledger = holding.ledger(kept);
     var found = HomeMessage.Found.newBuilder().setTaskId(node.id().bytes()).setFromHolder(true);

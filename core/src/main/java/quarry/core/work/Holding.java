@@ -58,6 +58,7 @@ final class Holding {
   private long depositedMicros;
   private int orphanTicks;
   private int restingTicks;
+  private int forsakenTicks;
   private boolean wentToRest;
   private boolean ended;
 
@@ -139,6 +140,11 @@ final class Holding {
         .build();
   }
 
+  void sendReport(PeerId lender, long ticket) {
+    var report = LoanMessage.Report.newBuilder().addEntries(report(ticket));
+    WorkMessages.send(env, lender, LoanMessage.newBuilder().setReport(report));
+  }
+
   /** {@code kept} are the nodes that are about to become holdings of their own. */
   Ledger ledger(Set<Node> kept) {
     return Ledgers.of(share.placement, root, ageMs(), kept);
@@ -205,9 +211,11 @@ final class Holding {
     }
     // A lender that has only slept takes it back, and one that no longer needs it says so.
     for (Claims.Claim claim : claims.isAwaited() ? List.<Claims.Claim>of() : claims.unheard()) {
-      var report = LoanMessage.Report.newBuilder().addEntries(report(claim.ticket()));
-      WorkMessages.send(env, claim.lender(), LoanMessage.newBuilder().setReport(report));
+      sendReport(claim.lender(), claim.ticket());
     }
+    boolean forsaken =
+        released || claims.isEmpty() || (!claims.isAwaited() && !claims.unheard().isEmpty());
+    forsakenTicks = forsaken && !(node().evidence() instanceof Certified) ? forsakenTicks + 1 : 0;
     wentToRest = false;
     reviewRest();
     restingTicks = root.isResting() ? restingTicks + 1 : 0;
@@ -215,10 +223,15 @@ final class Holding {
     if (!Ledgers.isParked(node())) {
       tend();
     }
-    if (orphanTicks > graceTicks()) {
+    if (orphanTicks > Timings.ORPHAN_TICKS && orphanTicks > graceTicks()) {
       env.monitor().count("loans_orphans_abandoned", 1);
       end(true);
     }
+  }
+
+  /** Whether it is time to ask if the job has ended, of which a silent lender would not tell. */
+  boolean doubtsItsJob() {
+    return forsakenTicks % Timings.END_ASKED_TICKS == Timings.FIRST_END_ASKED_TICK;
   }
 
   private void tend() {
@@ -264,7 +277,8 @@ final class Holding {
   private int graceTicks() {
     // Nobody checks for a shunned peer, so its work is never nearly done.
     boolean nearlyDone =
-        (share.placement.isRunning(node()) || share.batcher.isAsked(node()))
+        root.nodes().stream()
+                .anyMatch(it -> share.placement.isRunning(it) || share.batcher.isAsked(it))
             && share.job.reliesOn(env.self(), env.trust());
     return nearlyDone ? Timings.BUSY_ORPHAN_TICKS : Timings.ORPHAN_TICKS;
   }
@@ -275,9 +289,18 @@ final class Holding {
       return;
     } else if (root.isOneStep() && node().isOpen()) {
       share.graph.want(node());
+    } else if (node().evidence() instanceof Own own
+        && own.fact().getOutcome().getPayloadsCount() > 0
+        && node().isStored()) {
+      // Its last parts, from which a large value is made again if its bytes are lost.
+
+      deposit(ledger(Set.of()));
     }
     LoanMessage.Result.Builder result = result();
-    if (result != null && !result.build().equals(lastResult)) {
+    if (result == null && node().outcome() != null && ageMs() > Timings.SPAWNED_SLACK_MS) {
+      // Keepers get no hint, and would back up a root that only awaits its checks.
+      claims.all().forEach(claim -> sendReport(claim.lender(), claim.ticket()));
+    } else if (result != null && !result.build().equals(lastResult)) {
       lastResult = result.build();
       claims.all().forEach(this::sendResult);
       if (claims.isEmpty() && node().evidence() instanceof Certified) {

@@ -288,7 +288,12 @@ final class KeptRoot implements Lent, Offering {
 
   @Override
   public void due(Deadline.Due now) {
-    due = now;
+    // Long steps free many cores at once, long after every keeper's turn has come. Only one offers.
+    boolean leavesIt =
+        now == Deadline.Due.AN_IDLE_CORE
+            && 1000 * pace(0).stepMs() >= Timings.LONG_CHECK_MICROS
+            && rank() > 0;
+    due = leavesIt ? Deadline.Due.NOTHING : now;
   }
 
   @Override
@@ -354,7 +359,7 @@ final class KeptRoot implements Lent, Offering {
       unserved = fetched.missing();
       Objects.requireNonNull(payloads).release();
       payloads = null;
-      lending.setHasHistory(false);
+      lending.setHasHistory(true);
       retries.note(
           "the result's data was at no peer that answered, or there is no room for it here");
     }

@@ -68,6 +68,11 @@ final class Offers implements Workload {
   }
 
   @Override
+  public long lastStepMs() {
+    return slots.lastStepMs();
+  }
+
+  @Override
   public boolean accepting() {
     return holdings.isAccepting() && !certifier.isFarAhead();
   }

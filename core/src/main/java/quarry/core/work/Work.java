@@ -3,6 +3,7 @@ package quarry.core.work;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.Blobs;
 import quarry.core.checks.Certifier;
@@ -18,8 +19,10 @@ import quarry.core.facts.LieProofs;
 import quarry.core.facts.Provenance;
 import quarry.core.homes.Home;
 import quarry.core.homes.Readings;
+import quarry.core.homes.Salvage;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.FollowedClock;
 import quarry.core.kernel.Timings;
@@ -58,6 +61,8 @@ public final class Work {
   private final KeptRoots roots;
   private final Offers offers;
   private @Nullable Finder finder;
+  private Ends ends = (_, _) -> {};
+  private long awakeAtMs;
   private boolean ticking;
   private boolean waking;
   private boolean settling;
@@ -77,7 +82,14 @@ public final class Work {
     scheduler = new Scheduler(env, payloads, this::settle);
     Library library = new Library(plain, blobs, this::settle);
     certifier = new Certifier(env, standing, scheduler, library, payloads, scrutiny, lies);
-    checker = new Checker(env, scheduler, library, certifier);
+    checker =
+        new Checker(
+            env,
+            scheduler,
+            library,
+            certifier,
+            new Salvage(env, members)::offer,
+            this::stopIfEnded);
     witness = new Witness(env, library, checker);
     Specimens specimens = new Specimens(env, bulletins, scheduler, library, certifier);
     if (defences.specimens()) {
@@ -124,7 +136,8 @@ public final class Work {
     return provenance;
   }
 
-  public void start(Finder finder, int slots) {
+  public void start(Finder finder, Ends ends, int slots) {
+    this.ends = ends;
     this.finder = finder;
     scheduler.rankBy(finder::rank);
     scheduler.slots().setCount(slots);
@@ -228,7 +241,21 @@ public final class Work {
     // A peer with nothing in hand has no timer.
     if (!ticking && !(holdings.shares().isEmpty() && lender.isIdle() && roots.all().isEmpty())) {
       ticking = true;
+      awakeAtMs = env.clock().wallMs();
       env.clock().after(Timings.TICK_MS, this::tick);
+    }
+    noticeSleep();
+  }
+
+  /** A peer that has slept would go on running and lending jobs that have ended meanwhile. */
+  private void noticeSleep() {
+    if (ticking && env.clock().wallMs() - awakeAtMs > Timings.LOST_TICKS * Timings.TICK_MS) {
+      awakeAtMs = env.clock().wallMs();
+      Stream.concat(
+              holdings.shares().stream().map(it -> it.job), roots.all().stream().map(KeptRoot::job))
+          .distinct()
+          .toList()
+          .forEach(this::stopIfEnded);
     }
   }
 
@@ -240,6 +267,20 @@ public final class Work {
     }
   }
 
+  /** For when those who would pass on the job's end may be asleep, or this peer may have been. */
+  private void stopIfEnded(Job job) {
+    ends.ifEnded(
+        job.id(),
+        () -> {
+          Share share = holdings.shareOf(job);
+          if (share != null) {
+            List.copyOf(share.holdings.values()).forEach(holding -> holding.end(false));
+          }
+          checker.drop(job);
+          wake();
+        });
+  }
+
   private void doubt() {
     checker.abandon(env.trust()::shuns);
     certifier.doubt();
@@ -247,9 +288,13 @@ public final class Work {
   }
 
   private void tick() {
+    noticeSleep();
     ticking = false;
     for (Share share : List.copyOf(holdings.shares())) {
       share.tick();
+      if (share.holdings.values().stream().anyMatch(Holding::doubtsItsJob)) {
+        stopIfEnded(share.job);
+      }
       if (holdings.isAccepting()
           && scheduler.slots().yieldsTo(share.site.account())
           && share.job.reliesOn(env.self(), env.trust())) {

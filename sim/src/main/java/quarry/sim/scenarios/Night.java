@@ -126,6 +126,7 @@ public final class Night {
     night.play();
     Report report = night.grid.report(name);
     night.figures.forEach(report::put);
+    report.put("redone", redone(Books.Totals.ZERO, night.grid.engine().totals()));
     return report
         .put(
             "jobs_that_waited_for_keepers",
@@ -217,10 +218,15 @@ public final class Night {
     pass(forMs);
     Books.Totals after = grid.engine().totals();
     long firstUs = after.firstUs() - before.firstUs();
-    long neededUs = firstUs + after.checkUs() - before.checkUs();
+
     figures.put(
         "goodput_" + phase, firstUs / 1000.0 / grid.offered().coreMs(fromMs, world.nowMs()));
-    figures.put("redone_" + phase, (double) (after.allUs() - before.allUs() - neededUs) / neededUs);
+    figures.put("redone_" + phase, redone(before, after));
+  }
+
+  private static double redone(Books.Totals before, Books.Totals after) {
+    long neededUs = after.firstUs() - before.firstUs() + after.checkUs() - before.checkUs();
+    return (double) (after.allUs() - before.allUs() - neededUs) / neededUs;
   }
 
   private void pass(long forMs) {

@@ -169,6 +169,11 @@ public final class Pool implements Workload, Program {
   }
 
   @Override
+  public long lastStepMs() {
+    return 0;
+  }
+
+  @Override
   public boolean accepting() {
     return accepting;
   }

@@ -41,7 +41,7 @@ class ReadingTest {
             }
 
             @Override
-            public void heardLate(boolean fromHolder) {
+            public void heardLate() {
               heard.add("late");
             }
           });

@@ -31,7 +31,7 @@ class SharedBugTest {
     grid.world().runFor(TURN_MS - 2 * Grid.SETTLE_MS);
     assertThat(grid.world().log().count("work_discredited")).isZero();
     grid.finish(2_000_000);
-    assertThat(grid.report("old").ok()).isTrue();
+    assertThat(grid.report("old").violations()).isEmpty();
     assertThat(grid.world().log().count("work_discredited")).isPositive();
     assertThat(old.chain().record().getEnd().getMotion().getOutcome().getSourcesList())
         .isNotEmpty();

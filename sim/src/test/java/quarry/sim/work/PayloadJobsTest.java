@@ -3,6 +3,7 @@ package quarry.sim.work;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -56,26 +57,22 @@ class PayloadJobsTest {
   @ValueSource(longs = {3_000, 15_000})
   void aValueWhoseHoldersAreAllDestroyedIsMadeAgain(long fromMs) {
     for (int seed = 1; seed <= SEEDS; seed++) {
-      Grid grid = grid(seed).start();
-      Payload[] lost = destroyAValue(grid, fromMs);
-      Order order = grid.newResearcher(0).submit(BULKY, 1);
-      finish(grid);
-
-      assertThat(lost[0]).isNotNull();
-      assertThat(holders(grid, lost[0])).as("seed %d", seed).isNotEmpty();
-      assertThat(order.books().totals().runsPerStep()).as("not from the root").isLessThan(3);
+      assertMadeAgain(playLoss(seed, fromMs, _ -> true));
     }
   }
 
-  /** In some of these the lost value is the job's result, which no task needs. */
   @ParameterizedTest
   @ValueSource(ints = {3, 22, 26, 40, 41})
   void aJobEndsWhicheverValueIsDestroyed(int seed) {
-    Grid grid = grid(seed).start();
-    Payload[] lost = destroyAValue(grid, 3_000);
-    grid.newResearcher(0).submit(BULKY, 1);
-    finish(grid);
-    assertThat(lost[0]).isNotNull();
+    playLoss(seed, 3_000, _ -> true);
+  }
+
+  @Test
+  void aResultThatIsDestroyedIsMadeAgainFromItsParts() {
+    Payload result = Oracle.outcomeOf(BULKY.root()).getPayloads(0);
+    for (int seed = 1; seed <= SEEDS; seed++) {
+      assertMadeAgain(playLoss(seed, 0, result::equals));
+    }
   }
 
   /** More machines hold it than the grid may lose, so they lose only their caches. */
@@ -92,8 +89,29 @@ class PayloadJobsTest {
     }
   }
 
+  private record Loss(Grid grid, Payload value) {}
+
+  private static void assertMadeAgain(Loss loss) {
+    assertThat(holders(loss.grid(), loss.value())).isNotEmpty();
+    assertThat(loss.grid().engine().totals().runsPerStep()).as("not from the root").isLessThan(3);
+  }
+
+  /** In some runs every value has a third holder, so that none can be destroyed. All must end. */
+  private static Loss playLoss(int firstSeed, long fromMs, Predicate<Payload> wanted) {
+    for (int seed = firstSeed; seed < 1000; seed += 100) {
+      Grid grid = grid(seed).start();
+      Payload[] lost = destroyAValue(grid, fromMs, wanted);
+      grid.newResearcher(0).submit(BULKY, 1);
+      finish(grid);
+      if (lost[0] != null) {
+        return new Loss(grid, lost[0]);
+      }
+    }
+    throw new AssertionError("no value was destroyed in ten runs");
+  }
+
   /** Replaces all holders of the first value that only two machines have, and gives that value. */
-  private static Payload[] destroyAValue(Grid grid, long fromMs) {
+  private static Payload[] destroyAValue(Grid grid, long fromMs, Predicate<Payload> wanted) {
     Faults faults = new Faults(grid);
     Payload[] lost = {null};
     long earliestMs = grid.world().nowMs() + fromMs;
@@ -104,6 +122,7 @@ class PayloadJobsTest {
           for (Payload payload : fact.getOutcome().getPayloadsList()) {
             List<Host> holders = holders(grid, payload);
             if (lost[0] == null
+                && wanted.test(payload)
                 && grid.world().nowMs() >= earliestMs
                 && holders.size() <= 2
                 && !holders.contains(grid.hostOf(to))) {
