@@ -159,6 +159,21 @@ The price is that the message names no task. Reachability among 20,000 nodes wit
 
 So the loss in games comes from separate tables, and owning them would not mend it. These solvers are also the yardstick in `lab`. They are faster than the plain programs above: `Tsp` twice, and `Perft` five times.
 
+## Where it stands
+
+`benchmarks/searches minute --peers 8`, single runs, *busy*. Elapsed seconds include submitting, and goodput is over 8 cores. Sixteen will repeat more work.
+
+| Job | Plain | f = 0 | Aim | f = 1 | Aim |
+|---|---|---|---|---|---|
+| `Tsp 39 2` | 128, *busy* | 26.2, **0.61** | 0.75 | 62.2, **0.26** | 0.40 |
+| `Score 7 6 444` | 74 | 29.2, **0.32** | 0.55 | 41.4, **0.22** | 0.33 |
+| `Perft 15` | 73 | 9.4, 0.97 | 0.6 | 20.2, 0.45 | 0.33 |
+| `Reversi 24 3` | 25, *busy* | 35.0, 0.09 | | 34.7, 0.09 | |
+| `Workshop 15 8 3` | 21, *busy* | 4.1, 0.65 | | 3.4, 0.80 | |
+
+`Tsp` took 162 and 308 CPU-seconds in all processes, which would be 0.79 and 0.42 with no core idle or taken by other work. `Perft` owes much to an example that is
+faster than the plain program, and `Workshop` visits fewer nodes on a grid, most likely since it finds a good solution sooner. `Reversi` is slower on 8 peers than its plain program on one core.
+
 ## Larger instances
 
 | Job | Plain program |
@@ -166,7 +181,7 @@ So the loss in games comes from separate tables, and owning them would not mend 
 | `Tsp 39 2` | 128 s, *busy*. The tour is 4,878 |
 | `Tsp 48 2`, `Tsp 50 2` | at least 2.6 and 10.6 billion nodes by sampling the tree, or about 40 minutes and 2.5 hours. Not run |
 | `Score 7 6 -`, `Score 7 7 444444` | 688 s and 1,324 s, *busy*. The scores are 1 and 0 |
-| `Score 7 7 4444` | did not end within 50 minutes, *busy* |
+| `Score 7 7 4444` | had not ended after 38 minutes of CPU time, *busy* |
 
 ## What went wrong
 
