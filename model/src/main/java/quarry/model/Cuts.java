@@ -30,8 +30,10 @@ public final class Cuts {
    */
   public static final long MAX_FUEL = 20_000_000_000L;
 
-  /** An indexed range is cheap to split, and a narrow one fits in a step more often. */
-  public static final int INDEXED_FAN_OUT = 8;
+  /**
+   * The parts of a wide join's range. A thief takes one, so more would mean more and smaller loans.
+   */
+  public static final int FAN_OUT = 8;
 
   private Cuts() {}
 

@@ -18,13 +18,14 @@ import quarry.core.facts.Certified;
 import quarry.core.facts.Own;
 import quarry.core.graph.Folding;
 import quarry.core.graph.Node;
+import quarry.core.graph.Prover;
 import quarry.core.graph.TaskGraph;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.wire.Progress;
 
 /** Decides what of one job's own evidence gets a certificate, and gathers that into batches. */
-public final class Batcher implements TaskGraph.Prover {
+public final class Batcher implements Prover {
   private static final int BATCH_ITEMS = 256;
 
   /** Small results under one parent, which wait to be checked as a part of it. */
@@ -107,6 +108,10 @@ public final class Batcher implements TaskGraph.Prover {
     }
   }
 
+  public boolean hasQueued() {
+    return !queue.isEmpty();
+  }
+
   /** Whether the node's evidence is on its way to a certificate. */
   public boolean has(Node node) {
     return isAsked(node) || queue.containsKey(node);
@@ -158,11 +163,6 @@ public final class Batcher implements TaskGraph.Prover {
         && !certifier.isFull(account)) {
       certifier.certify(account.job(), cut(fullMicros), isHungry);
     }
-    if (queue.isEmpty()) {
-      due = false;
-      awaited = false;
-      stale = false;
-    }
   }
 
   private static boolean isCrumb(Node node) {
@@ -176,6 +176,11 @@ public final class Batcher implements TaskGraph.Prover {
   }
 
   private void enqueue(Node node, Own own) {
+    if (queue.isEmpty()) {
+      due = false;
+      awaited = false;
+      stale = false;
+    }
     if (!has(node)) {
       queue.put(node, own);
       queuedWeight += own.weight();
@@ -213,7 +218,7 @@ public final class Batcher implements TaskGraph.Prover {
     if (node.isRoot() && own.fact().hasOutcome()) {
       cost.getWaitsBuilder()
           .setCheckMs(env.clock().nowMs() - Math.min(askedMs, node.path().endMs()));
-      graph.spent(node, cost);
+      node.spent(cost, env.clock().nowMs());
     } else {
       node.root().add(cost, env.clock().nowMs());
     }

@@ -16,7 +16,6 @@ public final class Account {
   int fetching;
   private final long sinceMs;
   private long attainedMicros;
-  private boolean throttled;
 
   Account(Job job, long nowMs) {
     this.job = job;
@@ -52,15 +51,6 @@ public final class Account {
   public boolean hasOwnTurns() {
     return !queue.isEmpty()
         && (queue.first().kind != Turn.Kind.CHECK || queue.last().kind != Turn.Kind.CHECK);
-  }
-
-  /** Holds its ordinary turns back, or lets them go. */
-  public void setThrottled(boolean throttled) {
-    this.throttled = throttled;
-  }
-
-  boolean isThrottled() {
-    return throttled;
   }
 
   int priority() {

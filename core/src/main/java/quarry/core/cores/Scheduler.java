@@ -3,6 +3,7 @@ package quarry.core.cores;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Facts;
@@ -31,6 +32,7 @@ public final class Scheduler {
   private final Obstacles obstacles;
   private final Map<Hash, Account> accounts = new LinkedHashMap<>();
   private ToLongFunction<OwnerId> rank = _ -> 0;
+  private Predicate<Account> isThrottled = _ -> false;
   private long serial;
   private int fetching;
 
@@ -54,6 +56,11 @@ public final class Scheduler {
   /** A free core serves the researcher of the lowest rank. */
   public void rankBy(ToLongFunction<OwnerId> rank) {
     this.rank = rank;
+  }
+
+  /** Holds back the ordinary turns of the accounts that pass the test. */
+  public void throttleBy(Predicate<Account> isThrottled) {
+    this.isThrottled = isThrottled;
   }
 
   /** Pair it with {@link #close}, once the account has no turns. */
@@ -143,7 +150,7 @@ public final class Scheduler {
     int looked = 0;
     for (Turn turn : account.queue) {
       if (looked++ == LOOKAHEAD
-          || (turn.kind == Turn.Kind.ORDINARY && (!hasSlot || account.isThrottled()))) {
+          || (turn.kind == Turn.Kind.ORDINARY && (!hasSlot || isThrottled.test(account)))) {
         break;
       }
       boolean hasCore =

@@ -13,6 +13,8 @@ import quarry.core.facts.Own;
 import quarry.core.facts.Residue;
 import quarry.model.Hash;
 import quarry.wire.Outcome;
+import quarry.wire.Progress;
+import quarry.wire.ProgressOrBuilder;
 import quarry.wire.Task;
 import quarry.wire.Vertex;
 
@@ -128,6 +130,28 @@ public final class Node {
 
   public Path path() {
     return path;
+  }
+
+  /** Adds to what it has cost, and to the path through it. */
+  public void spent(ProgressOrBuilder work, long nowMs) {
+    path = count(work, nowMs);
+  }
+
+  /** The same for an earlier holder's work, whose path may include those below and is no prefix. */
+  public Path count(ProgressOrBuilder work, long nowMs) {
+    Path longer = path.plus(work.getSpanMicros(), work.getWaits(), nowMs);
+    spentMicros += work.getCpuMicros();
+    root.reached(longer);
+    root.add(work, nowMs);
+    return longer;
+  }
+
+  /** A search has ended without it. If nothing else needs it, all that it has cost was in vain. */
+  void wasted(long nowMs) {
+    if (parents.size() == 1 && !isRoot()) {
+      long micros = subtree(_ -> true).stream().mapToLong(it -> it.spentMicros).sum();
+      root.add(Progress.newBuilder().setCancelledCpuMicros(micros), nowMs);
+    }
   }
 
   public @Nullable Node parent() {

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Evidence;
 import quarry.core.facts.Own;
-import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Clock;
 import quarry.model.Hash;
@@ -19,7 +18,6 @@ import quarry.model.Malformed;
 import quarry.wire.Fact;
 import quarry.wire.Outcome;
 import quarry.wire.Progress;
-import quarry.wire.ProgressOrBuilder;
 import quarry.wire.Task;
 import quarry.wire.Vertex;
 
@@ -29,36 +27,6 @@ import quarry.wire.Vertex;
  * sound evidence is folded upwards behind it.
  */
 public final class TaskGraph {
-  /** Sees to it that a node gets an outcome or a graph. */
-  public interface Placer {
-    void place(Node node);
-
-    /** Its root has changed, or whether it is speculative or may run. */
-    void review(Node node);
-
-    /** Its certificate is needed from now on. */
-    void wanted(Node node);
-
-    /** It needs no place any more. {@code handedOn} says that another peer will carry on. */
-    void withdraw(Node node, boolean handedOn);
-
-    /** Its outcome is certified. */
-    void certified(Node node, Certified outcome);
-
-    /** What the peer hinted at has proved false. */
-    void overturned(PeerId hinter);
-  }
-
-  /** Gets own evidence certified. */
-  public interface Prover {
-    /** The node is wanted, and has new evidence of its own. */
-    void prove(Node node);
-
-    boolean isAsked(Node node);
-
-    void withdraw(Node node);
-  }
-
   private final Job job;
   private final Clock clock;
 
@@ -124,21 +92,6 @@ public final class TaskGraph {
       root.resting = resting;
       together(() -> root.nodes().forEach(node -> on(node, () -> placer().review(node))));
     }
-  }
-
-  /** Adds to what the node has cost, and to the path through it. */
-  public void spent(Node node, ProgressOrBuilder work) {
-    node.spentMicros += work.getCpuMicros();
-    node.path = node.path.plus(work.getSpanMicros(), work.getWaits(), clock.nowMs());
-    node.root.reached(node.path);
-    node.root.add(work, clock.nowMs());
-  }
-
-  /** Adds an earlier holder's work. Its path is no prefix of those below, which it may include. */
-  public void inherit(Node node, Progress work) {
-    node.spentMicros += work.getCpuMicros();
-    node.root.reached(node.path.plus(work.getSpanMicros(), work.getWaits(), clock.nowMs()));
-    node.root.add(work, clock.nowMs());
   }
 
   /** Takes what this peer's step found, or a certified fact, from wherever it came. */
@@ -313,7 +266,8 @@ public final class TaskGraph {
       link(branches, next.getKey(), next.getValue());
     }
     for (Edge edge = branches.takeNeedless(); edge != null; edge = branches.takeNeedless()) {
-      cancel(edge);
+      edge.child.wasted(clock.nowMs());
+      unlink(edge);
     }
     Outcome result = branches.join.result();
     if (result == null) {
@@ -452,15 +406,6 @@ public final class TaskGraph {
       node.spentMicros += edge.child.spentMicros;
       unlink(edge);
     }
-  }
-
-  /** A search has ended without this child, so all that it has cost was for nothing. */
-  private void cancel(Edge edge) {
-    if (edge.child.parents.size() == 1 && !edge.child.isRoot()) {
-      long micros = edge.child.subtree(_ -> true).stream().mapToLong(it -> it.spentMicros).sum();
-      edge.parent().root.add(Progress.newBuilder().setCancelledCpuMicros(micros), clock.nowMs());
-    }
-    unlink(edge);
   }
 
   private void unlink(Edge edge) {

@@ -15,6 +15,7 @@ import quarry.core.cache.Lru;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
+import quarry.core.kernel.Clock;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.Busy;
@@ -30,6 +31,8 @@ import quarry.wire.Votes;
 final class Custody implements Tenure.Holder {
   private static final int MAX_RECORD_BYTES = 48 << 20;
   private static final int MAX_ABANDONED = 16_384;
+  private static final int MAX_GREETED_JOBS = 256;
+  private static final int MAX_GREETINGS = 64;
   private static final Votes NO_VOTES_YET = Votes.newBuilder().setSeated(true).build();
 
   /** What a keeper knows of its own past in a committee. */
@@ -59,6 +62,9 @@ final class Custody implements Tenure.Holder {
 
   /** Replays that were given up, so that their keepers do not hand them back and forth. */
   private final Lru<Hash, Boolean> abandoned = new Lru<>(MAX_ABANDONED);
+
+  /** The first keepers that have saved a job which this peer has yet to. */
+  private final Lru<Hash, Lru<PeerId, Boolean>> greetings = new Lru<>(MAX_GREETED_JOBS);
 
   private boolean ticking;
 
@@ -109,6 +115,10 @@ final class Custody implements Tenure.Holder {
   /** Whether this peer has dropped the job, and will not take it back at this rank. */
   boolean hasDropped(Hash id, int rank) {
     return (rank == 1 && abandoned.containsKey(id)) || store.isSuperseded(id, rank);
+  }
+
+  void greeted(Hash id, PeerId keeper) {
+    greetings.computeIfAbsent(id, _ -> new Lru<>(MAX_GREETINGS)).put(keeper, true);
   }
 
   /** A gateway's job, new or retried. Only a first keeper that cannot have dropped it saves it. */
@@ -332,12 +342,13 @@ final class Custody implements Tenure.Holder {
     context.env().monitor().gauge("keepers_seats", tenures.size());
     if (!ticking) {
       ticking = true;
-      context.env().clock().after(Tenure.TICK_MS, this::tick);
+      tickLater();
     }
     if (door.isLeaving()) {
       tenure.setLeaving(true);
     }
-    tenure.begin();
+    Map<PeerId, Boolean> early = greetings.remove(chain.id());
+    tenure.begin(early != null && fresh && chain.epoch() == 0 ? early.keySet() : List.of());
   }
 
   private void tick() {
@@ -356,8 +367,13 @@ final class Custody implements Tenure.Holder {
     }
     ticking = !tenures.isEmpty();
     if (ticking) {
-      context.env().clock().after(Tenure.TICK_MS, this::tick);
+      tickLater();
     }
+  }
+
+  private void tickLater() {
+    Clock clock = context.env().clock();
+    clock.after(clock.period(Tenure.TICK_MS), this::tick);
   }
 
   private void endTenure(Hash id) {

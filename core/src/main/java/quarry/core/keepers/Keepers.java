@@ -192,8 +192,10 @@ public final class Keepers {
     if (tenure != null) {
       tenure.receive(from, stand);
     } else if (!stand.getPleaseReply()) {
-      // The tail of a decided round. A keeper that has missed the decision asks again.
-      return;
+      // Else the tail of a decided round. A keeper that has missed the decision asks again.
+      if (stand.equals(Tenure.greeting(id))) {
+        custody.greeted(id, from.peer());
+      }
     } else if (entry == null && custody.hasDropped(id, rank)) {
       // One rank more, as the asker may have promised itself to the next committee.
       excuse(

@@ -25,10 +25,10 @@ final class Repair {
   private static final long BUSY_BATCH_MS = 250;
   private static final int MAX_RETRY_DOUBLINGS = 8;
 
-  /**
-   * These spread news at once. The others wait for a sweep, which has one message for many jobs.
-   */
+  /** These spread news at once. The others save theirs up, and have one message for many jobs. */
   private static final int PROMPT_SEATS = 2;
+
+  private static final long LATE_MS = 8_000;
 
   /** Finds copies that a peer has lost unnoticed. */
   private static final long REFRESH_MS = 24 * 3_600_000;
@@ -63,7 +63,10 @@ final class Repair {
   void changed(Hash id) {
     Entry entry = store.find(id);
     if (entry != null) {
-      entry.retryMs = Long.MIN_VALUE;
+      entry.retryMs =
+          entry.seat < PROMPT_SEATS || !entry.durable
+              ? Long.MIN_VALUE
+              : (Math.floorDiv(context.nowMs(), LATE_MS) + 1) * LATE_MS;
       entry.retries = 0;
       unsettled.add(id);
       if (entry.seat >= 0 && entry.seat < PROMPT_SEATS) {
@@ -77,7 +80,7 @@ final class Repair {
   private void sweepLater() {
     if (!sweeping && !store.entries().isEmpty()) {
       sweeping = true;
-      context.env().clock().after(SWEEP_MS, this::sweep);
+      context.env().clock().after(context.env().clock().period(SWEEP_MS), this::sweep);
     }
   }
 

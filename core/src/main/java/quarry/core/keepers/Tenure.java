@@ -2,6 +2,7 @@ package quarry.core.keepers;
 
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -103,10 +104,26 @@ final class Tenure {
     resumed = !fresh || chain.epoch() > 0;
   }
 
-  /** Greets the committee. Some may have spoken before this keeper was listening. */
-  void begin() {
-    asking.set(0, question.size());
+  /**
+   * Greets the committee. At a job's start all do so at once, and none needs an answer.
+   *
+   * @param early those whose greetings came before this keeper was listening
+   */
+  void begin(Collection<PeerId> early) {
+    early.stream()
+        .mapToInt(chain.committee()::seatOf)
+        .filter(seat -> seat >= 0)
+        .forEach(seat -> {
+          holding.set(seat);
+          attendance.heard(seat, false);
+        });
+    (resumed ? asking : owed).set(0, question.size());
     advance();
+  }
+
+  /** What a first keeper says when it has just saved the job. */
+  static Stand greeting(Hash id) {
+    return Stand.newBuilder().setJobId(id.bytes()).setStatus(Stand.Status.VOTING).build();
   }
 
   void stop() {

@@ -11,6 +11,14 @@ public interface Clock {
   /** Runs the action on the peer's thread, never inside this call. */
   Timer after(long delayMs, Runnable action);
 
+  /**
+   * The delay until something that repeats this often is next due, which may be soon. Waking a peer
+   * costs more than most messages do, so a real clock has all peers' periodic work fall together.
+   */
+  default long period(long aboutMs) {
+    return aboutMs;
+  }
+
   /** A pending action. */
   interface Timer {
     void cancel();

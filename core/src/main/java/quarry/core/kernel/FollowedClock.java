@@ -8,6 +8,11 @@ public record FollowedClock(Clock clock, Runnable then) implements Clock {
   }
 
   @Override
+  public long period(long aboutMs) {
+    return clock.period(aboutMs);
+  }
+
+  @Override
   public long wallMs() {
     return clock.wallMs();
   }

@@ -69,7 +69,13 @@ public final class Lender {
     if (loan == null) {
       return;
     }
+    Progress before = loan.progress;
     heard(loan, result.getProgress());
+    // A backup that finds the outcome at a home knows little of what that cost.
+    loan.progress =
+        before.getCpuMicros() > loan.progress.getCpuMicros() && loan.backup
+            ? before
+            : loan.progress;
     if (result.hasCertified()) {
       judge(from, loan, result);
     } else if (result.hasHint()) {
@@ -121,15 +127,13 @@ public final class Lender {
         if (ticks % Timings.PARKED_RENEWAL_TICKS == 0 && !gone) {
           renewSoon(loan);
         }
-      } else if (!gone
-          && loan.confirmed
-          && loan.unanswered == 0
-          && ticks % Timings.SELDOM_TICKS != 0
-          && lent.isRenewedSeldom()) {
-        // Other lenders watch its holder meanwhile.
-      } else if (loan.unanswered++ >= Timings.LOST_TICKS || gone) {
+      } else if (gone || loan.unanswered >= Timings.LOST_TICKS) {
         loan.lending.lose(loan);
-      } else {
+      } else if (ticks % Timings.SELDOM_TICKS == 0
+          || !loan.confirmed
+          || loan.unanswered > 0
+          || !lent.isRenewedSeldom()) {
+        loan.unanswered++;
         renewSoon(loan);
       }
     }

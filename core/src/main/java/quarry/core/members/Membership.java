@@ -250,7 +250,7 @@ public final class Membership {
     arrange();
     links.beat();
     tidy();
-    scheduleTick(list.beatMs());
+    scheduleTick(env.clock().period(list.beatMs()));
   }
 
   private void testReach() {

@@ -227,7 +227,7 @@ final class Loans implements Lent {
     fact.voters()
         .forEach(voter -> site.services().payloads().heldBy(site.job(), payloads, voter.peer()));
     hear(loan, result, payloads);
-    placement.graph.spent(node, costOf(loan));
+    node.spent(costOf(loan), site.nowMs());
     // The backups' work is not counted twice.
     lending().close(false);
     placement.graph.accept(node, fact);
@@ -287,12 +287,12 @@ final class Loans implements Lent {
       Progress.Waits.Builder waits = place.takeWaits();
       waits.setTravelMs(
           Math.max(0, site.nowMs() - loan.sinceMs() - Math.max(0, progress.getElapsedMs())));
-      placement.graph.spent(node, Progress.newBuilder().setWaits(waits));
-      placement.graph.spent(
-          node,
+      node.spent(Progress.newBuilder().setWaits(waits), site.nowMs());
+      node.spent(
           Progress.newBuilder()
               .setSpanMicros(progress.getSpanMicros())
-              .setWaits(progress.getWaits()));
+              .setWaits(progress.getWaits()),
+          site.nowMs());
     }
   }
 

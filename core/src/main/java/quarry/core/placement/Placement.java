@@ -13,6 +13,7 @@ import quarry.core.facts.Evidence;
 import quarry.core.facts.Facts;
 import quarry.core.facts.Own;
 import quarry.core.graph.Node;
+import quarry.core.graph.Placer;
 import quarry.core.graph.Root;
 import quarry.core.graph.TaskGraph;
 import quarry.core.homes.Deposits;
@@ -27,7 +28,7 @@ import quarry.wire.StepReport;
 import quarry.wire.Vertex;
 
 /** Gives each node of one job that needs a result a place, and keeps watch over it. */
-public final class Placement implements TaskGraph.Placer {
+public final class Placement implements Placer {
   /** Work may rest on a hint for this many times as long as the hint took to come. */
   private static final int ON_HINT_FACTOR = 4;
 
@@ -302,15 +303,15 @@ public final class Placement implements TaskGraph.Placer {
       site.times().sawOutcome();
     }
     site.env().monitor().count("work_cpu_micros", micros);
-    graph.spent(
-        node,
+    node.spent(
         Progress.newBuilder()
             .setTasksDone(report.getTasks())
             .setCpuMicros(micros)
             .setLongestStepMicros(micros)
             .setSpanMicros(report.getSpanMicros())
             .setWorkDone(report.getWorkDone())
-            .setWaits(place.takeWaits()));
+            .setWaits(place.takeWaits()),
+        site.nowMs());
     Own own = Own.ofStep(site.job(), node.id(), node.task(), report);
     site.store().markFound(Facts.payloads(own.fact()));
     if (report.hasOutcome()

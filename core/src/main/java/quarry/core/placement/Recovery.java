@@ -175,7 +175,7 @@ final class Recovery {
     }
     Long wastedMicros = lostMicros.remove(place);
     if (last != null) {
-      placement.graph.inherit(node, last.getFinished());
+      node.count(last.getFinished(), site.nowMs());
     } else if (wastedMicros != null) {
       node.root().add(Progress.newBuilder().setReworkCpuMicros(wastedMicros), site.nowMs());
     }

@@ -7,6 +7,7 @@ import quarry.core.cache.Lru;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
+import quarry.core.members.Member;
 import quarry.core.members.Members;
 import quarry.core.stealing.Workload.Surplus;
 import quarry.model.Hash;
@@ -15,14 +16,21 @@ import quarry.wire.StealingMessage.Call;
 import quarry.wire.Submission;
 
 /**
- * Calls peers to a young job: the host of its root calls many, before it has a task to give. Where
- * the grid is full, each peer that has made room for the job calls a few more.
+ * Calls peers to a young job. The host of its root calls many for their idle cores, before it has a
+ * task to give. Busy cores are asked of the job's circle, which is the few peers closest to its ID:
+ * each worker that a job reaches has to load and compile it, which can cost more than the job.
  */
 final class Calls {
   /** On a large grid most of them cost a dial. */
   private static final int CALLED_IN_LARGE_GRID = 32;
 
-  private static final int CALLED_AGAIN = 8;
+  private static final int CALLED_WHEN_HELD_UP = 8;
+
+  /** The size of a circle, over the root of the job's seconds of CPU time. */
+  private static final double CIRCLE = 3;
+
+  private static final int MAX_CIRCLE = 16;
+
   private static final int MAX_JOBS = 32;
 
   /** Larger jobs are not sent ahead, to peers that may never get a task of theirs. */
@@ -41,6 +49,7 @@ final class Calls {
   private static final class Cause {
     final long sinceMs;
     boolean hasRoot;
+    boolean isHeldUp;
     long gapMs = FIRST_GAP_MS;
     long calledMs = Long.MIN_VALUE;
 
@@ -80,7 +89,9 @@ final class Calls {
       if (isLight(demand.job().submission())) {
         call.setSubmission(demand.job().submission());
       }
-      send(call, cause, lifelines.isSmallGrid() ? Lifelines.SMALL_GRID : CALLED_IN_LARGE_GRID);
+      cause.calledMs = env.clock().nowMs();
+      send(
+          call, draw(Lifelines.isSmallGrid(members) ? Lifelines.SMALL_GRID : CALLED_IN_LARGE_GRID));
     }
   }
 
@@ -93,12 +104,14 @@ final class Calls {
    * A new census has come. Calls go on for a job whose researcher's cores are on much later ones.
    */
   void counted(List<Surplus> surplus, Shares shares) {
+    causes.values().forEach(cause -> cause.isHeldUp = false);
     surplus.stream()
         .filter(spare -> spare.tasks() > 0 && shares.isHeldUp(spare.demand()))
         .map(Surplus::demand)
         .min(Demand.IN_TURN)
         .ifPresent(demand -> {
           Cause cause = causeOf(demand.job());
+          cause.isHeldUp = true;
           cause.gapMs = Math.min(cause.gapMs, LONGEST_GAP_MS / 4);
         });
   }
@@ -118,11 +131,23 @@ final class Calls {
       if (cause != null && cause.gapMs < LONGEST_GAP_MS) {
         if (cause.calledMs + cause.gapMs <= env.clock().nowMs()) {
           cause.gapMs *= 2;
-          send(describe(spare.demand(), cause), cause, Math.min(spare.tasks(), CALLED_AGAIN));
+          callAgain(spare, cause);
         }
         alarm.ringBy(cause.calledMs + cause.gapMs);
       }
     }
+  }
+
+  private void callAgain(Surplus spare, Cause cause) {
+    cause.calledMs = env.clock().nowMs();
+    Call.Builder call = describe(spare.demand(), cause);
+    if (cause.isHeldUp) {
+      send(call, draw(Math.min(spare.tasks(), CALLED_WHEN_HELD_UP)));
+    }
+    int size = (int) Math.min(MAX_CIRCLE, CIRCLE * Math.sqrt(call.getAttainedMicros() / 1e6));
+    List<Member> circle = members.closest(spare.demand().job().id(), 1 + size, _ -> true);
+    send(
+        call.setInCircle(true), size == 0 ? List.of() : circle.stream().map(Member::peer).toList());
   }
 
   /** How many of so many calls may go now. A peer may host hundreds of young jobs at once. */
@@ -153,8 +178,7 @@ final class Calls {
   }
 
   /** Lifelines go first, as their links may be open. */
-  private void send(Call.Builder call, Cause cause, int count) {
-    cause.calledMs = env.clock().nowMs();
+  private List<PeerId> draw(int count) {
     List<PeerId> called = new ArrayList<>(lifelines.peers());
     Collections.shuffle(called, env.random());
     if (called.size() < count) {
@@ -162,10 +186,13 @@ final class Calls {
           .sample(count - called.size(), member -> !lifelines.has(member.peer()))
           .forEach(member -> called.add(member.peer()));
     }
+    return called.subList(0, Math.min(count, called.size()));
+  }
+
+  private void send(Call.Builder call, List<PeerId> peers) {
+    List<PeerId> called =
+        peers.stream().filter(peer -> !crew.has(peer) && !peer.equals(env.self().peer())).toList();
     StealingMessage.Builder message = StealingMessage.newBuilder().setCall(call);
-    called.stream()
-        .filter(peer -> !crew.has(peer))
-        .limit(afford(count))
-        .forEach(peer -> Wire.send(env, peer, message));
+    called.stream().limit(afford(called.size())).forEach(peer -> Wire.send(env, peer, message));
   }
 }

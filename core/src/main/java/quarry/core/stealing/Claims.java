@@ -46,7 +46,7 @@ final class Claims {
   private static final double LEAVE_CHANCE = 1;
 
   /** A loan cannot be lent on before its first step, so it goes only where a core frees soon. */
-  private static final long SOON_MS = 150;
+  static final long SOON_MS = 150;
 
   /** A busy peer grants at most one claim in this time. */
   private static final long GRANT_GAP_MS = 250;

@@ -55,7 +55,7 @@ final class Lifelines {
   }
 
   /** The first few entries of a newcomer's list are no small grid: each would cost a dial. */
-  boolean isSmallGrid() {
+  static boolean isSmallGrid(Members members) {
     return members.settled() && members.size() <= SMALL_GRID;
   }
 
@@ -70,7 +70,7 @@ final class Lifelines {
   /** Takes new neighbours, and on a small grid everyone. */
   void lookAround() {
     members.neighbours().forEach(this::meet);
-    if (isSmallGrid() && lifelines.size() < members.size() - 1) {
+    if (isSmallGrid(members) && lifelines.size() < members.size() - 1) {
       members
           .sample(SMALL_GRID, member -> !has(member.peer()))
           .forEach(member -> meet(member.peer()));
@@ -110,7 +110,7 @@ final class Lifelines {
   @Nullable PeerId draw(
       long idleSinceMs, boolean quick, boolean nearFirst, Predicate<PeerId> except) {
     long nowMs = env.clock().nowMs();
-    boolean small = isSmallGrid();
+    boolean small = isSmallGrid(members);
     long staleMs = Math.max(idleSinceMs - PARKED_MS, small ? nowMs - RENEW_MS : Long.MIN_VALUE);
     PeerId drawn = null;
     boolean near = false;
@@ -142,6 +142,6 @@ final class Lifelines {
   }
 
   private int capacity() {
-    return isSmallGrid() ? SMALL_GRID : IN_LARGE_GRID;
+    return isSmallGrid(members) ? SMALL_GRID : IN_LARGE_GRID;
   }
 }

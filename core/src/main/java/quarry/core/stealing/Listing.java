@@ -17,6 +17,9 @@ final class Listing implements Uplink.Source {
   private static final int BUSY_PERIOD_MS = 1_000;
   private static final int IDLE_PERIOD_MS = 5_000;
 
+  /** Where every peer is a lifeline, boards are only a fallback. */
+  private static final long SMALL_GRID_DELAY_MS = 300;
+
   /** The facts that all of a peer's listings show. */
   interface Subject {
     /** Since when a core has been idle; {@link Long#MAX_VALUE} if none is. */
@@ -62,7 +65,7 @@ final class Listing implements Uplink.Source {
   }
 
   void changed() {
-    long shownFromMs = env.clock().nowMs() - delayMs;
+    long shownFromMs = env.clock().nowMs() - delayMs();
     boolean idle = subject.idleSinceMs() <= shownFromMs;
     boolean isNew = idle && subject.hasNewAddress();
     if (idle != listedIdle || isNew != listedNew) {
@@ -97,9 +100,13 @@ final class Listing implements Uplink.Source {
     uplink.unreachable(peer);
   }
 
+  private long delayMs() {
+    return delayMs + (Lifelines.isSmallGrid(members) ? SMALL_GRID_DELAY_MS : 0);
+  }
+
   private void ringWhenShown(long sinceMs, long shownFromMs) {
     if (sinceMs > shownFromMs && sinceMs != Long.MAX_VALUE) {
-      alarm.ringBy(sinceMs + delayMs);
+      alarm.ringBy(sinceMs + delayMs());
     }
   }
 
@@ -140,7 +147,7 @@ final class Listing implements Uplink.Source {
 
   @Override
   public int wanted() {
-    return subject.spareSinceMs() <= env.clock().nowMs() - delayMs ? subject.thievesWanted() : 0;
+    return subject.spareSinceMs() <= env.clock().nowMs() - delayMs() ? subject.thievesWanted() : 0;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package quarry.core.stealing;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.identity.OwnerId;
@@ -64,10 +65,7 @@ final class Pledges {
       thief.offered(caller, StealingMessage.Offer.newBuilder().setTasks(1).build());
     } else if (yieldsTo(call)) {
       // A guess, since the scheduler decides for each loan. What does not fit travels back.
-      long larger =
-          workload.running().stream()
-              .filter(step -> step.attainedMicros() / MOVING_COST > weighed(call))
-              .count();
+      long larger = workload.running().stream().filter(step -> comesAfter(step, call)).count();
       int cores = Math.clamp(larger, 1, Thief.MAX_TASKS_ASKED);
       Call brief = call.toBuilder().clearSubmission().build();
       yields.put(caller, new Yield(brief, cores, env.clock().nowMs() + 2 * Crew.YIELD_MS));
@@ -150,11 +148,27 @@ final class Pledges {
     thief.setPledged(cores > 0);
   }
 
-  /** A job never makes room for itself. */
+  /**
+   * Whether a step would pause for the job, or one of its researcher's later jobs will soon free a
+   * core. A job never makes room for itself, and outside its circle only its researcher's jobs do.
+   */
   private boolean yieldsTo(Call call) {
     Hash job = Hash.from(call.getJobId());
-    return workload.running().stream().anyMatch(step -> !step.job().id().equals(job))
-        && workload.yieldsTo(OwnerId.from(call.getResearcher()), call.getPriority(), weighed(call));
+    OwnerId researcher = OwnerId.from(call.getResearcher());
+    List<Demand> others =
+        workload.running().stream().filter(step -> !step.job().id().equals(job)).toList();
+    List<Demand> siblings =
+        others.stream().filter(step -> step.researcher().equals(researcher)).toList();
+    return (!(call.getInCircle() ? others : siblings).isEmpty()
+            && workload.yieldsTo(researcher, call.getPriority(), weighed(call)))
+        || (workload.waitMs() <= Claims.SOON_MS
+            && siblings.stream().anyMatch(step -> comesAfter(step, call)));
+  }
+
+  private static boolean comesAfter(Demand step, Call call) {
+    return step.priority() != call.getPriority()
+        ? step.priority() < call.getPriority()
+        : step.attainedMicros() / MOVING_COST > weighed(call);
   }
 
   private static long weighed(Call call) {

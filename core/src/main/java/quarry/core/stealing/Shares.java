@@ -29,6 +29,9 @@ final class Shares {
   /** The most of a researcher's cores, in levels, that do not count against their first job. */
   private static final double OVERDRAFT = 0.25;
 
+  /** A researcher is favoured up to this long before the loan arrives. */
+  private static final long LOAN_MS = 500;
+
   private static final long FRESH_MS = 3_000;
 
   /** What one tree last told of the whole grid. */
@@ -48,6 +51,8 @@ final class Shares {
     int running;
     long seenMs;
     long contentMs;
+    long favouredMs = Long.MIN_VALUE;
+    long firstSinceMs;
     @Nullable Demand first;
     @Nullable Demand firstBefore;
 
@@ -55,16 +60,21 @@ final class Shares {
       first = first == null || demand.turn() < first.turn() ? demand : first;
     }
 
-    /** Compares the jobs that were seen since the last call with those before. */
-    boolean hasLostItsFirstJob() {
+    /**
+     * Whether the job for which they were favoured has left, and only later ones remain. It
+     * compares the jobs that were seen since the last call with those before.
+     */
+    boolean hasLostFavouredJob(long nowMs) {
       Demand was = firstBefore;
       Demand now = first;
       first = null;
       firstBefore = now == null ? was : now;
-      return was != null
-          && now != null
-          && was.turn() < now.turn()
-          && !was.job().id().equals(now.job().id());
+      if (now == null || (was != null && was.job().id().equals(now.job().id()))) {
+        return false;
+      }
+      boolean wasFavoured = favouredMs > firstSinceMs - LOAN_MS;
+      firstSinceMs = nowMs;
+      return wasFavoured && was != null && was.turn() < now.turn();
     }
   }
 
@@ -99,7 +109,7 @@ final class Shares {
     }
     surplus.forEach(spare -> open(spare.demand().researcher()).see(spare.demand()));
     for (Account account : accounts.values()) {
-      if (account.hasLostItsFirstJob()) {
+      if (account.hasLostFavouredJob(countedMs)) {
         // Their place was won for that job, and the next must not inherit it.
         account.rank = ++arrivals;
       }
@@ -200,7 +210,9 @@ final class Shares {
 
   /** Puts the researcher first. */
   void favour(OwnerId researcher) {
-    open(researcher).rank = - ++arrivals;
+    Account account = open(researcher);
+    account.rank = - ++arrivals;
+    account.favouredMs = clock.nowMs();
   }
 
   /** Notes whether the researcher is owed cores now, and says for how long they have been. */

@@ -326,7 +326,7 @@ public final class Stealing implements Finder {
     lifelines.lookAround();
     changed();
     long youngLookMs = members.settled() ? YOUNG_LOOK_MS : LOST_LOOK_MS;
-    env.clock().after(young ? youngLookMs : LOOK_MS, this::lookAround);
+    env.clock().after(young ? youngLookMs : env.clock().period(LOOK_MS), this::lookAround);
   }
 
   private static int checkCount(int tasks) {

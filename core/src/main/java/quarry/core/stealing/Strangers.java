@@ -80,7 +80,12 @@ final class Strangers {
   }
 
   boolean hasNames() {
-    return trees.stream().anyMatch(tree -> !tree.names.isEmpty());
+    for (Tree tree : trees) {
+      if (!tree.names.isEmpty()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void named(int tree, List<Idle> thieves) {

@@ -185,7 +185,7 @@ final class Uplink {
       report.addAllIdle(source.idle());
     }
     if (nowMs + GAP_MS >= usageSentMs + source.periodMs()) {
-      usageSentMs = nowMs;
+      usageSentMs = nowMs + env.clock().period(source.periodMs()) - source.periodMs();
       report.setUsage(source.usage());
     }
     for (int i = 0; i <= silentHolders && i < holders.size(); i++) {

@@ -184,7 +184,7 @@ final class Victim {
   }
 
   private void offer() {
-    if (tasks + backups == 0) {
+    if (tasks + backups == 0 || (parked.isEmpty() && !strangers.hasNames())) {
       return;
     }
     long nowMs = env.clock().nowMs();
@@ -193,7 +193,8 @@ final class Victim {
     boolean late = tasks > 0 && nowMs >= spareSinceMs + OFFER_MS;
     int wanted = Math.min(Math.max(tasks, 1) + (late ? SPARE_OFFERS : 0), MAX_OPEN_OFFERS);
     while (tasks > 0 && open.size() < wanted && offerToParked(nowMs)) {}
-    strangers.invite(onOffer(), wanted - open.size(), late);
+    // Parked thieves may all have found work since, so late tasks do not wait for their answers.
+    strangers.invite(onOffer(), late ? wanted : wanted - open.size(), late);
     if ((tasks > 0 && !parked.isEmpty()) || strangers.hasNames()) {
       alarm.ringBy(nowMs + RETRY_MS);
     }

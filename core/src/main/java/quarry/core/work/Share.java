@@ -71,8 +71,10 @@ final class Share {
       spreadLeads();
     }
     placement.settle();
-    batcher.flush(placement.isBusy(), placement.isWaitedOn());
-    site.account().setThrottled(certifier.isFarAhead(site.account()));
+    // A full grid leaves dozens of jobs here, and most events concern none of them.
+    if (batcher.hasQueued()) {
+      batcher.flush(placement.isBusy(), placement.isWaitedOn());
+    }
   }
 
   /** The loans that are still being worked on join all who can use a lead. */

@@ -140,6 +140,7 @@ public final class Work {
     this.ends = ends;
     this.finder = finder;
     scheduler.rankBy(finder::rank);
+    scheduler.throttleBy(certifier::isFarAhead);
     scheduler.slots().setCount(slots);
     home.start();
   }
@@ -242,7 +243,7 @@ public final class Work {
     if (!ticking && !(holdings.shares().isEmpty() && lender.isIdle() && roots.all().isEmpty())) {
       ticking = true;
       awakeAtMs = env.clock().wallMs();
-      env.clock().after(Timings.TICK_MS, this::tick);
+      env.clock().after(env.clock().period(Timings.TICK_MS), this::tick);
     }
     noticeSleep();
   }

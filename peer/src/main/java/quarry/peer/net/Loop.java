@@ -44,10 +44,17 @@ public final class Loop implements Clock, Executor, AutoCloseable {
     return () -> timer.cancel(false);
   }
 
+  @Override
+  public long period(long aboutMs) {
+    // A timer may fire a little early by the wall clock, and must not then fire again at once.
+    long marginMs = aboutMs / 8;
+    return aboutMs + marginMs - Math.floorMod(wallMs() + marginMs, aboutMs);
+  }
+
   /** Repeats for ever. After a sleep it runs once, and does not catch up. */
   public void every(long periodMs, Runnable action) {
     after(
-        periodMs,
+        period(periodMs),
         () -> {
           every(periodMs, action);
           action.run();

@@ -70,7 +70,7 @@ final class Making {
   static Node ofJoin(Vertex.Kind gate, Object maker, int count, Planner planner) {
     if (cannotChange(maker, planner)) {
       Body body = planner.encode(maker, Body.RUN, Holders.Use.REPEATED);
-      return planner.gate(new Range.Indexed(gate, body, 0, count, Cuts.INDEXED_FAN_OUT));
+      return planner.gate(new Range.Indexed(gate, body, 0, count, Cuts.FAN_OUT));
     }
     Body packed = packIfItCanTravel(maker, planner);
     // What it captures stays in memory, and is not counted again for the tasks that share it.

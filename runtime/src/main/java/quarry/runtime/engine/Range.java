@@ -32,11 +32,9 @@ abstract sealed class Range {
 
   abstract Range part(int partFrom, int partTo);
 
-  abstract int fanOut();
-
   /** The most tasks in a range that is not split. */
   int batch() {
-    return fanOut();
+    return Cuts.FAN_OUT;
   }
 
   /** What the parts add to the size of a frontier. */
@@ -60,11 +58,6 @@ abstract sealed class Range {
     @Override
     Range part(int partFrom, int partTo) {
       return new Listed(gate, tasks, partFrom, partTo);
-    }
-
-    @Override
-    int fanOut() {
-      return Limits.FAN_OUT;
     }
 
     @Override
@@ -101,13 +94,8 @@ abstract sealed class Range {
     }
 
     @Override
-    int fanOut() {
-      return Cuts.INDEXED_FAN_OUT;
-    }
-
-    @Override
     long bytes() {
-      return fanOut() * (Math.min(maker.size(), Piece.LOOSE_BYTES) + 16L);
+      return Cuts.FAN_OUT * (Math.min(maker.size(), Piece.LOOSE_BYTES) + 16L);
     }
 
     @Override
@@ -123,8 +111,8 @@ abstract sealed class Range {
   /** The gate over the parts of a wide range. */
   Node split(int depth) {
     int size = batch();
-    while (Math.ceilDiv(to - from, size) > fanOut()) {
-      size *= fanOut();
+    while (Math.ceilDiv(to - from, size) > Cuts.FAN_OUT) {
+      size *= Cuts.FAN_OUT;
     }
     Object[] parts = new Object[Math.ceilDiv(to - from, size)];
     for (int i = 0; i < parts.length; i++) {

@@ -173,8 +173,8 @@ final class Tasks {
 
   private static Expr range(Node node) {
     long width = 1;
-    while (width * Cuts.INDEXED_FAN_OUT < node.b() - node.a()) {
-      width *= Cuts.INDEXED_FAN_OUT;
+    while (width * Cuts.FAN_OUT < node.b() - node.a()) {
+      width *= Cuts.FAN_OUT;
     }
     List<Expr> parts = new ArrayList<>();
     for (long from = node.a(); from < node.b(); from += width) {

@@ -70,7 +70,7 @@ class SchedulerTest {
 
   @Test
   void aThrottledJobStillHasItsChecksRun() {
-    large.setThrottled(true);
+    scheduler.throttleBy(large::equals);
     queue(large, "ordinary", Turn.Kind.ORDINARY, Long.MAX_VALUE);
     queue(large, "check", Turn.Kind.CHECK, 100_000);
     fill();

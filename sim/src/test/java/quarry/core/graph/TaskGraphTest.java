@@ -133,7 +133,7 @@ class TaskGraphTest {
         .build();
   }
 
-  private final class Stub implements TaskGraph.Placer, TaskGraph.Prover {
+  private final class Stub implements Placer, Prover {
     @Override
     public void place(Node node) {
       placed.add(node.task());

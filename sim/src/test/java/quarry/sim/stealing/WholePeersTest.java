@@ -6,6 +6,8 @@ import org.junit.jupiter.api.Test;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
+import quarry.sim.grid.Order;
+import quarry.sim.grid.Researcher;
 import quarry.sim.history.Waits;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
@@ -33,5 +35,17 @@ class WholePeersTest {
     Host newcomer = grid.addHost(1);
     newcomer.start();
     assertThat(grid.world().runUntil(() -> newcomer.machine().runningSteps() > 0, 2_000)).isTrue();
+  }
+
+  /** It is past its head start for most of its life, and no step is long enough to pause. */
+  @Test
+  void aJobOfAMinutesWorkOvertakesItsResearchersLargeOne() {
+    Grid grid = new Grid(1, Fleet.uniform(16)).start();
+    Researcher researcher = grid.newResearcher(0);
+    researcher.submit(JobSpec.of(Shape.BINARY, 100_000, 100), 1);
+    grid.world().runFor(120_000);
+    Order order = researcher.submit(JobSpec.of(Shape.BINARY, 400, 100).withSalt(1), 1);
+    // Alone, its runs and checks take 5 s.
+    assertThat(grid.world().runUntil(order::isClosed, 11_000)).isTrue();
   }
 }
