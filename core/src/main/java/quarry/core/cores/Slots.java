@@ -30,6 +30,7 @@ public final class Slots {
   private final Clock clock;
   private final HeadStarts headStarts;
   private final List<Turn> steps = new ArrayList<>();
+  private Predicate<OwnerId> isRich = _ -> false;
   private int count;
   private long firstTurnsPaidMs = Long.MIN_VALUE;
   private long lastStepMs;
@@ -46,6 +47,11 @@ public final class Slots {
 
   public void setCount(int count) {
     this.count = count;
+  }
+
+  /** Says whose long steps pause for other researchers, and not for their own other jobs. */
+  public void weighBy(Predicate<OwnerId> isRich) {
+    this.isRich = isRich;
   }
 
   /** An express step that turns out to be long takes the next slot that frees. */
@@ -90,7 +96,8 @@ public final class Slots {
 
   /**
    * Whether such a job gets a slot now. A small job takes one from any much larger job. Any other
-   * takes one only from a long step of its own researcher's, since a short one soon ends anyway.
+   * takes one only from a long step, since a short one soon ends anyway: of a rich researcher's for
+   * the others, and of any other's for their own earlier job.
    */
   public boolean yieldsTo(OwnerId researcher, int priority, long attainedMicros) {
     long nowMs = clock.nowMs();
@@ -99,6 +106,12 @@ public final class Slots {
     return yields(step -> {
       boolean sibling = step.account.job.owner().equals(researcher);
       boolean isLong = step.ranMs(nowMs) > Timings.LONG_STEP_MS;
+      if (isLong
+          && !small
+          && isRich.test(step.account.job.owner())
+          && (!sibling || priority == step.account.priority())) {
+        return !isRich.test(researcher);
+      }
       int precedence = sibling ? Integer.compare(priority, step.account.priority()) : 0;
       return precedence == 0
           ? step.sizeMicros(nowMs) >= largerMicros && (small || (sibling && isLong))

@@ -39,14 +39,14 @@ final class Claims {
   private static final int MAX_CLAIMS = 8;
   private static final long CLAIM_GAP_MS = 100;
 
-  /** Above this many times the level, a researcher's peers look for someone else to serve. */
-  private static final double RICH_ABOVE = 1.2;
-
-  /** The chance of that at each census, for each e-fold above the mark. */
+  /** The chance of leaving a rich researcher at each census, for each e-fold above the mark. */
   private static final double LEAVE_CHANCE = 1;
 
   /** A loan cannot be lent on before its first step, so it goes only where a core frees soon. */
   static final long SOON_MS = 150;
+
+  /** A claim is a researcher's, and gets none of the favours of a small job. */
+  private static final long LARGE_JOB_MICROS = Long.MAX_VALUE / 64;
 
   /** A busy peer grants at most one claim in this time. */
   private static final long GRANT_GAP_MS = 250;
@@ -111,7 +111,8 @@ final class Claims {
         Math.max(claim.getCenticores() / 100.0, shares.gridCores(researcher, claim.getTurn()));
     boolean yields =
         grantedMs + GRANT_GAP_MS <= env.clock().nowMs()
-            && workload.waitMs() <= SOON_MS + claim.getOwedMs() / 8
+            && (workload.waitMs() <= SOON_MS + claim.getOwedMs() / 8
+                || workload.yieldsTo(researcher, 0, LARGE_JOB_MICROS))
             && outweighs(cores);
     if ((yields || thief.hasUnclaimedSlot())
         && thief.askWhileBusy(
@@ -133,7 +134,7 @@ final class Claims {
   /** Random claims seldom hit the last few percent of the grid that a flooder holds. */
   private void leaveTheRich(double cores) {
     double level = shares.level();
-    double mark = RICH_ABOVE * level + 1;
+    double mark = Shares.RICH_ABOVE * level + 1;
     if (level <= 0
         || cores <= mark
         || env.random().nextDouble() >= LEAVE_CHANCE * StrictMath.log(cores / mark)

@@ -39,4 +39,7 @@ public interface Finder {
    * their job that is first {@link Demand#IN_TURN}.
    */
   long rank(OwnerId researcher);
+
+  /** Whether the researcher has clearly more of the grid than others who want it. */
+  boolean isRich(OwnerId researcher);
 }

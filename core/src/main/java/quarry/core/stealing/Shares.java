@@ -32,6 +32,9 @@ final class Shares {
   /** A researcher is favoured up to this long before the loan arrives. */
   private static final long LOAN_MS = 500;
 
+  /** Above this many times the level, a researcher's cores look for someone else to serve. */
+  static final double RICH_ABOVE = 1.2;
+
   private static final long FRESH_MS = 3_000;
 
   /** What one tree last told of the whole grid. */
@@ -153,6 +156,11 @@ final class Shares {
   /** What the researcher on a typical core has in the whole grid; negative if it is not known. */
   double level() {
     return believed(levels, told -> told.table().getLevel() / 100.0);
+  }
+
+  boolean isRich(OwnerId researcher) {
+    double level = level();
+    return level > 0 && allCores(researcher) > RICH_ABOVE * level;
   }
 
   boolean isCounted(OwnerId researcher) {

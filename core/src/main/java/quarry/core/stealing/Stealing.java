@@ -144,6 +144,11 @@ public final class Stealing implements Finder {
     return shares.rank(researcher);
   }
 
+  @Override
+  public boolean isRich(OwnerId researcher) {
+    return shares.isRich(researcher);
+  }
+
   public void receive(Identity from, StealingMessage message) {
     switch (message.getKindCase()) {
       case ASK -> asked(from, message.getAsk());

@@ -140,6 +140,7 @@ public final class Work {
     this.ends = ends;
     this.finder = finder;
     scheduler.rankBy(finder::rank);
+    scheduler.slots().weighBy(finder::isRich);
     scheduler.throttleBy(certifier::isFarAhead);
     scheduler.slots().setCount(slots);
     home.start();

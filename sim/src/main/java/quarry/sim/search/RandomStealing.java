@@ -71,6 +71,11 @@ final class RandomStealing implements Finder {
   }
 
   @Override
+  public boolean isRich(OwnerId researcher) {
+    return false;
+  }
+
+  @Override
   public long rank(OwnerId researcher) {
     return researcher.key().a() ^ env.self().peer().key().a();
   }
