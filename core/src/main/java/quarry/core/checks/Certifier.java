@@ -121,7 +121,7 @@ public final class Certifier {
     Inquiry inquiry = inquiries.get(message.getInquiry());
     if (inquiry == null && message.hasStillWanted()) {
       WorkMessages.send(env, from.peer(), message.toBuilder().setWithdraw(true));
-    } else if (inquiry != null && !message.hasStillWanted()) {
+    } else if (inquiry != null) {
       inquiry.receive(from, message);
     }
   }
@@ -190,6 +190,10 @@ public final class Certifier {
     } else {
       pendingMicros += sign * inquiry.micros;
     }
+  }
+
+  boolean isGridFull() {
+    return scheduler.idleSlots() == 0;
   }
 
   private boolean isOver(int batchesPerSlot) {

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -38,18 +39,24 @@ final class Inquiry {
     DISPUTE
   }
 
+  /** A checker that is alive gets so many times its patience, if this peer has no core to spare. */
+  private static final int FULL_GRID_PATIENCE = 8;
+
   private static final class Engagement {
     final List<Question> questions;
+    final long lastMs;
     long dueMs;
+    long heardMs;
     boolean excused;
 
-    Engagement(List<Question> questions, long dueMs) {
+    Engagement(List<Question> questions, long nowMs, long patienceMs) {
       this.questions = questions;
-      this.dueMs = dueMs;
+      dueMs = nowMs + patienceMs;
+      heardMs = nowMs;
+      lastMs = nowMs + FULL_GRID_PATIENCE * patienceMs;
     }
   }
 
-  private static final int BUSY_PATIENCE = 8;
 
   final long id;
   final Account account;
@@ -121,6 +128,9 @@ final class Inquiry {
     switch (message.getKindCase()) {
       case WAIT_MS -> waits(from.peer(), Integer.toUnsignedLong(message.getWaitMs()));
       case OUTBID -> outbid(from);
+      case STILL_WANTED ->
+          Optional.ofNullable(engaged.get(from.peer()))
+              .ifPresent(it -> it.heardMs = env.clock().nowMs());
       case VERDICT -> record(from, message.getVerdict());
       default -> forget(from.peer());
     }
@@ -215,6 +225,12 @@ final class Inquiry {
         .filter(peer -> !certifier.standing.members().isAlive(peer))
         .forEach(this::forget);
     for (Engagement engagement : engaged.values()) {
+      // In a full grid a second checker would be no quicker, and both would most likely run.
+      if (engagement.dueMs <= nowMs && certifier.isGridFull()) {
+        long heardByMs = engagement.heardMs + Timings.STILL_WANTED_MS + Timings.CHECK_SLACK_MS;
+        engagement.dueMs =
+            Math.min(Math.min(heardByMs, engagement.lastMs), nowMs + Timings.CHECK_SLACK_MS);
+      }
       missing -= engagement.dueMs > nowMs ? 1 : 0;
     }
     missing -= engageSoonest(missing);
@@ -338,11 +354,9 @@ final class Inquiry {
     }
     // Patience grows with each checker, in case it is this peer's estimate that is wrong.
     long expectedMs = Math.min(waitMs, Timings.LONGEST_STEP_MS / 2) + micros(open) / 1000;
-    // If even the soonest is busy, its wait is a guess, and a second checker would be no quicker.
-    int factor = waitMs > 0 && micros(open) >= Timings.LONG_CHECK_MICROS ? BUSY_PATIENCE : 2;
     long patienceMs =
-        (Timings.CHECK_SLACK_MS + factor * expectedMs) * (1 + engagements++ / count.votesNeeded());
-    engaged.put(checker, new Engagement(open, env.clock().nowMs() + patienceMs));
+        (Timings.CHECK_SLACK_MS + 2 * expectedMs) * (1 + engagements++ / count.votesNeeded());
+    engaged.put(checker, new Engagement(open, env.clock().nowMs(), patienceMs));
     CheckMessage.Builder message = CheckMessage.newBuilder().setInquiry(id);
     WorkMessages.send(
         env, checker, witnessed ? message.setShow(request) : message.setRequest(request));

@@ -1,15 +1,18 @@
 package quarry.core.cores;
 
+import java.util.function.Predicate;
 import quarry.core.kernel.Workers;
 
 /** Puts into words why a job gets no core on this peer. */
 public final class Obstacles {
   private final Slots slots;
   private final Workers workers;
+  private final Predicate<Account> isThrottled;
   private boolean shortOfTraffic;
 
-  Obstacles(Slots slots, Workers workers) {
+  Obstacles(Slots slots, Workers workers, Predicate<Account> isThrottled) {
     this.slots = slots;
+    this.isThrottled = isThrottled;
     this.workers = workers;
   }
 
@@ -28,7 +31,7 @@ public final class Obstacles {
       return "has too little memory for this job";
     } else if (!workers.hasRoom(account.job)) {
       return "has no memory free until other tasks end";
-    } else if (account.isThrottled()) {
+    } else if (isThrottled.test(account)) {
       return "starts nothing more until its finished work has been checked";
     }
     boolean taken = slots.free() == 0 && !slots.running().contains(account);

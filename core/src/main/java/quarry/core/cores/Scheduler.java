@@ -42,7 +42,7 @@ public final class Scheduler {
     this.payloads = payloads;
     this.settle = settle;
     slots = new Slots(env.clock());
-    obstacles = new Obstacles(slots, env.workers());
+    obstacles = new Obstacles(slots, env.workers(), account -> isThrottled.test(account));
   }
 
   public Obstacles obstacles() {
