@@ -37,3 +37,10 @@ The bound is half the job's time, one step and 3 s. On 16 simulated peers, three
 | false hints | rounds | 9 s | 19 to 28 s | later rounds build on a hint until its check comes |
 
 With steps of 2 to 30 s, backups on idle cores repeat more work than the old policy did: see [the night](night.md).
+
+**False hints, traced.** The liar's loans are late after a second, but a backup goes only to a thief that has been idle for 300 ms, and in rounds of 200 ms
+none ever is. The first backup came after 9 s, and all later rounds ran again. Offering such a backup as an ordinary task was not tried: in a full grid honest
+checks are that late too.
+
+**Needless loans, on paper.** A token from the keepers fails, since a liar gets one by borrowing any task. A signed chain of loans that expires would
+work, at a signature for each renewal. Neither was built.

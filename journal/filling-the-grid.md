@@ -1,7 +1,6 @@
 # Filling the grid
 
-The figures are those of `43413bb`, whose last two changes (fewer reports to boards, and overtaking between short steps) are not in use.
-With them, the test of jobs with two answers found too few of them. The cause is in [the count of votes](draws.md#jobs-that-do-not-repeat).
+The figures are those of `43413bb`. Two of its changes are not in use: counting an uncontested grid seldom, and sending pledges sooner.
 
 **Problem.** A job of 77 s of CPU took 2.0 to 2.4 s on 256 simulated cores, where its runs and checks need 0.6 s. Rounds of wide joins never
 had half the cores busy. A parked thief cost an offer, an ask and a loan, and each new peer a dial and the job's code.

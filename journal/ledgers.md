@@ -29,3 +29,10 @@ Each of these lost work older than 15 s in simulated power cuts, or worse.
 - **A job that never ended.** If the only copies of the root's value were destroyed, the keepers lent the root again, and the next holder found the same
   certified outcome at a home. A loan now names the payloads that nobody served. The test had two seeds, and this showed in the third.
   Such a job runs again from its root, since the parts' ledgers have gone by then.
+
+## Two holes that other seeds showed
+
+- **A cancel lost whole subtrees.** A finished task's homes keep its outcome for 10 s, until its lender has deposited it, and a cancel came in between. Resuming
+  `BULKY` redid work older than 15 s in 2 seeds of 16. A holder now leaves a last ledger when it is released, also if it has folded its parts into an outcome: 1 seed of 32, at 15.1 s.
+- **A lost value was made again from its leaves,** since its ending had cleared its parts. The ledgers of a task with a large value now stay. Over 12 seeds
+  the worst repeated work fell from 50% to 13%.

@@ -1,7 +1,6 @@
 # Turns among one researcher's jobs
 
-The figures are those of `43413bb`, whose last two changes (fewer reports to boards, and overtaking between short steps) are not in use.
-With them, the test of jobs with two answers found too few of them. The cause is in [the count of votes](draws.md#jobs-that-do-not-repeat).
+The figures are those of `43413bb`. A small job has since been [kept on fewer workers](waking-and-warming.md#workers-that-a-job-reaches), which slows it.
 
 **Problem.** Cores were shared among researchers only. A job stayed on the peer where it began while its researcher's large job held the rest of
 their share. On 16 simulated peers a job that takes 5 s alone took 70 to 75 s. It now takes 8 to 9 s.
@@ -48,9 +47,19 @@ peers (2 to 3 times, against 3 to 11), but cost the others more, so they were no
 - **Sending a researcher to the back when their first job left** also cost them cores that they had held before it came. It now applies only to a place
   that was won for that job.
 
-## Not solved
+## A flooder with long steps
 
-In `flood` on 16 whole peers, the flooder has about two shares from 15 to 45 s after the others arrive, and the least of them 0.5 to 0.7. The earlier
+In `flood` on 16 whole peers, the flooder had about two shares from 15 to 45 s after the others arrive, and the least of them 0.5 to 0.7. The earlier
 search does the same under this work core (2.25). The cause is that a long step pauses for its researcher's less served job, so the core seldom comes free
 for anyone else: without that rule the flooder had 1.0, 1.25 and 1.35 in three seeds. Letting only one such step wait did not help (1.8 to 2.3), and
 having no head starts helped little (1.7).
+
+A researcher with over 1.2 times the level now counts as rich. Three seeds:
+
+| A rich researcher's long step | Flooder's share | Least of the others |
+|---|---|---|
+| pauses for their own less served job, as anyone's does | 2.05 to 2.29 | 0.57 to 0.65 |
+| does not pause | 1.49 to 1.53 | 0.72 to 0.76 |
+| **pauses for researchers who are not rich** | 1.40 to 1.59 | 0.82 to 0.89 |
+
+The others are now within 20% of an equal share. The flooder is not, since paused steps are owed half of their core.

@@ -25,8 +25,7 @@ and shortcuts) each worked out what a task comes to from partial results. A rule
 | `Wave 30 20 0` | 11.0 s | 9.3 s |
 
 Timed in turn with release 0.1.0 on 16 cores, `real` rose from 0.28 to 0.40, and `campus-baseline` **fell from 0.405 to 0.384**. There the repeated work
-went from 0.7% to 1.5%, and steps waited more for their cores (1.18 against 1.13), which points at messages and hand-overs. That was `810030d`, before the
-longer steps below and the mends in [deadlines](deadlines.md). It has not been timed since.
+went from 0.7% to 1.5%, and steps waited more for their cores (1.18 against 1.13), which points at messages and hand-overs. [The causes](waking-and-warming.md) were found later.
 
 ## Rejected on paper
 
