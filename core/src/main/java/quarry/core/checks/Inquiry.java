@@ -57,7 +57,6 @@ final class Inquiry {
     }
   }
 
-
   final long id;
   final Account account;
   final Purpose purpose;

@@ -67,6 +67,37 @@ class ClaimsTest {
   }
 
   @Test
+  void anHeirComesBeforeAStrangerWhoClaimedFirst() {
+    claims.renew(script.who(1), 1, PLAIN);
+    claims.bequeath(1, script.id(3));
+    claims.remove(1);
+    claims.renew(script.who(2), 2, PLAIN);
+    assertThat(claims.obeys(2, script.id(2), false)).isFalse();
+
+    claims.renew(script.who(3), 3, PLAIN);
+    assertThat(claims.obeys(2, script.id(2), false)).isFalse();
+    assertThat(claims.obeys(3, script.id(5), false)).isTrue();
+  }
+
+  @Test
+  void anHeirThatNeverComesIsGivenUp() {
+    claims.renew(script.who(1), 1, PLAIN);
+    claims.bequeath(1, script.id(3));
+    claims.remove(1);
+    tick(2);
+    claims.renew(script.who(2), 2, PLAIN);
+    assertThat(claims.obeys(2, script.id(5), false)).isTrue();
+  }
+
+  @Test
+  void aLenderThatRenewsSeldomIsNotSilentBetweenRenewals() {
+    claims.renew(script.who(1), 1, PLAIN.toBuilder().setSeldom(true).build());
+    assertThat(tick(Timings.SELDOM_TICKS)).containsOnly(false);
+    assertThat(claims.isAwaited()).isTrue();
+    assertThat(tick(Timings.SILENT_TICKS)).contains(true);
+  }
+
+  @Test
   void aParkedClaimOutlastsItsRareRenewals() {
     claims.renew(script.who(1), 1, PLAIN).sentResult(true);
     assertThat(tick(2 * Timings.PARKED_RENEWAL_TICKS)).containsOnly(false);

@@ -3,14 +3,18 @@ package quarry.sim.work;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Order;
 import quarry.sim.jobs.JobSpec;
+import quarry.sim.jobs.Node;
 import quarry.sim.jobs.Shape;
+import quarry.sim.world.Machine;
 
 /** Small jobs on a grid whose every core is in a step of half a minute. All times are simulated. */
 class SmallJobsTest {
@@ -36,6 +40,24 @@ class SmallJobsTest {
 
     assertThat(large.books().totals().runsPerStep()).isLessThan(2.1);
     assertThat(large.books().runsPerInnerTask()).isLessThan(2.1);
+  }
+
+  /** Each would have to load and compile it. */
+  @Test
+  void aSmallJobIsLentToFewOfTheBusyPeers() {
+    Set<Machine> borrowers = new HashSet<>();
+    grid.world()
+        .network()
+        .filter((_, to, message) -> {
+          Node lent = Node.of(message.getWork().getLoan().getLend().getTask());
+          if (lent != null && lent.spec().shape() == Shape.BINARY) {
+            borrowers.add(to);
+          }
+          return true;
+        });
+    Order small = grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 32, 50), 1);
+    assertThat(grid.world().runUntil(small::isClosed, 4000)).isTrue();
+    assertThat(borrowers).hasSizeBetween(2, PEERS / 2);
   }
 
   @Test
