@@ -70,6 +70,9 @@ final class Loans implements Lent {
 
   void lend(PeerId thief, List<LoanMessage.Ticket> lost) {
     passedOn = lost;
+    if (placement.recovery.mayHaveBeenLent(node)) {
+      lending().setHasHistory(true);
+    }
     lending().lend(thief, lost);
   }
 

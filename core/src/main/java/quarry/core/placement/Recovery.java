@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quarry.core.cache.Lru;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Evidence;
 import quarry.core.facts.FactStore;
@@ -42,6 +43,9 @@ final class Recovery {
 
   /** Those that were taken back, and left to their holder since it had just finished. */
   private final Set<Place> excused = new HashSet<>();
+
+  /** When each task was taken up again with no ledger to go by. */
+  private final Lru<Node, Long> blindMs = new Lru<>(MAX_READY);
 
   private int readings;
 
@@ -85,6 +89,15 @@ final class Recovery {
         read(place.node, lost, site.nowMs() - place.loans.lending().sinceMs());
       }
     }
+  }
+
+  /**
+   * Whether a holder that left no ledger may have lent this task. If that one has gone as well,
+   * only the task's own homes know of the work below it.
+   */
+  boolean mayHaveBeenLent(Node node) {
+    blindMs.values().removeIf(sinceMs -> site.nowMs() - sinceMs > Timings.LATE_NEWS_MS);
+    return blindMs.containsKey(node.parent());
   }
 
   /** Learns what others know of the node, and takes over from those who hold it. */
@@ -174,6 +187,9 @@ final class Recovery {
       silentHolders.forEach(holder -> site.suspects().add(holder, false));
     }
     Long wastedMicros = lostMicros.remove(place);
+    if (last == null) {
+      blindMs.put(node, site.nowMs());
+    }
     if (last != null) {
       node.count(last.getFinished(), site.nowMs());
     } else if (wastedMicros != null) {

@@ -58,7 +58,7 @@ class RivalsTest {
     List<Long> surrendered = new ArrayList<>();
     Set<Long> atChildren = new HashSet<>();
     // One job gives it only about ten holders to try.
-    for (int seed = 1; seed <= SEEDS; seed++) {
+    for (int seed = 1; seed <= SEEDS + 2; seed++) {
       atChildren.addAll(hijack(seed, falseTickets, surrendered));
     }
     assertThat(falseTickets).hasSizeGreaterThan(40 + atChildren.size());
