@@ -31,9 +31,10 @@ final class Handover {
       if (!holding.isEnded() && holding.node().outcome() == null) {
         Set<Node> kept = cannotMove(holding, false);
         if (holding.node().isOpen()) {
-          holding.deposit(holding.ledger(kept));
+          holding.depositor.deposit(holding.depositor.ledger(kept));
         }
-        holding.giveBack(LoanMessage.GiveBack.newBuilder().setDeposited(holding.hasHistory()));
+        holding.giveBack(
+            LoanMessage.GiveBack.newBuilder().setDeposited(holding.depositor.hasHistory()));
         dissolve(holding, kept);
       }
     }
@@ -62,13 +63,13 @@ final class Handover {
       holding.sendReport(successor, ticket);
     }
     Set<Node> kept = handsOver ? cannotMove(holding, true) : Set.of();
-    Ledger ledger = holding.ledger(kept);
+    Ledger ledger = holding.depositor.ledger(kept);
     var found = HomeMessage.Found.newBuilder().setTaskId(node.id().bytes()).setFromHolder(true);
     WorkMessages.send(env, successor, HomeMessage.newBuilder().setFound(found.addLedgers(ledger)));
     if (handsOver) {
       env.monitor().count("loans_handed_over", 1);
       // The successor may be a liar, or die before it has stored anything.
-      holding.deposit(ledger);
+      holding.depositor.deposit(ledger);
       holding.giveBack(LoanMessage.GiveBack.newBuilder().setSuccessor(successor.bytes()));
       holding.share.placement.bequeath(holding.root, successor);
       dissolve(holding, kept);
@@ -107,6 +108,7 @@ final class Handover {
         boolean oneStep = node.outcome() == null || steps.contains(node);
         holdings
             .open(share, node.task(), oneStep, 0)
+            .depositor
             .setOrigin(holding.node().id().bytes(), List.of());
       }
       steps.forEach(share.graph::handOnChildren);

@@ -1,10 +1,8 @@
 package quarry.core.work;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Evidence;
@@ -12,7 +10,6 @@ import quarry.core.facts.Facts;
 import quarry.core.facts.Own;
 import quarry.core.graph.Node;
 import quarry.core.graph.Root;
-import quarry.core.homes.Deposits;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
@@ -22,40 +19,32 @@ import quarry.core.loans.Claims;
 import quarry.core.members.Standing;
 import quarry.core.placement.Ledgers;
 import quarry.core.placement.Reports;
-import quarry.model.Hash;
 import quarry.wire.Fact;
-import quarry.wire.Ledger;
+import quarry.wire.Lead;
 import quarry.wire.LoanMessage;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;
 import quarry.wire.Progress;
 import quarry.wire.Task;
 
-/** A task that this peer holds: it answers the task's lenders, and keeps its homes up to date. */
+/**
+ * A task that this peer holds: it answers the task's lenders, and rests or ends when none waits.
+ */
 final class Holding {
-  private static final int MAX_TRAIL = 64;
 
   final Share share;
   final Root root;
   final Claims claims;
+  final Depositor depositor;
   private final Holdings holdings;
   private final Env env;
-  private final Deposits deposits;
-
-  /** How long others had the task before this peer, by its lender's word. */
-  private final long inheritedMs;
-
-  /** The task that the latest lender holds. Its homes hear of this one if the lender vanishes. */
-  private @Nullable Hash lenderTaskId;
-
-  private List<Ledger.Entry> trail = List.of();
 
   /** A lender has said that the task is not needed, so nobody will come to adopt it. */
   private boolean released;
 
   private LoanMessage.@Nullable Result lastResult;
-  private int ticks;
-  private long depositedMicros;
+  private Lead toldBest = Lead.getDefaultInstance();
+
   private int orphanTicks;
   private int restingTicks;
   private int forsakenTicks;
@@ -65,11 +54,11 @@ final class Holding {
   Holding(Holdings holdings, Share share, Task task, boolean oneStep, long inheritedMs) {
     this.holdings = holdings;
     this.share = share;
-    this.inheritedMs = inheritedMs;
+
     env = share.site.services().env();
     claims = new Claims(holdings::forget);
     root = share.graph.hold(task, oneStep, this::changed);
-    deposits = depositsOf(root.node().id());
+    depositor = new Depositor(share, root, inheritedMs);
   }
 
   Node node() {
@@ -80,21 +69,10 @@ final class Holding {
     return ended;
   }
 
-  long ageMs() {
-    return 1 + inheritedMs + env.clock().nowMs() - root.sinceMs();
-  }
-
-  /** Says under which task this one was found, and by which cuts. */
-  void setOrigin(ByteString taskId, List<Ledger.Entry> cuts) {
-    lenderTaskId = taskId.isEmpty() ? null : Hash.from(taskId);
-    trail = cuts.stream().filter(Ledger.Entry::hasCut).limit(MAX_TRAIL).toList();
-  }
-
   /** Opens or renews a lender's claim, and says whether there was room for it. */
   boolean renew(Identity lender, long ticket, LoanMessage.Terms terms) {
-    if (!claims.has(ticket)
-        && (lenderTaskId == null || !lenderTaskId.bytes().equals(terms.getLenderTaskId()))) {
-      setOrigin(terms.getLenderTaskId(), List.of());
+    if (!claims.has(ticket) && !depositor.origin().equals(terms.getLenderTaskId())) {
+      depositor.setOrigin(terms.getLenderTaskId(), List.of());
     }
     released &= claims.has(ticket);
     Claims.Claim claim = claims.renew(lender, ticket, terms);
@@ -120,9 +98,9 @@ final class Holding {
     claims.remove(ticket);
     released |= !handedOn;
     if (claims.isEmpty() && !handedOn) {
-      if (node().isStored() && node().isWanted() && hasLedger()) {
+      if (node().isWanted()) {
         // A cancelled job may be resumed, and the homes below soon drop what has ended.
-        deposit(ledger(Set.of()));
+        depositor.update();
       }
       end(false);
     }
@@ -133,10 +111,16 @@ final class Holding {
         node().outcome() != null || (node().isOpen() && root.isOneStep())
             ? LoanMessage.Stage.CHECKING
             : node().isOpen() ? LoanMessage.Stage.SPAWNED : LoanMessage.Stage.FIRST_STEP;
+    Progress.Builder progress = progress();
+    if (depositor.origin().isEmpty() && !progress.getBest().equals(toldBest)) {
+      // Any keeper's account may be the one that a cancelled search keeps, and most ask seldom.
+      toldBest = progress.getBest();
+      reportToAll();
+    }
     return LoanMessage.Report.Entry.newBuilder()
         .setTicket(ticket)
         .setStage(stage)
-        .setProgress(progress())
+        .setProgress(progress)
         .build();
   }
 
@@ -145,20 +129,8 @@ final class Holding {
     WorkMessages.send(env, lender, LoanMessage.newBuilder().setReport(report));
   }
 
-  /** {@code kept} are the nodes that are about to become holdings of their own. */
-  Ledger ledger(Set<Node> kept) {
-    return Ledgers.of(share.placement, root, ageMs(), kept);
-  }
-
-  void deposit(Ledger ledger) {
-    deposits.update(ledger);
-    node().setStored();
-    root.deposited(env.clock().nowMs());
-  }
-
-  /** Whether its homes hold work that is worth reading. */
-  boolean hasHistory() {
-    return inheritedMs > 0 || node().isStored();
+  private void reportToAll() {
+    claims.all().forEach(claim -> sendReport(claim.lender(), claim.ticket()));
   }
 
   /** This machine cannot finish it. */
@@ -189,9 +161,9 @@ final class Holding {
   }
 
   void unreachable(PeerId peer) {
-    deposits.unreachable(peer);
+    depositor.unreachable(peer);
     if (claims.unreachable(peer)) {
-      leaveNote();
+      depositor.leaveNote();
     }
   }
 
@@ -207,7 +179,7 @@ final class Holding {
       end(false);
       return;
     } else if (fellSilent && !released) {
-      leaveNote();
+      depositor.leaveNote();
     }
     // A lender that has only slept takes it back, and one that no longer needs it says so.
     for (Claims.Claim claim : claims.isAwaited() ? List.<Claims.Claim>of() : claims.unheard()) {
@@ -240,23 +212,7 @@ final class Holding {
     share.batcher.review(nodes);
     long doneMicros = progress().getCpuMicros();
     share.site.account().attained(doneMicros);
-    // Work is news when it is done, and again when its check or its loan ends.
-    Progress.Builder finished = root.finished();
-    long micros = doneMicros + finished.getCpuMicros() + finished.getCheckCpuMicros();
-    // A short loan is cheaper to run again than to store, and so is a little more work.
-    boolean isDue =
-        Math.abs(micros - depositedMicros) >= Timings.DEPOSIT_MICROS
-            || ticks % Timings.DEPOSIT_TICKS == Timings.DEPOSIT_TICKS - 1;
-    if (++ticks > 1 && isDue && hasLedger()) {
-      depositedMicros = micros;
-      deposit(ledger(Set.of()));
-    }
-  }
-
-  /** What has been folded into an outcome is in the ledger until that is certified. */
-  private boolean hasLedger() {
-    return !root.isOneStep()
-        && (node().isOpen() || (node().isStored() && node().evidence() instanceof Own));
+    depositor.tick(doneMicros);
   }
 
   /**
@@ -290,21 +246,21 @@ final class Holding {
     } else if (root.isOneStep() && node().isOpen()) {
       share.graph.want(node());
     } else if (node().evidence() instanceof Own own
-        && own.fact().getOutcome().getPayloadsCount() > 0
-        && node().isStored()) {
+        && own.fact().getOutcome().getPayloadsCount() > 0) {
       // Its last parts, from which a large value is made again if its bytes are lost.
-
-      deposit(ledger(Set.of()));
+      depositor.update();
     }
     LoanMessage.Result.Builder result = result();
-    if (result == null && node().outcome() != null && ageMs() > Timings.SPAWNED_SLACK_MS) {
+    if (result == null
+        && node().outcome() != null
+        && depositor.ageMs() > Timings.SPAWNED_SLACK_MS) {
       // Keepers get no hint, and would back up a root that only awaits its checks.
-      claims.all().forEach(claim -> sendReport(claim.lender(), claim.ticket()));
+      reportToAll();
     } else if (result != null && !result.build().equals(lastResult)) {
       lastResult = result.build();
       claims.all().forEach(this::sendResult);
       if (claims.isEmpty() && node().evidence() instanceof Certified) {
-        leaveNote();
+        depositor.leaveNote();
       }
     }
   }
@@ -323,7 +279,7 @@ final class Holding {
           .setChecking(true);
     }
     // Keepers have no use for a hint.
-    return outcome == null || lenderTaskId == null
+    return outcome == null || depositor.origin().isEmpty()
         ? null
         : result.setHint(Fact.newBuilder().setOutcome(outcome)).setChecking(node().isWanted());
   }
@@ -342,24 +298,9 @@ final class Holding {
   }
 
   private Progress.Builder progress() {
-    Progress.Builder progress = Reports.of(share.placement, root).setElapsedMs(ageMs());
+    Progress.Builder progress = Reports.of(share.placement, root).setElapsedMs(depositor.ageMs());
     return progress.getMsSinceProgress() < Timings.TICK_MS
         ? progress.clearStall()
         : progress.setStall(share.stall(progress.getStall()));
-  }
-
-  /** Tells whoever takes the lender's task next that this part of it is done, or in hand. */
-  private void leaveNote() {
-    if (lenderTaskId != null) {
-      env.monitor().count("loans_orphan_notes", 1);
-      List<Ledger.Entry> entries = new ArrayList<>(trail);
-      entries.add(Ledgers.note(node(), env.self().peer()));
-      List<Payload> named = Facts.payloads(entries.getLast().getFact());
-      depositsOf(lenderTaskId).note(entries, share.site.services().payloads().stock(named));
-    }
-  }
-
-  private Deposits depositsOf(Hash taskId) {
-    return new Deposits(env, share.site.services().standing().members(), share.job, taskId);
   }
 }

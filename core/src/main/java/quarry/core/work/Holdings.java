@@ -102,7 +102,7 @@ final class Holdings {
       if (claim(held, lender, lend.getTicket(), lend.getTerms())
           && lend.getEarlierCount() > 0
           && !loading.contains(held)) {
-        held.share.placement.merge(held.node(), lend.getEarlierList(), held.ageMs());
+        held.share.placement.merge(held.node(), lend.getEarlierList(), held.depositor.ageMs());
       }
       return;
     }
@@ -207,7 +207,7 @@ final class Holdings {
         open(share, lend.getTask(), false, Math.clamp(lend.getAgeMs(), 0, Integer.MAX_VALUE));
     holding.root.setDecisive(lend.getDecisive());
     claim(holding, lender, lend.getTicket(), lend.getTerms());
-    holding.setOrigin(lend.getTerms().getLenderTaskId(), lend.getTrailList());
+    holding.depositor.setOrigin(lend.getTerms().getLenderTaskId(), lend.getTrailList());
     finder.borrowed(lender, share.job);
     if (isNew) {
       loading.add(holding);
@@ -232,7 +232,7 @@ final class Holdings {
               .setTrouble("its code or inputs could not be fetched or stored"));
       return;
     } else if (lend.getAgeMs() != 0 || lend.getEarlierCount() > 0) {
-      share.placement.resume(holding.node(), lend.getEarlierList(), holding.ageMs());
+      share.placement.resume(holding.node(), lend.getEarlierList(), holding.depositor.ageMs());
     } else {
       share.placement.place(holding.node());
     }
@@ -247,7 +247,8 @@ final class Holdings {
   /** A loan that waits behind a long step is better off on another core. */
   private static void returnIfUnstarted(Holding holding) {
     if (!holding.isEnded() && holding.share.placement.isUnstarted(holding.node())) {
-      holding.giveBack(LoanMessage.GiveBack.newBuilder().setDeposited(holding.hasHistory()));
+      holding.giveBack(
+          LoanMessage.GiveBack.newBuilder().setDeposited(holding.depositor.hasHistory()));
       holding.end(true);
     }
   }

@@ -43,13 +43,11 @@ class InliningTest {
     int values = 0;
     for (int round = 0; round < ROUNDS; round++) {
       for (int first = 0; first < SOURCE.calls.size(); first += CALLS_PER_JOB) {
-        Object job = TestJobs.record(program, "Job", ++seed, first, CALLS_PER_JOB);
-        Limits cut = new Limits(2 + cuts.nextInt(8), TASK_FUEL);
-        Seen inline = run(job, INLINE);
-        assertThat(List.of(run(job, DECODED), run(job, cut)))
-            .as("seed %d, from %s on", seed, SOURCE.calls.get(first))
-            .containsOnly(inline);
-        values += inline.outcome.hasValue() ? 1 : 0;
+        values += compare(++seed, first, cuts).hasValue() ? 1 : 0;
+        // With such a seed the tasks share their objects.
+        if (seed % 4 != 0) {
+          compare(4 * seed, first, cuts);
+        }
       }
     }
     assertThat(SOURCE.calls).hasSizeGreaterThan(2000);
@@ -59,6 +57,7 @@ class InliningTest {
   @Test
   void noAllowedMethodWritesToAnArrayThatASiblingHolds() throws Exception {
     assertThat(SOURCE.onArrays).hasSizeGreaterThan(100);
+    int untouched = 0;
     for (int call = 0; call < SOURCE.onArrays.size(); call++) {
       Outcome outcome = run(TestJobs.record(program, "Job", 0L, call, 0), INLINE).outcome;
       // A method that is known to write gets a copy, and its task then fails.
@@ -66,8 +65,20 @@ class InliningTest {
         assertThat(TestJobs.answerOf(outcome))
             .as("%s", SOURCE.onArrays.get(call))
             .isEqualTo("true");
+        untouched++;
       }
     }
+    assertThat(untouched).isGreaterThan(SOURCE.onArrays.size() * 3 / 4);
+  }
+
+  private static Outcome compare(long seed, int first, Random cuts) throws Exception {
+    Object job = TestJobs.record(program, "Job", seed, first, CALLS_PER_JOB);
+    Limits cut = new Limits(2 + cuts.nextInt(8), TASK_FUEL);
+    Seen inline = run(job, INLINE);
+    assertThat(List.of(run(job, DECODED), run(job, cut)))
+        .as("seed %d, from %s on", seed, SOURCE.calls.get(first))
+        .containsOnly(inline);
+    return inline.outcome;
   }
 
   private static Seen run(Object job, Limits limits) throws Exception {

@@ -1,0 +1,126 @@
+package quarry.core.work;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import quarry.core.facts.Facts;
+import quarry.core.facts.Own;
+import quarry.core.graph.Node;
+import quarry.core.graph.Root;
+import quarry.core.homes.Deposits;
+import quarry.core.identity.PeerId;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.Timings;
+import quarry.core.placement.Ledgers;
+import quarry.model.Hash;
+import quarry.wire.Ledger;
+import quarry.wire.Payload;
+import quarry.wire.Progress;
+
+/** Keeps what one holding has done at the task's homes, and at its lender's if that vanishes. */
+final class Depositor {
+  private static final int MAX_TRAIL = 64;
+
+  private final Share share;
+  private final Root root;
+  private final Env env;
+  private final Deposits deposits;
+
+  /** How long others had the task before this peer, by its lender's word. */
+  private final long inheritedMs;
+
+  /** The task that the latest lender holds. A keeper holds none. */
+  private @Nullable Hash lenderTaskId;
+
+  private List<Ledger.Entry> trail = List.of();
+  private long depositedMicros;
+  private int ticks;
+
+  Depositor(Share share, Root root, long inheritedMs) {
+    this.share = share;
+    this.root = root;
+    this.inheritedMs = inheritedMs;
+    env = share.site.services().env();
+    deposits = depositsOf(root.node().id());
+  }
+
+  long ageMs() {
+    return 1 + inheritedMs + env.clock().nowMs() - root.sinceMs();
+  }
+
+  /** Says under which task this one was found, and by which cuts. */
+  void setOrigin(ByteString taskId, List<Ledger.Entry> cuts) {
+    lenderTaskId = taskId.isEmpty() ? null : Hash.from(taskId);
+    trail = cuts.stream().filter(Ledger.Entry::hasCut).limit(MAX_TRAIL).toList();
+  }
+
+  /** Empty if its lenders are the job's keepers. */
+  ByteString origin() {
+    return lenderTaskId == null ? ByteString.EMPTY : lenderTaskId.bytes();
+  }
+
+  /** Whether its homes hold work that is worth reading. */
+  boolean hasHistory() {
+    return inheritedMs > 0 || root.node().isStored();
+  }
+
+  /** {@code kept} are the nodes that are about to become holdings of their own. */
+  Ledger ledger(Set<Node> kept) {
+    return Ledgers.of(share.placement, root, ageMs(), kept);
+  }
+
+  void deposit(Ledger ledger) {
+    deposits.update(ledger);
+    root.node().setStored();
+    root.deposited(env.clock().nowMs());
+  }
+
+  /** Brings homes that hold an earlier ledger up to date. */
+  void update() {
+    if (root.node().isStored() && hasLedger()) {
+      deposit(ledger(Set.of()));
+    }
+  }
+
+  /** A short loan is cheaper to run again than to store, and so is a little more work. */
+  void tick(long doneMicros) {
+    // Work is news when it is done, and again when its check or its loan ends.
+    Progress.Builder finished = root.finished();
+    long micros = doneMicros + finished.getCpuMicros() + finished.getCheckCpuMicros();
+    boolean isDue =
+        ++ticks % Timings.DEPOSIT_TICKS == 0
+            || Math.abs(micros - depositedMicros) >= Timings.DEPOSIT_MICROS;
+    if (ticks > 1 && isDue && hasLedger()) {
+      depositedMicros = micros;
+      deposit(ledger(Set.of()));
+    }
+  }
+
+  void unreachable(PeerId peer) {
+    deposits.unreachable(peer);
+  }
+
+  /** Tells whoever takes the lender's task next that this part of it is done, or in hand. */
+  void leaveNote() {
+    if (lenderTaskId != null) {
+      env.monitor().count("loans_orphan_notes", 1);
+      List<Ledger.Entry> entries = new ArrayList<>(trail);
+      entries.add(Ledgers.note(root.node(), env.self().peer()));
+      List<Payload> named = Facts.payloads(entries.getLast().getFact());
+      depositsOf(lenderTaskId).note(entries, share.site.services().payloads().stock(named));
+    }
+  }
+
+  /** What has been folded into an outcome is in the ledger until that is certified. */
+  private boolean hasLedger() {
+    Node node = root.node();
+    return !root.isOneStep()
+        && (node.isOpen() || (node.isStored() && node.evidence() instanceof Own));
+  }
+
+  private Deposits depositsOf(Hash taskId) {
+    return new Deposits(env, share.site.services().standing().members(), share.job, taskId);
+  }
+}
