@@ -212,7 +212,8 @@ class PayloadTest {
     Run run = new Run(TestJobs.load(job), () -> n > 10_000 ? 40 : 1, 1 << 26);
     assertThat(TestJobs.answerOf(solve(run, job.root()))).isEqualTo(n);
     assertThat(run.writtenBytes()).isBetween(1L, 1000L * mostKB);
-    assertThat(run.largestBytes).isLessThan(20_000);
+    // A frontier may hold a level of ranges that are each just too small to be payloads.
+    assertThat(run.largestBytes).isLessThan(24_000);
   }
 
   @Test
