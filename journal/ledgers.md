@@ -36,3 +36,6 @@ Each of these lost work older than 15 s in simulated power cuts, or worse.
   `BULKY` redid work older than 15 s in 2 seeds of 16. A holder now leaves a last ledger when it is released, also if it has folded its parts into an outcome: 1 seed of 32, at 15.1 s.
 - **A lost value was made again from its leaves,** since its ending had cleared its parts. The ledgers of a task with a large value now stay. Over 12 seeds
   the worst repeated work fell from 50% to 13%.
+
+A third showed on a spine. Two links that were each under 2 s old died together, so neither had a ledger, and the orphan's note lay at homes that nobody read: 28% of the job ran
+again. What a task with no ledger lends is now read first. One of 16 such runs still repeated 19%, and was not traced.

@@ -60,6 +60,17 @@ A listed join split in 32, so a thief took a thirty-second of its victim's work 
 The machines differed twofold in speed, and slower ones send more periodic messages. Splitting in two made rounds of 16 tasks send 10,800 messages
 instead of 6,100.
 
+## Together
+
+16 peers on two 8-core machines whose speed drifts by a tenth, single runs. The runtime changed along the way too.
+
+| | Release 0.1.0 | Fewer messages | And circles and the beat | And patience with checkers | And with long steps |
+|---|---|---|---|---|---|
+| `campus-baseline`: goodput; seconds | 0.399; 97.5 | | 0.379; 99.1 | 0.388; 98.3 | 0.399; 94.4 |
+| `real` | | 0.356; 118 | | | 0.371; 110 |
+
+Faults still cost `campus-baseline` 2.9% in repeated work, where they cost the release 0.8%. The repeats are spread over killed peers, the liar and hand-overs, and no one cause stood out.
+
 ## Wrong guesses
 
 - That hand-overs were many, since 441 messages asked for one. There were 86 backups; eight keepers each repeat the request.
