@@ -41,9 +41,9 @@ A liar that does not withdraw is convicted, but each of its checkers may call a 
 answers, and a dispute ends when the accused is convicted. With half of the flood withdrawn, 69 of 72 runs are within the bound (16 peers, 6 seeds). The
 other three (1.1, 1.3 and 2.7 times) have the liar as first keeper, and the worst is the slow replacement of the root's holder.
 
-## Notaries: built, and left on a branch
+## Notaries: built, and not in use
 
-The branch is `notaries`, commit `7f58047`. **Without it, f + 1 members who share keys can still sign a false value.**
+They are commit `7f58047`, which is in the history but not applied. **Without it, f + 1 members who share keys can still sign a false value.**
 
 Two members who share their keys could sign any value for a task that one of them held. The aim is that a plot wins only as often as a fair
 draw names its members, and is convicted otherwise.
@@ -123,7 +123,7 @@ also led to new draws and to audits, and `check_cost` reached 1.56. So it is not
 - Notaries ran everything that honest hosts withdrew after a crash, and a spine's rework was 8.7%, against a limit of 5%.
 - Drawn votes first counted on any basis. A host could then lodge one item and show an honest checker another.
 
-One test fails on the branch: `liarsWhoAgreeWinOnlyWithoutTheDefences`, at seed 7. Of 160 seeds, one gives a wrong job with notaries and one without.
+One test fails with them: `liarsWhoAgreeWinOnlyWithoutTheDefences`, at seed 7. Of 160 seeds, one gives a wrong job with notaries and one without.
 
 ### Holes that are left
 
