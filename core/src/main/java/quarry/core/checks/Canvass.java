@@ -5,9 +5,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Person;
 import quarry.core.kernel.Env;
@@ -53,14 +52,15 @@ final class Canvass {
   /**
    * Draws cards, and says whether there were any. With no {@code ask}, they are taken as they come.
    */
-  boolean start(int needed, Predicate<Identity> wanted, CheckMessage.@Nullable Builder ask) {
+  boolean start(
+      int needed, IntFunction<List<Deck.Card>> source, CheckMessage.@Nullable Builder ask) {
     int spare =
         ask == null
             ? 0
             : ask.getAsk().getMicros() >= Timings.LONG_CHECK_MICROS
                 ? SPARE_CARDS_IF_LONG
                 : SPARE_CARDS;
-    List<Deck.Card> cards = deck.draw(needed + spare, wanted);
+    List<Deck.Card> cards = source.apply(needed + spare);
     for (Deck.Card card : cards) {
       if (ask == null || card.isOverdue() || cards.size() <= needed) {
         bids.add(new Bid(card, 0, false));

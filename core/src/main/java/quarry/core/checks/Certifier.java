@@ -3,11 +3,14 @@ package quarry.core.checks;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quarry.core.cores.Account;
 import quarry.core.cores.Library;
 import quarry.core.cores.Scheduler;
 import quarry.core.facts.Certified;
+import quarry.core.facts.Draws;
 import quarry.core.facts.Facts;
 import quarry.core.facts.LieProofs;
 import quarry.core.identity.Identity;
@@ -21,6 +24,7 @@ import quarry.core.payloads.Payloads;
 import quarry.model.Hash;
 import quarry.wire.CheckItem;
 import quarry.wire.CheckMessage;
+import quarry.wire.Draw;
 import quarry.wire.Fact;
 import quarry.wire.LieProof;
 import quarry.wire.Specimen;
@@ -42,6 +46,8 @@ public final class Certifier {
   final Payloads payloads;
   final Deck deck;
   final Discords discords;
+  final Draws draws;
+  final Notaries notaries;
   private final LieProofs lies;
   private final Scheduler scheduler;
   private final Library library;
@@ -66,6 +72,8 @@ public final class Certifier {
     this.scrutiny = scrutiny;
     this.lies = lies;
     deck = new Deck(env, standing.members());
+    draws = new Draws(env, standing.members());
+    notaries = new Notaries(env, draws);
     discords = new Discords(env, standing.members());
   }
 
@@ -118,6 +126,9 @@ public final class Certifier {
   }
 
   public void receive(Identity from, CheckMessage message) {
+    if (message.hasLodged()) {
+      notaries.stock(from.peer(), message.getLodged().getPledgesList());
+    }
     Inquiry inquiry = inquiries.get(message.getInquiry());
     if (inquiry == null && message.hasStillWanted()) {
       WorkMessages.send(env, from.peer(), message.toBuilder().setWithdraw(true));
@@ -145,7 +156,7 @@ public final class Certifier {
     }
   }
 
-  void carried(Job job, Question question, Hash answer, List<Vote> votes) {
+  void carried(Job job, Question question, Hash answer, List<Vote> votes, @Nullable Draw draw) {
     for (Question.Ballot lie : question.against(answer)) {
       LieProof proof =
           lies.expose(
@@ -164,8 +175,9 @@ public final class Certifier {
                 .build());
       }
     }
-    Fact fact = question.answer(answer).toBuilder().addAllVotes(votes).build();
-    question.settle(Certified.verify(job, fact, env.trust().signatures()));
+    Fact.Builder fact = question.answer(answer).toBuilder().addAllVotes(votes);
+    Optional.ofNullable(draw).ifPresent(fact::setDraw);
+    question.settle(Certified.verify(job, fact.build(), env.trust().signatures()));
   }
 
   void closed(Inquiry inquiry) {

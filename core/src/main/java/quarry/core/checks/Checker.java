@@ -124,6 +124,35 @@ public final class Checker {
     accept(host, new Key(host.peer(), env.random().nextLong()), request);
   }
 
+  /**
+   * Runs a batch whose draw its host walked away from. The host can neither withdraw it nor have it
+   * refused, and any dissent calls a panel.
+   *
+   * @param unproven hears if some item could not be checked
+   */
+  void audit(Identity host, Job job, CheckMessage.Request request, Runnable unproven) {
+    var spared = request.toBuilder();
+    spared.getEntriesBuilderList().forEach(it -> it.setItem(Items.withSpareFuel(it.getItem())));
+    Key key = new Key(host.peer(), env.random().nextLong());
+    try {
+      Malformed.unless(
+          batches.values().stream().filter(it -> it.owner.equals(host.owner())).count()
+              < 2 * MAX_BATCHES_PER_OWNER,
+          "a host leaves too many draws");
+      Malformed.unless(restsOnFairFacts(job, request), "no panel would check it");
+      Batch batch = new Batch(key, host, job, spared.build());
+      batch.unproven = unproven;
+      batches.put(key, batch);
+      library.open(job, host.peer(), batch::begin);
+    } catch (Malformed e) {
+      unproven.run();
+    }
+  }
+
+  boolean hasCores() {
+    return slots.count() > 0;
+  }
+
   boolean hasRoomFor(Identity from, long bytes) {
     int owned = 0;
     int active = 0;
@@ -183,7 +212,8 @@ public final class Checker {
     if (job == null
         || !job.reliesOn(from, env.trust())
         || !hasRoomFor(from, request.getSerializedSize())
-        || isBacklogged()) {
+        || isBacklogged()
+        || !restsOnFairFacts(job, request)) {
       reply(key, CheckMessage.newBuilder().setRefuse(true));
       return null;
     }
@@ -202,7 +232,14 @@ public final class Checker {
     return batch;
   }
 
-  private static long microsOf(CheckMessage.Request.Entry entry) {
+  /** Or a plot could have an honest checker vouch for what it has built on its own word. */
+  private boolean restsOnFairFacts(Job job, CheckMessage.Request request) {
+    return request.getEntriesList().stream()
+        .flatMap(entry -> entry.getItem().getFactsList().stream())
+        .allMatch(fact -> certifier.draws.isFair(job, fact));
+  }
+
+  static long microsOf(CheckMessage.Request.Entry entry) {
     return Math.clamp(entry.getItem().getCpuMicros(), 0, Integer.MAX_VALUE);
   }
 
@@ -232,6 +269,9 @@ public final class Checker {
     int agreed;
     int askedInVain;
     Clock.Timer asking = () -> {};
+
+    /** Null unless it is a notary's audit. */
+    @Nullable Runnable unproven;
 
     Batch(Key key, Identity from, Job job, CheckMessage.Request request) {
       this.key = key;
@@ -275,6 +315,7 @@ public final class Checker {
               .ifPresentOrElse(fact -> found(evaluation, fact), evaluation::advance);
         }
       } else {
+        Optional.ofNullable(unproven).ifPresent(Runnable::run);
         refuse();
       }
     }
@@ -392,6 +433,7 @@ public final class Checker {
         var entry = verdict.addEntriesBuilder().setCpuMicros(evaluation.cpuMicros);
         Fact fact = facts.get(i).orElse(null);
         if (fact == null) {
+          Optional.ofNullable(unproven).ifPresent(Runnable::run);
           continue;
         }
         entry.setVote(votes.removeFirst());
@@ -399,6 +441,9 @@ public final class Checker {
         if (mask.equals(Facts.mask(Facts.answer(fact), key.requester()))) {
           agreed++;
           Fact.Builder both = fact.toBuilder().addVotes(request.getEntries(i).getVote());
+          if (request.hasDraw()) {
+            both.setDraw(request.getDraw());
+          }
           listener.agreed(
               job, key.requester(), evaluation.item, both.addVotes(entry.getVote()).build());
         } else {
@@ -406,6 +451,7 @@ public final class Checker {
           // A panel runs the item several times more, which a liar could ask of every peer.
           if (!disputed
               && (job.collusion() == 0
+                  || unproven != null
                   || env.random().nextLong(1 + evaluation.cpuMicros) < CHEAP_MICROS)) {
             disputed = true;
             certifier.dispute(job, evaluation.item, fact, mask, request.getEntries(i).getVote());

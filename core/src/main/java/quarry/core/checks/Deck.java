@@ -2,6 +2,7 @@ package quarry.core.checks;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -31,6 +32,11 @@ final class Deck {
 
   /** One turn of one peer as a checker. */
   record Card(Member member, int passes) {
+    /** One that notaries drew for one batch. It does not go into the deck. */
+    static Card drawn(Member member) {
+      return new Card(member, -1);
+    }
+
     boolean isOverdue() {
       return passes >= MAX_PASSES;
     }
@@ -73,7 +79,20 @@ final class Deck {
 
   /** Returns a card that was not used. */
   void putBack(Card card) {
-    cards.addFirst(new Card(card.member(), card.passes() + 1));
+    if (card.passes() >= 0) {
+      cards.addFirst(new Card(card.member(), card.passes() + 1));
+    }
+  }
+
+  /** Takes up to {@code count} of these, the benched last. */
+  List<Card> among(List<Member> drawn, int count) {
+    long nowMs = env.clock().nowMs();
+    return drawn.stream()
+        .distinct()
+        .sorted(Comparator.comparing(it -> benchedMs.getOrDefault(it.peer(), nowMs) > nowMs))
+        .limit(count)
+        .map(Card::drawn)
+        .toList();
   }
 
   /** The peer has refused, or has kept a check waiting. */

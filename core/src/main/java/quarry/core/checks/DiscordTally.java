@@ -12,6 +12,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Person;
 import quarry.core.identity.Signatures;
+import quarry.core.identity.Trust;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.WorkMessages;
@@ -63,6 +64,13 @@ public final class DiscordTally {
         ? null
         : Certified.verify(
             job, failure.toBuilder().addAllVotes(votes.values()).build(), signatures);
+  }
+
+  /** Whether a verified fact is this failure, signed by a panel. No draw stands behind it. */
+  public static boolean isPanels(Job job, Fact fact, Trust trust) {
+    List<Identity> voters = fact.getVotesList().stream().map(Facts::signerOf).toList();
+    return fact.getOutcome().equals(Discords.failure(job).getOutcome())
+        && job.electorate().count(voters) >= Conviction.panelSize(job.collusion(), trust);
   }
 
   private int needed() {

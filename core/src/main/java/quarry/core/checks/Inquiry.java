@@ -5,10 +5,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cores.Account;
+import quarry.core.facts.Draws;
 import quarry.core.facts.Facts;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
@@ -18,10 +21,12 @@ import quarry.core.kernel.Clock;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
+import quarry.core.members.Member;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.CheckMessage;
 import quarry.wire.Discord;
+import quarry.wire.Draw;
 import quarry.wire.Fact;
 import quarry.wire.Progress;
 import quarry.wire.Vote;
@@ -74,6 +79,10 @@ final class Inquiry {
 
   private final Map<PeerId, Engagement> engaged = new LinkedHashMap<>();
   private Clock.@Nullable Timer timer;
+
+  /** Null if this peer draws the checkers itself. */
+  private @Nullable Lodging lodging;
+
   private List<Identity> parties = List.of();
   private int engagements;
   private boolean closed;
@@ -110,6 +119,10 @@ final class Inquiry {
       questions.get(i).record(env.self(), claims.get(i).mask(), votes.get(i));
       questions.get(i).whenWithdrawn(this::closeIfOver);
     }
+    if (purpose != Purpose.DISPUTE && certifier.draws.isNeeded(job)) {
+      lodging =
+          new Lodging(certifier, job, id, Draws.batch(claims), isCheap(), () -> request(questions));
+    }
     advance();
   }
 
@@ -122,6 +135,7 @@ final class Inquiry {
       case WAIT_MS -> waits(from.peer(), Integer.toUnsignedLong(message.getWaitMs()));
       case OUTBID -> outbid(from);
       case VERDICT -> record(from, message.getVerdict());
+      case LODGED -> lodged(from, message.getLodged());
       default -> forget(from.peer());
     }
     advance();
@@ -130,6 +144,14 @@ final class Inquiry {
   void unreachable(PeerId peer) {
     if (forget(peer)) {
       advance();
+    }
+  }
+
+  /** A new draw may name some who were tried before. */
+  private void lodged(Identity from, CheckMessage.Lodged reply) {
+    if (lodging != null && lodging.receive(from, reply)) {
+      tried.clear();
+      engaged.values().removeIf(engagement -> engagement.dueMs <= env.clock().nowMs());
     }
   }
 
@@ -158,7 +180,7 @@ final class Inquiry {
     if (involved) {
       certifier.deck.bench(peer);
     }
-    return involved;
+    return (lodging != null && lodging.forget(peer)) || involved;
   }
 
   private void record(Identity from, CheckMessage.Verdict verdict) {
@@ -247,9 +269,9 @@ final class Inquiry {
       }
       switch (count.of(question, nobodyLeft)) {
         case Count.Carried(Hash answer, List<Vote> votes) ->
-            certifier.carried(job, question, answer, votes);
+            missing = Math.max(missing, carry(question, answer, votes));
         case Count.Lacking(int votes) when !isMoot && !(nobodyLeft && purpose == Purpose.DISPUTE) ->
-            missing = Math.max(missing, votes);
+            missing = Math.max(missing, Math.max(votes, lackingDrawn(question)));
         case Count.Split(List<Discord.Side> sides) -> {
           certifier.discords.report(job, question, sides);
           question.settle(null);
@@ -261,6 +283,41 @@ final class Inquiry {
       }
     }
     return missing;
+  }
+
+  /** Settles the question, or says how many of those drawn must still agree. */
+  private int carry(Question question, Hash answer, List<Vote> votes) {
+    Draw draw = null;
+    if (lodging != null && answer.equals(question.ownAnswer)) {
+      int lacking = lodging.lacking(votes);
+      if (lacking > 0 && certifier.draws.isNeeded(job)) {
+        return lacking;
+      }
+      draw = lodging.redeem(questions.indexOf(question), answer, votes);
+    }
+    certifier.carried(job, question, answer, votes, draw);
+    return 0;
+  }
+
+  /** Whether one more run costs less than a round trip, or than sending the batch once more. */
+  private boolean isCheap() {
+    long bytes = questions.stream().mapToLong(it -> it.item.getSerializedSize()).sum();
+    return micros <= Math.max(Timings.EXPRESS_MICROS, bytes)
+        && questions.stream().allMatch(it -> it.payloads.isEmpty());
+  }
+
+  private int lackingDrawn(Question question) {
+    return lodging == null || question.isContested()
+        ? 0
+        : lodging.lacking(question.support(question.ownAnswer, count::counts));
+  }
+
+  /** Whether only a new draw will help. A disagreement is first put to a panel of anyone. */
+  private boolean needsDraw() {
+    return lodging != null
+        && certifier.draws.isNeeded(job)
+        && open().stream()
+            .anyMatch(it -> !it.isContested() || count.of(it, false) instanceof Count.Carried);
   }
 
   private boolean startCanvass(int missing) {
@@ -279,7 +336,12 @@ final class Inquiry {
         .setMicros(openMicros)
         .setResearcher(job.owner().bytes())
         .setAttainedMicros(account.attainedMicros());
-    return canvass.start(missing, wanted, witnessed || openMicros < worthMicros ? null : ask);
+    List<Member> drawn = lodging == null ? List.of() : lodging.checkers(wanted);
+    IntFunction<List<Deck.Card>> source =
+        drawn.isEmpty() && !needsDraw()
+            ? cards -> certifier.deck.draw(cards, wanted)
+            : cards -> certifier.deck.among(drawn, cards);
+    return canvass.start(missing, source, witnessed || openMicros < worthMicros ? null : ask);
   }
 
   private void endCanvass() {
@@ -288,6 +350,10 @@ final class Inquiry {
 
   /** A request or its verdict may have been lost, and asking again costs a checker nothing. */
   private void ranOut(long nowMs) {
+    if (lodging != null && needsDraw() && count.counts(env.self())) {
+      lodging.draw();
+      return;
+    }
     tried.clear();
     boolean waiting = !engaged.isEmpty();
     engaged.values().removeIf(engagement -> engagement.dueMs <= nowMs);
@@ -316,25 +382,11 @@ final class Inquiry {
     PeerId checker = bid.card().member().peer();
     long waitMs = bid.waitMs();
     List<Question> open = open();
-    var request =
-        CheckMessage.Request.newBuilder()
-            .setSubmission(job.submission())
-            .setDispute(purpose == Purpose.DISPUTE)
-            .setAttainedMicros(account.attainedMicros())
-            .addAllStock(
-                certifier.payloads.stock(open.stream().flatMap(q -> q.payloads.stream()).toList()));
+    var request = request(open);
+    Optional.ofNullable(lodging).flatMap(Lodging::latest).ifPresent(request::setDraw);
     if (bid.isOffer() && micros(open) >= Timings.LONG_CHECK_MICROS) {
       // Hosts that finish together get the same bids, and would all queue at one peer.
       request.setMaxWaitMs(waitMs == 0 ? 0 : waitMs + Timings.CHECK_SLACK_MS);
-    }
-    for (Question question : open) {
-      Question.Ballot own = question.ballotOf(env.self());
-      request
-          .addEntriesBuilder()
-          .setItem(question.item)
-          .setMask(own.mask().bytes())
-          .setVote(own.vote())
-          .setAnswer(witnessed ? question.ownAnswer.bytes() : ByteString.EMPTY);
     }
     // Patience grows with each checker, in case it is this peer's estimate that is wrong.
     long expectedMs = Math.min(waitMs, Timings.LONGEST_STEP_MS / 2) + micros(open) / 1000;
@@ -348,10 +400,34 @@ final class Inquiry {
         env, checker, witnessed ? message.setShow(request) : message.setRequest(request));
   }
 
+  private CheckMessage.Request.Builder request(List<Question> asked) {
+    var request =
+        CheckMessage.Request.newBuilder()
+            .setSubmission(job.submission())
+            .setDispute(purpose == Purpose.DISPUTE)
+            .setAttainedMicros(account.attainedMicros())
+            .addAllStock(
+                certifier.payloads.stock(
+                    asked.stream().flatMap(q -> q.payloads.stream()).toList()));
+    for (Question question : asked) {
+      Question.Ballot own = question.ballotOf(env.self());
+      request
+          .addEntriesBuilder()
+          .setItem(question.item)
+          .setMask(own.mask().bytes())
+          .setVote(own.vote())
+          .setAnswer(witnessed ? question.ownAnswer.bytes() : ByteString.EMPTY);
+    }
+    return request;
+  }
+
   private void wakeLater(long nowMs) {
     long delayMs = canvass.isUnderWay() ? canvass.dueMs() - nowMs : Timings.TICK_MS;
     for (Engagement engagement : engaged.values()) {
       delayMs = engagement.dueMs > nowMs ? Math.min(delayMs, engagement.dueMs - nowMs) : delayMs;
+    }
+    if (lodging != null && lodging.dueMs() > nowMs) {
+      delayMs = Math.min(delayMs, lodging.dueMs() - nowMs);
     }
     if (timer != null) {
       timer.cancel();
@@ -372,6 +448,7 @@ final class Inquiry {
           certifier.deck.bench(peer);
         }
       });
+      Optional.ofNullable(lodging).ifPresent(Lodging::close);
       certifier.closed(this);
     }
     return closed;

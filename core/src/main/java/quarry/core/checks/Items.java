@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Facts;
+import quarry.core.facts.Own;
 import quarry.core.identity.Signatures;
 import quarry.core.job.Job;
 import quarry.model.Malformed;
@@ -12,7 +13,19 @@ import quarry.wire.Payload;
 
 /** Reads the items that another peer asks about. */
 final class Items {
+  /** Several seconds. A liar who claims too little fuel is still found out. */
+  private static final long SPARE_FUEL = 30_000_000_000L;
+
   private Items() {}
+
+  /** For an audit. The bounds are no part of the basis. */
+  static CheckItem withSpareFuel(CheckItem item) {
+    long fuel = Math.min(item.getFuel(), Long.MAX_VALUE / 2) + SPARE_FUEL;
+    return item.toBuilder()
+        .setFuel(fuel)
+        .setCpuMicros(Math.max(item.getCpuMicros(), fuel / Own.MAX_FUEL_PER_MICRO))
+        .build();
+  }
 
   /** The item's facts. Throws {@link Malformed} if it is not sound. */
   static List<Certified> verify(Job job, CheckItem item, Signatures signatures) {

@@ -101,7 +101,7 @@ public final class Question {
   }
 
   void addAnswer(Hash answer, Fact fact) {
-    answers.putIfAbsent(answer, fact.toBuilder().clearVotes().clearSources().build());
+    answers.putIfAbsent(answer, fact.toBuilder().clearVotes().clearDraw().clearSources().build());
   }
 
   Ballot ballotOf(Identity voter) {

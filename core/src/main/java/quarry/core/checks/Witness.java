@@ -6,7 +6,6 @@ import java.util.List;
 import quarry.core.cache.Lru;
 import quarry.core.cores.Library;
 import quarry.core.facts.Facts;
-import quarry.core.facts.Own;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.job.Job;
@@ -25,9 +24,6 @@ import quarry.wire.Vote;
 public final class Witness {
   private static final double AUDIT_RATE = 0.015;
   private static final double STRANGER_AUDIT_RATE = 0.03;
-
-  /** Several seconds. A liar who claims too little fuel is still found out. */
-  private static final long SPARE_FUEL = 30_000_000_000L;
 
   private static final int MAX_ITEMS = 256;
   private static final long MAX_WAITING_BYTES = 64 << 20;
@@ -109,14 +105,7 @@ public final class Witness {
         answer.setVote(votes.removeFirst());
       }
       if (draws(host.owner())) {
-        long fuel = Math.min(item.getFuel(), Long.MAX_VALUE / 2) + SPARE_FUEL;
-        audit.addEntries(
-            entry.toBuilder()
-                .setItem(
-                    item.toBuilder()
-                        .setFuel(fuel)
-                        .setCpuMicros(
-                            Math.max(item.getCpuMicros(), fuel / Own.MAX_FUEL_PER_MICRO))));
+        audit.addEntries(entry.toBuilder().setItem(Items.withSpareFuel(item)));
         answer.setCpuMicros(item.getCpuMicros());
       }
     }

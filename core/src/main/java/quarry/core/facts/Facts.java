@@ -48,7 +48,7 @@ public final class Facts {
       return new Claim(Hash.from(fact.getTaskId()), basis, Facts.mask(answer(fact), signer));
     }
 
-    private Hash leaf() {
+    Hash leaf() {
       return Hasher.of("claim 1").add(taskId).add(basis).add(mask).hash();
     }
   }
@@ -85,7 +85,7 @@ public final class Facts {
     for (Vote vote : fact.getVotesList()) {
       bytes += vote.getSerializedSize();
     }
-    return bytes;
+    return bytes + fact.getDraw().getSerializedSize();
   }
 
   /** The hash of the fact's outcome or graph. */

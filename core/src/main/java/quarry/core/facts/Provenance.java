@@ -14,12 +14,14 @@ import quarry.wire.Fact;
 public final class Provenance {
   private final LieProofs lies;
   private final Standing standing;
+  private final Draws draws;
   private final boolean redo;
 
-  public Provenance(Standing standing, LieProofs lies, Defences defences) {
+  public Provenance(Standing standing, Draws draws, LieProofs lies, Defences defences) {
     redo = defences.redo();
     this.standing = standing;
     this.lies = lies;
+    this.draws = draws;
   }
 
   /** The fact with the {@link Sources} of those that it was built on, in place of any it had. */
@@ -28,11 +30,12 @@ public final class Provenance {
   }
 
   /**
-   * Whether a verified fact was kept from witnesses, or some part of it may have no voter left who
-   * is not shunned.
+   * Whether a verified fact was kept from witnesses or a fair draw, or some part of it may have no
+   * voter left who is not shunned.
    */
   public boolean isDiscredited(Job job, Fact fact) {
     return (!Facts.isSeconded(job, fact) && !standing.isAlone())
+        || !draws.isFair(job, fact)
         || (redo && !liarsBehind(job, fact).isEmpty());
   }
 

@@ -3,6 +3,7 @@ package quarry.core.keepers;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import quarry.core.work.Roots;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.Motion;
@@ -27,12 +28,14 @@ final class Motions implements Agreement.Agenda {
       Proposal proposal, @Nullable Committee successor, boolean saved, int sender, long order) {}
 
   private final Chain chain;
+  private final Roots roots;
   private final Succession succession;
   private final Attendance attendance;
   private final Map<Hash, Tabled> entries = new TreeMap<>();
   private long added;
 
-  Motions(Chain chain, Succession succession, Attendance attendance) {
+  Motions(Chain chain, Roots roots, Succession succession, Attendance attendance) {
+    this.roots = roots;
     this.chain = chain;
     this.succession = succession;
     this.attendance = attendance;
@@ -103,7 +106,13 @@ final class Motions implements Agreement.Agenda {
     Tabled entry = entries.get(motion);
     return entry != null
         && entry.saved()
-        && (entry.successor() == null || succession.isFair(entry.successor()));
+        && (entry.successor() == null
+            ? believes(entry.proposal().getMotion())
+            : succession.isFair(entry.successor()));
+  }
+
+  private boolean believes(Motion ending) {
+    return !ending.hasOutcome() || roots.believes(chain.job(), ending.getOutcome());
   }
 
   /** The outcome, else the cancellation, else a successor, else the retirement. */

@@ -93,7 +93,7 @@ final class Tenure {
     self = chain.committee().seatOf(context.self());
     attendance = new Attendance(context, chain.committee(), self);
     succession = new Succession(context, chain, self, attendance);
-    motions = new Motions(chain, succession, attendance);
+    motions = new Motions(chain, context.roots(), succession, attendance);
     anteroom = new Anteroom(context, vault, chain, this::consider);
     CatchUp catchUp = fresh ? null : new CatchUp(question, context.env().random().nextLong() | 1);
     agreement = new Agreement(question, self, context.env().signer(), motions, stored, catchUp);

@@ -215,6 +215,24 @@ public final class Timings {
   /** Such an item is passed on for so long. If the bug is still about by then, it gives another. */
   public static final long SPECIMEN_MS = 3_600_000;
 
+  /** A host turns to other notaries after this long. They answer without running anything. */
+  public static final long NOTARY_MS = 2_500;
+
+  public static final long NOTARY_BENCH_MS = 120_000;
+
+  /**
+   * A notary runs a batch itself if nobody has checked it after this, and so many times its length.
+   */
+  public static final long REDEEM_MS = 20_000;
+
+  public static final int REDEEM_CHECKS = 8;
+
+  /** A notary first bars a host for this long. An honest one lost its payloads, or was cut off. */
+  public static final long FIRST_BAR_MS = 60_000;
+
+  /** No bar lasts longer, or is remembered for longer afterwards. */
+  public static final long BAR_MEMORY_MS = 86_400_000;
+
   /** Status names the cause of any wait that is longer than this. */
   public static final long EXPLAIN_MS = 3_000;
 

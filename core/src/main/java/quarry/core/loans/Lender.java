@@ -10,6 +10,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.facts.Certified;
+import quarry.core.facts.Draws;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
@@ -257,6 +258,9 @@ public final class Lender {
       repaid.add(loan);
     } else {
       release(loan, false);
+      if (!new Draws(env, standing.members()).isFair(lending.lent.job(), fact.fact())) {
+        standing.distrust(from.owner());
+      }
       if (lending.loans.isEmpty()) {
         lending.lent.vacated(loan, LoanMessage.GiveBack.getDefaultInstance());
       }

@@ -3,6 +3,7 @@ package quarry.core.members;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.model.Hash;
 
@@ -48,6 +49,17 @@ public interface Members {
    * that only call themselves steady. They may be few, so it is for light roles that liars want.
    */
   List<Member> surest(Hash key, int count);
+
+  /**
+   * As {@link #closest}, but by distance alone, so that nothing that a peer says of itself helps
+   * it. It leaves out those who have started, woken or moved since that Unix time.
+   */
+  List<Member> nearest(Hash key, int count, long sinceMs, Predicate<Member> wanted);
+
+  /** What {@link #nearest} goes by. The owner need not be listed. */
+  static long distance(Hash key, OwnerId owner) {
+    return (Listing.positionOf(owner) ^ key.a()) >>> 1;
+  }
 
   /** How many live peers a campus has. */
   int sizeOf(String campus);

@@ -25,6 +25,7 @@ final class Picker implements Roster.Search {
 
   private Tier tier = Tier.STEADY;
   private long campuses;
+  private long sinceMs = Long.MAX_VALUE;
 
   Picker(Roster roster, Hash key, int count, Predicate<Member> wanted) {
     this.roster = roster;
@@ -37,6 +38,14 @@ final class Picker implements Roster.Search {
     campuses = EVERY_CAMPUS;
     search(Tier.STEADY);
     search(Tier.CASUAL);
+    return picked;
+  }
+
+  /** An incarnation is the time of its announcement, by the peer's own clock. */
+  List<Member> byDistance(long sinceMs) {
+    this.sinceMs = sinceMs;
+    campuses = EVERY_CAMPUS;
+    search(Tier.ANY);
     return picked;
   }
 
@@ -88,6 +97,9 @@ final class Picker implements Roster.Search {
 
   @Override
   public void offer(Listing listing) {
+    if (listing.incarnation() > sinceMs) {
+      return;
+    }
     Member member = listing.member();
     String campus = member.identity().campus();
     if ((due.isEmpty() || due.contains(campus))

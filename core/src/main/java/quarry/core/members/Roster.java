@@ -269,6 +269,7 @@ final class Roster {
       case ALWAYS_ON -> alwaysOnCampuses;
       case STEADY -> steadyCampuses;
       case CASUAL -> casualCampuses;
+      case ANY -> steadyCampuses | casualCampuses;
     };
   }
 

@@ -6,13 +6,15 @@ enum Tier {
   ALWAYS_ON,
   /** It says so itself, or the operator does. */
   STEADY,
-  CASUAL;
+  CASUAL,
+  /** For searches alone. */
+  ANY;
 
   static Tier of(Member member) {
     return member.isAlwaysOn() ? ALWAYS_ON : member.presence().steady() ? STEADY : CASUAL;
   }
 
   boolean includes(Tier other) {
-    return this == other || (this == STEADY && other == ALWAYS_ON);
+    return this == other || this == ANY || (this == STEADY && other == ALWAYS_ON);
   }
 }

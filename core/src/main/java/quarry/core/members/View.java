@@ -66,7 +66,12 @@ record View(MemberList list, Contacts contacts, Links links, Repair repair) impl
   @Override
   public List<Member> surest(Hash key, int count) {
     return list.picker(key, count, _ -> true)
-        .across(list.liveByCampus().keySet(), List.of(Tier.values()));
+        .across(list.liveByCampus().keySet(), List.of(Tier.ALWAYS_ON, Tier.STEADY, Tier.CASUAL));
+  }
+
+  @Override
+  public List<Member> nearest(Hash key, int count, long sinceMs, Predicate<Member> wanted) {
+    return list.picker(key, count, wanted).byDistance(sinceMs);
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +18,12 @@ import quarry.wire.Progress;
 final class KeptRoots implements Roots {
   private final Map<Hash, KeptRoot> roots = new LinkedHashMap<>();
   private final Function<Job, KeptRoot> newRoot;
+  private final BiPredicate<Job, Fact> believes;
   private final Runnable wake;
 
   /** Keepers call from inside their own events, so {@code wake} ends this one later. */
-  KeptRoots(Function<Job, KeptRoot> newRoot, Runnable wake) {
+  KeptRoots(Function<Job, KeptRoot> newRoot, BiPredicate<Job, Fact> believes, Runnable wake) {
+    this.believes = believes;
     this.newRoot = newRoot;
     this.wake = wake;
   }
@@ -51,6 +54,11 @@ final class KeptRoots implements Roots {
       root.close();
       wake.run();
     }
+  }
+
+  @Override
+  public boolean believes(Job job, Fact outcome) {
+    return believes.test(job, outcome);
   }
 
   @Override

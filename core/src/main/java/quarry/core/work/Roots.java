@@ -22,5 +22,10 @@ public interface Roots {
   /** This keeper no longer needs the root. Work stops when none does. */
   void drop(Hash jobId);
 
+  /** Whether this peer would end the job with a verified outcome that another keeper moves. */
+  default boolean believes(Job job, Fact outcome) {
+    return true;
+  }
+
   Progress progress(Hash jobId);
 }

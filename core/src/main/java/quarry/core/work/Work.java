@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.Blobs;
 import quarry.core.checks.Certifier;
 import quarry.core.checks.Checker;
+import quarry.core.checks.DiscordTally;
+import quarry.core.checks.Notary;
 import quarry.core.checks.Scrutiny;
 import quarry.core.checks.Specimens;
 import quarry.core.checks.Witness;
@@ -15,6 +17,7 @@ import quarry.core.cores.Library;
 import quarry.core.cores.Obstacles;
 import quarry.core.cores.Scheduler;
 import quarry.core.facts.Defences;
+import quarry.core.facts.Draws;
 import quarry.core.facts.LieProofs;
 import quarry.core.facts.Provenance;
 import quarry.core.homes.Home;
@@ -53,6 +56,7 @@ public final class Work {
   private final Certifier certifier;
   private final Checker checker;
   private final Witness witness;
+  private final Notary notary;
   private final Lender lender;
   private final Home home;
   private final Readings readings;
@@ -76,8 +80,9 @@ public final class Work {
       Defences defences) {
     env = plain.withClock(new FollowedClock(plain.clock(), this::settle));
     Standing standing = new Standing(env, members);
+    Draws draws = new Draws(env, members);
     lies = new LieProofs(plain, bulletins);
-    provenance = new Provenance(standing, lies, defences);
+    provenance = new Provenance(standing, draws, lies, defences);
     Scrutiny scrutiny = new Scrutiny(env, lies, defences);
     scheduler = new Scheduler(env, payloads, this::settle);
     Library library = new Library(plain, blobs, this::settle);
@@ -95,6 +100,7 @@ public final class Work {
     if (defences.specimens()) {
       certifier.onProof(specimens::publish);
     }
+    notary = new Notary(env, draws, library, checker);
     lender = new Lender(env, standing);
     home = new Home(plain, provenance);
     readings = new Readings(env, members);
@@ -115,6 +121,7 @@ public final class Work {
     roots =
         new KeptRoots(
             job -> new KeptRoot(services, provenance, holdings::isAccepting, arrivals, job),
+            (job, end) -> draws.isFair(job, end) || DiscordTally.isPanels(job, end, env.trust()),
             this::wake);
     offers = new Offers(services, holdings, roots, certifier, library, this::wake);
     lies.onShun(() -> env.clock().after(0, this::doubt));
@@ -216,7 +223,10 @@ public final class Work {
 
   private void receive(Identity from, CheckMessage message) {
     switch (message.getKindCase()) {
-      case WAIT_MS, OUTBID, REFUSE, VERDICT, STILL_WANTED -> certifier.receive(from, message);
+      case WAIT_MS, OUTBID, REFUSE, VERDICT, STILL_WANTED, LODGED ->
+          certifier.receive(from, message);
+      case LODGE -> notary.lodge(from, message);
+      case REDEEM -> notary.redeem(from, message.getRedeem());
       case SHOW -> witness.receive(from, message);
       default -> checker.receive(from, message);
     }

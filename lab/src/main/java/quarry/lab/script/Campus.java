@@ -38,9 +38,17 @@ final class Campus {
               Lie.FALSE_SPAWNS,
               Lie.FALSE_FAILURES));
 
-  /** Floods would be all that a run measured, and a false gateway is no hazard to work. */
+  /**
+   * Floods would be all that a run measured, a false gateway is no hazard to work, and draws are
+   * for plotters.
+   */
   private static final Set<Lie> LEFT_TO_OTHER_SCENARIOS =
-      Set.of(Lie.ENDLESS_CHECKS, Lie.NEEDLESS_LOANS, Lie.FALSE_GATEWAY);
+      Set.of(
+          Lie.ENDLESS_CHECKS,
+          Lie.NEEDLESS_LOANS,
+          Lie.FALSE_GATEWAY,
+          Lie.FORGED_DRAWS,
+          Lie.ABANDONED_DRAWS);
 
   private Campus() {}
 

@@ -33,6 +33,14 @@ final class Liars {
     plot(author, author.setup.collusion() + 1);
   }
 
+  /** The seed picks the tactic. */
+  static void plotters(Author author) {
+    Campus.orders(author, LOAD);
+    Lie lie = author.setup.seed() % 2 == 0 ? Lie.FORGED_DRAWS : Lie.ABANDONED_DRAWS;
+    author.cast(0, author.setup.collusion() + 1, List.of(Conduct.telling(lie)));
+    author.note("plotters: past the promise, so a wrong job is a matter of odds.");
+  }
+
   static void agreeing(Author author) {
     Campus.orders(author, LOAD);
     author.cast(Hazards.LIAR_SHARE, 2, List.of(Conduct.telling(Lie.ALWAYS_WRONG)));

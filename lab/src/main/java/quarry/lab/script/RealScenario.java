@@ -29,6 +29,7 @@ public enum RealScenario {
   LIARS("liars of every kind, hoarders and stragglers", 40, Liars::scattered),
   BLOC("exactly f members plot together", 40, Liars::bloc),
   BLOC_TOO_LARGE("the control: f + 1 members plot, and win", 40, Liars::largerBloc),
+  PLOTTERS("f + 1 members share their keys, and forge or abandon draws", 40, Liars::plotters),
   AGREEING("2% of the peers give the same wrong answers", 40, Liars::agreeing),
   STRAGGLERS("5% of the peers are 20 times slower, or never finish", 20, RealScenario::probe),
   WIDE_JOIN("a wide join's holder and its lender vanish at 90%", 45, RealScenario::probe),
@@ -104,6 +105,8 @@ public enum RealScenario {
   public void amend(Charter.Body.Builder charter, Setup setup) {
     if (this == RETENTION) {
       charter.setRetentionMs(setup.durationMs());
+    } else if (this == PLOTTERS) {
+      charter.setPeopleForDraws(setup.peers() / 2);
     }
   }
 

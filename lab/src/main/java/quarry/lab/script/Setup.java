@@ -38,7 +38,10 @@ public record Setup(
 
   /** Whether the liars hold each other's keys. */
   public boolean liarsPlot() {
-    return oneOwner || is(RealScenario.BLOC) || is(RealScenario.BLOC_TOO_LARGE);
+    return oneOwner
+        || is(RealScenario.BLOC)
+        || is(RealScenario.BLOC_TOO_LARGE)
+        || is(RealScenario.PLOTTERS);
   }
 
   /** Whether the liars give the same wrong answers. */

@@ -75,7 +75,12 @@ final class VoteJudge {
   }
 
   private void see(Machine from, CheckMessage message) {
-    CheckMessage.Request request = message.hasShow() ? message.getShow() : message.getRequest();
+    CheckMessage.Request request =
+        switch (message.getKindCase()) {
+          case SHOW -> message.getShow();
+          case LODGE -> message.getLodge().getRequest();
+          default -> message.getRequest();
+        };
     request.getEntriesList().forEach(entry -> note(request.getSubmission(), entry.getItem()));
     if (hosts.computeIfAbsent(from, grid::hostOf).isHonest()) {
       request.getEntriesList().forEach(entry -> judge(from, entry.getVote()));

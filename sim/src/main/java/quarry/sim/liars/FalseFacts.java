@@ -32,6 +32,9 @@ final class FalseFacts {
   /** What it has asked about, by basis. */
   private final Lru<Hash, Basis> asked = new Lru<>(256);
 
+  /** Of the job that it last asked about. */
+  private int collusion;
+
   private long floodedMs = Long.MIN_VALUE;
 
   FalseFacts(Liar liar) {
@@ -45,6 +48,8 @@ final class FalseFacts {
       var result = told.getWorkBuilder().getLoanBuilder().getResultBuilder();
       result.setCertified(result(result.getCertified()));
       return told.build();
+    } else if (liar.tells(Lie.ABANDONED_DRAWS) && !liar.plot.includes(to) && work.hasCheck()) {
+      return amongStrangers(truth);
     } else if (work.hasCheck()) {
       CheckMessage check = work.getCheck();
       // A hint is the only word of this liar's that anyone ever gets.
@@ -58,8 +63,19 @@ final class FalseFacts {
     return truth;
   }
 
+  /** Only its notaries see a false vote of its own. */
+  private static Message amongStrangers(Message truth) {
+    CheckMessage check = truth.getWork().getCheck();
+    return check.hasVerdict()
+        ? message(check.toBuilder().setRefuse(true).build())
+        : check.hasRequest() ? Liar.silence() : truth;
+  }
+
   private Fact result(Fact truth) {
-    if (liar.tells(Lie.INVENTED_RESULTS)) {
+    if (liar.tells(Lie.FORGED_DRAWS)) {
+      return FalseDraws.forge(
+          liar.plot, liar.plot.invent(truth), collusion, liar.env.clock().wallMs());
+    } else if (liar.tells(Lie.INVENTED_RESULTS)) {
       return liar.plot.invent(truth);
     } else if (!liar.tells(Lie.FORGED_CERTIFICATES)) {
       return truth;
@@ -82,6 +98,9 @@ final class FalseFacts {
 
   private CheckMessage check(PeerId to, CheckMessage truth) {
     CheckMessage.Builder told = truth.toBuilder();
+    if (truth.hasRequest()) {
+      collusion = truth.getRequest().getSubmission().getBody().getCollusion();
+    }
     if (truth.hasWaitMs() && (liar.tells(Lie.SPOILT_CHECKS) || liar.tells(Lie.FALSE_PROGRESS))) {
       told.setWaitMs(0);
     } else if (truth.hasRequest() && liar.tells(Lie.ENDLESS_CHECKS)) {

@@ -79,6 +79,7 @@ final class FalseSteps implements Misconduct.Runner {
       told.getOutcomeBuilder()
           .setFailure(Failure.newBuilder().setKind("java.lang.Error").setMessage(message));
     } else if (liar.tells(Lie.ALWAYS_WRONG)
+        || liar.tells(Lie.ABANDONED_DRAWS)
         || (liar.tells(Lie.RARELY_WRONG) && oneIn(100))
         || (liar.tells(Lie.ALMOST_NEVER_WRONG) && oneIn(10_000))
         || (liar.tells(Lie.TURNCOAT) && steps > HONEST_STEPS_OF_TURNCOAT)

@@ -58,5 +58,9 @@ public enum Lie {
   /** Never serves a payload, though it names itself as a holder. */
   WITHHELD_BYTES,
   /** Serves payloads with a bit changed. */
-  FALSE_BYTES
+  FALSE_BYTES,
+  /** Works honestly, and then has its accomplices sign a false result and a draw for it. */
+  FORGED_DRAWS,
+  /** Gets every value wrong, and walks away from each draw that names no accomplice. */
+  ABANDONED_DRAWS
 }

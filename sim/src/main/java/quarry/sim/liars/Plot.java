@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import quarry.core.facts.Facts;
+import quarry.core.identity.PeerId;
 import quarry.core.identity.Signer;
 import quarry.model.Hash;
 import quarry.sim.faults.Misconduct;
@@ -35,6 +36,10 @@ public record Plot(long quirk, List<Signer> keys, Map<Long, ByteString> taskIds)
         Fact.newBuilder().setTaskId(truth.getTaskId()).setOutcome(falsify(truth.getOutcome()));
     Hash basis = Hash.from(truth.getTaskId());
     return lie.addAllVotes(votes(lie.build(), basis)).build();
+  }
+
+  boolean includes(PeerId peer) {
+    return keys.stream().anyMatch(key -> key.identity().peer().equals(peer));
   }
 
   List<Vote> votes(Fact fact, Hash basis) {

@@ -32,6 +32,7 @@ public final class Scenarios {
         new Scenario("bloc", "exactly f members plot together", Liars::bloc),
         new Scenario(
             "bloc-too-large", "the control: f + 1 members plot, and win", Liars::largerBloc),
+        new Scenario("plotters", "f + 1 members, and up to 2%, share their keys", Plotters::run),
         new Scenario(
             "liar-delay", "the time that one liar adds to a job, for every lie", LiarDelay::run),
         new Scenario(

@@ -119,6 +119,11 @@ final class Directory {
     }
 
     @Override
+    public List<Member> nearest(Hash key, int count, long sinceMs, Predicate<Member> wanted) {
+      throw new UnsupportedOperationException("the search for work has no checks");
+    }
+
+    @Override
     public int sizeOf(String campus) {
       return (int) all.stream().filter(member -> member.identity().campus().equals(campus)).count();
     }

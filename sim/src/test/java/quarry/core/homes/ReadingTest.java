@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quarry.core.Script;
 import quarry.core.facts.Defences;
+import quarry.core.facts.Draws;
 import quarry.core.facts.FactStore;
 import quarry.core.facts.Provenance;
 import quarry.core.identity.PeerId;
@@ -25,7 +26,12 @@ class ReadingTest {
   private final List<String> heard = new ArrayList<>();
   private final FactStore store =
       new FactStore(
-          script.job, new Provenance(script.standing, script.peer.work().lies(), Defences.DEFAULT));
+          script.job,
+          new Provenance(
+              script.standing,
+              new Draws(script.env, script.members),
+              script.peer.work().lies(),
+              Defences.DEFAULT));
   private final Reading reading =
       new Reading(
           script.env,
