@@ -24,7 +24,7 @@ The policy is simple, but hand-overs now happen in healthy jobs: about 20 in a t
 - Eight keepers each started a reading of the same root. Two holders could wait for each other in a ring. Accomplices could pass a task round for ever.
 - Preferring an orphan called off the loans that both shared. 64 tasks of 20 s on 64 peers took 141 s in one seed; they take 61 s.
 - A task whose outcome is known has dropped the guesses that led to it, and its successor ran them all again: 29 s against 15. Such a task is no longer
-  handed over, and reports that it is checking, or its lender would suspect it. One seed in eight still loses a child's guesses in this way.
+  handed over, and reports that it is checking, or its lender would suspect it. One seed in eight still lost them, in a race that [the night](night.md#found-on-the-way) explains.
 
 ## What is still missed
 

@@ -58,7 +58,7 @@ No committee needed a hand-over, and none held two pretenders. A run of 30,000 p
 400 s, which had taken 15 minutes on a busy machine. `quarry lab run night --peers 32 --tasks wait`, where 22 peers sleep within 30 s: all 56 jobs
 were right, and 2.9% of the work was repeated.
 
-**The keepers' targets hold, and those for work do not:** at most 3% redone, and goodput within 5% of the day's. Much is redone with no fault at all,
+**The keepers' targets held, and those for work did not:** at most 3% redone, and goodput within 5% of the day's. Much is redone with no fault at all,
 so the first place to look is the work core, with tasks of 2 to 30 s on machines of one or two cores:
 
 | A day with no fault | Earlier work core | Rebuilt | Rebuilt, no backups |
@@ -68,3 +68,42 @@ so the first place to look is the work core, with tasks of 2 to 30 s on machines
 
 The second row was first taken for a collapse at scale, because the larger nights had shorter hours and their jobs shrank with them. New jobs also
 shrink as laptops go to sleep, so the night's own figures may have the same cause. That was not examined.
+
+## Where the repeated work came from
+
+Every run of a step was logged with its role, the state of the run before it, and the caller that cancelled it. The figures are shares of all core time by day
+and in an evening of ten minutes, on 160 peers, one seed.
+
+| Cause | Day | Evening | What was done |
+|---|---|---|---|
+| A check that ends after its host has gone to sleep. Both runs were lost | 0 | about 4.5% | At f ≤ 1 the checker has both votes, and deposits the certificate. Homes pass facts on for 90 s |
+| Backups of running or finished leaves, with their own checks | about 3% | about 4% | Most were of a job's first steps, when no step's length is known. Several unfinished loans now show it. A peer takes a backup only when it has been idle as long as its last step took, and a long check gets twice the patience |
+| A second checker behind a first that was only queued | about 2% | about 4% | If the soonest bid was busy, patience is 8 times the expected time and not 2 |
+| Queues of minutes at slow machines, which are drawn as often as fast ones | in the above | in the above | A checker refuses at 3 batches and 30 s a slot |
+
+**The best figure was rejected.** Refusing at 2 batches and 3 s repeated 1.7% and 3.2% in two short nights of 80 peers, against 2.8% and 4.0% for the chosen limit and
+4.3% and 5.3% for none. But it made 15 to 65 refusals for each check, and a peer that never refuses got 2.1 to 2.5 times an even share of the checks, against 1.4 to 1.8
+for both others. That is a liar's odds. The 1.4 to 1.8 itself is unexplained; rations and stale bids also spend draws.
+
+| Run, one seed | Repeated in all | Day | Lectures | Evening | Night |
+|---|---|---|---|---|---|
+| 160 peers, 10 min, before | | 0.544, 5.9% | 0.444, 9.5% | 0.407, 16.5% | 0.379, 27% |
+| 160 peers, 10 min | 3.6% | 0.504, 2.0% | 0.502, 3.5% | 0.454, 4.6% | 0.444, 4.0% |
+| 160 peers, 1 h | 3.9% | 0.504, 2.4% | 0.476, 3.7% | 0.474, 4.2% | 0.494, 3.3% |
+| 1,000 peers, 10 min | 6.3% | 0.511, 1.8% | 0.459, 5.7% | 0.450, 8.3% | 0.446, 6.8% |
+
+No job was lost or waited for keepers. **The 3% is still missed,** and so is goodput within 5% of the day's, although the day's figure flatters: it passes the ceiling of
+0.5, because checks lag behind while the grid fills. What remains is mostly backups of leaves that wait for a check, and the second checkers of those.
+
+- At 30,000 peers the run was stopped after 100 of its 400 s, which had taken 18 minutes. No job had waited, but the evening had not begun.
+- On 32 real processes, where 22 sleep within 30 s and steps are short, nothing was gained: 4.3% before and 4.2% after, side by side, and 5.6% on a busier machine.
+  Abandoned runs were 13% of first runs before and 17% after, in single runs.
+- Simulated `campus` repeats 1.3% and 0.9% in two seeds, where it repeated 2.5% and 2.1%.
+- The price: `stragglers` takes 1.28 times its usual time with slow peers and with hoarders, where it took 1.16 and 1.10.
+
+## Found on the way
+
+- A check with no steps ended before its timer was set, and then asked every 2 s, for ever, whether it was still wanted.
+- The guesses that a checked job lost were not lost in a hand-over, as was thought, and keeping finished subtrees changed no run. A lender took the task back just as its holder
+  finished. It now waits once: no slow run in 64 seeds, from 4 in 48.
+- Nobody told a sleeper's borrowers and checkers of a cancel. They now ask the keepers, and so does a peer that wakes.
