@@ -136,10 +136,11 @@ public final class Certifier {
   }
 
   /** Calls a panel on a verified vote that differs from what this peer found. */
-  void dispute(Job job, CheckItem item, Fact found, Hash mask, Vote vote) {
+  void dispute(Job job, CheckItem item, Fact found, Hash mask, Vote vote, boolean isSpecimen) {
     Identity accused = Facts.signerOf(vote);
     if (disputes < MAX_DISPUTES && !env.trust().shuns(accused.owner(), job.researcher())) {
       Question question = new Question(job, item, found, Items.payloads(item), (_, _) -> {});
+      question.isSpecimen = isSpecimen;
       question.record(accused, mask, vote);
       start(job, List.of(question), Inquiry.Purpose.DISPUTE, accused);
     }

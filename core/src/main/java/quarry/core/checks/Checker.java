@@ -408,7 +408,8 @@ public final class Checker {
               && (job.collusion() == 0
                   || env.random().nextLong(1 + evaluation.cpuMicros) < CHEAP_MICROS)) {
             disputed = true;
-            certifier.dispute(job, evaluation.item, fact, mask, request.getEntries(i).getVote());
+            certifier.dispute(
+                job, evaluation.item, fact, mask, request.getEntries(i).getVote(), false);
           }
         }
       }

@@ -265,7 +265,7 @@ final class Inquiry {
             certifier.carried(job, question, answer, votes);
         case Count.Lacking(int votes) when !isMoot && !(nobodyLeft && purpose == Purpose.DISPUTE) ->
             missing = Math.max(missing, votes);
-        case Count.Split(List<Discord.Side> sides) -> {
+        case Count.Split(List<Discord.Side> sides) when !question.isSpecimen -> {
           certifier.discords.report(job, question, sides);
           question.settle(null);
         }

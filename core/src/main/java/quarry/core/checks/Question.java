@@ -53,6 +53,10 @@ public final class Question {
   final List<Payload> payloads;
   final Progress.Builder cost = Progress.newBuilder();
   int unproven;
+
+  /** Every machine with the same bug asks about it, so some panel will split by chance. */
+  boolean isSpecimen;
+
   private final Listener listener;
   private final Map<Hash, Fact> answers = new LinkedHashMap<>();
   private final Map<Person, Ballot> ballots = new LinkedHashMap<>();

@@ -215,7 +215,8 @@ public final class Specimens {
     public void found(Evaluation evaluation, @Nullable Fact fact) {
       if (fact != null && !Facts.answer(fact).equals(answer)) {
         env.monitor().event("checks_specimens_failed", "a task of job " + job.id());
-        certifier.dispute(job, item, fact, Facts.mask(answer, Facts.signerOf(rival).peer()), rival);
+        certifier.dispute(
+            job, item, fact, Facts.mask(answer, Facts.signerOf(rival).peer()), rival, true);
       }
       library.close(job);
       scheduler.close(account);
