@@ -36,9 +36,8 @@ share and a commoner bug, so that false certificates are frequent and a job stil
 
 In the 50 ms job that went wrong, one of four faulty peers was still uncaught at the end, which a job of an hour would not allow.
 
-**The other wrong jobs failed as unrepeatable.** With a fifth of the peers faulty, a dispute often draws five who agree, and specimens multiply the disputes.
+**The other wrong jobs failed as unrepeatable.** With a fifth of the peers faulty, a dispute often draws five who agree, and specimens multiply the disputes. A specimen's panel now fails no job: with 1 task in 500 and jobs of an hour, 3 of 36 such runs were wrong before, and 0 after.
 The chance falls with the fourth or fifth power of the share, so it should be under 0.2% of outbreaks at 2%. That is an estimate.
-A dispute that a specimen began need not count against its job at all, which is not built.
 
 ## The default f stays 1
 

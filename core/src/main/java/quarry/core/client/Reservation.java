@@ -38,6 +38,7 @@ final class Reservation extends Errand<Reservation.Result> {
   private final Trust trust;
   private final ClientRequest.Reserve request;
   private final BitSet saidNo = new BitSet();
+  private final BitSet refused = new BitSet();
   private @Nullable Submitted failure;
   private long hearingsUntilMs;
 
@@ -80,8 +81,13 @@ final class Reservation extends Errand<Reservation.Result> {
       failure = new Submitted.Busy(busy.getCause(), plain(busy.getReason()), retryAfterMs);
       saidNo.set(gateway);
     } else if (reply.hasRefused()) {
-      failure = new Submitted.Refused(plain(reply.getRefused()));
+      refused.set(gateway);
       saidNo.set(gateway);
+      // A refusal tells the researcher not to try again, so one liar's word is not enough.
+      if (refused.cardinality() > Math.min(shape().lying(), rotation.count() - 1)) {
+        finish(new Result(null, new Submitted.Refused(plain(reply.getRefused()))));
+        return;
+      }
     }
     // One more than may lie, and one for a gateway that is in trouble of its own.
     if (failure != null && (saidNo.cardinality() > shape().lying() + 1 || hasTriedAll())) {

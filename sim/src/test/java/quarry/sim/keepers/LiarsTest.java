@@ -72,6 +72,23 @@ class LiarsTest {
   }
 
   @Test
+  void oneGatewaysRefusalIsNotFinalButTwoAre() {
+    Bench bench = new Bench(1, 16).start();
+    List<Station> gateways = bench.stations.subList(0, 3);
+    ClientReply busy = ClientReply.newBuilder().setBusy(Busy.newBuilder().setReason("no")).build();
+    ClientReply refused = ClientReply.newBuilder().setRefused("no").build();
+    for (Station liar : gateways) {
+      gateways.forEach(it -> it.gatewayLie = (_, _) -> it.equals(liar) ? refused : busy);
+      assertThat(bench.submit(bench.laptop.client(gateways), bench.draft()).reply)
+          .isInstanceOf(Submitted.Busy.class);
+
+      gateways.forEach(it -> it.gatewayLie = (_, _) -> it.equals(liar) ? busy : refused);
+      assertThat(bench.submit(bench.laptop.client(gateways), bench.draft()).reply)
+          .isInstanceOf(Submitted.Refused.class);
+    }
+  }
+
+  @Test
   void aGatewaysFalseWordOnASignedJobIsNeverBelieved() {
     Bench bench = new Bench(1, 8).start();
     Station liar = bench.stations.getFirst();
