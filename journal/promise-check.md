@@ -210,3 +210,60 @@ Left open:
 - That chain has 8 tasks of 0.14 s and 400 KB in each round, and mostly ran on 1 to 4 of the 12 peers.
 - `status` says that other jobs have the cores when there is no other job.
 - The `pairs` drill has no verdict: the checker's own limit of 7 minutes ended it, still at work on the overloaded machine.
+
+## On separate machines, with data, searches and liars
+
+The checker had written none of the code. Each run had 13 one-slot peers on nine virtual machines of 2 cores, three of which also ran
+the clients. A power cut dropped unsynced writes: a marker file came back empty on every machine. Liars were the lab's, and were pardoned
+every 15 s so that they could go on.
+
+Beside the audit's own jobs ran 38 cases of 13 kinds. Five kinds carry megabytes: a captured array, a matrix, rounds, slots and a sort.
+Eight are searches: branch and bound (with ties, and with nodes that throw), games and shared tasks. Each end was compared with `quarry run`,
+which for the two searches with ties was compared with a plain solver. A fifth of these jobs were asked to cancel, and resumed if that won. Every end
+was read again after the faults, and 24 in each run were exported and verified. The audit's judge gave the verdicts; the added jobs are not in the repository.
+
+| Commit | Faults | Submitted | Ended | With data | Searches | Busy | Broken |
+|---|---|---|---|---|---|---|---|
+| e5c6e32b | pause, killed workers, two old disks, twice two empty ones, two-way, one-way and three-way splits, 3% loss, a power cut of one machine and two of all, one inside a split | 376 | 325 | 100 | 138 | 39 | **6 late** |
+| e5c6e32b | one liar with 20 lies in turn; pause, splits, old, empty and full disks, a power cut of one machine, and of all on slow disks | 420 | 384 | 114 | 149 | 30 | **1 refused** |
+| 1fe41fd7 | six power cuts of all in 150 s, two of them with two disks lost. The last reading was by fdc36816 | 296 | 264 | 207 | 0 | 3 | 0 |
+| 1fe41fd7 | two liars who agree, at f = 2; a split, a power cut of all | 146 | 123 | 37 | 52 | 19 | 0 |
+| fdc36816 | kill, pause, killed workers, two old and two empty disks, the three splits, 3% loss, two power cuts of all | 286 | 248 | 78 | 109 | 29 | 0 |
+| fdc36816 | one liar with 14 of those lies; a split, old, empty and full disks, a power cut of all on slow disks, and then two machines destroyed | 280 | 250 | 80 | 108 | 26 | 0 |
+
+No job was wrong, lost, changed, denied or doubled, none ran after busy, and only liars were seen to be shunned. The other submissions got no answer
+before signing, or their client lost power. At fdc36816 the slowest answer took 9.3 s.
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| **A good job was refused**, as a split began | The last gateway to say no had the last word, so one liar was enough | fdc36816 needs more refusals than there may be liars |
+| Six answers took 10.1 to 11.8 s; all were saved | Five were first commands, started together on 2 cores. The manual allows for that if starting takes over 6 s, which the record does not show | none since the clients start 2 s apart |
+| **`lab run needle --peers 12 --tasks wait --duration 40s` reports waits of 4.9 to 11.0 s** in three seeds, where 4a4ff4d gives 0.09 s | No first run or check waited: in the two records that were read, the long ones start within 0.3 s of each other. By reading, each keeper's backup of the root counts as ready, and the only idle peer may not take it | open at fdc36816. The measure does not show the 2 seconds for long steps |
+
+**The 2 seconds** cannot be seen from outside. On one machine, at 326f17be and 1fe41fd7, the lab's `pairs`, `search`, `gateways` and `overload` had no
+violation and waits of at most 0.6 s. In the simulator, `needle` had 1.3 s and `storm` 0.3 s. Chaos passed 300 seeds from 910000 at 326f17be, 500 from
+920000 at 1fe41fd7, and 100 each from 940000, 941000 and 942000 at fdc36816.
+
+**Upgrading**, at e5c6e32b and fdc36816. A grid of nine peers of 4a4ff4d ran 20 jobs, and restarted on its folders. All 20 results and exports, a
+cancelled job, the lists, the operator's folder and an unused invitation opened. The old manual's jobs and its Python, Java and HTTP examples gave
+their old answers. As the changelog says, an unfinished job fails with "runtime retired", `Integrate` differs in its last digits, and sets no longer arrive
+sorted. `replay` refuses a job that failed under the old release.
+
+**Tests whose demands changed** since 0c82f37. Those not listed only gained cases, or follow a renaming.
+
+| Test | Against what it replaced |
+|---|---|
+| `InliningTest` | Was weaker: it passed any number of calls that failed their task, and shared objects in one job of four. Both are mended |
+| `PayloadTest` | **Looser:** the largest message may take 24,000 bytes, not 20,000. No promise rests on it |
+| `RivalsTest`'s hijacker | Still may take no task that it was asked about. It needs 8 jobs for the 40 tries that 4 gave, and now attacks children too |
+| `SearchTest` | Its trees get ticks of 15 ms, not 3. With 3 all answers are right too, but 308 steps miss the floor of 480 |
+| `PayloadJobsTest` | Tries up to ten seeds until a value can be destroyed. Every try must end, and a lost result has its own test. As strict |
+| `CountTest`, `EngineTest`, `TravelTest`, `ProcessWorkersTest`, `MemoryTest` | Follow deliberate changes, and are as strict about the new rules |
+| `CodecTest`, `CheckTest`, `CancelTest`, `UnrepeatableTest`, `WorkTest`, `SmallJobsTest` | Stricter |
+
+Not covered, or left open:
+
+- The many power cuts and the two liars were not repeated at fdc36816, whose code differs by two small commits.
+- Grids of over 16 real peers, clock skew, roaming, values of over 8 MB, a flood on separate machines, and the `every-pair` and `retention` drills.
+- With no liar, one task at fdc36816 logged "checkers could not repeat its result", under packet loss after a power cut. Every job ended rightly; the cause was not traced.
+- At e5c6e32b, a peer with a full disk logged `work_payloads_lost` about 20 times a second until it had room.
