@@ -5,7 +5,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Hash;
 import quarry.model.Malformed;
+import quarry.wire.Decision;
 import quarry.wire.Motion;
+import quarry.wire.Progress;
 import quarry.wire.Proposal;
 
 /** The motions before one committee, each checked as far as it can be without opinion. */
@@ -43,7 +45,7 @@ final class Motions implements Agreement.Agenda {
     Motion motion = proposal.getMotion();
     Hash hash = Statements.motion(motion);
     Tabled known = entries.get(hash);
-    if (known != null && known.saved()) {
+    if (known != null && known.saved() && !hasLaterAccount(motion, known.proposal().getMotion())) {
       return false;
     }
     Committee successor = null;
@@ -60,7 +62,22 @@ final class Motions implements Agreement.Agenda {
     }
     entries.put(hash, new Tabled(proposal, successor, saved, sender, added++));
     trim(sender);
-    return true;
+    return known == null || !known.saved();
+  }
+
+  /** An account is not voted on, and a later one may have come since the motion was locked. */
+  Decision withLatestAccount(Decision decision) {
+    Motion tabled = find(Statements.motion(decision.getMotion()));
+    return tabled != null && hasLaterAccount(tabled, decision.getMotion())
+        ? decision.toBuilder().setMotion(tabled).build()
+        : decision;
+  }
+
+  private static boolean hasLaterAccount(Motion motion, Motion known) {
+    Progress kept = known.getAccount().getProgress();
+    return motion.hasCancellation()
+        && kept.getIsLagging()
+        && motion.getAccount().getProgress().getCpuMicros() > kept.getCpuMicros();
   }
 
   static void requireEnding(Chain chain, Proposal proposal) {

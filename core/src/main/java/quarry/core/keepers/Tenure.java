@@ -71,6 +71,7 @@ final class Tenure {
   private boolean writing;
   private boolean leaving;
   private boolean warned;
+  private boolean sentAccount;
   private long ticks;
   private long retryWriteAtTick;
 
@@ -198,8 +199,16 @@ final class Tenure {
       // Other peers wrote it, and must not be able to hold up the end with it.
       account.clearProgress();
     }
-    anteroom.receive(
-        self, Proposal.newBuilder().setMotion(motion.toBuilder().setAccount(account)).build());
+    Proposal proposal =
+        Proposal.newBuilder().setMotion(motion.toBuilder().setAccount(account)).build();
+    if (motion.hasCancellation() && !account.getProgress().getIsLagging() && !sentAccount) {
+      // No last report comes with a cancellation, and most keepers' own are seconds old.
+      Motions.requireEnding(chain, proposal);
+      sentAccount = true;
+      propose(proposal);
+    } else {
+      anteroom.receive(self, proposal);
+    }
   }
 
   void receive(Identity from, Proposal proposal) {
@@ -296,7 +305,8 @@ final class Tenure {
 
   private void consider(int sender, Proposal proposal) {
     if (motions.add(sender, proposal)) {
-      if (!proposal.getMotion().hasSuccessor() && sender == self) {
+      Motion motion = proposal.getMotion();
+      if (motion.hasCancellation() || (sender == self && !motion.hasSuccessor())) {
         // An end is waited for by a person, whatever hand-overs have been failing.
         viewTimer.reset();
       }
@@ -372,7 +382,7 @@ final class Tenure {
     Decision decision = agreement.decision();
     Votes unsaved = agreement.unsaved();
     if (decision != null) {
-      holder.decided(chain, decision);
+      holder.decided(chain, motions.withLatestAccount(decision));
     } else if (unsaved != null) {
       write(unsaved);
     } else {

@@ -2,13 +2,19 @@ package quarry.sim.work;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.core.client.Answer;
+import quarry.core.client.Client;
+import quarry.core.client.JobStatus;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
 import quarry.sim.grid.Order;
+import quarry.sim.grid.Researcher;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
 import quarry.sim.world.Machine;
@@ -67,6 +73,31 @@ class CancelTest {
       assertThat(busyMs).as("others' work after %s woke", sleeper).isLessThan(1000);
       assertAwakePeersRest(grid, index);
     }
+  }
+
+  /** Most keepers hear of the work only every few seconds, and any of them may answer. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void theEndKeepsTheWorkThatStatusHadShown(long seed) {
+    Grid grid = new Grid(seed, Fleet.uniform(PEERS)).start();
+    Researcher researcher = grid.newResearcher(0);
+    Order order = researcher.submit(JobSpec.of(Shape.BINARY, 100_000, 20), 1);
+    grid.world().runFor(3_000);
+    long shownMicros = workMicros(grid, researcher.client(List.of()), order);
+    assertThat(shownMicros).isPositive();
+    order.cancel();
+    assertThat(grid.finish(10_000)).isTrue();
+    for (Host host : grid.hosts()) {
+      assertThat(workMicros(grid, researcher.client(List.of(host)), order))
+          .isGreaterThanOrEqualTo(shownMicros);
+    }
+  }
+
+  private static long workMicros(Grid grid, Client client, Order order) {
+    List<Answer<JobStatus>> answers = new ArrayList<>();
+    client.status(order.id(), answers::add);
+    grid.world().runUntil(() -> !answers.isEmpty(), 10_000);
+    return ((Answer.Got<JobStatus>) answers.getFirst()).value().progress().getCpuMicros();
   }
 
   private static Grid cancelBehind(
