@@ -74,3 +74,11 @@ A wait counts from when the figures stop moving. Reports climb one loan a second
 the longest time with no task ending and no reason was 4.0 to 7.5 s with no faults, and 5.7 to 15.5 s with each peer crashing twice a minute.
 
 A paused peer tells researchers only whether its traffic limit is the cause. Its other reasons name the volunteer's folders and habits.
+
+## A cancelled job lost its profile
+
+Once six of the eight keepers heard of the work only every 4 s, a job cancelled within that time could end with no work at all, after `status` had shown some.
+Each keeper writes its own account of the end, and the first to answer is believed. An outcome brings a last report to all; a cancellation brings none.
+
+The two keepers that hear often now send their cancellation to the others, who take its account if it is further than their own. Taking it only when the motion
+is tabled failed in one seed of six, where a keeper had locked its own first. Asking for the status before each cancel was not built: a stranded job's cancel would wait for it.
