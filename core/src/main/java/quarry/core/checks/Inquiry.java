@@ -42,6 +42,9 @@ final class Inquiry {
   /** A checker that is alive gets so many times its patience, if this peer has no core to spare. */
   private static final int FULL_GRID_PATIENCE = 8;
 
+  /** A shorter batch is cheap to check twice, and waiting for it would hold up small jobs. */
+  private static final long COSTLY_MICROS = 1_000_000;
+
   private static final class Engagement {
     final List<Question> questions;
     final long lastMs;
@@ -225,7 +228,7 @@ final class Inquiry {
         .forEach(this::forget);
     for (Engagement engagement : engaged.values()) {
       // In a full grid a second checker would be no quicker, and both would most likely run.
-      if (engagement.dueMs <= nowMs && certifier.isGridFull()) {
+      if (engagement.dueMs <= nowMs && micros >= COSTLY_MICROS && certifier.isGridFull()) {
         long heardByMs = engagement.heardMs + Timings.STILL_WANTED_MS + Timings.CHECK_SLACK_MS;
         engagement.dueMs =
             Math.min(Math.min(heardByMs, engagement.lastMs), nowMs + Timings.CHECK_SLACK_MS);
