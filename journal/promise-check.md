@@ -267,3 +267,9 @@ Not covered, or left open:
 - Grids of over 16 real peers, clock skew, roaming, values of over 8 MB, a flood on separate machines, and the `every-pair` and `retention` drills.
 - With no liar, one task at fdc36816 logged "checkers could not repeat its result", under packet loss after a power cut. Every job ended rightly; the cause was not traced.
 - At e5c6e32b, a peer with a full disk logged `work_payloads_lost` about 20 times a second until it had room.
+
+## After the last fix
+
+One run at ed92d29, by a model that had not written the code: 12 local peers, seed 530626950, 150 s of load with many cancels. Peers were killed, paused and given old and empty disks,
+and then all were killed. There were no liars or splits. All 312 jobs ended (218 done, 27 planned failures, 67 cancelled), with no violation.
+[Cancelled jobs' profiles](status.md#a-cancelled-job-lost-its-profile) can still fall short.

@@ -82,3 +82,6 @@ Each keeper writes its own account of the end, and the first to answer is believ
 
 The two keepers that hear often now send their cancellation to the others, who take its account if it is further than their own. Taking it only when the motion
 is tabled failed in one seed of six, where a keeper had locked its own first. Asking for the status before each cancel was not built: a stranded job's cancel would wait for it.
+
+**This narrows the gap and does not close it.** Under faults on 12 real peers, 5 of 54 cancelled jobs ended with less work than `status` had shown (1.16 s against 2.51 s in one),
+and 10 of 67 read differently through two peers. It was not traced. The account is sent only once, and one that is not lagging is never replaced. A lying keeper can also inflate a lagging one.
