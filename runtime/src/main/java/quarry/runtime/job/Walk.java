@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Join;
+import quarry.model.ReadyTasks;
 import quarry.wire.Graph;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;
@@ -19,23 +19,13 @@ import quarry.wire.Vertex;
 /** Follows the steps of one task's subtree, depth first and from left to right. */
 final class Walk {
   /** A graph that is being resolved. */
-  private static final class Level implements Join.Listener {
-    final TreeMap<Integer, Task> ready = new TreeMap<>();
+  private static final class Level {
+    final ReadyTasks ready = new ReadyTasks();
     final Join join;
     int running;
 
     Level(Graph graph) {
-      join = new Join(graph, this);
-    }
-
-    @Override
-    public void ready(int vertex, Task task) {
-      ready.put(vertex, task);
-    }
-
-    @Override
-    public void needless(int vertex) {
-      ready.remove(vertex);
+      join = new Join(graph, ready);
     }
   }
 
@@ -57,7 +47,7 @@ final class Walk {
       Level level = levels.getLast();
       Outcome result = level.join.result();
       if (result == null) {
-        Map.Entry<Integer, Task> next = level.ready.pollFirstEntry();
+        Map.Entry<Integer, Task> next = level.ready.takeFirst();
         level.running = next.getKey();
         return next.getValue();
       }

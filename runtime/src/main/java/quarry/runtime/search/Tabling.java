@@ -7,11 +7,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Hasher;
 import quarry.model.Join;
 import quarry.model.Named;
+import quarry.model.ReadyTasks;
 import quarry.wire.Graph;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;
@@ -54,9 +54,9 @@ public final class Tabling {
 
   private record Wait(Cell cell, int vertex) {}
 
-  private static final class Cell implements Join.Listener {
+  private static final class Cell {
     final ByteString name;
-    final TreeMap<Integer, Task> ready = new TreeMap<>();
+    final ReadyTasks ready = new ReadyTasks();
     final List<Wait> waits = new ArrayList<>(1);
     final List<Cell> parts = new ArrayList<>(0);
     @Nullable Join join;
@@ -71,16 +71,6 @@ public final class Tabling {
 
     Cell(ByteString name) {
       this.name = name;
-    }
-
-    @Override
-    public void ready(int vertex, Task task) {
-      ready.put(vertex, task);
-    }
-
-    @Override
-    public void needless(int vertex) {
-      ready.remove(vertex);
     }
   }
 
@@ -168,7 +158,7 @@ public final class Tabling {
       }
       return;
     }
-    Map.Entry<Integer, Task> next = cell.ready.pollFirstEntry();
+    Map.Entry<Integer, Task> next = cell.ready.takeFirst();
     Cell part = cellOf(next.getValue());
     Wait wait = new Wait(cell, next.getKey());
     cell.parts.add(part);
@@ -213,7 +203,7 @@ public final class Tabling {
       cell.outcome = result.getOutcome();
     } else if (result.hasGraph()) {
       cell.isSearch = isSearch(result.getGraph());
-      cell.join = new Join(result.getGraph(), cell);
+      cell.join = new Join(result.getGraph(), cell.ready);
       agenda.push(cell);
     } else {
       isBeyondRounds = true;
