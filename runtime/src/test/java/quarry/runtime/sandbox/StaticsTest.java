@@ -8,18 +8,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
-import quarry.runtime.engine.Limits;
-import quarry.runtime.job.JobPackage;
-import quarry.runtime.job.PlainRun;
-import quarry.runtime.job.RefusedJob;
-import quarry.runtime.job.SequentialRun;
-import quarry.runtime.job.TestJobs;
-import quarry.wire.Outcome;
 
 /** Each job gives the value that it has in plain Java, or stops at the line that is marked. */
 class StaticsTest {
@@ -55,25 +49,10 @@ class StaticsTest {
   private static void check(String name, Map<String, byte[]> classes, List<String> complaint)
       throws Exception {
     Path jar = Files.write(jars.resolve(name + ".jar"), Jobs.jar(classes, "Job$" + name));
-    String stopped;
-    try {
-      JobPackage job = TestJobs.prepare(jar);
-      Outcome outcome = SequentialRun.run(job, TestJobs.SILENT).outcome();
-      assertThat(SequentialRun.run(job, Limits.NO_INLINING, TestJobs.SILENT).outcome())
-          .as(name)
-          .isEqualTo(outcome);
-      if (outcome.hasValue()) {
-        assertThat(TestJobs.answerOf(outcome))
-            .as(name)
-            .isEqualTo(PlainRun.of(job, List.of()).run());
-        assertThat(complaint).as(name).isEmpty();
-        return;
-      }
-      stopped = outcome.getFailure().getMessage();
-    } catch (RefusedJob refused) {
-      stopped = refused.getMessage();
-    }
-    assertThat(complaint).as("%s: %s", name, stopped).isNotEmpty();
-    assertThat(stopped).as(name).contains(complaint);
+    Optional<String> stopped = PlainJava.complaintAbout(jar, name);
+    assertThat(stopped.isPresent())
+        .as("%s stops: %s", name, stopped)
+        .isEqualTo(!complaint.isEmpty());
+    stopped.ifPresent(message -> assertThat(message).as(name).contains(complaint));
   }
 }

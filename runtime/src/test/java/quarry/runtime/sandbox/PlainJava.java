@@ -1,0 +1,43 @@
+package quarry.runtime.sandbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import quarry.runtime.engine.Limits;
+import quarry.runtime.job.JobPackage;
+import quarry.runtime.job.PlainRun;
+import quarry.runtime.job.RefusedJob;
+import quarry.runtime.job.SequentialRun;
+import quarry.runtime.job.TestJobs;
+import quarry.wire.Outcome;
+
+/** Holds a job against its unchanged classes, run as plain Java. */
+final class PlainJava {
+  private PlainJava() {}
+
+  /**
+   * Why the job failed or was refused. If it has a value, asserts that this is the plain one, both
+   * with its tasks inlined and with each a step of its own.
+   */
+  static Optional<String> complaintAbout(Path jar, String title) throws IOException {
+    try {
+      JobPackage job = TestJobs.prepare(jar);
+      Outcome outcome = SequentialRun.run(job, TestJobs.SILENT).outcome();
+      assertThat(SequentialRun.run(job, Limits.NO_INLINING, TestJobs.SILENT).outcome())
+          .as("%s", title)
+          .isEqualTo(outcome);
+      if (!outcome.hasValue()) {
+        return Optional.of(outcome.getFailure().getMessage());
+      }
+      assertThat(TestJobs.answerOf(outcome))
+          .as("%s", title)
+          .isEqualTo(PlainRun.of(job, List.of()).run());
+      return Optional.empty();
+    } catch (RefusedJob refused) {
+      return Optional.of(String.valueOf(refused.getMessage()));
+    }
+  }
+}
