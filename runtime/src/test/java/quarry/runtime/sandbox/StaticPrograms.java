@@ -183,6 +183,7 @@ final class StaticPrograms implements Programs {
               + " static final IntFunction<String> G = n -> \"\" + ?; static String f(int n) {"
               + " if (MEMO[n] == null) MEMO[n] = G.apply(n); return MEMO[n]; }");
 
+  @SuppressWarnings("InlineFormatString") // It is a whole program.
   private static final String JOB =
       """
       static final class Cell { int value; final int[] marks = {1}; void bump() { value++; } }
