@@ -6,12 +6,14 @@ import quarry.core.kernel.Workers;
 /** Puts into words why a job gets no core on this peer. */
 public final class Obstacles {
   private final Slots slots;
+  private final Memory memory;
   private final Workers workers;
   private final Predicate<Account> isThrottled;
   private boolean shortOfTraffic;
 
-  Obstacles(Slots slots, Workers workers, Predicate<Account> isThrottled) {
+  Obstacles(Slots slots, Memory memory, Workers workers, Predicate<Account> isThrottled) {
     this.slots = slots;
+    this.memory = memory;
     this.isThrottled = isThrottled;
     this.workers = workers;
   }
@@ -29,7 +31,7 @@ public final class Obstacles {
           : "has paused, or its machine is needed for something else";
     } else if (!workers.canRun(account.job)) {
       return "has too little memory for this job";
-    } else if (!workers.hasRoom(account.job)) {
+    } else if (!memory.admits(account)) {
       return "has no memory free until other tasks end";
     } else if (isThrottled.test(account)) {
       return "starts nothing more until its finished work has been checked";

@@ -29,6 +29,7 @@ public final class Scheduler {
   private final Payloads payloads;
   private final Runnable settle;
   private final Slots slots;
+  private final Memory memory;
   private final Obstacles obstacles;
   private final Map<Hash, Account> accounts = new LinkedHashMap<>();
   private ToLongFunction<OwnerId> rank = _ -> 0;
@@ -41,8 +42,9 @@ public final class Scheduler {
     this.env = env;
     this.payloads = payloads;
     this.settle = settle;
-    slots = new Slots(env.clock());
-    obstacles = new Obstacles(slots, env.workers(), account -> isThrottled.test(account));
+    slots = new Slots(env.clock(), env.workers());
+    memory = new Memory(env.workers(), slots);
+    obstacles = new Obstacles(slots, memory, env.workers(), account -> isThrottled.test(account));
   }
 
   public Obstacles obstacles() {
@@ -74,12 +76,33 @@ public final class Scheduler {
   public void close(Account account) {
     if (--account.users == 0) {
       accounts.remove(account.job.id());
+      memory.closed(account);
     }
   }
 
   /** The free slots that no turn is fetching payloads for. */
   public int idleSlots() {
     return Math.max(0, slots.free() - fetching);
+  }
+
+  /** The most that a job may declare, if its step is to start now. */
+  public int freeMib() {
+    return memory.freeMib();
+  }
+
+  /** Those of the jobs here that have no room for another step. */
+  public List<Job> withoutRoom() {
+    return memory.withoutRoom(accounts.values());
+  }
+
+  /** Whether the job's next step waits for memory, and is the first to get it. */
+  public boolean isMakingRoomFor(Account account) {
+    return memory.isKeptFor(account);
+  }
+
+  /** Whether the job's next step waits for memory, and is not. */
+  public boolean isCrowdedOut(Account account) {
+    return !memory.admits(account) && !memory.isKeptFor(account);
   }
 
   public Turn queue(Turn turn) {
@@ -92,9 +115,11 @@ public final class Scheduler {
     return turn;
   }
 
-  /** Starts a queued turn whose step the worker has begun, whatever else waits. */
+  /** Starts a queued turn whose step the worker has begun, unless its memory is another's. */
   public void carryOn(Turn turn) {
-    if (turn.account.queue.contains(turn) && !lacksPayloads(turn)) {
+    if (turn.account.queue.contains(turn)
+        && !lacksPayloads(turn)
+        && !memory.isKeptFrom(turn.account)) {
       turn.account.queue.remove(turn);
       start(turn);
     }
@@ -131,6 +156,7 @@ public final class Scheduler {
   }
 
   private @Nullable Turn next() {
+    memory.review(accounts.values(), this::firstOf, this::compare);
     boolean free = slots.free() > 0;
     Turn best = null;
     for (Account account : accounts.values()) {
@@ -142,8 +168,14 @@ public final class Scheduler {
     return best;
   }
 
+  /** The queue is not empty. */
+  private @Nullable Turn firstOf(Account account) {
+    Turn turn = account.queue.first();
+    return turn.kind == Turn.Kind.ORDINARY && isThrottled.test(account) ? null : turn;
+  }
+
   private @Nullable Turn next(Account account, boolean free) {
-    if (!env.workers().hasRoom(account.job)) {
+    if (!memory.admits(account)) {
       return null;
     }
     boolean hasSlot = free || slots.yieldsTo(account);
@@ -175,18 +207,14 @@ public final class Scheduler {
         a.job.owner().equals(b.job.owner()) && a.priority() != b.priority()
             ? Integer.compare(b.priority(), a.priority())
             : byService;
-    if (isSmall(a) || isSmall(b)) {
-      return isSmall(a) == isSmall(b) ? byJob : isSmall(a) ? -1 : 1;
+    if (slots.isSmall(a) || slots.isSmall(b)) {
+      return slots.isSmall(a) == slots.isSmall(b) ? byJob : slots.isSmall(a) ? -1 : 1;
     } else if (one.kind != Turn.Kind.ORDINARY || other.kind != Turn.Kind.ORDINARY) {
       return Turn.IN_ORDER.compare(one, other);
     }
     int byResearcher =
         Long.compare(rank.applyAsLong(a.job.owner()), rank.applyAsLong(b.job.owner()));
     return byResearcher != 0 ? byResearcher : byJob;
-  }
-
-  private boolean isSmall(Account account) {
-    return slots.hasHeadStart(account.job.owner(), account.attainedMicros());
   }
 
   private boolean lacksPayloads(Turn turn) {
@@ -220,9 +248,17 @@ public final class Scheduler {
       turn.hold = payloads.hold(job, turn.payloads);
     }
     slots.add(turn);
+    memory.started(turn.account);
     StepOrder order = turn.account.leads().addTo(turn.errand.start());
     turn.started(
-        env.workers().run(job, order, report -> stepped(turn, order, report)), env.clock().nowMs());
+        env.workers().run(job, order, report -> stepped(turn, order, timed(turn, report))),
+        env.clock().nowMs());
+  }
+
+  /** A worker that dies reports no time, and its job must pay for the core all the same. */
+  private StepReport timed(Turn turn, StepReport report) {
+    long micros = Math.max(report.getCpuMicros(), 1000 * turn.ranMs(env.clock().nowMs()));
+    return report.hasTrouble() ? report.toBuilder().setCpuMicros(micros).build() : report;
   }
 
   private void stepped(Turn turn, StepOrder order, StepReport report) {

@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import quarry.core.identity.OwnerId;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Timings;
+import quarry.core.kernel.Workers;
 
 /**
  * The steps that this peer's worker has, and which of them have a core. Two things never wait
@@ -27,16 +28,28 @@ public final class Slots {
 
   private static final long FIRST_TURNS_DEBT_MS = 5_000;
 
+  /** The express lane is in use for a tenth of the time at most, after a burst. */
+  private static final int EXPRESS_COST = 10;
+
+  private static final long EXPRESS_DEBT_MS = 5_000;
+
+  /** Past this a step leaves that lane. It allows for the trip to the worker and back. */
+  private static final long EXPRESS_MS = 5 * Timings.EXPRESS_MICROS / 1000;
+
   private final Clock clock;
+  private final Workers workers;
   private final HeadStarts headStarts;
   private final List<Turn> steps = new ArrayList<>();
   private Predicate<OwnerId> isRich = _ -> false;
   private int count;
   private long firstTurnsPaidMs = Long.MIN_VALUE;
+  private long expressPaidMs = Long.MIN_VALUE;
+  private boolean isShortOfMemory;
   private long lastStepMs;
   private boolean turnIsTimed;
 
-  Slots(Clock clock) {
+  Slots(Clock clock, Workers workers) {
+    this.workers = workers;
     this.clock = clock;
     headStarts = new HeadStarts(clock);
   }
@@ -54,12 +67,12 @@ public final class Slots {
     this.isRich = isRich;
   }
 
-  /** An express step that turns out to be long takes the next slot that frees. */
+  /** An express step that turns out to be long needs a slot. */
   public int free() {
     int free = count;
     for (Turn step : steps) {
       boolean beside = step.express && 1000 * step.ranMs(clock.nowMs()) <= Timings.EXPRESS_MICROS;
-      free -= beside || step.resting ? 0 : 1;
+      free -= beside || rests(step) ? 0 : 1;
     }
     return Math.max(0, free);
   }
@@ -120,6 +133,9 @@ public final class Slots {
   }
 
   public boolean yieldsTo(Account account) {
+    if (isFullOf(account)) {
+      return false;
+    }
     // Its running steps count, or a job of long steps would interrupt itself.
     long micros = account.attainedMicros() + 1000 * longestRunMs(account);
     return yieldsTo(account.job.owner(), account.priority(), micros);
@@ -140,7 +156,8 @@ public final class Slots {
   }
 
   boolean fitsExpress(long micros) {
-    boolean fits = count > 0 && micros <= Timings.EXPRESS_MICROS;
+    boolean fits =
+        count > 0 && micros <= Timings.EXPRESS_MICROS && steps.size() <= MAX_STEPS_PER_SLOT * count;
     for (Turn step : steps) {
       fits &= !step.express;
     }
@@ -160,12 +177,31 @@ public final class Slots {
             it -> it.job.owner().equals(account.job.owner()) && it.priority() < account.priority());
   }
 
+  /** Whether the job's next step must wait for the memory of one of its own. */
+  boolean isFullOf(Account account) {
+    return !workers.hasRoom(account.job)
+        && steps.stream().anyMatch(step -> step.account == account);
+  }
+
+  /** A resting step keeps its memory, so it goes on to its end while another waits for that. */
+  void setShortOfMemory(boolean isShort) {
+    isShortOfMemory = isShort;
+  }
+
   void add(Turn step) {
     steps.add(step);
+    if (step.express && expressPaidMs >= clock.nowMs() + EXPRESS_DEBT_MS) {
+      // It starts as soon, but another step pauses for it.
+      step.express = false;
+      step.favoured = true;
+    } else if (step.express) {
+      step.expressEnd = clock.after(EXPRESS_MS, () -> leaveExpress(step));
+    }
   }
 
   void remove(Turn step) {
-    if (steps.remove(step) && steps.size() >= count && isSmall(step)) {
+    leaveExpress(step);
+    if (steps.remove(step) && steps.size() >= count && isSmall(step.account)) {
       long nowMs = clock.nowMs();
       long costMs =
           FIRST_TURN_COST * Math.min(step.ranMs(nowMs), Timings.TURN_MS) / Math.max(1, count);
@@ -195,8 +231,10 @@ public final class Slots {
     }
     int active = 0;
     for (Turn step : steps) {
-      step.express &= crowded;
-      step.setPaused(step.resting || (!step.express && ++active > count), nowMs);
+      if (!crowded) {
+        leaveExpress(step);
+      }
+      step.setPaused(rests(step) || (!step.express && ++active > count), nowMs);
     }
     if (active > count && count > 0 && !turnIsTimed) {
       turnIsTimed = true;
@@ -211,17 +249,31 @@ public final class Slots {
   private boolean goesFirst(Turn step, long nowMs) {
     return step.ranMs(nowMs) < Timings.TURN_MS
         && firstTurnsPaidMs < nowMs + FIRST_TURNS_DEBT_MS
-        && isSmall(step);
+        && isSmall(step.account);
   }
 
-  private boolean isSmall(Turn step) {
-    return hasHeadStart(step.account.job.owner(), step.account.attainedMicros());
+  boolean isSmall(Account account) {
+    return hasHeadStart(account.job.owner(), account.attainedMicros());
+  }
+
+  private boolean rests(Turn step) {
+    return step.resting && !isShortOfMemory;
+  }
+
+  private void leaveExpress(Turn step) {
+    if (step.express) {
+      long nowMs = clock.nowMs();
+      step.express = false;
+      step.expressEnd.cancel();
+      expressPaidMs =
+          Math.max(expressPaidMs, nowMs) + EXPRESS_COST * Math.min(step.ranMs(nowMs), EXPRESS_MS);
+    }
   }
 
   private boolean yields(Predicate<Turn> givesWay) {
     int rivals = 0;
     for (Turn step : steps) {
-      rivals += step.express || step.resting || givesWay.test(step) ? 0 : 1;
+      rivals += step.express || rests(step) || givesWay.test(step) ? 0 : 1;
     }
     return rivals < count && steps.size() < MAX_STEPS_PER_SLOT * count;
   }

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import quarry.core.kernel.Clock;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.Workers;
 import quarry.core.payloads.Payloads;
@@ -61,8 +62,10 @@ public final class Turn {
   boolean fetching;
   Workers.@Nullable Step step;
 
-  /** It runs beside the slots. */
+  /** It was to take a few milliseconds, and so runs beside the slots. */
   boolean express;
+
+  Clock.Timer expressEnd = () -> {};
 
   /** It took its core from a longer step, and is not to lose it for its job's size. */
   boolean favoured;
@@ -97,6 +100,11 @@ public final class Turn {
 
   public boolean isRunning() {
     return step != null;
+  }
+
+  /** Whether it has begun, and another step has its core. */
+  public boolean isDisplaced() {
+    return paused && !resting;
   }
 
   /** For how long it has had a core. */

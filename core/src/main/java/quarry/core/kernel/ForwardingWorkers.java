@@ -31,6 +31,16 @@ public abstract class ForwardingWorkers implements Workers {
   }
 
   @Override
+  public boolean takesRoom(Job job) {
+    return behind.takesRoom(job);
+  }
+
+  @Override
+  public int freeMib() {
+    return behind.freeMib();
+  }
+
+  @Override
   public void forget(Job job) {
     behind.forget(job);
   }

@@ -24,6 +24,16 @@ public interface Workers {
     return true;
   }
 
+  /** Whether the job's steps take memory that those of other such jobs may have to wait for. */
+  default boolean takesRoom(Job job) {
+    return false;
+  }
+
+  /** The most that a job may declare, if its step is to fit beside those that are running. */
+  default int freeMib() {
+    return Integer.MAX_VALUE;
+  }
+
   /**
    * Starts a step at once, beside any that are running: the caller counts the slots. The job's
    * blobs and the task's payloads are on the disk. The callback runs once, later, on the peer's

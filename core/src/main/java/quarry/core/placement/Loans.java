@@ -251,6 +251,9 @@ final class Loans implements Lent {
     place.staysHere |= back != null && back.getLacksPayloads();
     if (back != null && !back.getTrouble().isEmpty()) {
       placement.graph.retract(node);
+      // Its holder has no result to report the time with.
+      site.account()
+          .attained(site.account().attainedMicros() + 1000 * (site.nowMs() - loan.sinceMs()));
       place.troubled(back.getTrouble());
     } else if (node.isOpen()) {
       // Its children stay, since the same cut finds them again.

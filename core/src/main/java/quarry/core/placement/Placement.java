@@ -293,6 +293,7 @@ public final class Placement implements Placer {
   void stepped(Place place, StepReport report) {
     Node node = place.node;
     if (!report.hasOutcome() && !report.hasGraph()) {
+      site.account().attained(site.account().attainedMicros() + report.getCpuMicros());
       place.troubled(report.getTrouble());
       return;
     }

@@ -40,6 +40,11 @@ public final class Retries {
     return reason;
   }
 
+  public String describeTry(Hash taskId, Task task) {
+    return "task %s at depth %d is being tried again; the last time, %s"
+        .formatted(taskId, task.getDepth(), reason);
+  }
+
   public String describe(Hash taskId, Task task) {
     String after = tries > 1 ? " after " + tries + " tries" : "";
     return "task %s at depth %d is held%s: %s".formatted(taskId, task.getDepth(), after, reason);

@@ -10,10 +10,14 @@ public final class Stalls {
 
   /** A fault, which is worth telling even while the rest of the job gets on. */
   static String trouble(Place place) {
-    boolean held = place.state != Place.State.RUNNING && place.state != Place.State.LENT;
-    return held && !place.retries.reason().isEmpty()
-        ? place.retries.describe(place.node.id(), place.node.task())
-        : "";
+    if (place.state == Place.State.RUNNING || place.state == Place.State.LENT) {
+      return place.retries.any()
+          ? place.retries.describeTry(place.node.id(), place.node.task())
+          : "";
+    }
+    return place.retries.reason().isEmpty()
+        ? ""
+        : place.retries.describe(place.node.id(), place.node.task());
   }
 
   /** An ordinary wait. Empty if the task runs, is not needed yet, or its holder knows better. */
@@ -21,7 +25,11 @@ public final class Stalls {
     Node node = place.node;
     long waitedMs = site.nowMs() - place.sinceMs;
     return switch (place.state) {
-      case NOWHERE, RUNNING, ASIDE -> "";
+      case NOWHERE, ASIDE -> "";
+      case RUNNING ->
+          place.turn != null && place.turn.isDisplaced()
+              ? "a peer has paused one of its tasks, and is busy with other jobs or checks"
+              : "";
       case READY -> place.turn == null ? "" : forCore(site);
       case FETCHING ->
           "task %s has waited %d s for %d MB of data"

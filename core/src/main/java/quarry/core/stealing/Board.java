@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.identity.Identity;
@@ -31,6 +32,10 @@ final class Board implements Uplink.Source {
   static final int MAX_NAMES = 48;
   static final int BUSY_PERIOD_MS = 500;
   static final int QUIET_PERIOD_MS = 5_000;
+
+  /** So many of the names that go up are those with the most memory, which some jobs may need. */
+  private static final int LARGEST_NAMES = MAX_NAMES / 3;
+
   private static final int MAX_CHILDREN = 128;
   private static final int MAX_WANTED = 1024;
   private static final int MAX_GIVEN = 2048;
@@ -71,6 +76,7 @@ final class Board implements Uplink.Source {
 
     boolean served;
     boolean onlyBackups;
+    int memoryMib;
 
     Child(Identity identity, Report report) {
       this.identity = identity;
@@ -78,6 +84,10 @@ final class Board implements Uplink.Source {
       if (report.hasFrom()) {
         notice.setFrom(report.getFrom());
       }
+    }
+
+    boolean canUse(Idle name) {
+      return name.getHeapMib() >= memoryMib;
     }
 
     int stillWants() {
@@ -116,6 +126,7 @@ final class Board implements Uplink.Source {
     child.expiresMs = env.clock().nowMs() + 5L * report.getPeriodMs() / 2;
     child.wanted = Math.min(report.getWanted(), from == null ? MAX_NAMES : MAX_WANTED);
     child.onlyBackups = report.getOnlyBackups();
+    child.memoryMib = report.getMemoryMib();
     child.wantedAgain = child.served ? child.wanted : 0;
     child.served &= child.wanted > 0;
     if (!report.getIdleLeftOut()) {
@@ -168,7 +179,9 @@ final class Board implements Uplink.Source {
       gone.removeAll(new HashSet<>(idle));
       gone.forEach(name -> given.remove(name.getPeer()));
       child.idle = idle;
-      if (!isQuietAndFull() || !Collections.disjoint(gone, sentUp)) {
+      if (!isQuietAndFull()
+          || !Collections.disjoint(gone, sentUp)
+          || idle.stream().anyMatch(this::isAmongLargest)) {
         idleVersion++;
       }
     }
@@ -179,12 +192,17 @@ final class Board implements Uplink.Source {
     return sentUp.size() == MAX_NAMES && periodMs() == QUIET_PERIOD_MS;
   }
 
+  private boolean isAmongLargest(Idle name) {
+    return name.getHeapMib() > sentUp.get(LARGEST_NAMES - 1).getHeapMib() && !sentUp.contains(name);
+  }
+
   /** A peer can name only itself. */
   private List<Idle> ownName(Identity sender, Report report) {
     if (report.getIdleCount() == 0) {
       return List.of();
     }
-    Idle.Builder name = Idle.newBuilder().setPeer(sender.peer().bytes());
+    Idle.Builder name =
+        Idle.newBuilder().setPeer(sender.peer().bytes()).setHeapMib(report.getIdle(0).getHeapMib());
     if (!report.getIdle(0).getVia().isEmpty()) {
       name.setVia(env.self().peer().bytes());
     }
@@ -252,8 +270,8 @@ final class Board implements Uplink.Source {
     Queue<Child> hungry = new ArrayDeque<>(takers);
     for (Idle name : names) {
       hungry.removeIf(taker -> taker.stillWants() == 0);
-      if (!hungry.isEmpty() && !isResting(name)) {
-        Child taker = nextInTurn(hungry);
+      Child taker = isResting(name) ? null : nextInTurn(hungry, name, null);
+      if (taker != null) {
         taker.wantedAgain = Math.max(0, taker.wantedAgain - 1);
         give(taker, name);
       }
@@ -268,21 +286,24 @@ final class Board implements Uplink.Source {
       if (hungry.isEmpty()) {
         return;
       }
-      if (!isResting(name.getValue())) {
-        Child taker = nextInTurn(hungry);
-        // A child has tried its own names already.
-        taker = taker.equals(name.getKey()) ? nextInTurn(hungry) : taker;
-        if (!taker.equals(name.getKey())) {
-          give(taker, name.getValue());
-        }
+      Child taker =
+          isResting(name.getValue()) ? null : nextInTurn(hungry, name.getValue(), name.getKey());
+      if (taker != null) {
+        give(taker, name.getValue());
       }
     }
   }
 
-  private static Child nextInTurn(Queue<Child> takers) {
-    Child taker = takers.remove();
-    takers.add(taker);
-    return taker;
+  /** The next that can use the name. Its giver has tried it already. */
+  private static @Nullable Child nextInTurn(Queue<Child> takers, Idle name, @Nullable Child giver) {
+    for (int i = 0; i < takers.size(); i++) {
+      Child taker = takers.remove();
+      takers.add(taker);
+      if (!taker.equals(giver) && taker.canUse(name)) {
+        return taker;
+      }
+    }
+    return null;
   }
 
   private Given given(Idle name) {
@@ -346,7 +367,12 @@ final class Board implements Uplink.Source {
   public List<Idle> idle() {
     List<Child> givers = new ArrayList<>(children.values());
     givers.removeIf(child -> child.idle.isEmpty());
-    sentUp = interleaved(givers).stream().limit(MAX_NAMES).map(Map.Entry::getValue).toList();
+    List<Idle> names = interleaved(givers).stream().map(Map.Entry::getValue).toList();
+    Stream<Idle> largest =
+        names.stream()
+            .sorted(Comparator.comparingInt(Idle::getHeapMib).reversed())
+            .limit(LARGEST_NAMES);
+    sentUp = Stream.concat(largest, names.stream()).distinct().limit(MAX_NAMES).toList();
     return sentUp;
   }
 
@@ -354,20 +380,33 @@ final class Board implements Uplink.Source {
   public int wanted() {
     int wanted = 0;
     boolean onlyBackups = onlyBackups();
+    int memoryMib = memoryMib();
     for (Child child : children.values()) {
-      wanted += child.onlyBackups == onlyBackups ? child.stillWants() : 0;
+      wanted +=
+          child.onlyBackups == onlyBackups && child.memoryMib == memoryMib ? child.stillWants() : 0;
     }
     return Math.min(wanted, MAX_WANTED);
   }
 
   @Override
   public boolean onlyBackups() {
+    int memoryMib = memoryMib();
     for (Child child : children.values()) {
-      if (!child.onlyBackups && child.stillWants() > 0) {
+      if (!child.onlyBackups && child.stillWants() > 0 && child.memoryMib == memoryMib) {
         return false;
       }
     }
     return true;
+  }
+
+  /** It speaks for those that need the least, since the others may fit no peer at all. */
+  @Override
+  public int memoryMib() {
+    int least = Integer.MAX_VALUE;
+    for (Child child : children.values()) {
+      least = child.stillWants() > 0 ? Math.min(least, child.memoryMib) : least;
+    }
+    return least == Integer.MAX_VALUE ? 0 : least;
   }
 
   @Override

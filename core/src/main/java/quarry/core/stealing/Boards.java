@@ -91,6 +91,7 @@ final class Boards {
         "a report is for another's board");
     Malformed.unless(
         report.getWanted() >= 0
+            && report.getMemoryMib() >= 0
             && report.getPeriodMs() > 0
             && report.getPeriodMs() <= MAX_PERIOD_MS,
         "a report's numbers are out of range");

@@ -20,16 +20,16 @@ final class Crew {
 
   private static final int MAX_HANDS = 2 * Lifelines.SMALL_GRID;
 
-  /** Lends the thief one task, of that job if one is named, and says whether it did. */
+  /** Lends the thief one task, of that job if one is named, and says of which. */
   interface Lending {
-    boolean lend(Identity thief, int heapMib, @Nullable Hash job);
+    @Nullable Demand lend(Identity thief, Room room, @Nullable Hash job);
   }
 
   private static final class Hand {
     final Identity thief;
     final boolean near;
     int cores;
-    int heapMib;
+    Room room = Room.of(0);
     @Nullable Hash job;
     long untilMs;
 
@@ -58,7 +58,7 @@ final class Crew {
             thief.peer(), _ -> new Hand(thief, thief.campus().equals(env.self().campus())));
     boolean adds = job == null && hand.job == null;
     hand.cores = Math.clamp((adds ? hand.cores : 0L) + pledge.getCores(), 0, Thief.MAX_TASKS_ASKED);
-    hand.heapMib = pledge.getHeapMib();
+    hand.room = new Room(pledge.getHeapMib(), pledge.getFullForList());
     hand.job = job;
     hand.untilMs = env.clock().nowMs() + (job == null ? PLEDGE_MS : YIELD_MS);
     Quota.trim(hands, MAX_HANDS, each -> each.thief.owner());
@@ -90,7 +90,9 @@ final class Crew {
     Set<Hand> refused = new HashSet<>();
     int lent = 0;
     for (Hand hand = best(refused); hand != null && lent < tasks; hand = best(refused)) {
-      if (lending.lend(hand.thief, hand.heapMib, hand.job)) {
+      Demand taken = lending.lend(hand.thief, hand.room, hand.job);
+      if (taken != null) {
+        hand.room = hand.room.after(taken);
         hand.cores--;
         lent++;
       } else {

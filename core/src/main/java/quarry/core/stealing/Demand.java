@@ -36,8 +36,8 @@ public record Demand(Job job, long attainedMicros) {
     return -(long) priority() * Long.SIZE + Math.ceilDiv(doublings, 2);
   }
 
-  /** Whether one of its tasks fits a heap of so many MiB. */
-  public boolean fits(int heapMib) {
-    return Integer.compareUnsigned(job.body().getMemoryMib(), heapMib) <= 0;
+  /** What it declares that one of its tasks needs. */
+  int memoryMib() {
+    return Math.clamp(Integer.toUnsignedLong(job.body().getMemoryMib()), 0, Integer.MAX_VALUE);
   }
 }

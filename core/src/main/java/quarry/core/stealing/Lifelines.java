@@ -97,6 +97,11 @@ final class Lifelines {
     }
   }
 
+  /** Any of them may have work again. */
+  void unpark() {
+    lifelines.values().forEach(lifeline -> lifeline.parkedMs = Long.MIN_VALUE);
+  }
+
   void drop(PeerId peer) {
     lifelines.remove(peer);
   }

@@ -32,6 +32,12 @@ final class Listing implements Uplink.Source {
 
     boolean hasOnlyBackups();
 
+    /** The least that its spare tasks need. */
+    int memoryMib();
+
+    /** The most that a task on its idle core can have. */
+    int heapMib();
+
     boolean isBusy();
 
     boolean hasNewAddress();
@@ -50,6 +56,7 @@ final class Listing implements Uplink.Source {
   private long version;
   private boolean listedIdle;
   private boolean listedNew;
+  private int listedMib;
 
   Listing(Env env, Members members, Subject subject, int tree, long delayMs) {
     this.env = env;
@@ -68,7 +75,9 @@ final class Listing implements Uplink.Source {
     long shownFromMs = env.clock().nowMs() - delayMs();
     boolean idle = subject.idleSinceMs() <= shownFromMs;
     boolean isNew = idle && subject.hasNewAddress();
-    if (idle != listedIdle || isNew != listedNew) {
+    int heapMib = idle ? subject.heapMib() : 0;
+    if (idle != listedIdle || isNew != listedNew || heapMib != listedMib) {
+      listedMib = heapMib;
       listedIdle = idle;
       listedNew = isNew;
       version++;
@@ -141,7 +150,7 @@ final class Listing implements Uplink.Source {
     if (!listedIdle) {
       return List.of();
     }
-    Idle.Builder name = Idle.newBuilder().setPeer(env.self().peer().bytes());
+    Idle.Builder name = Idle.newBuilder().setPeer(env.self().peer().bytes()).setHeapMib(listedMib);
     return List.of((listedNew ? name.setVia(name.getPeer()) : name).build());
   }
 
@@ -153,6 +162,11 @@ final class Listing implements Uplink.Source {
   @Override
   public boolean onlyBackups() {
     return subject.hasOnlyBackups();
+  }
+
+  @Override
+  public int memoryMib() {
+    return subject.memoryMib();
   }
 
   @Override

@@ -45,6 +45,7 @@ final class Pledges {
   private long risenMs = Long.MIN_VALUE;
   private long preparedMs = Long.MIN_VALUE;
   private int pledged;
+  private Room pledgedRoom = Room.of(0);
 
   Pledges(Env env, Workload workload, Thief thief) {
     this.env = env;
@@ -69,7 +70,10 @@ final class Pledges {
       int cores = Math.clamp(larger, 1, Thief.MAX_TASKS_ASKED);
       Call brief = call.toBuilder().clearSubmission().build();
       yields.put(caller, new Yield(brief, cores, env.clock().nowMs() + 2 * Crew.YIELD_MS));
-      send(caller, Pledge.newBuilder().setCores(cores).setJobId(call.getJobId()));
+      send(
+          caller,
+          Room.of(workload.heapMib()),
+          Pledge.newBuilder().setCores(cores).setJobId(call.getJobId()));
     }
     long nowMs = env.clock().nowMs();
     if (idle
@@ -93,9 +97,10 @@ final class Pledges {
     int cores = Math.clamp(thief.unclaimedSlots(), 0, Thief.MAX_TASKS_ASKED);
     if (cores > pledged && nowMs < risenMs + RISE_GAP_MS) {
       alarm.ringBy(risenMs + RISE_GAP_MS);
-    } else if (cores != pledged) {
+    } else if (cores != pledged || (cores > 0 && !thief.room().equals(pledgedRoom))) {
       risenMs = cores > pledged ? nowMs : risenMs;
-      send(patron, Pledge.newBuilder().setCores(cores - pledged));
+      pledgedRoom = thief.room();
+      send(patron, pledgedRoom, Pledge.newBuilder().setCores(cores - pledged));
       setPledged(cores);
     }
   }
@@ -131,7 +136,7 @@ final class Pledges {
   private void serve(PeerId caller) {
     if (patron != null && pledged > 0) {
       // Even the same patron is told afresh: it calls only those of whom it has no pledge.
-      send(patron, Pledge.newBuilder().setCores(-pledged));
+      send(patron, pledgedRoom, Pledge.newBuilder().setCores(-pledged));
     }
     setPatron(caller);
     patronUntilMs = env.clock().nowMs() + PATRON_MS;
@@ -177,8 +182,8 @@ final class Pledges {
     return Math.min(micros, Demand.YOUNG_MICROS) + MOVING_COST * olderMicros;
   }
 
-  private void send(PeerId to, Pledge.Builder pledge) {
-    Wire.send(
-        env, to, StealingMessage.newBuilder().setPledge(pledge.setHeapMib(workload.heapMib())));
+  private void send(PeerId to, Room room, Pledge.Builder pledge) {
+    pledge.setHeapMib(room.heapMib()).addAllFullFor(room.fullFor());
+    Wire.send(env, to, StealingMessage.newBuilder().setPledge(pledge));
   }
 }

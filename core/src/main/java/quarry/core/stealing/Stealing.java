@@ -225,11 +225,9 @@ public final class Stealing implements Finder {
     }
   }
 
-  private boolean push(Identity to, int heapMib, @Nullable Hash job) {
+  private @Nullable Demand push(Identity to, Room room, @Nullable Hash job) {
     return victim.lend(
-        to,
-        demand -> demand.fits(heapMib) && (job == null || job.equals(demand.job().id())),
-        false);
+        to, demand -> room.fits(demand) && (job == null || job.equals(demand.job().id())), false);
   }
 
   private void called(Identity from, Call call) {
@@ -358,6 +356,16 @@ public final class Stealing implements Finder {
     @Override
     public boolean hasOnlyBackups() {
       return victim.hasOnlyBackups();
+    }
+
+    @Override
+    public int memoryMib() {
+      return victim.memoryMib();
+    }
+
+    @Override
+    public int heapMib() {
+      return thief.room().heapMib();
     }
 
     @Override

@@ -45,6 +45,9 @@ final class Thief {
 
   private static final long BACKUPS_AFTER_MS = 300;
 
+  /** Speculative tasks count as backups, and must still reach an idle core within two seconds. */
+  private static final long BACKUPS_BY_MS = 1_000;
+
   /** A loan is still welcome this long after it was asked for. */
   private static final long WELCOME_MS = 5_000;
 
@@ -65,6 +68,7 @@ final class Thief {
   private int guesses;
   private @Nullable PeerId patron;
   private boolean pledged;
+  private Room room;
   private long idleSinceMs = NEVER;
   private long watchAtMs = Long.MIN_VALUE;
   private long introductionsPaidMs = Long.MIN_VALUE;
@@ -78,10 +82,16 @@ final class Thief {
     this.members = members;
     this.workload = workload;
     alarm = new Alarm(env.clock(), this::seek);
+    room = Room.of(Integer.MAX_VALUE);
   }
 
   long idleSinceMs() {
     return idleSinceMs;
+  }
+
+  /** As of the last {@link #seek}. */
+  Room room() {
+    return room;
   }
 
   boolean hasUnclaimedSlot() {
@@ -101,6 +111,13 @@ final class Thief {
   void seek() {
     long nowMs = env.clock().nowMs();
     forgetSilent(nowMs);
+    Room before = room;
+    room = workload.room();
+    if (room.exceeds(before)) {
+      // Lifelines offer only what fitted when it asked.
+      lifelines.unpark();
+      endSpell();
+    }
     if (idleSlots() == 0) {
       endSpell();
     } else {
@@ -170,7 +187,13 @@ final class Thief {
     if (!workload.accepting() || pending.containsKey(victim)) {
       return false;
     }
-    ask(victim, ask.setTasks(1));
+    // Memory is made free once the task is here, unless its own job has that.
+    workload.running().stream()
+        .map(step -> step.job().id().a())
+        .filter(room.fullFor()::contains)
+        .distinct()
+        .forEach(ask::addFullFor);
+    ask(victim, ask.setTasks(1).setHeapMib(workload.heapMib()));
     return true;
   }
 
@@ -227,7 +250,9 @@ final class Thief {
   /** A backup may take as long as its last step did, which is not worth a short gap in its work. */
   private boolean takesBackups() {
     return members.settled()
-        && idleSinceMs <= env.clock().nowMs() - Math.max(BACKUPS_AFTER_MS, workload.lastStepMs());
+        && idleSinceMs
+            <= env.clock().nowMs()
+                - Math.clamp(workload.lastStepMs(), BACKUPS_AFTER_MS, BACKUPS_BY_MS);
   }
 
   private void watch(PeerId victim) {
@@ -237,15 +262,23 @@ final class Thief {
     watchAtMs = nowMs + Math.clamp(ageMs / WATCH_SLOWING, WATCH_GAP_MS, LONGEST_WATCH_GAP_MS);
     alarm.ringBy(watchAtMs);
     env.monitor().count("stealing_requests_sent", 1);
-    Wire.send(
-        env,
-        victim,
-        StealingMessage.newBuilder().setWatch(Watch.newBuilder().setBackups(takesBackups())));
+    Watch.Builder watch =
+        Watch.newBuilder()
+            .setBackups(takesBackups())
+            .setHeapMib(room.heapMib())
+            .addAllFullFor(room.fullFor());
+    Wire.send(env, victim, StealingMessage.newBuilder().setWatch(watch));
   }
 
   private void ask(PeerId victim) {
     int tasks = Math.min(unclaimedSlots(), MAX_TASKS_ASKED);
-    ask(victim, Ask.newBuilder().setTasks(tasks).setBackups(takesBackups()));
+    ask(
+        victim,
+        Ask.newBuilder()
+            .setTasks(tasks)
+            .setBackups(takesBackups())
+            .setHeapMib(room.heapMib())
+            .addAllFullFor(room.fullFor()));
   }
 
   private void ask(PeerId victim, Ask.Builder ask) {
@@ -254,7 +287,7 @@ final class Thief {
     welcome.put(victim, new Pending(ask.getTasks(), deadlineMs + WELCOME_MS));
     alarm.ringBy(deadlineMs);
     env.monitor().count("stealing_requests_sent", 1);
-    Wire.send(env, victim, StealingMessage.newBuilder().setAsk(ask.setHeapMib(workload.heapMib())));
+    Wire.send(env, victim, StealingMessage.newBuilder().setAsk(ask));
   }
 
   private void settle(PeerId victim, int tasks) {

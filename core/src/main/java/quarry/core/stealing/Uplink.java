@@ -40,6 +40,9 @@ final class Uplink {
     /** Whether all that it wants them for is backups. */
     boolean onlyBackups();
 
+    /** It has no use for a peer with less. */
+    int memoryMib();
+
     Usage usage();
 
     int periodMs();
@@ -65,6 +68,7 @@ final class Uplink {
   private int standing;
 
   private boolean sentOnlyBackups;
+  private int sentMemoryMib;
 
   Uplink(Env env, Members members, Source source, @Nullable Post from) {
     this.env = env;
@@ -123,7 +127,9 @@ final class Uplink {
         source.idleVersion() != sentVersion
             || wanted > 2 * standing
             || (wanted == 0 && standing > 0)
-            || (wanted > 0 && source.onlyBackups() != sentOnlyBackups);
+            || (wanted > 0
+                && (source.onlyBackups() != sentOnlyBackups
+                    || source.memoryMib() != sentMemoryMib));
     return Math.max(sentMs + GAP_MS, news ? sentMs : usageSentMs + source.periodMs());
   }
 
@@ -169,11 +175,13 @@ final class Uplink {
     sentVersion = source.idleVersion();
     standing = source.wanted();
     sentOnlyBackups = source.onlyBackups();
+    sentMemoryMib = source.memoryMib();
     Report.Builder report =
         Report.newBuilder()
             .setBoard(source.board().wire())
             .setWanted(standing)
             .setOnlyBackups(sentOnlyBackups)
+            .setMemoryMib(sentMemoryMib)
             .setIdleVersion(sentVersion)
             .setPeriodMs(source.periodMs());
     if (from != null) {

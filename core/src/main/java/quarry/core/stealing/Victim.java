@@ -37,7 +37,7 @@ final class Victim {
 
   private static final long NEVER = Long.MAX_VALUE;
 
-  private record Parked(OwnerId owner, boolean near, long fromMs) {}
+  private record Parked(OwnerId owner, boolean near, Room room, long fromMs) {}
 
   private final Env env;
   private final Workload workload;
@@ -52,6 +52,7 @@ final class Victim {
 
   private final Strangers strangers;
   private @Nullable OwnerId lastOffered;
+  private List<Surplus> surplus = List.of();
   private int tasks;
   private int backups;
   private long spareSinceMs = NEVER;
@@ -83,6 +84,15 @@ final class Victim {
     return Math.min(2 + (tasks > 0 ? tasks : backups), MAX_OPEN_OFFERS);
   }
 
+  /** The least memory that one of those it wants thieves for needs. */
+  int memoryMib() {
+    int least = surplus.isEmpty() ? 0 : Integer.MAX_VALUE;
+    for (Surplus spare : surplus) {
+      least = Math.min(least, spare.demand().memoryMib());
+    }
+    return least;
+  }
+
   int thievesWaiting() {
     return parked.size() + open.size();
   }
@@ -96,6 +106,7 @@ final class Victim {
   }
 
   void changed(List<Surplus> surplus) {
+    this.surplus = surplus;
     tasks = 0;
     backups = 0;
     for (Surplus spare : surplus) {
@@ -111,23 +122,26 @@ final class Victim {
     boolean idle = researcher == null && !ask.hasBelowCenticores();
     Predicate<Demand> wanted =
         demand ->
-            demand.fits(ask.getHeapMib())
-                && (idle
-                    || (researcher != null
-                        ? researcher.equals(demand.researcher())
-                        : shares.gridCores(demand) < ask.getBelowCenticores() / 100.0));
+            idle
+                || (researcher != null
+                    ? researcher.equals(demand.researcher())
+                    : shares.gridCores(demand) < ask.getBelowCenticores() / 100.0);
+    Room room = new Room(ask.getHeapMib(), ask.getFullForList());
     int lent = 0;
-    // A backup is for a thief that gets nothing else.
-    while (lent < ask.getTasks() && lend(thief, wanted, ask.getBackups() && lent == 0)) {
-      lent++;
+    for (Room left = room; lent < ask.getTasks(); lent++) {
+      // A backup is for a thief that gets nothing else.
+      Demand taken = lend(thief, wanted.and(left::fits), ask.getBackups() && lent == 0);
+      if (taken == null) {
+        break;
+      }
+      left = left.after(taken);
     }
     if (lent > 0 && idle) {
       fedIdleMs = env.clock().nowMs();
     }
     if (lent < ask.getTasks()) {
       if (idle) {
-        boolean refused = workload.surplus().stream().anyMatch(spare -> spare.tasks() > 0);
-        park(thief, refused ? REFUSED_MS : 0);
+        park(thief, room, hasTasksFor(workload.surplus(), room) ? REFUSED_MS : 0);
       }
       Shortfall.Builder shortfall =
           Shortfall.newBuilder().setTasks(ask.getTasks() - lent).setParked(idle);
@@ -137,8 +151,11 @@ final class Victim {
 
   void watched(Identity thief, Watch watch) {
     requested(thief.peer());
-    park(thief, 0);
-    if (watch.getBackups() && hasOnlyBackups()) {
+    Room room = new Room(watch.getHeapMib(), watch.getFullForList());
+    park(thief, room, 0);
+    if (watch.getBackups()
+        && !hasTasksFor(surplus, room)
+        && surplus.stream().anyMatch(spare -> room.fits(spare.demand()))) {
       offerTo(thief.peer());
     }
   }
@@ -158,8 +175,8 @@ final class Victim {
     strangers.requested(thief);
   }
 
-  /** Serves the researcher with the fewest cores first. */
-  boolean lend(Identity thief, Predicate<Demand> wanted, boolean orBackup) {
+  /** Serves the researcher with the fewest cores first, and says which job it lent a task of. */
+  @Nullable Demand lend(Identity thief, Predicate<Demand> wanted, boolean orBackup) {
     List<Demand> demands =
         workload.surplus().stream()
             .map(Surplus::demand)
@@ -168,17 +185,35 @@ final class Victim {
                 Comparator.<Demand>comparingDouble(demand -> shares.gridCores(demand))
                     .thenComparing(Demand.IN_TURN))
             .toList();
-    return demands.stream().anyMatch(demand -> workload.lend(thief, demand.job(), false))
-        || (orBackup
-            && demands.stream().anyMatch(demand -> workload.lend(thief, demand.job(), true)));
+    Demand lent = lendFirst(thief, demands, false);
+    return lent == null && orBackup ? lendFirst(thief, demands, true) : lent;
   }
 
-  private void park(Identity thief, long restMs) {
+  private @Nullable Demand lendFirst(Identity thief, List<Demand> demands, boolean backups) {
+    for (Demand demand : demands) {
+      if (workload.lend(thief, demand.job(), backups)) {
+        return demand;
+      }
+    }
+    return null;
+  }
+
+  private static boolean hasTasksFor(List<Surplus> surplus, Room room) {
+    for (Surplus spare : surplus) {
+      if (spare.tasks() > 0 && room.fits(spare.demand())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void park(Identity thief, Room room, long restMs) {
     parked.putLast(
         thief.peer(),
         new Parked(
             thief.owner(),
             thief.campus().equals(env.self().campus()),
+            room,
             env.clock().nowMs() + restMs));
     Quota.trim(parked, MAX_PARKED, Parked::owner);
   }
@@ -209,7 +244,7 @@ final class Victim {
     for (Map.Entry<PeerId, Parked> entry : parked.reversed().entrySet()) {
       Parked thief = entry.getValue();
       int merit = (thief.owner().equals(lastOffered) ? 0 : 2) + (thief.near() ? 1 : 0);
-      if (thief.fromMs() <= nowMs && merit > bestMerit) {
+      if (thief.fromMs() <= nowMs && merit > bestMerit && hasTasksFor(surplus, thief.room())) {
         best = entry;
         bestMerit = merit;
       }

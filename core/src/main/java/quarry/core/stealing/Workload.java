@@ -38,6 +38,11 @@ public interface Workload {
   /** The most memory that a task can have here. It is lent no job that declares more. */
   int heapMib();
 
+  /** Which tasks have the memory to start now. */
+  default Room room() {
+    return Room.of(heapMib());
+  }
+
   /** Whose step or check each busy core runs now: one entry for each core. */
   List<Demand> running();
 

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import quarry.core.cores.Account;
+import quarry.core.cores.Scheduler;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Evidence;
 import quarry.core.facts.Facts;
@@ -131,6 +133,26 @@ final class Holding {
 
   private void reportToAll() {
     claims.all().forEach(claim -> sendReport(claim.lender(), claim.ticket()));
+  }
+
+  /** A loan that waits behind a long step, or for memory, is better off on another peer. */
+  void watchStart() {
+    env.clock().after(0, () -> returnIfUnstarted(false));
+  }
+
+  private void returnIfUnstarted(boolean isLate) {
+    if (ended || !(share.placement.isUnstarted(node()) || share.placement.isReading(node()))) {
+      return;
+    }
+    Scheduler scheduler = share.site.services().scheduler();
+    Account account = share.site.account();
+    if (share.placement.isUnstarted(node())
+        && (scheduler.isCrowdedOut(account) || (isLate && !scheduler.isMakingRoomFor(account)))) {
+      giveBack(LoanMessage.GiveBack.newBuilder().setDeposited(depositor.hasHistory()));
+      end(true);
+    } else {
+      env.clock().after(Timings.UNSTARTED_MS, () -> returnIfUnstarted(true));
+    }
   }
 
   /** This machine cannot finish it. */

@@ -15,7 +15,6 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
-import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.placement.Site;
 import quarry.core.stealing.Demand;
@@ -239,18 +238,7 @@ final class Holdings {
     if (holding.node().id().equals(share.job.rootId()) && lend.getEarlierCount() == 0) {
       finder.gather(new Demand(share.job, share.site.account().attainedMicros()));
     }
-    if (services.scheduler().slots().free() < unstarted()) {
-      env.clock().after(Timings.UNSTARTED_MS, () -> returnIfUnstarted(holding));
-    }
-  }
-
-  /** A loan that waits behind a long step is better off on another core. */
-  private static void returnIfUnstarted(Holding holding) {
-    if (!holding.isEnded() && holding.share.placement.isUnstarted(holding.node())) {
-      holding.giveBack(
-          LoanMessage.GiveBack.newBuilder().setDeposited(holding.depositor.hasHistory()));
-      holding.end(true);
-    }
+    holding.watchStart();
   }
 
   private static void checkTerms(LoanMessage.Terms terms) {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.checks.Certifier;
 import quarry.core.cores.Account;
 import quarry.core.cores.Library;
+import quarry.core.cores.Scheduler;
 import quarry.core.cores.Slots;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
@@ -14,6 +15,7 @@ import quarry.core.job.Job;
 import quarry.core.placement.Offering;
 import quarry.core.placement.Site;
 import quarry.core.stealing.Demand;
+import quarry.core.stealing.Room;
 import quarry.core.stealing.Workload;
 import quarry.wire.Submission;
 
@@ -80,6 +82,13 @@ final class Offers implements Workload {
   @Override
   public int heapMib() {
     return services.env().workers().heapMib();
+  }
+
+  @Override
+  public Room room() {
+    Scheduler scheduler = services.scheduler();
+    return new Room(
+        scheduler.freeMib(), scheduler.withoutRoom().stream().map(job -> job.id().a()).toList());
   }
 
   @Override

@@ -19,6 +19,9 @@ final class RootStatus {
   private long changedMs;
   private long wholeMs;
 
+  /** A holder that takes over knows nothing of it, and tries the same task again. */
+  private String lastTrouble = "";
+
   RootStatus(Clock clock) {
     this.clock = clock;
     changedMs = clock.nowMs();
@@ -35,14 +38,17 @@ final class RootStatus {
       wholeMs = clock.nowMs();
     }
     if (micros - totalMicros >= LEAST_PROGRESS_MICROS) {
+      lastTrouble = "";
       totalMicros = micros;
       changedMs =
           clock.nowMs() - Math.clamp(sum.getMsSinceProgress(), 0, clock.nowMs() - changedMs);
     }
     sum.setMsSinceProgress(clock.nowMs() - changedMs);
-    if (!hearsSeldom
-        && sum.getWaitReason().isEmpty()
-        && sum.getMsSinceProgress() >= Timings.EXPLAIN_MS) {
+    if (!sum.getWaitReason().isEmpty()) {
+      lastTrouble = sum.getWaitReason();
+    } else if (!lastTrouble.isEmpty()) {
+      sum.setWaitReason("nothing has finished since this: " + lastTrouble);
+    } else if (!hearsSeldom && sum.getMsSinceProgress() >= Timings.EXPLAIN_MS) {
       String lost =
           totalMicros - micros >= LEAST_PROGRESS_MICROS
               ? "it is regaining work that changed hands; "

@@ -46,6 +46,10 @@ final class Annex {
     return firstAwake() == null && fits(job);
   }
 
+  int freeMib() {
+    return appetites.freeMiB(worker == null ? 0 : worker.needMiB(appetites));
+  }
+
   void add(RunningStep step) {
     waiting.add(step);
   }
@@ -69,8 +73,11 @@ final class Annex {
       start(next);
     }
     if (worker != null) {
-      boolean inTheWay = next != null;
-      worker.steps().forEach(step -> step.setInTheWay(inTheWay));
+      // Each that waits lends its core to one.
+      long cores = waiting.stream().filter(step -> !step.isPaused()).count();
+      for (RunningStep step : worker.steps()) {
+        step.setInTheWay(step.isPaused() && cores-- > 0);
+      }
     }
   }
 

@@ -49,8 +49,19 @@ final class Appetites {
 
   /** Whether a step of the job fits in a worker whose steps need so much. */
   boolean fits(Job job, int usedMiB) {
-    // A collector needs some of the heap for itself.
-    return usedMiB + needMiB(job) <= heapMiB - heapMiB / 8;
+    return needMiB(job) <= leftMiB(usedMiB);
+  }
+
+  /**
+   * What a job may declare and still run, in the shared worker or beside steps that need so much.
+   */
+  int freeMiB(int usedMiB) {
+    return usedMiB == 0 ? heapMiB : Math.max(smallMiB(), leftMiB(usedMiB));
+  }
+
+  /** A collector needs some of the heap for itself. */
+  private int leftMiB(int usedMiB) {
+    return heapMiB - heapMiB / 8 - usedMiB;
   }
 
   /** Its steps run alone until one has shown what it needs. */

@@ -147,6 +147,16 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   }
 
   @Override
+  public boolean takesRoom(Job job) {
+    return !fitsShared(job);
+  }
+
+  @Override
+  public int freeMib() {
+    return annex.freeMib();
+  }
+
+  @Override
   public Step run(Job job, StepOrder order, Consumer<StepReport> done) {
     idleTicksLeft = IDLE_TICKS;
     RunningStep step = begun;

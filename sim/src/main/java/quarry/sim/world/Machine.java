@@ -39,6 +39,7 @@ public final class Machine {
   private final SplittableRandom random;
   private final SigningKey key;
   private final SimDisk disk;
+  private final SimHeap heap = new SimHeap();
   private final SimMonitor monitor = new SimMonitor(this);
   private Function<Env, ? extends Program> launcher = _ -> (_, _) -> {};
   private Function<Env, Env> wrappers = env -> env;
@@ -133,6 +134,10 @@ public final class Machine {
 
   public SimDisk disk() {
     return disk;
+  }
+
+  public SimHeap heap() {
+    return heap;
   }
 
   public SimMonitor monitor() {

@@ -16,6 +16,12 @@ final class SimWorkers implements Workers {
   /** The trip to the worker process and back. */
   private static final long STEP_OVERHEAD_US = 150;
 
+  /** A step with this much fuel has come to a leaf, and filled the heap if that is too small. */
+  private static final long FATAL_FUEL = 50_000 * Engine.FUEL_PER_US;
+
+  /** The collections of a full heap, and the start of the next worker. */
+  private static final long DYING_FUEL = 1_000_000 * Engine.FUEL_PER_US;
+
   private final SimProcess process;
   private final Machine machine;
   private final List<Run> runs = new ArrayList<>();
@@ -31,7 +37,27 @@ final class SimWorkers implements Workers {
 
   @Override
   public boolean canRun(Job job) {
-    return true;
+    return Integer.compareUnsigned(job.body().getMemoryMib(), heapMib()) <= 0;
+  }
+
+  @Override
+  public int heapMib() {
+    return machine.heap().mib();
+  }
+
+  @Override
+  public boolean hasRoom(Job job) {
+    return !takesRoom(job) || machine.heap().needMib(job) <= freeMib();
+  }
+
+  @Override
+  public boolean takesRoom(Job job) {
+    return machine.heap().needMib(job) > 0;
+  }
+
+  @Override
+  public int freeMib() {
+    return machine.heap().freeMib(runs.stream().map(run -> run.job).toList());
   }
 
   @Override
@@ -120,7 +146,13 @@ final class SimWorkers implements Workers {
     }
 
     private Engine.Step plan(long eagerFromFuel) {
-      return machine.world().engine().step(job, order, machine.speed(), eagerFromFuel);
+      Engine.Step planned =
+          machine.world().engine().step(job, order, machine.speed(), eagerFromFuel);
+      if (planned.report().getFuel() >= FATAL_FUEL && machine.heap().isTooSmallFor(job)) {
+        StepReport.Builder death = StepReport.newBuilder().setTrouble("a task needs more memory");
+        return new Engine.Step(death.build(), DYING_FUEL, List.of());
+      }
+      return planned;
     }
 
     private void suspend() {
@@ -144,7 +176,9 @@ final class SimWorkers implements Workers {
       runs.remove(this);
       Engine engine = machine.world().engine();
       StepReport report = step.report();
-      if (report.hasOutOfFuel()) {
+      if (report.hasTrouble() && machine.heap().isTooSmallFor(job)) {
+        machine.heap().killedBy(job);
+      } else if (report.hasOutOfFuel()) {
         machine.alone(() -> engine.abandoned(job, report.getFuel()));
       } else {
         machine.alone(() -> engine.finished(machine, job, step));

@@ -1,0 +1,106 @@
+package quarry.core.cores;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import quarry.core.cache.Lru;
+import quarry.core.job.Job;
+import quarry.core.kernel.Workers;
+import quarry.model.Hash;
+
+/**
+ * Shares the workers' heap out. A job that is first in line and does not fit has the room kept for
+ * it as other steps end, or smaller ones would take each piece as it came free.
+ */
+final class Memory {
+  private final Workers workers;
+  private final Slots slots;
+
+  /** Jobs that have left for want of room, and would otherwise be asked for again at once. */
+  private final Lru<Hash, Account> turnedAway = new Lru<>(8);
+
+  private @Nullable Account awaited;
+
+  Memory(Workers workers, Slots slots) {
+    this.workers = workers;
+    this.slots = slots;
+  }
+
+  /**
+   * Looks who waits for room.
+   *
+   * @param next the turn that an account would start next, if any
+   */
+  void review(
+      Collection<Account> accounts,
+      Function<Account, @Nullable Turn> next,
+      Comparator<Turn> order) {
+    Turn first = null;
+    boolean isShort = false;
+    for (Account account : accounts) {
+      Turn turn = account.queue.isEmpty() ? null : next.apply(account);
+      if (turn != null) {
+        isShort |= !workers.hasRoom(account.job);
+        if (workers.takesRoom(account.job) && (first == null || order.compare(turn, first) < 0)) {
+          first = turn;
+        }
+      }
+    }
+    slots.setShortOfMemory(isShort);
+    if (awaited != null && (awaited.queue.isEmpty() || next.apply(awaited) == null)) {
+      awaited = null;
+    }
+    // A step of its own leaves just the room that the next needs.
+    if (awaited == null
+        && first != null
+        && !workers.hasRoom(first.account.job)
+        && !slots.isFullOf(first.account)) {
+      awaited = first.account;
+    }
+  }
+
+  void started(Account account) {
+    awaited = isKeptFor(account) ? null : awaited;
+  }
+
+  boolean isKeptFor(Account account) {
+    return account.equals(awaited);
+  }
+
+  /** Whether the room that the job would take is another's. A small job passes a large one. */
+  boolean isKeptFrom(Account account) {
+    return awaited != null
+        && !isKeptFor(account)
+        && workers.takesRoom(account.job)
+        && (slots.isSmall(awaited) || !slots.isSmall(account));
+  }
+
+  boolean admits(Account account) {
+    return workers.hasRoom(account.job) && !isKeptFrom(account);
+  }
+
+  void closed(Account account) {
+    if (!admits(account)) {
+      turnedAway.put(account.job.id(), account);
+    }
+  }
+
+  List<Job> withoutRoom(Collection<Account> accounts) {
+    turnedAway.values().removeIf(this::admits);
+    List<Job> jobs = new ArrayList<>(0);
+    for (Account account : accounts) {
+      if (!admits(account)) {
+        jobs.add(account.job);
+      }
+    }
+    turnedAway.values().forEach(account -> jobs.add(account.job));
+    return jobs;
+  }
+
+  int freeMib() {
+    return awaited == null ? Math.min(workers.freeMib(), workers.heapMib()) : 0;
+  }
+}
