@@ -52,8 +52,8 @@ class GridTest {
   }
 
   @AfterAll
-  static void down() {
-    quarry("grid", "down", "--dir", dir).expect(Exit.OK);
+  static void down() throws IOException {
+    GridJudge.down(dir);
   }
 
   /** The answers are published ones, or else those of the sequential run. */
@@ -289,6 +289,7 @@ class GridTest {
   @Test
   @Order(LAST)
   void aGridThatIsDownGivesNoAnswer() {
+    GridJudge.readJobs(dir);
     quarry("grid", "up", "--peers", PEERS, "--dir", dir).expect(Exit.USAGE);
     assertThat(quarry("grid", "down", "--dir", dir, "--json").text("stopped")).isEqualTo("8");
     assertThat(asResearcher("submit", example("Fib"), "--", 3).expect(Exit.NO_ANSWER).err())

@@ -44,8 +44,8 @@ class OperatingTest {
   }
 
   @AfterAll
-  static void down() {
-    quarry("grid", "down", "--dir", dir).expect(Exit.OK);
+  static void down() throws IOException {
+    GridJudge.down(dir);
   }
 
   @Test

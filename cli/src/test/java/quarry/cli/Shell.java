@@ -3,6 +3,7 @@ package quarry.cli;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -14,12 +15,11 @@ record Shell(int status, String out, String err) {
   static Shell quarry(Object... args) {
     StringWriter out = new StringWriter();
     StringWriter err = new StringWriter();
-    int status =
-        Quarry.run(
-            new PrintWriter(out),
-            new PrintWriter(err),
-            Stream.of(args).map(Object::toString).toArray(String[]::new));
-    return new Shell(status, out.toString(), err.toString());
+    String[] words = Stream.of(args).map(Object::toString).toArray(String[]::new);
+    int status = Quarry.run(new PrintWriter(out), new PrintWriter(err), words);
+    Shell shell = new Shell(status, out.toString(), err.toString());
+    GridJudge.note(List.of(words), shell);
+    return shell;
   }
 
   static Path example(String name) {

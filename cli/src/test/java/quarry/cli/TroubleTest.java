@@ -66,7 +66,7 @@ class TroubleTest {
         Thread.sleep(100);
       }
     } finally {
-      quarry("grid", "down", "--dir", dir).expect(Exit.OK);
+      GridJudge.down(dir);
     }
   }
 

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -38,6 +39,7 @@ import quarry.lab.fleet.Timeline;
 import quarry.lab.records.Findings;
 import quarry.lab.records.ShareRecord;
 import quarry.lab.script.Fault;
+import quarry.lab.script.RealScenario;
 import quarry.lab.script.Recipe;
 import quarry.lab.script.Script;
 import quarry.lab.script.Setup;
@@ -46,6 +48,7 @@ import quarry.peer.client.GridClient;
 import quarry.peer.keys.Profile;
 import quarry.runtime.job.RefusedJob;
 import quarry.sim.history.History;
+import quarry.sim.history.Violation;
 
 /** Plays one machine's part of a script: its peers, their faults, and its researchers. */
 final class Share {
@@ -62,6 +65,9 @@ final class Share {
    */
   record Rendezvous(Instant start, Duration stay) {}
 
+  /** A job that has ended, and is read again through other gateways when the run is over. */
+  private record SecondLook(Researcher researcher, Hash id) {}
+
   private final Setup setup;
   private final Script script;
   private final @Nullable Drill drill;
@@ -72,7 +78,7 @@ final class Share {
   private final Jobs jobs;
   private final History history = History.empty();
   private final Map<Integer, Researcher> researchers = new HashMap<>();
-  private final Queue<Callable<?>> secondLooks = new ConcurrentLinkedQueue<>();
+  private final Queue<SecondLook> secondLooks = new ConcurrentLinkedQueue<>();
   private final Findings findings = Findings.none();
   private final CountDownLatch scriptEnded = new CountDownLatch(1);
 
@@ -163,8 +169,17 @@ final class Share {
         await(List.of(drilled), background, Long.MAX_VALUE, time);
         // The sampler finishes the second in which the last result came.
         long endMs = time.nowMs() + 1200;
-        List<Future<?>> looks = secondLooks.stream().<Future<?>>map(pool::submit).toList();
-        await(looks, background, endMs + ASK_AGAIN_MS, time);
+        Map<Hash, Future<?>> looks = new LinkedHashMap<>();
+        for (SecondLook look : secondLooks) {
+          looks.put(
+              look.id(), pool.submit(task(() -> look.researcher().askAgain(look.id(), time))));
+        }
+        await(List.copyOf(looks.values()), background, endMs + ASK_AGAIN_MS, time);
+        looks.forEach((id, look) -> {
+          if (!look.isDone()) {
+            findings.broken(Violation.Kind.LOST, id.hex(), "no whole result at the end of the run");
+          }
+        });
         time.sleepUntil(rendezvous == null ? endMs : limitMs);
       } finally {
         pool.shutdownNow();
@@ -172,7 +187,7 @@ final class Share {
     }
     List<String> notes = new ArrayList<>(script.notes());
     notes.add(jobs.method());
-    notes.addAll(fleet.deaths());
+    fleet.deaths().forEach(death -> findings.broken(Violation.Kind.PEER_BUGS, "fleet", death));
     return new ShareRecord(
         ShareRecord.VERSION,
         setup,
@@ -226,8 +241,9 @@ final class Share {
                 Thread.sleep(SETTLE_MS);
               }
               Hash id = researcher.see(plan, job, time);
-              if (id != null) {
-                secondLooks.add(task(() -> researcher.askAgain(id, time)));
+              // That drill goes on until the results have expired.
+              if (id != null && !setup.scenario().equals(RealScenario.RETENTION.toString())) {
+                secondLooks.add(new SecondLook(researcher, id));
               }
             };
         placed.add(at(Math.max(0, order.atMs()), time, pool, see));

@@ -51,6 +51,7 @@ class DaemonTest {
     assertThat(daemons)
         .flatMap(daemon -> daemon.metrics().events())
         .noneMatch(event -> List.of("peer_bugs", "peer_stop_failed").contains(event.name()));
+    assertThat(daemons).allMatch(daemon -> daemon.metrics().counter("peer_bugs") == 0);
   }
 
   private Daemon start(Profile profile) throws IOException {

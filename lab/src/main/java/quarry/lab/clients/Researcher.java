@@ -133,7 +133,7 @@ public final class Researcher implements AutoCloseable {
       long askedMs = time.nowMs();
       String result = "";
       try {
-        chain = asked.result(id, FOLLOW).chain();
+        chain = asked.whole(asked.status(id, FOLLOW).chain());
         Outcome outcome = chain.outcome();
         state = State.valueOf(chain.state().name());
         result = outcome == null ? "" : jobs.text(outcome);

@@ -35,6 +35,7 @@ import quarry.wire.StepReport;
 /** Writes down what a peer's cores and queues really do. All of it runs on the peer's thread. */
 final class Recorder {
   private static final long TICK_MS = 1000;
+  private static final String BUGS = "peer_bugs";
 
   private final OutputStream file;
   private final List<Timed> running = new ArrayList<>();
@@ -109,6 +110,18 @@ final class Recorder {
     }
   }
 
+  private void noteBugs(Metrics metrics) {
+    if (since(metrics, BUGS) > 0) {
+      String trace =
+          metrics.events().reversed().stream()
+              .filter(event -> event.name().equals(BUGS))
+              .map(Metrics.Event::detail)
+              .findFirst()
+              .orElse("see its log");
+      write(new Entry.Bug(Entry.nowUs(), trace));
+    }
+  }
+
   private void tick(Metrics metrics, LieProofs lies, long lastTickUs) {
     long nowUs = Entry.nowUs();
     write(
@@ -120,6 +133,7 @@ final class Recorder {
             since(metrics, Liar.LIES),
             running.stream().mapToLong(Timed::ranUs).sum()));
     noteShuns(lies);
+    noteBugs(metrics);
     look(true);
     requireNonNull(clock).after(TICK_MS, () -> tick(metrics, lies, nowUs));
   }

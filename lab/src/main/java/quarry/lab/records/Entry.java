@@ -11,7 +11,10 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import quarry.sim.history.Waits;
 
-/** One line of a peer's record: a word and some numbers. Its share's record holds the version. */
+/**
+ * One line of a peer's record: a word, and some numbers or a text. Its share's record holds the
+ * version.
+ */
 public sealed interface Entry {
   /** Unix time. */
   long atUs();
@@ -34,6 +37,9 @@ public sealed interface Entry {
 
   /** The peer has begun to shun the owner of that peer. */
   record Shun(long atUs, int peer) implements Entry {}
+
+  /** The peer has swallowed an exception. Its trace is one line. */
+  record Bug(long atUs, String trace) implements Entry {}
 
   static long nowUs() {
     return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
@@ -58,6 +64,7 @@ public sealed interface Entry {
           line("tick", t.atUs(), t.spanUs(), t.messages(), t.requests(), t.lies(), t.sunkUs());
       case Stop s -> line("stop", s.atUs(), bit(s.killed()));
       case Shun s -> line("shun", s.atUs(), s.peer());
+      case Bug b -> "bug " + b.atUs() + " " + b.trace() + "\n";
     };
   }
 
@@ -72,6 +79,10 @@ public sealed interface Entry {
   }
 
   private static Entry parse(String line) {
+    if (line.startsWith("bug ")) {
+      String[] parts = line.split(" ", 3);
+      return new Bug(Long.parseLong(parts[1]), parts[2]);
+    }
     String[] words = line.split(" ", -1);
     long[] n = Stream.of(words).skip(1).mapToLong(Long::parseLong).toArray();
     return switch (words[0]) {

@@ -34,7 +34,6 @@ final class LiarTally {
 
   void addTo(Report report) {
     report.add("lies_told", lies.values().stream().mapToLong(Long::longValue).sum());
-    report.put("honest_peers_shunned", 0);
     shunners.forEach((peer, by) -> {
       if (script.conductOf(peer).isHonest()) {
         report.broken(

@@ -28,6 +28,7 @@ import quarry.model.Hash;
 import quarry.sim.history.Checker;
 import quarry.sim.history.History;
 import quarry.sim.history.Report;
+import quarry.sim.history.Violation;
 import quarry.sim.history.Waits;
 
 /** Makes one report from the records of all the machines of a run. */
@@ -265,6 +266,12 @@ public final class Merger {
           requests = Math.max(requests, measured ? tick.requests() / seconds : 0);
         }
         case Entry.Shun shun -> liars.shunned(shun, line.peer());
+        case Entry.Bug bug -> {
+          if (script.conductOf(line.peer()).isHonest()) {
+            report.broken(
+                new Violation(Violation.Kind.PEER_BUGS, "peer " + line.peer(), bug.trace()));
+          }
+        }
         case Entry.Stop stop -> {
           waits.observe(line.peer(), stop.atUs(), Waits.View.AWAY);
           long lostUs = stop.killed() && measured ? sunkUs.getOrDefault(line.peer(), 0L) : 0;

@@ -85,6 +85,15 @@ class MergerTest {
   }
 
   @Test
+  void aSwallowedExceptionBreaksTheRun() throws IOException {
+    writeShare(0, history("42"), 1000, List.of(run(1, true)));
+    writeShare(1, History.empty(), 1000, List.of(new Entry.Bug(1, "Overflow at Peer.receive")));
+    Report report = Merger.merge(List.of(dir));
+    assertThat(report.number("peer_bugs")).isEqualTo(1);
+    assertThat(report.violations().toString()).contains("peer 1: Overflow at Peer.receive");
+  }
+
+  @Test
   void recordsFromBeforeDrillsStillOpen() throws IOException {
     writeShare(0, history("42"), 1000, List.of(run(1, true)));
     writeShare(1, History.empty(), 1000, List.of());

@@ -57,6 +57,7 @@ final class SmallGrid implements AutoCloseable {
     assertThat(daemons)
         .flatMap(daemon -> daemon.metrics().events())
         .noneMatch(event -> event.name().equals("peer_bugs"));
+    assertThat(daemons).allMatch(daemon -> daemon.metrics().counter("peer_bugs") == 0);
   }
 
   private static boolean knowsAll(Daemon daemon) {

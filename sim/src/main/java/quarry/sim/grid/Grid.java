@@ -2,17 +2,25 @@ package quarry.sim.grid;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import quarry.core.facts.Conviction;
 import quarry.core.facts.Defences;
+import quarry.core.identity.OwnerId;
 import quarry.core.keepers.Shape;
 import quarry.core.members.Member;
 import quarry.sim.history.History;
 import quarry.sim.history.Report;
+import quarry.sim.history.Violation;
+import quarry.sim.history.Violation.Kind;
 import quarry.sim.history.Waits;
 import quarry.sim.jobs.Books;
 import quarry.sim.jobs.SyntheticEngine;
@@ -215,8 +223,10 @@ public final class Grid {
             .mapToInt(host -> world.network().traffic(host.machine()).peakMessagesPerS())
             .max()
             .orElse(0);
-    orders.forEach(Order::askAgain);
+    List<LastReading> readings =
+        orders.stream().flatMap(order -> order.askAgain().stream()).toList();
     world.runFor(Order.ANSWER_MS);
+    world.runUntil(() -> readings.stream().allMatch(LastReading::isOver), LastReading.LIMIT_MS);
     orders.forEach(Order::closeRecord);
     Books.Totals books = engine.totals();
     report
@@ -227,8 +237,9 @@ public final class Grid {
         .put("check_cost", books.checkCost())
         .put("runs_per_step", books.runsPerStep())
         .put("steps", books.steps())
-        .put("honest_peers_shunned", honestShunned())
         .put("busiest_peer_messages_per_s", busiest);
+    readings.forEach(reading -> reading.violation().ifPresent(report::broken));
+    judgeHonestPeers(report);
     if (judge != null) {
       judge.addTo(report);
     }
@@ -264,13 +275,28 @@ public final class Grid {
         .toList();
   }
 
-  /** As a sample of the honest peers sees it; a proof of a lie reaches them all. */
-  private long honestShunned() {
-    List<Host> judges = pick(20, host -> host.isHonest() && host.machine().isAwake());
-    return hosts.stream()
-        .filter(Host::isHonest)
-        .map(host -> host.machine().identity().owner())
-        .filter(owner -> judges.stream().anyMatch(j -> j.machine().env().trust().isCaught(owner)))
-        .count();
+  /** None may have swallowed an exception, or shun a member all of whose machines are honest. */
+  private void judgeHonestPeers(Report report) {
+    Set<OwnerId> liars = new HashSet<>();
+    Map<OwnerId, Violation> shunned = new LinkedHashMap<>();
+    for (Host host : hosts) {
+      if (!host.isHonest()) {
+        liars.add(host.machine().identity().owner());
+        continue;
+      }
+      long bugs = host.machine().monitor().value("peer_bugs");
+      if (bugs > 0) {
+        report.broken(new Violation(Kind.PEER_BUGS, host.toString(), bugs + " exceptions"));
+      }
+      if (host.machine().isUp()) {
+        for (Conviction proof : host.peer().work().lies().convictions()) {
+          shunned.computeIfAbsent(
+              proof.liar().owner(),
+              _ -> new Violation(Kind.HONEST_PEERS_SHUNNED, proof.liar().toString(), "by " + host));
+        }
+      }
+    }
+    shunned.keySet().removeAll(liars);
+    shunned.values().forEach(report::broken);
   }
 }

@@ -180,9 +180,22 @@ public final class Order {
     client.submit(draft, _ -> code, signed, this::answered);
   }
 
-  /** Asks about every ID that was ever signed, those that were turned away included. */
-  void askAgain() {
-    signedIds.forEach(id -> anyClient().status(id, noting(id, () -> {})));
+  /**
+   * Asks about every ID that was ever signed, those that were turned away included. An end that the
+   * researcher has seen must be read again.
+   */
+  List<LastReading> askAgain() {
+    List<LastReading> readings = new ArrayList<>();
+    for (Hash id : signedIds) {
+      Client client = anyClient();
+      Consumer<Answer<JobStatus>> told = noting(id, () -> {});
+      if (latest != null && latest.hasEnded() && latest.id().equals(id)) {
+        readings.add(new LastReading(client, id));
+        told = told.andThen(readings.getLast());
+      }
+      client.status(id, told);
+    }
+    return readings;
   }
 
   /** Adds to the history what only the simulator knows, and an attempt that is still open. */

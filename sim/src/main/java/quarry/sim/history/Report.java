@@ -27,6 +27,8 @@ public final class Report {
           "changed",
           "busy_but_ran",
           "late",
+          "honest_peers_shunned",
+          "peer_bugs",
           "never_saved",
           "refused",
           "lies_told",

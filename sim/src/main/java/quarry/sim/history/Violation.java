@@ -6,7 +6,7 @@ public record Violation(Kind kind, String id, String detail) {
   public enum Kind {
     /** The result is not that of a sequential run, or a job was cancelled unasked. */
     WRONG,
-    /** A saved or running job never reached a result, or a client was told it does not exist. */
+    /** A saved or running job never reached a result, or it or its result could not be read. */
     LOST,
     /** Clients saw two different results. */
     CHANGED,
@@ -18,6 +18,10 @@ public record Violation(Kind kind, String id, String detail) {
     FALSE_VOTE,
     /** A peer shunned an owner who told no lie. */
     HONEST_PEERS_SHUNNED,
+    /** An honest peer swallowed an exception, or stopped unasked. */
+    PEER_BUGS,
+    /** A healed grid never took a job that its researcher kept submitting. */
+    SHUT_OUT,
     /** A peer kept a job's state after its end, or its record after the retention. */
     NOT_FREED,
     /** A job was saved or ran again after its retention. */

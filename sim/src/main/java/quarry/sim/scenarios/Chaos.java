@@ -11,6 +11,7 @@ import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Order;
 import quarry.sim.history.Report;
+import quarry.sim.history.Violation;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
 import quarry.sim.liars.Cast;
@@ -89,7 +90,13 @@ public final class Chaos {
     grid.finish(HEALED_LIMIT_MS);
     long recoveryMs = world.nowMs() - healedMs;
     world.runFor(AFTERMATH_MS);
-    return grid.report("chaos").put("finished_s_after_healing", recoveryMs / 1000.0);
+    Report report = grid.report("chaos").put("finished_s_after_healing", recoveryMs / 1000.0);
+    for (Order order : grid.orders()) {
+      if (!order.isSaved()) {
+        report.broken(new Violation(Violation.Kind.SHUT_OUT, order.toString(), "never saved"));
+      }
+    }
+    return report;
   }
 
   /** Together the jobs keep the grid busy for about as long as the faults go on. */

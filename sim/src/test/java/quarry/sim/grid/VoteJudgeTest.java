@@ -71,9 +71,12 @@ class VoteJudgeTest {
 
   private void assertOnlyTheBrokenVoteFalsely(Report report) {
     assertThat(report.violations())
-        .isNotEmpty()
-        .allMatch(
-            it -> it.kind() == Violation.Kind.FALSE_VOTE && it.id().equals(broken.toString()));
+        .anyMatch(it -> it.kind() == Violation.Kind.FALSE_VOTE)
+        .allMatch(it ->
+            it.kind() == Violation.Kind.FALSE_VOTE
+                ? it.id().equals(broken.toString())
+                : it.kind() == Violation.Kind.HONEST_PEERS_SHUNNED
+                    && it.id().equals(broken.identity().toString()));
   }
 
   private void change(BiFunction<StepOrder, StepReport, StepReport> change) {
