@@ -99,12 +99,14 @@ final class Gossip {
   }
 
   boolean replaces(long version, Listing held) {
-    return version > held.version || yields(held, version);
+    return version > held.version || mayYield(held, version);
   }
 
-  /** A verdict of too few owners, from when this list was small, gives way in a large one. */
-  private boolean yields(Listing held, long offeredVersion) {
-    return offeredVersion == held.version - 1 && isWeak(held) && !list.isSmall();
+  /** A peer in a large grid answers no verdict of too few owners, so that must be able to yield. */
+  private static boolean mayYield(Listing held, long offeredVersion) {
+    return offeredVersion == held.version - 1
+        && held.witnesses < Listing.MAX_WITNESSES
+        && held.witnesses > 0;
   }
 
   private boolean isWeak(Listing listing) {
@@ -139,6 +141,10 @@ final class Gossip {
     if (held != null && !replaces(offered.version, held)) {
       return;
     }
+    if (held != null && offered.version < held.version && (list.isSmall() || !isWeak(held))) {
+      reviveIfItAnswers(offered);
+      return;
+    }
     boolean isNewIncarnation = held == null || offered.incarnation() > held.incarnation();
     if (source == Source.NEWS
         && isNewIncarnation
@@ -161,6 +167,19 @@ final class Gossip {
     } else if (list.put(offered) && source == Source.NEWS) {
       spread(offered);
     }
+  }
+
+  /** This list may be small only because of such verdicts, while the grid is large. */
+  private void reviveIfItAnswers(Listing alive) {
+    probes.probe(
+        alive.peer(),
+        outcome -> {
+          Listing held = list.get(alive.peer());
+          if (outcome == Probes.Outcome.ANSWERED && held != null && mayYield(held, alive.version)) {
+            list.put(alive);
+            spread(alive);
+          }
+        });
   }
 
   private boolean hasRevokedWitness(Listing listing) {
