@@ -11,6 +11,9 @@
 **Fix.** Each of these is a violation. `LastReading` reads every ended job again with all its payloads, and the lab does the same, for
 failures too. `GridJudge` ends the command's tests: it reads each job that they saved, and each peer's log.
 
+**What it found.** A peer with a damaged database logged the failed read as `peer_bugs`, which tells its operator to report a bug. That is
+`disk_reads_failed`; `TroubleTest` shows it.
+
 **Tests.** The controls in `ChaosTest` whose names begin with `theCheckerSees`, and `MergerTest.aSwallowedExceptionBreaksTheRun`.
 
 **Left out.** The `retention` drill makes no last reading, since it waits until its results have expired.

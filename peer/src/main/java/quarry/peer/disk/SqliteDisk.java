@@ -122,7 +122,7 @@ public final class SqliteDisk implements Disk, AutoCloseable {
     } catch (SQLException e) {
       note(e);
       // Null would say "never written", and a keeper might then vote twice.
-      throw new IllegalStateException("the disk cannot be read", e);
+      throw new UnreadableDisk(e);
     }
   }
 
@@ -132,7 +132,7 @@ public final class SqliteDisk implements Disk, AutoCloseable {
       return reader.keys(table);
     } catch (SQLException e) {
       note(e);
-      throw new IllegalStateException("the disk cannot be read", e);
+      throw new UnreadableDisk(e);
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Monitor;
+import quarry.peer.disk.UnreadableDisk;
 
 /** The one thread on which the sockets and the protocols run, so no message changes threads. */
 public final class Loop implements Clock, Executor, AutoCloseable {
@@ -86,6 +87,8 @@ public final class Loop implements Clock, Executor, AutoCloseable {
   public void guard(Runnable action) {
     try {
       action.run();
+    } catch (UnreadableDisk e) {
+      monitor.event("disk_reads_failed", String.valueOf(e.getMessage()));
     } catch (RuntimeException | AssertionError | LinkageError | StackOverflowError bug) {
       StringWriter trace = new StringWriter();
       bug.printStackTrace(new PrintWriter(trace));
