@@ -64,6 +64,37 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(set(futures.as_completed(jobs, PATIENCE_S)), set(jobs))
         self.assertEqual([job.result() for job in jobs], [min(1, n % 3) for n in range(40)])
 
+    def test_more_callbacks_than_watchers_may_each_wait_for_a_job(self):
+        first, second = self.client.submit(*ENDLESS), self.client.submit(*ENDLESS)
+        self.addCleanup(second.cancel)
+        begun, ended = threading.Semaphore(0), threading.Semaphore(0)
+
+        def callback(_):
+            later = self.client.job(second.id)
+            begun.release()
+            futures.wait([later], PATIENCE_S)
+            if later.done():
+                ended.release()
+
+        for _ in range(40):
+            self.client.job(first.id).add_done_callback(callback)
+        first.cancel()
+        self.assertTrue(all(begun.acquire(timeout=PATIENCE_S) for _ in range(40)))
+        second.cancel()
+        self.assertTrue(all(ended.acquire(timeout=PATIENCE_S) for _ in range(40)))
+
+    def test_a_folders_name_picks_the_root_as_it_does_for_the_command(self):
+        folder = self.scratch / "Solver"
+        folder.mkdir()
+        for name in ("Job", "Solver"):
+            (folder / f"{name}.java").write_text(f"""
+                import quarry.api.*;
+                public record {name}() implements Task<String> {{
+                  public Step<String> run() {{ return Step.done("{name}"); }}
+                }}""")
+        self.assertEqual(command("run", folder)["value"], "Solver")
+        self.assertEqual(value_of(self.client.submit(folder)), "Solver")
+
     def test_a_cancelled_job_keeps_its_profile_and_resumes(self):
         first = self.client.submit(*ENDLESS, priority=2, memory="256m")
         while first.profile()["work_s"] < 1:
@@ -207,7 +238,7 @@ class ClientTest(unittest.TestCase):
     def test_refusals_name_their_cause(self):
         self.assertRaisesRegex(quarry.Refused, "parameter n", self.client.submit, FIB, "ten")
         self.assertRaisesRegex(quarry.Refused, "not a job", self.client.submit, ROOT / "pom.xml")
-        for items in (["Smith, J."], [[1], [2]], [" a"]):
+        for items in (["Smith, J."], [[1], [2]], [" a"], [""]):
             self.assertRaisesRegex(quarry.Refused, "item of a list", self.client.submit, FIB, items)
         self.assertRaises(FileNotFoundError, self.client.submit, "Missing.java")
         self.assertRaises(quarry.NotFound, self.client.job, "no such name")

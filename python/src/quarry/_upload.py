@@ -34,13 +34,15 @@ def body(
         if len(data) < len(paths):
             raise Refused("two inputs have the same file name, and a job finds them by that")
     _require_room(sum(map(len, data.values())) + sum(p.stat().st_size for p in code.values()))
-    submission = {
+    submission: dict[str, object] = {
         "sources": {key: _text(path) for key, path in code.items() if path.suffix == ".java"},
         "jars": {key: _base64(p.read_bytes()) for key, p in code.items() if p.suffix == ".jar"},
         "inputs": {key: _base64(content) for key, content in data.items()},
         "args": [_argument(arg) for arg in args],
         **{key: value for key, value in settings.items() if value is not None},
     }
+    if job is not None and Path(job).is_dir():
+        submission["folder"] = Path(os.path.abspath(job)).name
     return json.dumps(submission).encode()
 
 
@@ -121,9 +123,9 @@ def _plain(value: object) -> object:
 def _item(value: object) -> str:
     """The peer splits a list at its commas and strips the items, which must not change them."""
     text = _argument(value)
-    if isinstance(_plain(value), list | tuple) or "," in text or text != text.strip():
+    if isinstance(_plain(value), list | tuple) or "," in text or not text or text != text.strip():
         raise Refused(
-            f"{value!r} cannot be an item of a list argument, which takes no lists, commas"
-            " or outer spaces; pass such data in `inputs`"
+            f"{value!r} cannot be an item of a list argument, which takes no lists, commas,"
+            " empty text or outer spaces; pass such data in `inputs`"
         )
     return text

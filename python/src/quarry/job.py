@@ -5,6 +5,7 @@ import sys
 import threading
 import time
 from concurrent.futures import Future, InvalidStateError
+from functools import partial
 from typing import Any
 
 from . import _watchers
@@ -74,17 +75,28 @@ class Job(Future[Any]):
 
     def _watch(self) -> bool:
         """A saved job outlasts any silence, and so does this."""
+        if self.done():
+            return True
         try:
-            if not self.done():
-                path = f"jobs/{self.id}/result?wait={_WATCH_S}&numbers=typed"
-                self._settle(self._peer.call_once("GET", path))
+            reply = self._peer.call_once(
+                "GET", f"jobs/{self.id}/result?wait={_WATCH_S}&numbers=typed"
+            )
+            if reply["state"] == "running":
+                return False
+            end = partial(self._settle, reply)
         except (Busy, NoAnswer):
             time.sleep(_PAUSE_AFTER_SILENCE_S)
+            return False
         except Exception as error:
             # Whatever it is, the caller must not be left waiting.
-            with contextlib.suppress(InvalidStateError):
-                self.set_exception(error)
-        return self.done()
+            end = partial(self._fail, error)
+        # The callbacks may wait for other jobs, which need the watchers.
+        threading.Thread(target=end, name="quarry callbacks", daemon=True).start()
+        return True
+
+    def _fail(self, error: Exception) -> None:
+        with contextlib.suppress(InvalidStateError):
+            self.set_exception(error)
 
     def _settle(self, reply: dict[str, Any]) -> None:
         # A watcher and cancel() may both bring the end.

@@ -30,6 +30,13 @@ public final class GridOptions {
   }
 
   public GridClient connect(Output output) throws IOException {
+    GridClient client = new GridClient(profile(output), gateways(output));
+    KnownPeers.refresh(profile(output), client);
+    return client;
+  }
+
+  /** The peers to ask, in order. */
+  public List<Contact> gateways(Output output) throws IOException {
     Profile own = profile(output);
     List<Contact> gateways = KnownPeers.gateways(own);
     if (via != null) {
@@ -41,8 +48,6 @@ public final class GridOptions {
       throw Problem.usage(
           "no peer is known: name one with --via, or in " + own.folder().resolve("contacts.txt"));
     }
-    GridClient client = new GridClient(own, gateways);
-    KnownPeers.refresh(own, client);
-    return client;
+    return gateways;
   }
 }

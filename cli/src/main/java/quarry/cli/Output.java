@@ -1,13 +1,12 @@
 package quarry.cli;
 
-import java.io.FilterWriter;
-import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import quarry.peer.client.EscapingWriter;
 import quarry.peer.client.Json;
 
 /** Where a command speaks: its answer to standard output, and all else to standard error. */
@@ -37,21 +36,22 @@ public final class Output {
   /** Prints the object for scripts, or just its "value" for people, as it is written. */
   public void answerValue(Map<String, @Nullable Object> object) {
     Object value = object.get("value");
-    if (json || value instanceof String) {
-      answer(object, json ? "" : String.valueOf(value));
-      return;
-    }
     PrintWriter out = command.commandLine().getOut();
-    Json.write(
-        value,
-        new FilterWriter(out) {
-          @Override
-          public void write(char[] text, int from, int length) throws IOException {
-            out.write(harmless(new String(text, from, length)));
-          }
-        });
+    if (!json && value instanceof String text) {
+      boolean exact = Boolean.getBoolean("quarry.redirected");
+      try (PrintWriter fit = new PrintWriter(new EscapingWriter(out, it -> !exact && steers(it)))) {
+        fit.print(text);
+      }
+    } else {
+      Json.write(json ? object : value, out);
+    }
     out.println();
     out.flush();
+  }
+
+  /** Whether standard output has failed to take something. */
+  public boolean isLost() {
+    return command.commandLine().getOut().checkError();
   }
 
   /** For an answer that people have already had as a note. */
@@ -74,10 +74,14 @@ public final class Output {
   public static String harmless(String text) {
     char[] chars = text.toCharArray();
     for (int i = 0; i < chars.length; i++) {
-      if (Character.isISOControl(chars[i]) && chars[i] != '\n' && chars[i] != '\t') {
+      if (steers(chars[i])) {
         chars[i] = '?';
       }
     }
     return new String(chars);
+  }
+
+  private static boolean steers(int letter) {
+    return Character.isISOControl(letter) && letter != '\n' && letter != '\t';
   }
 }

@@ -104,7 +104,12 @@ public final class Quarry {
       }
     }
     try {
-      return quarry.execute(args);
+      int status = quarry.execute(args);
+      if (!out.checkError()) {
+        return status;
+      }
+      String why = "standard output did not take the answer; is its disk full, or its pipe closed?";
+      return Errors.report(new Problem(Exit.NO_ANSWER, why), quarry, List.of());
     } catch (VirtualMachineError | LinkageError | AssertionError e) {
       return Errors.report(e, quarry, List.of(args));
     }

@@ -136,7 +136,7 @@ class CommandsTest {
   void aJobCannotSteerTheTerminal() throws IOException {
     Path input = Files.writeString(dir.resolve("my data.txt"), "é\033[2J");
     Shell shell = quarry("run", testJob("Echo"), "--input", input, "--", "my data.txt", 5);
-    assertThat(shell.expect(Exit.OK).out()).isEqualTo("é?[2J\n");
+    assertThat(shell.expect(Exit.OK).out()).isEqualTo("é\\u001B[2J\n");
   }
 
   @Test

@@ -1,49 +1,87 @@
 package quarry.cli.coop;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Gatherers;
 import quarry.cli.Exit;
 import quarry.cli.GridOptions;
 import quarry.cli.Output;
 import quarry.cli.Problem;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.GridException;
+import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Profile;
+import quarry.peer.net.ClientConnection;
 import quarry.wire.Charter;
 
-/** What the commands that change the charter share. */
-final class Amendments {
-  private Amendments() {}
+/** Changes the grid's charter. The operator's folder may be a copy that has missed some changes. */
+record Amendments(Cooperative cooperative, GridOptions grid, Output output) {
+  static final String TOLD = "A peer has the new charter, and gossip spreads it.";
 
-  /** Peers would ignore what a copy of the folder from before a rotation signs. */
-  static void requireNewestKey(Cooperative cooperative, Profile profile) throws IOException {
-    profile.adopt(cooperative.charter());
+  private static final int PEERS_ASKED = 32;
+  private static final Duration ANSWER_TIME = Duration.ofSeconds(5);
+
+  /** Signs a change in the operator's folder. */
+  interface Change {
+    Charter make() throws IOException;
+  }
+
+  /** Returns once a peer has a charter with the change, and with all that came before it. */
+  Charter publish(Change change, String ifNoAnswer) throws IOException {
+    List<Charter> before = chartersOfTheGrid("nothing was changed");
+    for (Charter theirs : before) {
+      catchUp(theirs);
+    }
+    catchUp(grid.profile(output).charter());
+    Charter changed = change.make();
+    grid.profile(output).adopt(changed);
+    try (GridClient client = grid.connect(output)) {
+      // Whichever side has the newer charter hands it over before the first answer.
+      client.peers();
+    } catch (GridException.NoAnswer e) {
+      throw new Problem(Exit.NO_ANSWER, ifNoAnswer + ": " + e.getMessage());
+    }
+    if (chartersOfTheGrid(ifNoAnswer).stream().noneMatch(it -> Cooperative.covers(it, changed))) {
+      throw new Problem(Exit.NO_ANSWER, ifNoAnswer + ": no peer has taken the new charter");
+    }
+    return changed;
+  }
+
+  private void catchUp(Charter theirs) throws IOException {
+    // Peers would ignore what a copy of the folder from before a rotation signs.
     if (cooperative.charter().getBody().getSuccessionsCount()
-        < profile.charter().getBody().getSuccessionsCount()) {
+        < theirs.getBody().getSuccessionsCount()) {
       throw Problem.usage(
           "this folder's root key is retired; use the folder in which `quarry rotate` ran."
               + " If you did not run it, someone else holds the root key");
     }
+    cooperative.catchUp(theirs);
   }
 
-  /** Whichever side has the newer charter hands it over before the first answer. */
-  static void meetGrid(GridOptions grid, Output output) throws IOException {
-    try (GridClient client = grid.connect(output)) {
-      client.peers();
+  /** From many peers, since one may lag or lie. */
+  private List<Charter> chartersOfTheGrid(String ifNoAnswer) throws IOException {
+    Profile profile = grid.profile(output);
+    List<Charter> charters =
+        grid.gateways(output).stream()
+            .limit(PEERS_ASKED)
+            .gather(Gatherers.mapConcurrent(PEERS_ASKED, peer -> charterAt(profile, peer)))
+            .flatMap(Optional::stream)
+            .distinct()
+            .toList();
+    if (charters.isEmpty()) {
+      throw new Problem(Exit.NO_ANSWER, ifNoAnswer + ": no peer answers; see `quarry doctor`");
     }
+    return charters;
   }
 
-  /**
-   * Has the profile adopt the charter, hands it to a peer, and returns the sentence that says so.
-   */
-  static String publish(Charter charter, GridOptions grid, Output output, String ifNoAnswer)
-      throws IOException {
-    grid.profile(output).adopt(charter);
+  private static Optional<Charter> charterAt(Profile profile, Contact peer) {
     try {
-      meetGrid(grid, output);
-      return "A peer has the new charter, and gossip spreads it.";
-    } catch (GridException.NoAnswer e) {
-      throw new Problem(Exit.NO_ANSWER, ifNoAnswer + ": " + e.getMessage());
+      return Optional.of(ClientConnection.charterAt(profile, peer, ANSWER_TIME));
+    } catch (IOException silent) {
+      return Optional.empty();
     }
   }
 }

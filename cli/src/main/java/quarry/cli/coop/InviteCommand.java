@@ -1,5 +1,7 @@
 package quarry.cli.coop;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,23 +21,31 @@ import quarry.cli.Output;
 import quarry.cli.Problem;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
+import quarry.wire.MemberCertificate;
 
 /** {@code quarry invite}. */
-@Command(description = "Write the one file that a member needs. Inviting again renews.")
+@Command(
+    description =
+        "Write the one file that a member needs. Inviting again renews, on the same terms unless others are given.")
 public final class InviteCommand implements Callable<Integer> {
+  private static final MemberCertificate.Body FIRST_TERMS =
+      MemberCertificate.Body.newBuilder().setCampus("main").build();
+
   @Parameters(paramLabel = "NAME", description = "The member. One name has one vote.")
   private String name;
 
   @Option(names = "--campus", paramLabel = "CAMPUS", description = "Their site (default: main).")
-  private String campus = "main";
+  private @Nullable String campus;
 
-  @Option(names = "--researcher", description = "They may submit jobs.")
-  private boolean researcher;
+  @Option(
+      names = "--researcher",
+      description = "They may submit jobs; --researcher=false ends that.")
+  private @Nullable Boolean researcher;
 
   @Option(
       names = "--always-on",
       description = "You know that they run a machine that stays on. Such machines keep the jobs.")
-  private boolean alwaysOn;
+  private @Nullable Boolean alwaysOn;
 
   @Option(names = "--valid", paramLabel = "TIME", description = "For how long (default: 400d).")
   private Duration valid = Duration.ofDays(400);
@@ -65,14 +75,23 @@ public final class InviteCommand implements Callable<Integer> {
     if (!contacts.isEmpty()) {
       cooperative.setContacts(contacts);
     }
-    cooperative.invite(name, campus, researcher, alwaysOn, Instant.now().plus(valid)).write(file);
+    MemberCertificate.Body earlier = cooperative.member(name).orElse(FIRST_TERMS);
+    boolean maySubmit = requireNonNullElse(researcher, earlier.getMaySubmit());
+    cooperative
+        .invite(
+            name,
+            requireNonNullElse(campus, earlier.getCampus()),
+            maySubmit,
+            requireNonNullElse(alwaysOn, earlier.getAlwaysOn()),
+            Instant.now().plus(valid))
+        .write(file);
     if (cooperative.contacts().isEmpty()) {
       output.note("The invitation names no peer to dial first; --contact HOST:PORT adds one.");
     }
     output.answer(
         Map.of("file", file.toString()),
         "Wrote %s, for a member who %s. Send it privately: it holds their key."
-            .formatted(file, researcher ? "may submit jobs" : "may run peers but not submit"));
+            .formatted(file, maySubmit ? "may submit jobs" : "may run peers but not submit"));
     return Exit.OK;
   }
 

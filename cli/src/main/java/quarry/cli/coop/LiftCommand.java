@@ -36,10 +36,11 @@ public final class LiftCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Cooperative cooperative = Cooperative.open(folder.dir);
     List<Conviction> lies = find();
-    Amendments.requireNewestKey(cooperative, grid.profile(output));
-    Charter charter = cooperative.lift(lies.stream().map(Conviction::id).toList());
-    String told =
-        Amendments.publish(charter, grid, output, "the lift is signed, but run this again");
+    Charter charter =
+        new Amendments(cooperative, grid, output)
+            .publish(
+                () -> cooperative.lift(lies.stream().map(Conviction::id).toList()),
+                "the lift is signed, but run this again");
     String name = lies.getFirst().liar().ownerName();
     output.answer(
         Map.of(
@@ -47,7 +48,8 @@ public final class LiftCommand implements Callable<Integer> {
             "proofs", lies.stream().map(lie -> lie.id().hex()).toList(),
             "owner", name,
             "charter", charter.getBody().getSerial()),
-        "Lifted %s against %s. %s".formatted(Units.count(lies.size(), "proof"), name, told));
+        "Lifted %s against %s. %s"
+            .formatted(Units.count(lies.size(), "proof"), name, Amendments.TOLD));
     return Exit.OK;
   }
 

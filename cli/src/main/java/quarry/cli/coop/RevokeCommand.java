@@ -31,19 +31,22 @@ public final class RevokeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Cooperative cooperative = Cooperative.open(folder.dir);
     Profile profile = grid.profile(output);
-    Amendments.requireNewestKey(cooperative, profile);
     String name = who.strip();
     if (name.equals(profile.identity().ownerName())
         || name.equalsIgnoreCase(profile.identity().peer().key().hex())) {
       throw Problem.usage("a revoked profile cannot tell the grid; use another member's profile");
     }
     Charter charter =
-        Hash.isHex(name) ? cooperative.revoke(Hash.fromHex(name)) : cooperative.revoke(name);
-    String told =
-        Amendments.publish(charter, grid, output, "the revocation is signed, but run this again");
+        new Amendments(cooperative, grid, output)
+            .publish(
+                () ->
+                    Hash.isHex(name)
+                        ? cooperative.revoke(Hash.fromHex(name))
+                        : cooperative.revoke(name),
+                "the revocation is signed, but run this again");
     output.answer(
         Map.of("revoked", name, "charter", charter.getBody().getSerial()),
-        "Revoked " + name + ". " + told);
+        "Revoked " + name + ". " + Amendments.TOLD);
     return Exit.OK;
   }
 }

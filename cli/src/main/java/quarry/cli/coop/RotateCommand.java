@@ -21,13 +21,10 @@ public final class RotateCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Cooperative cooperative = Cooperative.open(folder.dir);
-    // First learn the grid's charter, since a second successor to one key could never be used.
-    Amendments.meetGrid(grid, output);
-    Amendments.requireNewestKey(cooperative, grid.profile(output));
-    Charter charter = cooperative.rotate();
-    String told =
-        Amendments.publish(
-            charter, grid, output, "the key is rotated, but run `quarry peers` to tell the grid");
+    Charter charter =
+        new Amendments(cooperative, grid, output)
+            .publish(
+                cooperative::rotate, "the key is rotated, but run `quarry peers` to tell the grid");
     Charter.Body body = charter.getBody();
     output.answer(
         Map.of("rotations", body.getSuccessionsCount(), "charter", body.getSerial()),
@@ -37,7 +34,7 @@ public final class RotateCommand implements Callable<Integer> {
         What the old key signs as a membership stays valid, so destroy those copies.
         If one was stolen, this is not enough: see "After a theft" in docs/operating.md.\
         """
-            .formatted(told, folder.dir));
+            .formatted(Amendments.TOLD, folder.dir));
     return Exit.OK;
   }
 }

@@ -71,9 +71,23 @@ public final class LocalGrid {
       throw Problem.usage(dir + " holds no grid; `quarry grid up` makes one");
     }
     try {
-      return new LocalGrid(dir, List.of(JSON.readValue(PrivateFiles.read(file), Entry[].class)));
+      LocalGrid grid =
+          new LocalGrid(dir, List.of(JSON.readValue(PrivateFiles.read(file), Entry[].class)));
+      grid.disownOriginals();
+      return grid;
     } catch (JacksonException e) {
       throw Problem.usage(file + " is damaged: " + e.getOriginalMessage());
+    }
+  }
+
+  /** In a copy of a grid's folder, peers.json names the processes of the original. */
+  private void disownOriginals() throws IOException {
+    for (int i = 0; i < peers.size(); i++) {
+      Entry peer = peers.get(i);
+      Path home = Path.of(peer.data()).resolveSibling("");
+      if (Files.exists(home) && !Files.isSameFile(home, dir)) {
+        peers.set(i, new Entry(0, peer.address(), data(i).toString(), peer.slots()));
+      }
     }
   }
 
@@ -108,8 +122,7 @@ public final class LocalGrid {
         Cooperative.create(grid.cooperative(), "local grid", it -> SmallCharter.fit(it, size));
     invite(cooperative, "researcher", 0).join(grid.researcher());
     for (int i = 0; i < size; i++) {
-      String data = grid.dir.resolve("peer-" + i).toString();
-      grid.peers.add(new Entry(0, grid.ports.next().toString(), data, slots));
+      grid.peers.add(new Entry(0, grid.ports.next().toString(), grid.data(i).toString(), slots));
     }
     grid.save();
     return grid;
@@ -159,7 +172,12 @@ public final class LocalGrid {
   }
 
   private Path httpFolder(int index) {
-    return index == 0 ? researcher() : Path.of(peers.get(index).data());
+    return index == 0 ? researcher() : data(index);
+  }
+
+  /** Not what peers.json says, since the folder may have moved. */
+  private Path data(int index) {
+    return dir.resolve("peer-" + index);
   }
 
   private Path log(int index) {
@@ -180,7 +198,7 @@ public final class LocalGrid {
     Profile.open(researcher()).setContacts(contacts);
     for (int index : indexes) {
       Entry peer = peers.get(index);
-      Path data = Path.of(peer.data());
+      Path data = data(index);
       Profile profile =
           Profile.exists(data)
               ? Profile.open(data)
@@ -191,7 +209,7 @@ public final class LocalGrid {
               List.of(
                   "peer",
                   "--profile",
-                  peer.data(),
+                  data.toString(),
                   "--listen=" + peer.address(),
                   "--slots=" + peer.slots(),
                   "--dedicated"));
@@ -201,7 +219,7 @@ public final class LocalGrid {
       }
       Files.deleteIfExists(httpFolder(index).resolve(Access.TOKEN_FILE_NAME));
       Process process = JavaProcess.forPeer(Quarry.class, args, log(index)).start();
-      peers.set(index, new Entry(process.pid(), peer.address(), peer.data(), peer.slots()));
+      peers.set(index, new Entry(process.pid(), peer.address(), data.toString(), peer.slots()));
       save();
     }
   }
@@ -215,7 +233,7 @@ public final class LocalGrid {
   /** Waits until the peer listens, and knows of that many steady peers. */
   private void awaitPeer(int index, int members) throws IOException, InterruptedException {
     Entry peer = peers.get(index);
-    Profile profile = Profile.open(Path.of(peer.data()));
+    Profile profile = Profile.open(data(index));
     Path token = httpFolder(index).resolve(Access.TOKEN_FILE_NAME);
     Patience.Condition joined =
         () -> {

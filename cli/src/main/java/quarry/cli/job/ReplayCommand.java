@@ -51,6 +51,7 @@ public final class ReplayCommand implements Callable<Integer> {
         throw Problem.usage(
             "only a failed job can be replayed, and this one is " + JobJson.state(chain.state()));
       }
+      Results.requireCurrentRuntime(chain.job());
       if (!outcome.getFailure().hasTask()) {
         throw Problem.usage("the failed task was too large to keep; `quarry run` finds it again");
       }

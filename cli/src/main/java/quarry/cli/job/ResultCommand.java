@@ -1,7 +1,6 @@
 package quarry.cli.job;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -74,10 +73,7 @@ public final class ResultCommand implements Callable<Integer> {
         return Results.show(status, client, grid.profile(output), output);
       }
       Map<String, @Nullable Object> object = JobJson.result(status);
-      try (OutputStream out = Files.newOutputStream(valueFile)) {
-        Json.write(object.remove("value"), out);
-        out.write('\n');
-      }
+      Json.write(object.remove("value"), valueFile);
       object.put("file", valueFile.toString());
       output.note(Results.assurance(chain));
       Results.warnOfConvicted(status, output);

@@ -83,10 +83,14 @@ public final class Results {
     };
   }
 
-  static Failures.Code download(Job job, GridClient client) throws IOException {
+  static void requireCurrentRuntime(Job job) {
     if (Retirement.appliesTo(job)) {
-      throw Problem.usage("an older release ran this job; `quarry run` finds its failure again");
+      throw Problem.usage("this job is of an older release; `quarry run` runs it with this one");
     }
+  }
+
+  static Failures.Code download(Job job, GridClient client) throws IOException {
+    requireCurrentRuntime(job);
     Map<String, byte[]> inputs = new TreeMap<>();
     for (Blob input : job.body().getInputsList()) {
       inputs.put(input.getName(), client.download(job, input));
@@ -105,7 +109,7 @@ public final class Results {
                 () -> download(job, client))
             : List.of();
     return Failures.describe(failure, thrown)
-        + (failure.hasTask()
+        + (failure.hasTask() && !Retirement.appliesTo(job)
             ? "\nTo run just that task here, as it is or with mended code: quarry replay %s [--with JOB]"
                 .formatted(job.id())
             : "");

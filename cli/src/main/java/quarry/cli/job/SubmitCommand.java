@@ -24,7 +24,6 @@ import quarry.peer.client.GridClient;
 import quarry.peer.client.GridException;
 import quarry.peer.client.JobOptions;
 import quarry.peer.client.Ticket;
-import quarry.peer.keys.PrivateFiles;
 import quarry.runtime.job.RefusedJob;
 
 /** {@code quarry submit}. */
@@ -93,6 +92,9 @@ public final class SubmitCommand implements Callable<Integer> {
       Hash id = save(client, options);
       if (detach) {
         output.answer(Map.of("id", id.hex()), id.hex());
+        if (output.isLost()) {
+          output.note("Saved as " + id.hex());
+        }
         return Exit.OK;
       }
       output.note("Saved as " + id.hex());
@@ -181,9 +183,7 @@ public final class SubmitCommand implements Callable<Integer> {
 
   /** Stores what a retry needs, and says how to retry. */
   private String keep(Ticket ticket) throws IOException {
-    Path file = ticketFile(ticket.id());
-    PrivateFiles.createFolder(file.resolveSibling(""));
-    ticket.write(file);
+    ticket.write(ticketFile(ticket.id()));
     return "The job may or may not be saved. To settle it: quarry submit --retry "
         + ticket.id().hex();
   }

@@ -2,8 +2,13 @@ package quarry.peer.client;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.BufferedInputStream;
+import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
@@ -19,6 +24,7 @@ import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.model.PayloadHash;
 import quarry.peer.keys.Ed25519Key;
+import quarry.runtime.codec.ByteOrderMark;
 import quarry.wire.Charter;
 import quarry.wire.JobRecord;
 import quarry.wire.Payload;
@@ -48,10 +54,7 @@ public record ExportedResult(Chain chain, Charter.Body charter) {
 
   /** The chain must be {@linkplain GridClient#whole whole}. */
   public static void write(Chain chain, Charter charter, Path file) throws IOException {
-    try (OutputStream out = Files.newOutputStream(file)) {
-      Json.write(object(chain, charter), out);
-      out.write('\n');
-    }
+    Json.write(object(chain, charter), file);
   }
 
   private static Map<String, @Nullable Object> object(Chain chain, Charter charter) {
@@ -122,8 +125,7 @@ public record ExportedResult(Chain chain, Charter.Body charter) {
   /** The reader starts at each value's first token. What it leaves unread is skipped. */
   private static void forEachKey(Path file, BiConsumer<String, JsonParser> reader)
       throws IOException {
-    try (JsonParser in =
-        factory().createParser(ObjectReadContext.empty(), Files.newInputStream(file))) {
+    try (JsonParser in = factory().createParser(ObjectReadContext.empty(), textOf(file))) {
       Malformed.unless(in.nextToken() == JsonToken.START_OBJECT, "it is not an exported result");
       for (String key; (key = in.nextName()) != null; ) {
         in.nextToken();
@@ -132,6 +134,14 @@ public record ExportedResult(Chain chain, Charter.Body charter) {
       }
       Malformed.unless(in.nextToken() == null, "something follows the result");
     }
+  }
+
+  private static Reader textOf(Path file) throws IOException {
+    InputStream in = new BufferedInputStream(Files.newInputStream(file));
+    in.mark(2);
+    Charset charset = ByteOrderMark.charsetOf(in.readNBytes(2));
+    in.reset();
+    return new UnescapingReader(ByteOrderMark.skip(new BufferedReader(new InputStreamReader(in, charset))));
   }
 
   /** Each is named here by its own bytes. */

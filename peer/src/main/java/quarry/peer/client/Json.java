@@ -1,15 +1,20 @@
 package quarry.peer.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.OutputStreamWriter;
 import java.io.StringWriter;
 import java.io.Writer;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.BufferOverflowException;
+import java.nio.file.Path;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import quarry.peer.keys.WholeFiles;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.StreamWriteConstraints;
@@ -33,12 +38,18 @@ public final class Json {
    */
   public record Typed(Object value) {}
 
-  private Json() {}
+  private final JsonGenerator out;
+  private final OutputStream below;
+
+  private Json(JsonGenerator out, OutputStream below) {
+    this.out = out;
+    this.below = below;
+  }
 
   /** Is written as base 64. */
   record Binary(ByteString bytes) {}
 
-  /** Writes its own JSON, as UTF-8. */
+  /** Writes its own JSON, as UTF-8. Only a stream can take it. */
   public interface Raw {
     void writeTo(OutputStream out, boolean typed) throws IOException;
   }
@@ -52,9 +63,7 @@ public final class Json {
 
   /** Leaves the writer open. */
   public static void write(@Nullable Object value, Writer text) {
-    try (JsonGenerator out = FACTORY.createGenerator(ObjectWriteContext.empty(), text)) {
-      write(value, out, false);
-    }
+    write(value, text, OutputStream.nullOutputStream());
   }
 
   /** More than so many characters, or all: the rest is not even written. */
@@ -79,22 +88,41 @@ public final class Json {
 
   /** Writes UTF-8, and leaves the stream open. */
   public static void write(@Nullable Object value, OutputStream stream) throws IOException {
-    try (JsonGenerator out = FACTORY.createGenerator(ObjectWriteContext.empty(), stream)) {
-      write(value, out, false);
+    try {
+      write(value, new OutputStreamWriter(stream, UTF_8), stream);
     } catch (JacksonIOException e) {
-      throw new IOException(e);
+      throw e.getCause();
     }
   }
 
-  private static void write(@Nullable Object value, JsonGenerator out, boolean typed) {
+  /** One line, which replaces the file only once it is whole. */
+  public static void write(@Nullable Object value, Path file) throws IOException {
+    WholeFiles.write(
+        file,
+        out -> {
+          write(value, out);
+          out.write('\n');
+        });
+  }
+
+  /** {@code below} is the stream under the writer, for {@link Raw} parts. */
+  private static void write(@Nullable Object value, Writer text, OutputStream below) {
+    // JSON allows the other controls as they are, but a terminal would obey them.
+    Writer exact = new EscapingWriter(text, Character::isISOControl);
+    try (JsonGenerator out = FACTORY.createGenerator(ObjectWriteContext.empty(), exact)) {
+      new Json(out, below).write(value, false);
+    }
+  }
+
+  private void write(@Nullable Object value, boolean typed) {
     switch (value) {
       case null -> out.writeNull();
-      case Typed inner -> write(inner.value(), out, true);
+      case Typed inner -> write(inner.value(), true);
       case Binary binary -> out.writeBinary(binary.bytes().newInput(), binary.bytes().size());
       case Raw raw -> {
         out.writeRawValue("").flush();
         try {
-          raw.writeTo((OutputStream) out.streamWriteOutputTarget(), typed);
+          raw.writeTo(below, typed);
         } catch (IOException e) {
           throw JacksonIOException.construct(e);
         }
@@ -111,12 +139,15 @@ public final class Json {
       case Number number -> out.writeNumber(number.longValue());
       case Map<?, ?> map -> {
         out.writeStartObject();
-        map.forEach((key, member) -> write(member, out.writeName(String.valueOf(key)), typed));
+        map.forEach((key, member) -> {
+          out.writeName(String.valueOf(key));
+          write(member, typed);
+        });
         out.writeEndObject();
       }
       case Iterable<?> list -> {
         out.writeStartArray();
-        list.forEach(element -> write(element, out, typed));
+        list.forEach(element -> write(element, typed));
         out.writeEndArray();
       }
       default -> out.writeString(value.toString());

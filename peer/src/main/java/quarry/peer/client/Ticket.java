@@ -3,7 +3,6 @@ package quarry.peer.client;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -11,6 +10,7 @@ import java.util.Map;
 import quarry.core.blobs.Chunks;
 import quarry.core.job.Job;
 import quarry.model.Hash;
+import quarry.peer.keys.PrivateFiles;
 import quarry.wire.ClientRequest;
 import quarry.wire.JobRecord;
 
@@ -25,13 +25,10 @@ public record Ticket(JobRecord record, Map<Hash, ByteString> chunks) {
 
   /** The file is the request that saves the job, whose record has a version. */
   public void write(Path file) throws IOException {
-    try (OutputStream out = Files.newOutputStream(file)) {
-      ClientRequest.Save.newBuilder()
-          .setRecord(record)
-          .addAllChunks(chunks.values())
-          .build()
-          .writeTo(out);
-    }
+    PrivateFiles.write(
+        file,
+        ClientRequest.Save.newBuilder().setRecord(record).addAllChunks(chunks.values()).build()
+            ::writeTo);
   }
 
   public static Ticket read(Path file) throws IOException {

@@ -36,7 +36,11 @@ final class Packager implements AutoCloseable {
     starter.warm();
     ByteString jar =
         compiler
-            .call(PackagingRequest.newBuilder().addAllCode(files(upload.code)).build())
+            .call(
+                PackagingRequest.newBuilder()
+                    .addAllCode(files(upload.code))
+                    .setFolder(upload.folder)
+                    .build())
             .getJar();
     PackagingRequest start =
         PackagingRequest.newBuilder()

@@ -54,6 +54,10 @@ final class Problem extends RuntimeException {
         .header("Retry-After", Long.toString(retryAfterS));
   }
 
+  Kind kind() {
+    return kind;
+  }
+
   Problem with(String key, Object value) {
     body.put(key, value);
     return this;

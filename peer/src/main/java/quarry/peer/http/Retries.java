@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quarry.core.job.Job;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.peer.client.Draft;
@@ -79,6 +80,11 @@ public final class Retries {
 
     private Claim(Path file) {
       this.file = file;
+    }
+
+    /** The job that was signed under this key before, if one was. */
+    @Nullable Hash signed() throws IOException {
+      return Files.exists(file) ? Job.idOf(FILE.read(file).getSubmission().getBody()) : null;
     }
 
     /** The job that was resumed under this key before, if one was. */

@@ -28,6 +28,9 @@ final class Stage implements AutoCloseable {
   private CompletableFuture<Boolean> alarm = new CompletableFuture<>();
   private long alarms;
 
+  /** The CPU time that the latest process had used, if it was ended for being too slow. */
+  private Duration cpuAtAlarm = Duration.ZERO;
+
   Stage(String activity, ProcessBuilder builder) {
     this.activity = activity;
     this.builder = builder;
@@ -50,6 +53,9 @@ final class Stage implements AutoCloseable {
       if (reply.hasRefused()) {
         throw new Problem(Kind.REFUSED, reply.getRefused());
       }
+      if (reply.hasTrouble()) {
+        throw passingTrouble(reply.getTrouble());
+      }
       return reply;
     } finally {
       turn.unlock();
@@ -67,7 +73,7 @@ final class Stage implements AutoCloseable {
 
   private PackagingReply exchange(Process child, PackagingRequest request)
       throws IOException, InterruptedException {
-    long startNanos = System.nanoTime();
+    Duration cpuBefore = cpuOf(child);
     try {
       child.getOutputStream().write(Frames.of(request));
       child.getOutputStream().flush();
@@ -77,13 +83,25 @@ final class Stage implements AutoCloseable {
       boolean outOfMemory =
           child.waitFor(1, TimeUnit.SECONDS) && child.exitValue() == ChildJvm.OUT_OF_MEMORY;
       close();
-      if (outOfMemory || System.nanoTime() - startNanos >= TIME_LIMIT.toNanos()) {
+      if (outOfMemory || hadItsTime(cpuBefore)) {
         String excess = outOfMemory ? "too much memory" : "more than a minute";
         throw new Problem(Kind.REFUSED, activity + " the job takes " + excess);
       }
-      throw new IOException(
-          "the process for " + activity + " the job ended; see the peer's output", e);
+      throw passingTrouble("its process was stopped or ended");
     }
+  }
+
+  /** A minute in which the machine slept, or gave it little CPU, says nothing about the job. */
+  private synchronized boolean hadItsTime(Duration cpuBefore) {
+    return cpuAtAlarm.minus(cpuBefore).compareTo(TIME_LIMIT.dividedBy(2)) >= 0;
+  }
+
+  private static Duration cpuOf(Process child) {
+    return child.info().totalCpuDuration().orElse(Duration.ZERO);
+  }
+
+  private Problem passingTrouble(String cause) {
+    return Problem.busy("this peer has trouble " + activity + " jobs: " + cause, QUEUE_LIMIT_S);
   }
 
   /** Returns a live process, which is ended after that long unless this is called again. */
@@ -92,6 +110,7 @@ final class Stage implements AutoCloseable {
     alarm.complete(false);
     if (process == null || !process.isAlive()) {
       process = ChildJvm.start(builder);
+      cpuAtAlarm = Duration.ZERO;
     }
     long number = ++alarms;
     alarm = new CompletableFuture<>();
@@ -102,7 +121,8 @@ final class Stage implements AutoCloseable {
   }
 
   private synchronized void closeIf(boolean rang, long alarmNumber) {
-    if (rang && alarmNumber == alarms) {
+    if (rang && alarmNumber == alarms && process != null) {
+      cpuAtAlarm = cpuOf(process);
       close();
     }
   }

@@ -48,6 +48,7 @@ final class Upload {
 
   final SortedMap<String, byte[]> inputs = new TreeMap<>();
   final List<String> args = new ArrayList<>();
+  String folder = "";
   @Nullable String resume;
   private @Nullable String name;
   private @Nullable Integer collusion;
@@ -85,6 +86,7 @@ final class Upload {
       case "jars" -> readFiles(key, ".jar", code, in);
       case "inputs" -> readFiles(key, "", inputs, in);
       case "args" -> readArgs(in);
+      case "folder" -> folder = text(key, in);
       case "name" -> name = text(key, in);
       case "resume" -> resume = text(key, in);
       case "priority" -> {
@@ -108,7 +110,7 @@ final class Upload {
           throw Problem.bad(
               "\""
                   + key
-                  + "\" is none of sources, jars, inputs, args, name, collusion, priority, memory and resume");
+                  + "\" is none of sources, jars, folder, inputs, args, name, collusion, priority, memory and resume");
     }
   }
 

@@ -1,9 +1,13 @@
 package quarry.peer.keys;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.function.Predicate.not;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.Normalizer;
@@ -11,6 +15,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import quarry.core.identity.Certificates;
 import quarry.core.identity.Successions;
@@ -30,6 +36,11 @@ public final class Cooperative {
   private static final MessageFile<CooperativeFile> FILE =
       new MessageFile<>("cooperative", CooperativeFile.parser());
   private static final int MAX_NAME_LENGTH = 100;
+  private static final String LOCK_NAME = "cooperative.lock";
+
+  private interface Change {
+    CooperativeFile.Builder make() throws IOException;
+  }
 
   private final Path file;
   private Ed25519Key root;
@@ -81,10 +92,8 @@ public final class Cooperative {
   }
 
   public void setContacts(List<Contact> contacts) throws IOException {
-    save(
-        state.toBuilder()
-            .clearContacts()
-            .addAllContacts(contacts.stream().map(Contact::toString).toList()));
+    List<String> lines = contacts.stream().map(Contact::toString).toList();
+    change(() -> state.toBuilder().clearContacts().addAllContacts(lines));
   }
 
   /**
@@ -101,41 +110,48 @@ public final class Cooperative {
       String name, String campus, boolean maySubmit, boolean alwaysOn, Instant expires)
       throws IOException {
     String member = plain(name, "name");
-    requireUnmistakable(member);
-    Ed25519Key owner = currentKeyOf(member);
-    MemberCertificate certificate =
-        Certificates.member(
-            root,
-            MemberCertificate.Body.newBuilder()
-                .setOwnerKey(owner.publicKey().bytes())
-                .setName(member)
-                .setCampus(plain(campus, "campus"))
-                .setMaySubmit(maySubmit)
-                .setAlwaysOn(alwaysOn)
-                .setExpiresMs(expires.toEpochMilli())
-                .addAllSuccessions(charter().getBody().getSuccessionsList())
-                .build());
-    List<MemberCertificate> members = new ArrayList<>(state.getMembersList());
-    members.removeIf(old -> old.getBody().getName().equals(member));
-    members.add(certificate);
-    save(state.toBuilder().clearMembers().addAllMembers(members));
+    MemberCertificate.Body.Builder terms =
+        MemberCertificate.Body.newBuilder()
+            .setName(member)
+            .setCampus(plain(campus, "campus"))
+            .setMaySubmit(maySubmit)
+            .setAlwaysOn(alwaysOn)
+            .setExpiresMs(expires.toEpochMilli());
+    change(() -> withMember(terms));
     return new Invitation(
         InvitationFile.newBuilder()
-            .setOwnerSeed(owner.seed())
-            .setMember(certificate)
+            .setOwnerSeed(currentKeyOf(member).seed())
+            .setMember(state.getMembersList().getLast())
             .setCharter(charter())
             .addAllContacts(state.getContactsList())
             .build());
   }
 
+  private CooperativeFile.Builder withMember(MemberCertificate.Body.Builder terms)
+      throws IOException {
+    String member = terms.getName();
+    requireUnmistakable(member);
+    terms
+        .setOwnerKey(currentKeyOf(member).publicKey().bytes())
+        .addAllSuccessions(charter().getBody().getSuccessionsList());
+    List<MemberCertificate> members = new ArrayList<>(state.getMembersList());
+    members.removeIf(old -> old.getBody().getName().equals(member));
+    members.add(Certificates.member(root, terms.build()));
+    return state.toBuilder().clearMembers().addAllMembers(members);
+  }
+
+  /** The terms on which someone was last invited. */
+  public Optional<MemberCertificate.Body> member(String name) {
+    return members().stream().filter(it -> it.getName().equals(name.strip())).findFirst();
+  }
+
   /** Revokes a member, with all their machines. */
   public Charter revoke(String name) throws IOException {
-    for (MemberCertificate.Body member : members()) {
-      if (member.getName().equals(name.strip())) {
-        return revoke(Hash.from(member.getOwnerKey()));
-      }
+    if (member(name).isEmpty()) {
+      throw new IOException("nobody named \"" + name + "\" was invited from " + file.getParent());
     }
-    throw new IOException("nobody named \"" + name + "\" was invited");
+    // Not the key on record: if that is revoked, a copy of this folder may have given out the next.
+    return revoke(currentKeyOf(name.strip()).publicKey());
   }
 
   /** Revokes the key of a member or of one machine. */
@@ -150,15 +166,56 @@ public final class Cooperative {
 
   /** Signs a changed charter with the next serial. */
   public Charter amend(Consumer<Charter.Body.Builder> change) throws IOException {
-    Charter.Body.Builder body = charter().getBody().toBuilder();
-    change.accept(body);
-    body.setSerial(charter().getBody().getSerial() + 1);
-    save(state.toBuilder().setCharter(Certificates.charter(root, body.build())));
+    change(() -> {
+      Charter.Body.Builder body = charter().getBody().toBuilder();
+      change.accept(body);
+      return signed(body.setSerial(charter().getBody().getSerial() + 1));
+    });
     return charter();
+  }
+
+  /** Takes in the revocations and lifts of a verified charter, which a copy may have signed. */
+  public void catchUp(Charter theirs) throws IOException {
+    change(() -> {
+      Charter.Body own = charter().getBody();
+      Charter.Body other = theirs.getBody();
+      if (own.equals(other) || (own.getSerial() > other.getSerial() && covers(charter(), theirs))) {
+        return state.toBuilder();
+      }
+      if (!Successions.agree(own, other)
+          || own.getSuccessionsCount() < other.getSuccessionsCount()) {
+        throw new IOException("the grid's charter has another root key than " + file);
+      }
+      return signed(
+          own.toBuilder()
+              .setSerial(Math.max(own.getSerial(), other.getSerial()) + 1)
+              .addAllRevoked(without(other.getRevokedList(), own.getRevokedList()))
+              .addAllLifted(without(other.getLiftedList(), own.getLiftedList())));
+    });
+  }
+
+  /** Whether one charter is at least as new as the other, and has all its changes. */
+  public static boolean covers(Charter one, Charter other) {
+    return one.getBody().getSerial() >= other.getBody().getSerial()
+        && without(other.getBody().getRevokedList(), one.getBody().getRevokedList()).isEmpty()
+        && without(other.getBody().getLiftedList(), one.getBody().getLiftedList()).isEmpty();
+  }
+
+  private static List<ByteString> without(List<ByteString> keys, List<ByteString> known) {
+    return keys.stream().filter(not(Set.copyOf(known)::contains)).toList();
+  }
+
+  private CooperativeFile.Builder signed(Charter.Body.Builder body) {
+    return state.toBuilder().setCharter(Certificates.charter(root, body.build()));
   }
 
   /** Replaces the root key, and forgets the old one. Members keep their keys. */
   public Charter rotate() throws IOException {
+    change(this::rotated);
+    return charter();
+  }
+
+  private CooperativeFile.Builder rotated() throws IOException {
     if (charter().getBody().getSuccessionsCount() >= Successions.MAX) {
       throw new IOException(
           "a root key can be rotated " + Successions.MAX + " times; found a new cooperative");
@@ -171,11 +228,7 @@ public final class Cooperative {
     }
     Ed25519Key next = Ed25519Key.generate();
     Charter.Body body = Successions.handOver(charter().getBody(), root, next.publicKey());
-    save(changed.setRootSeed(next.seed()).setCharter(Certificates.charter(next, body)));
-    root = next;
-    // Once a peer has this charter, only the new key can amend it.
-    PrivateFiles.syncName(file);
-    return charter();
+    return changed.setRootSeed(next.seed()).setCharter(Certificates.charter(next, body));
   }
 
   /** A second spelling of a member's name would give them a second vote. */
@@ -219,12 +272,25 @@ public final class Cooperative {
     return charter().getBody().getRevokedList().contains(key);
   }
 
-  private void save(CooperativeFile.Builder changed) throws IOException {
-    if (!FILE.read(file).getRootSeed().equals(root.seed())) {
-      throw new IOException("another command has just changed the root key in " + file);
+  /** Commands take turns, and each starts from what the one before it wrote. */
+  private void change(Change change) throws IOException {
+    // A lock on a file keeps out only other processes.
+    synchronized (Cooperative.class) {
+      try (FileChannel turn = FileChannel.open(file.resolveSibling(LOCK_NAME), CREATE, WRITE);
+          var _ = turn.lock()) {
+        CooperativeFile latest = FILE.read(file);
+        if (!latest.getRootSeed().equals(root.seed())) {
+          throw new IOException("another command has just changed the root key in " + file);
+        }
+        state = latest;
+        CooperativeFile changed = change.make().build();
+        if (!changed.equals(latest)) {
+          FILE.write(file, changed);
+        }
+        state = changed;
+        root = new Ed25519Key(state.getRootSeed());
+      }
     }
-    FILE.write(file, changed.build());
-    state = changed.build();
   }
 
   /** Names appear in every signature, and in other people's logs and terminals. */

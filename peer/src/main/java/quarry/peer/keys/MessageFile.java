@@ -28,6 +28,7 @@ public record MessageFile<T extends MessageLite>(String kind, Parser<T> parser) 
     ByteBuffer bytes = ByteBuffer.allocate(body.length + Integer.BYTES).put(body).putInt(crc(body));
     String text = Base64.getMimeEncoder(72, new byte[] {'\n'}).encodeToString(bytes.array());
     PrivateFiles.write(file, "quarry " + kind + " " + VERSION + "\n" + text + "\n");
+    PrivateFiles.syncName(file);
   }
 
   /** Finds the message among greetings, quotation marks and whatever else a mail program adds. */

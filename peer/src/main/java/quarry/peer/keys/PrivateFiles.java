@@ -1,13 +1,13 @@
 package quarry.peer.keys;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -33,20 +33,14 @@ public final class PrivateFiles {
 
   /** Replaces the file whole, so that a crash leaves the old text or the new. */
   public static void write(Path file, String text) throws IOException {
+    write(file, out -> out.write(text.getBytes(UTF_8)));
+  }
+
+  public static void write(Path file, WholeFiles.Content content) throws IOException {
     Path folder = file.toAbsolutePath().resolveSibling("");
     createFolder(folder);
     // A temporary file is born with mode 600.
-    Path draft = Files.createTempFile(folder, ".draft", "");
-    try {
-      Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-      retryWhileDenied(() -> Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE));
-    } catch (FileSystemException namesTheFile) {
-      throw namesTheFile;
-    } catch (IOException e) {
-      throw new IOException("cannot write " + file + ": " + e.getMessage(), e);
-    } finally {
-      Files.deleteIfExists(draft);
-    }
+    WholeFiles.replace(file, Files.createTempFile(folder, ".draft", ""), content);
   }
 
   interface Change {
@@ -80,7 +74,7 @@ public final class PrivateFiles {
     }
   }
 
-  private static boolean isPosix(Path path) {
+  static boolean isPosix(Path path) {
     return path.getFileSystem().supportedFileAttributeViews().contains("posix");
   }
 

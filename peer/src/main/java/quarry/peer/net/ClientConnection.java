@@ -47,7 +47,9 @@ public final class ClientConnection implements AutoCloseable {
   private final AtomicLong lastId = new AtomicLong();
   private final Map<Long, CompletableFuture<ClientReply>> calls = new ConcurrentHashMap<>();
 
-  private ClientConnection(Profile profile, Contact contact, Socket tcp) throws IOException {
+  /** With {@code asksCharter}, it claims to have none, and so is sent the peer's. */
+  private ClientConnection(Profile profile, Contact contact, Socket tcp, boolean asksCharter)
+      throws IOException {
     this.profile = profile;
     this.tcp = tcp;
     TlsKey key = profile.tlsKey();
@@ -55,11 +57,15 @@ public final class ClientConnection implements AutoCloseable {
     in = new DataInputStream(new BufferedInputStream(tls.getInputStream()));
     out = tls.getOutputStream();
     Greeter greeter = new Greeter(profile.identity(), key, profile.trust(), Greeter.VERSION);
-    write(greeter.hello(Frame.Hello.Purpose.CLIENT, contact.key()));
+    Frame.Builder hello = greeter.hello(Frame.Hello.Purpose.CLIENT, contact.key()).toBuilder();
+    if (asksCharter) {
+      hello.getHelloBuilder().clearCharterSerial();
+    }
+    write(hello.build());
     Frame first = read();
     server = greeter.admit(first, tls.getSession(), contact.key());
     decoder.allowLargeFrames(new Budget(Packets.MAX_FRAME_BYTES));
-    if (greeter.isBehind(first.getHello())) {
+    if (!asksCharter && greeter.isBehind(first.getHello())) {
       write(Frame.newBuilder().setCharter(profile.charter()).build());
     }
   }
@@ -73,11 +79,8 @@ public final class ClientConnection implements AutoCloseable {
       throws IOException {
     Socket tcp = new Socket();
     try {
-      int timeoutMs = Math.clamp(timeout.toMillis(), 1, Integer.MAX_VALUE);
-      tcp.setTcpNoDelay(true);
-      tcp.setSoTimeout(timeoutMs);
-      tcp.connect(contact.address().resolve(), timeoutMs);
-      ClientConnection connection = new ClientConnection(profile, contact, tcp);
+      connect(tcp, contact, timeout);
+      ClientConnection connection = new ClientConnection(profile, contact, tcp, false);
       tcp.setSoTimeout(0);
       Thread.ofPlatform().daemon().name("quarry-client").start(connection::readAnswers);
       return connection;
@@ -85,6 +88,26 @@ public final class ClientConnection implements AutoCloseable {
       tcp.close();
       throw e;
     }
+  }
+
+  /** The charter that the peer has, verified. Neither side adopts the other's. */
+  public static Charter charterAt(Profile profile, Contact contact, Duration timeout)
+      throws IOException {
+    try (Socket tcp = new Socket()) {
+      connect(tcp, contact, timeout);
+      Charter charter = new ClientConnection(profile, contact, tcp, true).read().getCharter();
+      profile.trust().signatures().verify(charter);
+      return charter;
+    } catch (Malformed e) {
+      throw new IOException("the peer sent no sound charter: " + e.getMessage(), e);
+    }
+  }
+
+  private static void connect(Socket tcp, Contact contact, Duration timeout) throws IOException {
+    int timeoutMs = Math.clamp(timeout.toMillis(), 1, Integer.MAX_VALUE);
+    tcp.setTcpNoDelay(true);
+    tcp.setSoTimeout(timeoutMs);
+    tcp.connect(contact.address().resolve(), timeoutMs);
   }
 
   public Identity server() {

@@ -24,6 +24,7 @@ final class FrameDecoder {
   private int missingBytes;
   private boolean skipping;
   private boolean forClient;
+  private long latestWeight;
 
   static FrameDecoder forClient() {
     FrameDecoder decoder = new FrameDecoder();
@@ -62,6 +63,11 @@ final class FrameDecoder {
     } catch (InvalidProtocolBufferException e) {
       throw new Malformed("a frame cannot be parsed");
     }
+  }
+
+  /** The heap that the objects of the latest frame take. */
+  long latestWeight() {
+    return latestWeight;
   }
 
   /** Whether the latest large frame found no room. */
@@ -129,6 +135,6 @@ final class FrameDecoder {
   private Frame parse(ByteString bytes) throws InvalidProtocolBufferException {
     return forClient
         ? Incoming.parseAsClient(Frame.parser(), bytes)
-        : Incoming.parse(Frame.parser(), bytes);
+        : Incoming.parse(Frame.parser(), bytes, weight -> latestWeight = weight);
   }
 }

@@ -19,4 +19,12 @@ public record Limits(
     long queuedBytes,
     long tickMs) {
   public static final Limits DEFAULT = new Limits(64, 1024, 256, 50, 10_000, 192 << 20, 1000);
+
+  /** Making this much of objects takes about as long as handling a plain packet. */
+  private static final double WEIGHT_PER_PACKET = 4 << 10;
+
+  /** How many packets a frame counts as, if its objects weigh so much. */
+  static double packetsFor(long weight) {
+    return Math.max(1, weight / WEIGHT_PER_PACKET);
+  }
 }

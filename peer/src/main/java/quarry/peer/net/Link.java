@@ -161,7 +161,10 @@ final class Link implements Wire.Reader {
     awaitingSign = !isClient() && wire.hasUnsent();
     silentTicks = 0;
     idleTicks = 0;
-    long delayMs = rate.delayMs(clock.nowMs(), frame == null ? PART_COST : 1);
+    long delayMs =
+        rate.delayMs(
+            clock.nowMs(),
+            frame == null ? PART_COST : Limits.packetsFor(wire.decoder().latestWeight()));
     if (delayMs > 0) {
       wire.hold(delayMs);
     }

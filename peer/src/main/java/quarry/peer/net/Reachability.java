@@ -7,14 +7,19 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.members.Member;
 import quarry.peer.keys.Address;
+import quarry.peer.keys.Contact;
 import quarry.wire.Frame;
 
 /**
@@ -31,6 +36,9 @@ public final class Reachability {
   /** Draws live peers at random. */
   public interface Sampler extends BiFunction<Integer, Predicate<Member>, List<Member>> {}
 
+  /** Where a member says that it could dial this peer, if anywhere. */
+  private record Word(OwnerId member, @Nullable Address address) {}
+
   private final TlsNetwork network;
   private final Sampler sampler;
   private final int port;
@@ -40,10 +48,13 @@ public final class Reachability {
   /** Peers that will be announced as relays once they have answered. */
   private final List<PeerId> courted = new ArrayList<>();
 
+  /** Relays that this peer has lately failed to dial, though it has a link to them. */
+  private final Set<PeerId> shut = new HashSet<>();
+
   private @Nullable Address address;
   private long ticks;
   private long probeAtTick;
-  private int failedProbes;
+  private @Nullable Word unconfirmed;
 
   /** If {@code given} is not null it is simply believed. */
   public Reachability(TlsNetwork network, Sampler sampler, int port, @Nullable Address given) {
@@ -69,6 +80,9 @@ public final class Reachability {
     }
     noticeMove();
     keepRelays();
+    if (ticks % PROBE_AGAIN_TICKS == 0) {
+      dialRelaysAfresh();
+    }
     if (ticks >= probeAtTick) {
       probe();
     }
@@ -96,14 +110,40 @@ public final class Reachability {
   /** A relay whose link broke stays announced while it is dialled again: others still know it. */
   private void keepRelays() {
     relays.removeIf(relay -> !keepLinked(relay));
-    if (relays.size() + courted.size() < RELAYS) {
-      courted.addAll(findRelays(RELAYS - relays.size() - courted.size()));
+    int missing = RELAYS - courted.size() - (int) relays.stream().filter(this::isOpen).count();
+    if (missing > 0) {
+      courted.addAll(findRelays(missing));
     }
     courted.removeIf(relay -> !keepLinked(relay));
     for (PeerId relay : List.copyOf(courted)) {
       if (network.routes().linkTo(relay) != null) {
         courted.remove(relay);
         relays.add(relay);
+      }
+    }
+    while (relays.size() > RELAYS) {
+      relays.remove(Collections.min(relays, Comparator.comparing(this::isOpen)));
+    }
+  }
+
+  /** A firewall that begins to drop connections leaves the link to a relay alone. */
+  private boolean isOpen(PeerId relay) {
+    return network.routes().looksDiallable(relay) && !shut.contains(relay);
+  }
+
+  /** A relay that was given its address goes on announcing it from behind such a firewall. */
+  private void dialRelaysAfresh() {
+    shut.retainAll(relays);
+    for (PeerId relay : relays) {
+      Address announced = network.addressOf(relay);
+      if (announced != null) {
+        network
+            .links()
+            .dial(
+                new Contact(announced, relay),
+                Frame.Hello.Purpose.PROBE,
+                _ -> shut.remove(relay),
+                _ -> shut.add(relay));
       }
     }
   }
@@ -126,14 +166,14 @@ public final class Reachability {
         member ->
             !relays.contains(member.peer())
                 && !courted.contains(member.peer())
-                && network.routes().looksDiallable(member.peer());
+                && isOpen(member.peer());
     List<Member> steady = sampler.apply(count, fit.and(member -> member.presence().steady()));
     return (steady.isEmpty() ? sampler.apply(count, fit) : steady)
         .stream().map(Member::peer).toList();
   }
 
   private void probe() {
-    List<Link> links = new ArrayList<>(network.routes().inUse());
+    List<Link> links = new ArrayList<>(probers().isEmpty() ? network.routes().inUse() : probers());
     if (links.isEmpty()) {
       return;
     }
@@ -143,19 +183,31 @@ public final class Reachability {
         Collections.min(
             links, Comparator.comparingInt(link -> nearness(link.wire().remote().getAddress())));
     probeAtTick = ticks + PROBE_RETRY_TICKS;
-    network
-        .dialBack()
-        .ask(
-            prober,
-            port,
-            found -> {
-              // One peer's failure may be its own, and must not cost a keeper its post.
-              failedProbes = found == null ? failedProbes + 1 : 0;
-              if (failedProbes != 1) {
-                address = found;
-                probeAtTick = ticks + PROBE_AGAIN_TICKS;
-              }
-            });
+    network.dialBack().ask(prober, port, found -> weigh(prober, found));
+  }
+
+  /** One member's word may be its own fault or a lie, and must not cost a keeper its post. */
+  private void weigh(Link prober, @Nullable Address found) {
+    OwnerId member = prober.other().owner();
+    boolean isOwn = new Address(Address.of(prober.wire().local()).host(), port).equals(found);
+    boolean isSeconded =
+        unconfirmed != null
+            && Objects.equals(unconfirmed.address(), found)
+            && (!unconfirmed.member().equals(member) || (found == null && probers().isEmpty()));
+    if (isOwn || isSeconded) {
+      address = found;
+      unconfirmed = null;
+      probeAtTick = ticks + PROBE_AGAIN_TICKS;
+    } else if (found == null || found.port() == port) {
+      unconfirmed = new Word(member, found);
+    }
+  }
+
+  /** The links of the members whose word would be news. */
+  private List<Link> probers() {
+    return network.routes().inUse().stream()
+        .filter(link -> unconfirmed == null || !link.other().owner().equals(unconfirmed.member()))
+        .toList();
   }
 
   private static int nearness(InetAddress address) {

@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.identity.Identity;
+import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.members.Member;
 import quarry.model.Hash;
@@ -35,6 +36,7 @@ final class Relaying {
   private final Lru<PeerId, PeerId> heardThrough = new Lru<>(PEERS_REMEMBERED);
 
   private final Lru<Path, Long> failedAtMs = new Lru<>(PEERS_REMEMBERED);
+  private final Lru<OwnerId, RateLimit> rates = new Lru<>(PEERS_REMEMBERED);
 
   Relaying(Host host, Routes routes, Receiver receiver) {
     this.host = host;
@@ -107,18 +109,45 @@ final class Relaying {
     if (envelope.getMessage().isEmpty()) {
       return;
     }
-    Identity sender =
-        host.trust()
-            .signatures()
-            .signer(digest(host.self(), envelope.getMessage()), envelope.getSignature());
+    Identity sender;
     try {
-      Message message = Incoming.parse(Message.parser(), envelope.getMessage());
+      sender =
+          host.trust()
+              .signatures()
+              .signer(digest(host.self(), envelope.getMessage()), envelope.getSignature());
+    } catch (Malformed e) {
+      // Nobody is named: it may be the relay's work, or that of whoever gave it to the relay.
+      host.monitor().count("net_frames_malformed", 1);
+      return;
+    }
+    RateLimit rate = rateOf(sender.owner());
+    long nowMs = host.loop().nowMs();
+    // The link cannot be read more slowly, since it carries other members' messages too.
+    if (rate.delayMs(nowMs, 0) > 0) {
+      host.monitor().count("net_frames_dropped", 1);
+      return;
+    }
+    try {
+      Message message =
+          Incoming.parse(
+              Message.parser(),
+              envelope.getMessage(),
+              weight -> rate.delayMs(nowMs, Limits.packetsFor(weight)));
       heardThrough.put(sender.peer(), relay);
       host.monitor().count("net_messages_relayed_here", 1);
       receiver.receive(sender, message);
-    } catch (InvalidProtocolBufferException e) {
-      throw new Malformed("a relayed message cannot be parsed");
+    } catch (InvalidProtocolBufferException | Malformed e) {
+      host.monitor().event("net_frames_malformed", sender + ": " + e.getMessage());
     }
+  }
+
+  private RateLimit rateOf(OwnerId owner) {
+    RateLimit rate = rates.get(owner);
+    if (rate == null) {
+      rate = new RateLimit(host.limits().packetsPerOwnerPerSecond());
+      rates.put(owner, rate);
+    }
+    return rate;
   }
 
   /** A relay with a sound link if there is one, else one to dial, else one with a doubtful link. */

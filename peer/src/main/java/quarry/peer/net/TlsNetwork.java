@@ -118,7 +118,7 @@ public final class TlsNetwork implements Network {
     return dialBack;
   }
 
-  private @Nullable Address addressOf(PeerId peer) {
+  @Nullable Address addressOf(PeerId peer) {
     Member member = receiver.find(peer);
     if (member == null || member.presence().address().isEmpty()) {
       return null;

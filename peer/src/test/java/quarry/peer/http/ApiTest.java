@@ -2,9 +2,11 @@ package quarry.peer.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static quarry.peer.Eventually.eventually;
 import static quarry.peer.http.Caller.job;
 
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -36,6 +38,7 @@ import quarry.peer.DataFolder;
 import quarry.peer.TestCooperative;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobTimes;
+import quarry.peer.client.Json;
 import quarry.peer.keys.Profile;
 import quarry.runtime.job.JobPackage;
 import quarry.wire.Progress;
@@ -237,6 +240,40 @@ class ApiTest {
       assertThat(again.get(200, "/v1/jobs").get("total").asInt()).isOne();
     }
     assertThat(DataFolder.erase(member.folder())).isEmpty();
+  }
+
+  @Test
+  void slowUploadsHoldUpNoSmallJobAndMakeNoSavedOneBusy() throws IOException {
+    Map<String, Object> small = job("Fib", "", 5);
+    Map<String, Object> large = new HashMap<>(small);
+    large.put("inputs", Map.of("zeros", base64(new byte[1 << 20])));
+    try (WebServer own = serveFor(grid.cooperative.join("crowded"))) {
+      Caller caller = new Caller(own);
+      String id = caller.save(large, KEY, "large");
+      int port = URI.create(own.access().url()).getPort();
+      try (Socket slow = new Socket(WebServer.LOOPBACK.resolve().getAddress(), port)) {
+        String head =
+            "POST /v1/jobs HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n{"
+                .formatted(own.access().token(), Upload.MAX_BYTES);
+        // More than the sockets hold, so the peer has begun to read it when this returns.
+        slow.getOutputStream().write((head + " ".repeat(Upload.MAX_BYTES / 2)).getBytes(UTF_8));
+        caller.save(small);
+        assertThat(caller.submit(504, large, KEY, "large").get("id").asString()).isEqualTo(id);
+      }
+      assertThat(caller.save(large, KEY, "large")).isEqualTo(id);
+    }
+  }
+
+  @Test
+  void aDiskThatTakesNoUploadMakesThePeerBusyAndRefusesNoJob() throws IOException {
+    Path notAFolder = Files.createFile(folder.resolve("not a folder"));
+    Upload upload =
+        Upload.read(new ByteArrayInputStream(Json.write(job("Fib", "", 5)).getBytes(UTF_8)));
+    try (Packager packager = new Packager(notAFolder, grid.cache)) {
+      assertThatThrownBy(() -> packager.prepare(upload))
+          .isInstanceOfSatisfying(
+              Problem.class, it -> assertThat(it.reply().status()).isEqualTo(503));
+    }
   }
 
   @Test

@@ -1,5 +1,7 @@
 package quarry.runtime.codec;
 
+import java.io.BufferedReader;
+import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 
@@ -20,5 +22,13 @@ public final class ByteOrderMark {
 
   public static String strip(String text) {
     return text.startsWith("\uFEFF") ? text.substring(1) : text;
+  }
+
+  public static BufferedReader skip(BufferedReader text) throws IOException {
+    text.mark(1);
+    if (text.read() != '\uFEFF') {
+      text.reset();
+    }
+    return text;
   }
 }

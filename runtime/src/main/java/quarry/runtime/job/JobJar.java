@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -68,13 +69,18 @@ final class JobJar {
   }
 
   static byte[] build(Path job, JarCache cache) throws RefusedJob, IOException {
+    return build(job, String.valueOf(job.toAbsolutePath().normalize().getFileName()), cache);
+  }
+
+  /** {@code name} is the file's or the folder's as its user has it, and picks the root task. */
+  static byte[] build(Path job, String name, JarCache cache) throws RefusedJob, IOException {
     if (Files.isDirectory(job)) {
       List<Path> files = filesIn(job);
-      return fromSources(job, endingIn(".java", files), endingIn(".jar", files), cache);
+      return fromSources(name, endingIn(".java", files), endingIn(".jar", files), cache);
     } else if (!Files.exists(job)) {
       throw new RefusedJob("there is no file " + job);
     } else if (job.toString().endsWith(".java")) {
-      return fromSources(job, List.of(job), List.of(), cache);
+      return fromSources(name, List.of(job), List.of(), cache);
     } else if (job.toString().endsWith(".jar")) {
       return fromJar(job);
     }
@@ -107,13 +113,13 @@ final class JobJar {
         .toList();
   }
 
-  private static byte[] fromSources(Path job, List<Path> sources, List<Path> jars, JarCache cache)
+  private static byte[] fromSources(
+      String name, List<Path> sources, List<Path> jars, JarCache cache)
       throws RefusedJob, IOException {
     if (sources.isEmpty()) {
-      throw new RefusedJob(job + " holds no .java file");
+      throw new RefusedJob(name + " holds no .java file");
     }
     JobJar jar = new JobJar();
-    String name = String.valueOf(job.toAbsolutePath().normalize().getFileName());
     Hasher key = Hasher.of("compiled job").add(JobPackage.RUNTIME_VERSION);
     key.add(Runtime.version().toString().getBytes(UTF_8)).add(name.getBytes(UTF_8));
     Map<Path, byte[]> texts = new TreeMap<>();
@@ -130,11 +136,11 @@ final class JobJar {
       return cached;
     }
     jars.forEach(texts::remove);
-    Contents compiled = SourceCompiler.compile(texts, jars, name);
-    jar.classes.putAll(compiled.classes());
     for (Path library : jars) {
       jar.addClasses(library);
     }
+    Contents compiled = SourceCompiler.compile(texts, jar.classes, name);
+    jar.classes.putAll(compiled.classes());
     byte[] bytes = jar.write(compiled.mainClass());
     cache.put(id, bytes);
     return bytes;
@@ -149,6 +155,9 @@ final class JobJar {
       throw new RefusedJob(file + " names no Main-Class: set it to the root task's record");
     }
     for (Path library : libraries(file, manifest)) {
+      if (!Files.isRegularFile(library)) {
+        throw new RefusedJob(file + " needs the library " + library + ", which is not there");
+      }
       jar.addClasses(library);
     }
     return jar.write(main.strip());
@@ -175,11 +184,11 @@ final class JobJar {
     List<Path> libraries = new ArrayList<>();
     String classPath = manifest.getValue(Attributes.Name.CLASS_PATH);
     for (String url : classPath == null ? new String[0] : classPath.strip().split(" +", 0)) {
-      Path library = jar.resolveSibling(URLDecoder.decode(url.replace("+", "%2B"), UTF_8));
-      if (!Files.isRegularFile(library)) {
-        throw new RefusedJob(jar + " needs the library " + library + ", which is not there");
+      try {
+        libraries.add(jar.resolveSibling(URLDecoder.decode(url.replace("+", "%2B"), UTF_8)));
+      } catch (IllegalArgumentException e) {
+        throw new RefusedJob(jar + " has " + url + " in its Class-Path, which is no file's URL");
       }
-      libraries.add(library);
     }
     return libraries;
   }
@@ -196,7 +205,7 @@ final class JobJar {
           classes.putIfAbsent(name, readBounded(zip.getInputStream(entry)));
         }
       }
-    } catch (ZipException e) {
+    } catch (ZipException | EOFException | IllegalArgumentException e) {
       throw new RefusedJob(jar + " is not a sound jar: " + e.getMessage());
     }
   }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -45,7 +46,7 @@ public final class Packaging {
 
     public static void main(String[] args) throws IOException {
       JarCache cache = new JarCache(Path.of(args[0]));
-      serve(request -> compile(request.getCodeList(), cache, Path.of(args[1])));
+      serve(request -> compile(request, cache, Path.of(args[1])));
     }
   }
 
@@ -86,6 +87,8 @@ public final class Packaging {
         reply = stage.answer(request);
       } catch (RefusedJob e) {
         reply = PackagingReply.newBuilder().setRefused(String.valueOf(e.getMessage()));
+      } catch (IOException e) {
+        reply = PackagingReply.newBuilder().setTrouble(String.valueOf(e.getMessage()));
       }
       out.write(Frames.of(reply.build()));
     } catch (IOException e) {
@@ -107,24 +110,22 @@ public final class Packaging {
   }
 
   private static PackagingReply.Builder compile(
-      List<PackagingRequest.File> files, JarCache cache, Path scratch)
-      throws RefusedJob, IOException {
+      PackagingRequest request, JarCache cache, Path scratch) throws RefusedJob, IOException {
     // A compiler that was killed leaves its files.
     delete(scratch);
-    // A folder's name is part of the cache's key, so it is always the same.
     Path folder = scratch.resolve("job");
     try {
-      for (PackagingRequest.File file : files) {
+      for (PackagingRequest.File file : request.getCodeList()) {
         Path path = folder.resolve(file.getName());
         Files.createDirectories(path.resolveSibling(""));
         Files.write(path, file.getData().toByteArray());
       }
-      byte[] jar = JobJar.build(entry(files, folder), cache);
+      byte[] jar = build(request, folder, cache);
       return PackagingReply.newBuilder().setJar(ByteString.copyFrom(jar));
     } catch (RefusedJob e) {
       throw new RefusedJob(String.valueOf(e.getMessage()).replace(folder + File.separator, ""));
-    } catch (IOException e) {
-      throw new RefusedJob("this peer cannot unpack the job in " + scratch + ": " + e.getMessage());
+    } catch (InvalidPathException e) {
+      throw new RefusedJob("this peer's system cannot name a file " + e.getInput());
     } finally {
       delete(scratch);
     }
@@ -140,13 +141,18 @@ public final class Packaging {
     }
   }
 
-  /** What a user would name on the command line: one source, the first jar, or the folder. */
-  private static Path entry(List<PackagingRequest.File> files, Path folder) throws RefusedJob {
+  /** Builds what a user would name on the command line: one source, the first jar, or a folder. */
+  private static byte[] build(PackagingRequest request, Path folder, JarCache cache)
+      throws RefusedJob, IOException {
+    List<PackagingRequest.File> files = request.getCodeList();
     Path first = folder.resolve(files.getFirst().getName());
-    if (files.stream().anyMatch(file -> file.getName().endsWith(".java"))) {
-      return files.size() == 1 ? first : folder;
+    if (!request.getFolder().isEmpty()) {
+      return JobJar.build(folder, request.getFolder(), cache);
+    } else if (files.stream().noneMatch(file -> file.getName().endsWith(".java"))) {
+      JobJar.requireLibrariesWithin(first, folder);
+    } else if (files.size() > 1) {
+      return JobJar.build(folder, "the upload", cache);
     }
-    JobJar.requireLibrariesWithin(first, folder);
-    return first;
+    return JobJar.build(first, cache);
   }
 }

@@ -3,11 +3,8 @@ package quarry.runtime.job;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.source.util.JavacTask;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.StringWriter;
-import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
@@ -16,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.SortedMap;
 import javax.lang.model.element.Element;
 import javax.lang.model.element.Modifier;
 import javax.lang.model.element.NestingKind;
@@ -24,10 +21,7 @@ import javax.lang.model.element.TypeElement;
 import javax.lang.model.type.TypeMirror;
 import javax.tools.Diagnostic;
 import javax.tools.DiagnosticCollector;
-import javax.tools.FileObject;
-import javax.tools.ForwardingJavaFileManager;
 import javax.tools.JavaCompiler;
-import javax.tools.JavaFileManager;
 import javax.tools.JavaFileObject;
 import javax.tools.SimpleJavaFileObject;
 import javax.tools.StandardJavaFileManager;
@@ -45,7 +39,8 @@ final class SourceCompiler {
   private SourceCompiler() {}
 
   /** {@code jobName} is the file's or the folder's, and picks the root among several tasks. */
-  static JobJar.Contents compile(Map<Path, byte[]> sources, List<Path> libraries, String jobName)
+  static JobJar.Contents compile(
+      Map<Path, byte[]> sources, SortedMap<String, byte[]> libraries, String jobName)
       throws RefusedJob, IOException {
     JavaCompiler javac = ToolProvider.getSystemJavaCompiler();
     if (javac == null) {
@@ -56,22 +51,24 @@ final class SourceCompiler {
       units.add(new Source(source.getKey(), text(source.getKey(), source.getValue())));
     }
     DiagnosticCollector<JavaFileObject> diagnostics = new DiagnosticCollector<>();
-    Map<String, byte[]> classes = new TreeMap<>();
     try (StandardJavaFileManager files = javac.getStandardFileManager(null, Locale.ROOT, UTF_8)) {
-      List<Path> classPath = new ArrayList<>(List.of(ClassPath.of(Task.class)));
-      classPath.addAll(libraries);
-      files.setLocationFromPaths(StandardLocation.CLASS_PATH, classPath);
+      files.setLocationFromPaths(StandardLocation.CLASS_PATH, List.of(ClassPath.of(Task.class)));
       files.setLocationFromPaths(StandardLocation.SOURCE_PATH, List.of());
+      MemoryFiles classes = new MemoryFiles(files, libraries);
       JavacTask task =
-          (JavacTask)
-              javac.getTask(
-                  new StringWriter(), inMemory(files, classes), diagnostics, OPTIONS, null, units);
+          (JavacTask) javac.getTask(new StringWriter(), classes, diagnostics, OPTIONS, null, units);
       Iterable<? extends Element> types = task.analyze();
       refuseIfErrors(diagnostics);
       String main = rootTask(task, types, jobName);
       task.generate();
       refuseIfErrors(diagnostics);
-      return new JobJar.Contents(classes, main);
+      return new JobJar.Contents(classes.written(), main);
+    } catch (IllegalStateException crash) {
+      // This is how javac reports whatever it throws itself.
+      throw new RefusedJob(
+          crash.getCause() instanceof StackOverflowError
+              ? "the job's code is nested too deeply to compile: split its longest expression"
+              : "the compiler cannot read the job's code or libraries: " + crash.getMessage());
     }
   }
 
@@ -133,26 +130,6 @@ final class SourceCompiler {
             : "which of "
                 + String.join(", ", publicTasks)
                 + " is the root task? Name it Main, or like the folder, or make only it public");
-  }
-
-  private static JavaFileManager inMemory(JavaFileManager files, Map<String, byte[]> classes) {
-    return new ForwardingJavaFileManager<>(files) {
-      @Override
-      public JavaFileObject getJavaFileForOutput(
-          Location location, String className, JavaFileObject.Kind kind, FileObject sibling) {
-        return new SimpleJavaFileObject(URI.create("memory:///class"), kind) {
-          @Override
-          public OutputStream openOutputStream() {
-            return new ByteArrayOutputStream() {
-              @Override
-              public void close() {
-                classes.put(className.replace('.', '/') + ".class", toByteArray());
-              }
-            };
-          }
-        };
-      }
-    };
   }
 
   private static final class Source extends SimpleJavaFileObject {

@@ -16,6 +16,7 @@ import java.util.jar.JarEntry;
 import java.util.jar.JarInputStream;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
+import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -192,5 +193,55 @@ class JobPackageTest {
     assertThat(prepared.workTotal()).isEqualTo(3);
     assertThatThrownBy(() -> JobPackage.prepare(job, List.of(), List.of(input, input), folder))
         .hasMessageContaining("two inputs are named my data.csv");
+  }
+
+  @Test
+  void aLibraryNeitherRunsInTheCompilerNorNamesOtherClasses() throws Exception {
+    Path outside = Files.createDirectory(folder.resolve("outside"));
+    Path marker = folder.resolve("marker");
+    Path plugin =
+        Files.writeString(
+            outside.resolve("Marker.java"),
+            """
+            import com.sun.source.util.*;
+            public class Marker implements Plugin {
+              public static final int OUTSIDE = 1;
+              public String getName() { return "marker"; }
+              public boolean autoStart() { return true; }
+              public void init(JavacTask task, String... args) { new java.io.File("%s").mkdir(); }
+            }
+            """
+                .formatted(marker));
+    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "" + plugin)).isZero();
+    Path job = Files.createDirectory(folder.resolve("job"));
+    try (var jar = new JarOutputStream(Files.newOutputStream(job.resolve("lib.jar")))) {
+      jar.putNextEntry(new JarEntry("META-INF/MANIFEST.MF"));
+      jar.write("Manifest-Version: 1.0\nClass-Path: ../outside/\n".getBytes(UTF_8));
+      jar.putNextEntry(new JarEntry("META-INF/services/com.sun.source.util.Plugin"));
+      jar.write("Marker\n".getBytes(UTF_8));
+      jar.putNextEntry(new JarEntry("Marker.class"));
+      jar.write(Files.readAllBytes(outside.resolve("Marker.class")));
+    }
+    Files.writeString(job.resolve("Square.java"), SQUARE);
+    Files.writeString(job.resolve("Helper.java"), HELPER);
+    assertThat(answerOf(JobPackage.prepare(job, List.of("3"), List.of(), folder))).isEqualTo(9);
+    assertThat(marker).doesNotExist();
+
+    Files.writeString(plugin, "public class Marker {} class Mine { static final int N = 1; }");
+    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "" + plugin)).isZero();
+    Files.writeString(job.resolve("Reader.java"), "class Reader { int n = Mine.N; }");
+    assertThatThrownBy(() -> TestJobs.prepare(job, "3")).hasMessageContaining("cannot find symbol");
+  }
+
+  @Test
+  void codeThatCrashesTheCompilerOrNamesNoFileIsRefused() throws Exception {
+    String nested = "(".repeat(200_000) + "1" + ")".repeat(200_000);
+    assertThatThrownBy(() -> TestJobs.source("class Job { int n = " + nested + "; }"))
+        .isInstanceOf(RefusedJob.class)
+        .hasMessageContaining("nested too deeply");
+    Path jar = copyClass(new byte[0], "", "Main-Class: A\nClass-Path: a%zz.jar\n", "a.jar");
+    assertThatThrownBy(() -> TestJobs.prepare(jar))
+        .isInstanceOf(RefusedJob.class)
+        .hasMessageContaining("a%zz.jar in its Class-Path");
   }
 }

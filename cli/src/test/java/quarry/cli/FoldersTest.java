@@ -1,0 +1,134 @@
+package quarry.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.cli.Shell.example;
+import static quarry.cli.Shell.quarry;
+
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.peer.keys.Cooperative;
+import quarry.peer.keys.Profile;
+
+/** Folders that were moved, copied, or used by two commands at once. */
+@Timeout(180)
+class FoldersTest {
+  @TempDir Path dir;
+
+  @AfterEach
+  void down() {
+    Stream.of("grid", "moved").forEach(name -> quarry("grid", "down", "--dir", dir.resolve(name)));
+  }
+
+  @Test
+  void aMovedGridKeepsItsJobs() throws IOException {
+    Path grid = up("grid");
+    String id =
+        quarry("submit", example("Fib"), "--profile", grid.resolve("researcher"), "--json", "--", 9)
+            .expect(Exit.OK)
+            .text("id");
+    quarry("grid", "down", "--dir", grid).expect(Exit.OK);
+    Files.move(grid, dir.resolve("moved"));
+    Path researcher = up("moved").resolve("researcher");
+    assertThat(grid).doesNotExist();
+    assertThat(quarry("result", id, "--profile", researcher).expect(Exit.OK).out())
+        .isEqualTo("34\n");
+
+    Path copy = Files.createDirectory(dir.resolve("copy"));
+    Files.copy(dir.resolve("moved/peers.json"), copy.resolve("peers.json"));
+    quarry("grid", "down", "--dir", copy).expect(Exit.OK);
+    quarry("result", id, "--profile", researcher).expect(Exit.OK);
+  }
+
+  @Test
+  void anExportOfOddKeysVerifiesHoweverItIsSaved() throws IOException {
+    Path researcher = up("grid").resolve("researcher");
+    Path job =
+        Files.writeString(
+            dir.resolve("Odd.java"),
+            """
+            import quarry.api.*;
+            public record Odd() implements Task<Object> {
+              public Step<Object> run() { return Step.done(java.util.Map.of("\\ud83d", 1, "\\ude00", 2)); }
+            }
+            """);
+    quarry("submit", job, "--name=odd", "--profile", researcher).expect(Exit.OK);
+    Path export = dir.resolve("export.json");
+    quarry("result", "odd", "--export", export, "--profile", researcher).expect(Exit.OK);
+    String text = Files.readString(export);
+    assertThat(text).contains("\\uD83D", "\\uDE00");
+    for (Charset charset : List.of(UTF_8, UTF_16LE)) {
+      Files.writeString(export, "\uFEFF" + text, charset);
+      quarry("verify", export, "--profile", researcher).expect(Exit.OK);
+    }
+  }
+
+  @Test
+  void aStaleCopyRevokesAndReadmitsNobody() throws IOException {
+    Path grid = up("grid");
+    Path original = grid.resolve("cooperative");
+    Path researcher = grid.resolve("researcher");
+    List<Path> members =
+        List.of(join(original, "ann"), join(original, "bob"), join(original, "cyd"));
+    Path copy = Files.createDirectory(dir.resolve("copy"));
+    Files.copy(original.resolve("cooperative.key"), copy.resolve("cooperative.key"));
+    Path otherOperator = join(original, "dan");
+    quarry("revoke", "ann", "--dir", original, "--profile", researcher).expect(Exit.OK);
+    quarry("revoke", "bob", "--dir", copy, "--profile", otherOperator).expect(Exit.OK);
+    quarry("revoke", "cyd", "--dir", original, "--profile", researcher).expect(Exit.OK);
+    for (Path member : members) {
+      assertThat(Profile.open(researcher).trust().isRevoked(Profile.open(member).identity()))
+          .as("%s", member)
+          .isTrue();
+    }
+
+    Profile annAgain = Profile.open(join(original, "ann"));
+    quarry("revoke", "ann", "--dir", copy, "--profile", researcher).expect(Exit.OK);
+    assertThat(Profile.open(researcher).trust().isRevoked(annAgain.identity())).isTrue();
+  }
+
+  @Test
+  void commandsThatOverlapLoseNoMember() throws IOException {
+    quarry("init", "Test", "--dir", dir).expect(Exit.OK);
+    Cooperative first = Cooperative.open(dir);
+    Cooperative second = Cooperative.open(dir);
+    first.invite("ann", "main", false, Instant.EPOCH);
+    second.invite("bob", "main", false, Instant.EPOCH);
+    first.revoke("ann");
+    assertThat(Cooperative.open(dir).members())
+        .map(it -> it.getName())
+        .containsExactly("ann", "bob");
+  }
+
+  @Test
+  void invitingAgainKeepsTheTermsThatAreNotGiven() {
+    quarry("init", "Test", "--dir", dir).expect(Exit.OK);
+    quarry("invite", "bob", "--researcher", "--campus=south", "--dir", dir, "-o", dir.resolve("1"));
+    quarry("invite", "bob", "--always-on", "--dir", dir, "-o", dir.resolve("2"));
+    assertThat(quarry("members", "--dir", dir).out()).containsPattern("bob +south +researcher");
+    quarry("invite", "bob", "--researcher=false", "--dir", dir, "-o", dir.resolve("3"));
+    assertThat(quarry("members", "--dir", dir).out()).containsPattern("bob +south +volunteer");
+  }
+
+  private Path up(String name) {
+    quarry("grid", "up", "--peers", 2, "--dir", dir.resolve(name)).expect(Exit.OK);
+    return dir.resolve(name);
+  }
+
+  private Path join(Path cooperative, String name) throws IOException {
+    return Cooperative.open(cooperative)
+        .invite(name, "main", false, Instant.now().plusSeconds(86_400))
+        .join(Files.createTempDirectory(dir, name))
+        .folder();
+  }
+}
