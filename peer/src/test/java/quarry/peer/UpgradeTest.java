@@ -1,5 +1,13 @@
 package quarry.peer;
 
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.provider.CsvSource;
+import quarry.model.Hash;
+import static org.assertj.core.api.Assumptions.assumeThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -28,21 +36,32 @@ import quarry.peer.keys.Contact;
 import quarry.peer.keys.Profile;
 
 /**
- * Starts the data folders of three keepers that release 0.1.0 wrote, less the addresses that they
- * remembered. Its jobs were all the Old.java.txt beside them. Never write them anew.
+ * Starts the data folders of three keepers that each release wrote, less the addresses that they
+ * remembered. Their jobs were all the Old.java.txt beside them. Never write them anew.
  */
 @Timeout(120)
+@ParameterizedClass
+@CsvSource({"0.1.0, 25001", "0.2.0, 25002"})
 class UpgradeTest {
-  private static final Path FIXTURE = Path.of("src/test/resources/formats/0.1.0-grid/grid.zip");
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
-  @TempDir static Path folder;
+  @TempDir static Path scratch;
+  private static Path folder;
   private static final List<Daemon> peers = new ArrayList<>();
   private static GridClient client;
 
-  @BeforeAll
-  static void upgrade() throws IOException {
-    try (FileSystem zip = FileSystems.newFileSystem(FIXTURE);
+  @Parameter(0)
+  String release;
+
+  @Parameter(1)
+  String runtime;
+
+  @BeforeParameterizedClassInvocation
+  static void upgrade(String release) throws IOException {
+    folder = Files.createDirectory(scratch.resolve(release));
+    peers.clear();
+    Path fixture = Path.of("src/test/resources/formats/" + release + "-grid/grid.zip");
+    try (FileSystem zip = FileSystems.newFileSystem(fixture);
         Stream<Path> files = Files.walk(zip.getPath(""))) {
       for (Path file : files.skip(1).toList()) {
         Files.copy(file, folder.resolve(file.toString()));
@@ -59,7 +78,7 @@ class UpgradeTest {
     client = new GridClient(Profile.open(folder.resolve("researcher")), contacts);
   }
 
-  @AfterAll
+  @AfterParameterizedClassInvocation
   static void stop() {
     client.close();
     peers.parallelStream().forEach(Daemon::close);
@@ -74,15 +93,19 @@ class UpgradeTest {
   void anExportVerifiesAndTheStoredResultIsExportedToTheLetter(String name) throws IOException {
     Path file = folder.resolve("exports/" + name + ".json");
     Chain exported = ExportedResult.verify(file).chain();
-    assertThat(client.status(client.resolve(name)).chain().outcome()).isEqualTo(exported.outcome());
+    Chain stored = client.result(client.resolve(name), Duration.ZERO).chain();
+    assertThat(stored.outcome()).isEqualTo(exported.outcome());
+    assertThat(JobJson.result(stored)).isEqualTo(JobJson.result(exported));
     Path again = folder.resolve(name + ".json");
     ExportedResult.write(exported, peers.getFirst().profile().charter(), again);
-    assertThat(again).hasSameTextualContentAs(file);
+    // The one control that earlier releases wrote bare.
+    assertThat(again).hasContent(Files.readString(file).replace("\u009b", "\\u009B"));
   }
 
   /** Its keepers had locked on its outcome, and none had heard another's commit. */
   @Test
   void aJobThatWasBeingDecidedEndsAsItsKeepersVoted() throws IOException {
+    assumeThat(release).as("only this release left such a job").isEqualTo("0.1.0");
     assertThat(JobJson.result(end("locked"))).containsEntry("value", "decided late");
   }
 
@@ -91,13 +114,21 @@ class UpgradeTest {
     Chain ended = end("unfinished");
     assertThat(JobJson.result(ended).get("error"))
         .asString()
-        .contains("runtime retired", "25001", "Submit it again");
+        .contains("runtime retired", runtime, "Submit it again");
     Path file = folder.resolve("retired.json");
     ExportedResult.write(ended, peers.getFirst().profile().charter(), file);
     assertThat(ExportedResult.verify(file).chain().outcome()).isEqualTo(ended.outcome());
   }
 
+  @Test
+  void noWorkOfAnOlderReleaseEntersANewJob() {
+    assertThatThrownBy(() -> client.resumption(client.resolve("cancelled"), null))
+        .hasMessageContaining("another release");
+  }
+
   private static Chain end(String name) throws IOException {
-    return client.result(Ticket.read(folder.resolve(name + ".ticket")).id(), PATIENCE).chain();
+    Path ticket = folder.resolve(name + ".ticket");
+    Hash id = Files.exists(ticket) ? Ticket.read(ticket).id() : client.resolve(name);
+    return client.result(id, PATIENCE).chain();
   }
 }

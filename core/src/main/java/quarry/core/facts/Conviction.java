@@ -63,7 +63,7 @@ public record Conviction(
     Hash id = Hasher.of("lie 1").add(taskId).add(lie.mask()).hash();
     // Anyone can change the day of the finding, but the votes cover the date of the question.
     long toldMs = Math.clamp(proof.getBasis().getDatedMs(), 0, proof.getFoundMs());
-    long untilMs = toldMs + charter.getShunMs();
+    long untilMs = proof.getBasis().hasRuntimeVersion() ? toldMs + charter.getShunMs() : 0;
     Person researcher = new Person(proof.getBasis().getResearcher());
     return new Conviction(
         id,

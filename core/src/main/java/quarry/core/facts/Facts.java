@@ -105,6 +105,7 @@ public final class Facts {
         .setCreatedMs(job.body().getCreatedMs())
         .setDatedMs(item.getDatedMs())
         .setCollusion(job.collusion())
+        .setRuntimeVersion(job.body().getRuntimeVersion())
         .setItemHash(itemHash.bytes())
         .build();
   }

@@ -35,7 +35,7 @@ public final class Successions {
   }
 
   /** Whether one charter's chain begins with the other's. */
-  static boolean agree(Charter.Body one, Charter.Body other) {
+  public static boolean agree(Charter.Body one, Charter.Body other) {
     int shared = Math.min(one.getSuccessionsCount(), other.getSuccessionsCount());
     List<Succession> start = one.getSuccessionsList().subList(0, shared);
     return start.equals(other.getSuccessionsList().subList(0, shared));

@@ -112,13 +112,7 @@ class CountTest {
   void aPanelThatConvictsIsLargerThanTheJobsF(int collusion, int panel) {
     Basis basis = Facts.basis(script.job(0, collusion, 0), ITEM);
     Fact found = answer("b");
-    LieProof.Builder proof =
-        LieProof.newBuilder()
-            .setBasis(basis)
-            .setTaskId(found.getTaskId())
-            .setAnswer(Facts.answer(found).bytes())
-            .setLieMask(Facts.mask(Facts.answer(answer("a")), script.id(0)).bytes())
-            .setLie(script.vote(answer("a"), Facts.hash(basis), 0));
+    LieProof.Builder proof = unprovenLie(basis);
     for (int host = 1; host <= panel; host++) {
       assertThatThrownBy(() -> Conviction.verify(proof.build().toByteString(), script.env.trust()))
           .isInstanceOf(Malformed.class);
@@ -127,6 +121,28 @@ class CountTest {
 
     assertThat(Conviction.verify(proof.build().toByteString(), script.env.trust()).liar())
         .isEqualTo(script.who(0));
+  }
+
+  @Test
+  void aProofFromAReleaseWhoseHonestPeersCouldDisagreeShunsNobody() {
+    Basis old = Facts.basis(script.job(0, 1, 0), ITEM).toBuilder().clearRuntimeVersion().build();
+    LieProof.Builder proof = unprovenLie(old);
+    for (int host = 1; host <= 4; host++) {
+      proof.addPanel(script.vote(answer("b"), Facts.hash(old), host));
+    }
+    assertThat(Conviction.verify(proof.build().toByteString(), script.env.trust()).untilMs())
+        .isZero();
+  }
+
+  /** The first host has answered "a", where a panel will find "b". */
+  private LieProof.Builder unprovenLie(Basis basis) {
+    Fact found = answer("b");
+    return LieProof.newBuilder()
+        .setBasis(basis)
+        .setTaskId(found.getTaskId())
+        .setAnswer(Facts.answer(found).bytes())
+        .setLieMask(Facts.mask(Facts.answer(answer("a")), script.id(0)).bytes())
+        .setLie(script.vote(answer("a"), Facts.hash(basis), 0));
   }
 
   private DiscordTally tally(Job job) {
