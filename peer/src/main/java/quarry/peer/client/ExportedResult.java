@@ -141,7 +141,8 @@ public record ExportedResult(Chain chain, Charter.Body charter) {
     in.mark(2);
     Charset charset = ByteOrderMark.charsetOf(in.readNBytes(2));
     in.reset();
-    return new UnescapingReader(ByteOrderMark.skip(new BufferedReader(new InputStreamReader(in, charset))));
+    return new UnescapingReader(
+        ByteOrderMark.skip(new BufferedReader(new InputStreamReader(in, charset))));
   }
 
   /** Each is named here by its own bytes. */
