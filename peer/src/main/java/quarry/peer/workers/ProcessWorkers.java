@@ -25,15 +25,24 @@ import quarry.wire.StepReport;
  * <p>A job whose task fills half of that worker moves to the {@link Annex}. When a worker does run
  * out of memory, the jobs whose tasks held the most go on trial: their steps run alone there until
  * one has shown what it needs, and then with as many neighbours as fit. All other steps start again
- * at once. Only a step that kills a worker alone reports trouble.
+ * at once. Only a step that kills a worker alone reports trouble. So does one that overflows its
+ * stack, which ends its worker and puts its job on trial too.
  *
  * <p>Only {@link #warm}, {@link #tick}, {@link #confinement}, {@link #breakdown}, {@link
  * #busyCores} and {@link #close} may be called from outside the peer's thread.
  */
 public final class ProcessWorkers implements Workers, AutoCloseable {
-  /** The cap on the worker's heap, which all of its steps share, and more flags for its JVM. */
-  public record Options(int heapMiB, List<String> jvmFlags) {
+  /**
+   * The cap on the worker's heap, which all of its steps share, and more flags for its JVM.
+   *
+   * @param yields whether it runs at the lowest priority, as it does on every volunteer's machine
+   */
+  public record Options(int heapMiB, List<String> jvmFlags, boolean yields) {
     public static final Options DEFAULT = new Options(2048, List.of());
+
+    public Options(int heapMiB, List<String> jvmFlags) {
+      this(heapMiB, jvmFlags, true);
+    }
   }
 
   static final int IDLE_TICKS = 300;
@@ -282,8 +291,8 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
         failedStarts = restartTicks;
       }
     }
-    // A cancelled step was to blame for that one.
-    boolean innocent = death.exitStatus() == Worker.STUCK;
+    // The step that was to blame for these is cancelled or paused, or has reported its trouble.
+    boolean innocent = death.exitStatus() == Worker.STUCK || death.exitStatus() == Worker.SPOILT;
     if (alone && !innocent) {
       convict(steps.getFirst(), death);
     } else {
@@ -342,6 +351,11 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
         place(step);
         annex.advance();
       }
+    }
+
+    @Override
+    public void overflowed(RunningStep step) {
+      appetites.suspect(step.job);
     }
 
     @Override

@@ -25,6 +25,9 @@ final class RunningStep {
   /** How many workers have died under it. */
   int deaths;
 
+  /** How many have been given it. */
+  int starts;
+
   /** The most that a task of this run may have held, and the latest task that held much. */
   int hungerMiB;
 

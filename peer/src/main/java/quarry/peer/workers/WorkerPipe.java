@@ -79,13 +79,13 @@ final class WorkerPipe {
 
   private Process launch() throws IOException {
     List<String> command = new ArrayList<>();
-    if (!Windows.isThisSystem()) {
+    if (options.yields() && !Windows.isThisSystem()) {
       command.addAll(List.of("nice", "-n", "19"));
     }
     ProcessBuilder builder = ChildJvm.worker(options);
     command.addAll(builder.command());
     Process started = ChildJvm.start(builder.command(command));
-    if (Windows.isThisSystem()) {
+    if (options.yields() && Windows.isThisSystem()) {
       Windows.lowerPriority(started);
     }
     return started;
@@ -133,7 +133,7 @@ final class WorkerPipe {
     return switch (exitStatus) {
       case ChildJvm.OUT_OF_MEMORY ->
           "the worker ran out of its " + options.heapMiB() + " MiB of memory";
-      case Worker.STUCK -> "the worker was stopped because a cancelled step would not end";
+      case Worker.STUCK -> "the worker was stopped because a step would not stop";
       default -> "the worker process ended with status " + exitStatus;
     };
   }

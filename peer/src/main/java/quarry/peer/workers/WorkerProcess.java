@@ -31,6 +31,9 @@ final class WorkerProcess {
     /** The step's task is filling the heap. */
     void crowds(RunningStep step);
 
+    /** The step has spoilt the worker, which is ending. Its report follows. */
+    void overflowed(RunningStep step);
+
     void died(WorkerProcess worker, WorkerPipe.Death death);
   }
 
@@ -72,7 +75,8 @@ final class WorkerProcess {
         ToWorker.Run.newBuilder()
             .setRun(step.run)
             .setProgram(program(step.job.blobs()))
-            .setJob(step.job.id().a())
+            .setJob(step.job.id().bytes())
+            .setRestarts(step.starts++)
             .setOrder(step.order);
     pipe.send(ToWorker.newBuilder().setRun(run));
     step.started();
@@ -113,7 +117,7 @@ final class WorkerProcess {
   }
 
   void forget(Job job) {
-    pipe.send(ToWorker.newBuilder().setForgetJob(job.id().a()));
+    pipe.send(ToWorker.newBuilder().setForgetJob(job.id().bytes()));
     if (job.blobBytes() > LARGE_PROGRAM_BYTES) {
       dropIfIdle(job.blobs());
     }
@@ -215,6 +219,9 @@ final class WorkerProcess {
     }
     RunningStep step = runs.get(message.getReport().getRun());
     if (step != null) {
+      if (message.getReport().getOverflowed()) {
+        listener.overflowed(step);
+      }
       listener.reported(step, message.getReport().getReport());
     }
   }

@@ -7,16 +7,20 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import quarry.core.blobs.Chunks;
 import quarry.core.identity.OwnerId;
@@ -53,6 +57,7 @@ final class LonePeer implements AutoCloseable {
   private final ArrayDeque<Ready> ready = new ArrayDeque<>();
   private final Set<Workers.Step> running = new LinkedHashSet<>();
 
+  /** Its workers have the usual priority, or a busy machine would starve them. */
   LonePeer(Path folder, int heapMiB, String... flags) throws IOException {
     payloads = new PayloadFiles(folder);
     workers =
@@ -60,7 +65,7 @@ final class LonePeer implements AutoCloseable {
             events::add,
             this::chunk,
             payloads,
-            new ProcessWorkers.Options(heapMiB, List.of(flags)));
+            new ProcessWorkers.Options(heapMiB, List.of(flags), false));
   }
 
   private ByteString chunk(ByteString hash) {
@@ -106,6 +111,32 @@ final class LonePeer implements AutoCloseable {
       events.take().run();
     }
     return future.join();
+  }
+
+  /** Plays the peer's thread until the condition holds. A test's timeout can interrupt it. */
+  void passUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Optional.ofNullable(events.poll(20, TimeUnit.MILLISECONDS)).ifPresent(Runnable::run);
+    }
+  }
+
+  /** The same, until the worker has used so much more CPU time. */
+  void passCpu(ProcessHandle worker, int seconds) throws InterruptedException {
+    Duration end = cpuTime(worker).plusSeconds(seconds);
+    passUntil(() -> cpuTime(worker).compareTo(end) >= 0);
+  }
+
+  static Duration cpuTime(ProcessHandle process) {
+    return process.info().totalCpuDuration().orElseThrow();
+  }
+
+  /** The live workers, which a heap that no other test uses tells from others. */
+  List<ProcessHandle> processes() {
+    String flag = "-Xmx" + workers.heapMib() + "m";
+    return ProcessHandle.current()
+        .children()
+        .filter(child -> child.info().commandLine().orElse("").contains(flag))
+        .toList();
   }
 
   /** Runs the whole job. The report holds its outcome, or the first trouble. */
@@ -202,6 +233,8 @@ final class LonePeer implements AutoCloseable {
 
   @Override
   public void close() {
+    List<ProcessHandle> running = processes();
     workers.close();
+    running.forEach(worker -> worker.onExit().orTimeout(60, TimeUnit.SECONDS).join());
   }
 }

@@ -6,15 +6,12 @@ import static quarry.peer.workers.LonePeer.root;
 import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -89,16 +86,7 @@ class ProcessWorkersTest {
 
   @AfterAll
   static void close() {
-    List<ProcessHandle> running = workerProcesses();
-    workers.close();
-    running.forEach(worker -> worker.onExit().join());
-  }
-
-  private static List<ProcessHandle> workerProcesses() {
-    return ProcessHandle.current()
-        .children()
-        .filter(child -> child.info().commandLine().orElse("").contains("-Xmx96m"))
-        .toList();
+    peer.close();
   }
 
   private static Job job(String name, long n, Path... inputs) throws Exception {
@@ -178,7 +166,8 @@ class ProcessWorkersTest {
 
   @Test
   void aPausedStepWaitsWhileLongerOnesEndAndThenGivesItsAnswer() throws Exception {
-    Job job = job("spin", 100_000_000);
+    // The step has to ask for its input, so it cannot end before the pause arrives.
+    Job job = job("spin", 100_000_000, Files.writeString(folder.resolve("paused"), "new"));
     CompletableFuture<StepReport> report = new CompletableFuture<>();
     Workers.Step step = workers.run(job, root(job), report::complete);
     step.setPaused(true);
@@ -195,7 +184,7 @@ class ProcessWorkersTest {
     ProcessHandle worker = sharedWorker();
     Workers.Step longer = runFor(job("spin", FOR_EVER), worker);
     runFor(job, worker).cancel();
-    awaitCpu(worker, 4);
+    peer.passCpu(worker, 4);
     assertThat(worker.isAlive()).isTrue();
     longer.cancel();
     worker.onExit().get();
@@ -216,28 +205,17 @@ class ProcessWorkersTest {
 
   private static ProcessHandle sharedWorker() throws Exception {
     await(start(job("spin", 1)));
-    while (workerProcesses().size() > 1) {
+    while (peer.processes().size() > 1) {
       tick(1);
     }
-    return workerProcesses().getFirst();
+    return peer.processes().getFirst();
   }
 
   /** Returns once the step is well into its work. */
   private static Workers.Step runFor(Job job, ProcessHandle worker) throws InterruptedException {
     Workers.Step step = workers.run(job, root(job), _ -> {});
-    awaitCpu(worker, 2);
+    peer.passCpu(worker, 2);
     return step;
-  }
-
-  private static void awaitCpu(ProcessHandle worker, int seconds) throws InterruptedException {
-    Duration before = cpuTime(worker);
-    while (cpuTime(worker).minus(before).toSeconds() < seconds) {
-      Optional.ofNullable(peer.events.poll(20, TimeUnit.MILLISECONDS)).ifPresent(Runnable::run);
-    }
-  }
-
-  private static Duration cpuTime(ProcessHandle process) {
-    return process.info().totalCpuDuration().orElseThrow();
   }
 
   @Test
@@ -265,7 +243,7 @@ class ProcessWorkersTest {
   void aStepSurvivesItsWorkerBeingKilled() throws Exception {
     Job job = job("spin", 300_000_000);
     await(start(job("spin", 1)));
-    List<ProcessHandle> running = workerProcesses();
+    List<ProcessHandle> running = peer.processes();
     assertThat(running).isNotEmpty();
     CompletableFuture<StepReport> report = start(job);
     running.forEach(ProcessHandle::destroyForcibly);
@@ -275,16 +253,16 @@ class ProcessWorkersTest {
   @Test
   void anIdleWorkerEndsAndTheNextStepGetsANewOne() throws Exception {
     await(start(job("spin", 1)));
-    List<ProcessHandle> used = workerProcesses();
+    List<ProcessHandle> used = peer.processes();
     tick(ProcessWorkers.IDLE_TICKS - 1);
     await(start(job("spin", 2)));
     tick(ProcessWorkers.IDLE_TICKS - 1);
     await(start(job("spin", 3)));
-    assertThat(used).containsAll(workerProcesses());
+    assertThat(used).containsAll(peer.processes());
 
-    List<ProcessHandle> idle = workerProcesses();
+    List<ProcessHandle> idle = peer.processes();
     tick(ProcessWorkers.IDLE_TICKS);
-    idle.forEach(worker -> worker.onExit().join());
+    peer.passUntil(() -> idle.stream().noneMatch(ProcessHandle::isAlive));
     assertThat(valueOf(await(start(job("spin", 4))))).isEqualTo(4L);
   }
 

@@ -21,7 +21,6 @@ import quarry.runtime.codec.Parcel;
 import quarry.runtime.codec.Style;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.sandbox.Meter;
-import quarry.runtime.sandbox.StepStopped;
 import quarry.wire.Vertex;
 
 /**
@@ -207,7 +206,7 @@ final class Caller {
       meter.throwIfStopped();
       vouched = accepted;
     } catch (Throwable rejected) {
-      Failures.rethrowIfLocal(rejected);
+      Failures.rethrowIfLocal(meter.causeOf(rejected));
     }
     return Parcel.of(Packing.of(Rope.of(value)));
   }
@@ -219,12 +218,7 @@ final class Caller {
       byte use,
       int depth,
       @Nullable Object input) {
-    Throwable cause = caught;
-    try {
-      meter.throwIfStopped();
-    } catch (StepStopped stop) {
-      cause = stop;
-    }
+    Throwable cause = meter.causeOf(caught);
     Failures.rethrowIfLocal(cause);
     thrown = cause;
     Held.Failed failed =

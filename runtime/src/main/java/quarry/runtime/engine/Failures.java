@@ -11,6 +11,7 @@ import quarry.model.Rope;
 import quarry.runtime.codec.Names;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.sandbox.JobCode;
+import quarry.runtime.sandbox.MachineErrors;
 import quarry.runtime.sandbox.StepStopped;
 import quarry.wire.Failure;
 import quarry.wire.Graph;
@@ -26,7 +27,7 @@ final class Failures {
 
   /** Throws what says something about this machine, and nothing about the task. */
   static void rethrowIfLocal(Throwable thrown) {
-    if (thrown instanceof VirtualMachineError
+    if (MachineErrors.includes(thrown)
         || (thrown instanceof StepStopped stop && stop.reason() == StepStopped.Reason.CANCELLED)) {
       throw (Error) thrown;
     }

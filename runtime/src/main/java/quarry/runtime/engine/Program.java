@@ -36,9 +36,16 @@ public record Program(JobCode code, Codec codec, SortedMap<String, byte[]> input
 
   /** Call it on a step thread. The class initialisers may read the inputs. */
   public static Program load(byte[] jar, Map<String, byte[]> inputs) throws Refusal {
+    return load(jar, inputs, () -> {});
+  }
+
+  /** The same, with a checkpoint as for {@link JobCode#load(byte[], Runnable)}. */
+  public static Program load(byte[] jar, Map<String, byte[]> inputs, Runnable checkpoint)
+      throws Refusal {
     SortedMap<String, byte[]> sorted = new TreeMap<>(inputs);
     JobCode code =
-        ScopedValue.where(Inputs.SOURCE, new Source(sorted, true)).call(() -> JobCode.load(jar));
+        ScopedValue.where(Inputs.SOURCE, new Source(sorted, true))
+            .call(() -> JobCode.load(jar, checkpoint));
     setupMeter(code);
     return new Program(code, new Codec(code), sorted, new Memory());
   }

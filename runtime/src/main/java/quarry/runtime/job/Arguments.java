@@ -99,10 +99,11 @@ final class Arguments {
       }
     } else {
       Class<?>[] types = constructor.getParameterTypes();
+      Type[] generic = constructor.getGenericParameterTypes();
       List<MethodParameterInfo> names = originalParameters(types);
       for (int i = 0; i < types.length; i++) {
         Optional<Utf8Entry> name = i < names.size() ? names.get(i).name() : Optional.empty();
-        named.add(new Named(name.map(Utf8Entry::stringValue).orElse("#" + (i + 1)), types[i]));
+        named.add(new Named(name.map(Utf8Entry::stringValue).orElse("#" + (i + 1)), generic[i]));
       }
     }
     return named;
@@ -264,6 +265,6 @@ final class Arguments {
         "is a "
             + type.getTypeName()
             + ", which no argument can give: add a public constructor that takes numbers, strings,"
-            + " enums or arrays of them");
+            + " enums, or arrays or lists of them");
   }
 }

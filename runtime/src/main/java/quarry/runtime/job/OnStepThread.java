@@ -2,6 +2,7 @@ package quarry.runtime.job;
 
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import quarry.runtime.sandbox.MachineErrors;
 import quarry.runtime.sandbox.Refusal;
 import quarry.runtime.sandbox.StepThread;
 
@@ -23,6 +24,7 @@ final class OnStepThread {
       throw new IllegalStateException("interrupted while running a job", e);
     } catch (ExecutionException e) {
       switch (e.getCause()) {
+        case StackOverflowError error -> throw new RefusedJob(MachineErrors.describe(error));
         case Error error -> throw error;
         case RuntimeException bug -> throw bug;
         case null -> throw new IllegalStateException(e);

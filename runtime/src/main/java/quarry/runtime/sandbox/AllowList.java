@@ -113,7 +113,8 @@ final class AllowList {
 
   /**
    * The static method that a {@code via} tag names, or null if it has no such overload. It takes
-   * the receiver, if any, and the arguments; or all of them as one {@code Object[]}.
+   * the receiver, if any, and the arguments; or all of them as one {@code Object[]}. Of several
+   * that fit, it is the one that javac would choose.
    */
   static @Nullable Method substitute(Rule rule, String name, List<ClassDesc> operands) {
     String target = rule.text("via");
@@ -123,12 +124,13 @@ final class AllowList {
     Class<?> holder =
         Platform.load(
             className.contains(".") ? className : Meter.class.getPackageName() + "." + className);
+    Method best = null;
     Method packed = null;
     for (Method candidate :
         Platform.methods(Objects.requireNonNull(holder), namesMethod ? last : name)) {
       if (Modifier.isStatic(candidate.getModifiers())) {
-        if (accepts(candidate, operands)) {
-          return candidate;
+        if (accepts(candidate, operands) && (best == null || isNarrower(candidate, best))) {
+          best = candidate;
         }
         if (Arrays.equals(candidate.getParameterTypes(), new Class<?>[] {Object[].class})
             && operands.stream().allMatch(ClassDesc::isClassOrInterface)) {
@@ -136,7 +138,11 @@ final class AllowList {
         }
       }
     }
-    return packed;
+    return best != null ? best : packed;
+  }
+
+  private static boolean isNarrower(Method method, Method other) {
+    return accepts(other, Platform.typeOf(method).parameterList());
   }
 
   static boolean accepts(Method method, List<ClassDesc> operands) {

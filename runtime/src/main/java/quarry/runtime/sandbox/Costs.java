@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +28,7 @@ public final class Costs {
   static final int REFERENCE_BYTES = 4;
   private static final int STREAM_ELEMENT_FUEL = 10;
 
+  private static final int EARLY_END_BYTES = 1024;
   private static final int COVERED_FACTOR_BYTES = 64;
   private static final int MAX_PREPAID_ELEMENTS = 1 << 25;
 
@@ -84,16 +86,51 @@ public final class Costs {
     Meter.allocate(Math.clamp(count, 0, Integer.MAX_VALUE) * (long) elementBytes);
   }
 
-  /** The call searches a collection, which is quick only in a set. */
-  public static void ofSearch(@Nullable Object collection) {
-    if (collection instanceof ArrayList || !(collection instanceof Set)) {
-      Meter.allocate(bytes(collection));
-    }
+  /** How much a search of this collection may read. It is quick only in a set. */
+  public static long searchedBytes(@Nullable Object collection) {
+    return collection instanceof ArrayList || !(collection instanceof Set) ? bytes(collection) : 0;
   }
 
-  /** The call moves the elements of a list from this index on. */
+  // A scan pays afterwards, for as far as its result shows that it got. One that ended early at an
+  // unknown place pays little, since the price of the whole would fail a task that is quick.
+
+  public static void ofFind(boolean found, long bytes) {
+    Meter.allocate(found ? Math.min(bytes, EARLY_END_BYTES) : bytes);
+  }
+
+  public static void ofFind(int index, long bytes) {
+    Meter.allocate(index < 0 ? bytes : index);
+  }
+
+  public static void ofFindLast(int index, long listBytes) {
+    Meter.allocate(listBytes - (long) REFERENCE_BYTES * Math.max(0, index));
+  }
+
+  public static void ofMatch(boolean matched, long bytes) {
+    ofFind(!matched, bytes);
+  }
+
+  public static void ofMatch(int order, long bytes) {
+    ofFind(order != 0, bytes);
+  }
+
+  /** The call makes a stream over this much, most of which a search may leave unread. */
+  public static void ofSource(long bytes) {
+    Meter.current().chargeLater(bytes / 2);
+  }
+
+  /** The call can end the latest stream early. */
+  public static void stopsEarly() {
+    Meter.current().forgiveAbove(EARLY_END_BYTES / 2);
+  }
+
+  /**
+   * The call moves the elements of a list from this index on, or walks there from the nearer end.
+   */
   public static void ofShift(List<?> list, int index) {
-    Meter.allocate(Math.min(list.size() - (long) index, Meter.MAX_ALLOCATION_BYTES));
+    long after = list.size() - (long) index;
+    long moved = list instanceof LinkedList ? Math.min(index, after) : after;
+    Meter.allocate(Math.min(moved, Meter.MAX_ALLOCATION_BYTES));
   }
 
   /** The call sorts an array or a list. */
@@ -154,10 +191,10 @@ public final class Costs {
     };
   }
 
-  /** A short range is spared a stage. Its price is low because a search may leave most unread. */
+  /** A short range is spared a stage. */
   private static boolean paysUpFront(Spliterator<?> source) {
     boolean isShort = source.estimateSize() <= MAX_PREPAID_ELEMENTS;
-    Meter.current().charge(isShort ? source.estimateSize() / 16 : 0);
+    Meter.current().chargeLater(isShort ? source.estimateSize() / 16 : 0);
     return isShort;
   }
 
@@ -173,7 +210,7 @@ public final class Costs {
   }
 
   /** A size that depends on content alone, never on capacity or on how the JVM lays it out. */
-  static long bytes(@Nullable Object operand) {
+  public static long bytes(@Nullable Object operand) {
     // A type switch costs more than many of the calls that are priced by it.
     return operand instanceof ArrayList<?> list && list.getClass() == ArrayList.class
         ? (long) REFERENCE_BYTES * list.size()

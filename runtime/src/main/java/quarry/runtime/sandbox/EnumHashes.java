@@ -3,6 +3,7 @@ package quarry.runtime.sandbox;
 import java.lang.invoke.MethodHandle;
 import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Collector;
 
 /**
@@ -11,6 +12,8 @@ import java.util.stream.Collector;
  */
 public final class EnumHashes {
   private static final MethodHandle SET_HASH = JdkFields.intSetter(Enum.class, "hash");
+  private static final List<Class<? extends Enum<?>>> NAMED =
+      List.of(RoundingMode.class, Collector.Characteristics.class);
 
   private EnumHashes() {}
 
@@ -27,9 +30,16 @@ public final class EnumHashes {
     }
   }
 
-  /** The constants that jobs can name outside their own classes. */
+  /**
+   * Only the constants that the allow-list names. The process may have any other in a table of its
+   * own already, so for jobs those have an address, as arrays do, and {@link Hashes} hides it.
+   */
   static void settleJdks() {
-    Arrays.stream(RoundingMode.values()).forEach(EnumHashes::settle);
-    Arrays.stream(Collector.Characteristics.values()).forEach(EnumHashes::settle);
+    NAMED.forEach(type -> Arrays.stream(type.getEnumConstants()).forEach(EnumHashes::settle));
+  }
+
+  static boolean isSettled(Enum<?> constant) {
+    Class<?> type = constant.getDeclaringClass();
+    return JobClassLoader.defined(type) || NAMED.contains(type);
   }
 }

@@ -44,16 +44,23 @@ public final class HashTables {
 
   @SuppressWarnings("NonApiType") // It stands in for the JDK's method.
   public static HashMap<?, ?> newHashMap(int entries) {
-    return new OfKeys<>(entries);
+    return new OfKeys<>(notNegative(entries, "mappings"));
   }
 
   @SuppressWarnings("NonApiType")
   public static HashSet<?> newHashSet(int elements) {
-    return new OfElements<>(elements);
+    return new OfElements<>(notNegative(elements, "elements"));
+  }
+
+  private static int notNegative(int count, String what) {
+    if (count < 0) {
+      throw new IllegalArgumentException("Negative number of " + what + ": " + count);
+    }
+    return count;
   }
 
   public static Class<?> getClass(Object object) {
-    Class<?> type = object.getClass();
+    Class<?> type = object instanceof Identity.Plain ? Object.class : object.getClass();
     return type == OfKeys.class ? HashMap.class : type == OfElements.class ? HashSet.class : type;
   }
 

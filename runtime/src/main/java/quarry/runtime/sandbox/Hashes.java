@@ -15,6 +15,9 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import quarry.api.BestMove;
+import quarry.api.Solution;
+import quarry.api.Witnessed;
 
 /** What jobs get for {@code hashCode}: the JDK's value, unless that shows an address. */
 public final class Hashes {
@@ -27,9 +30,7 @@ public final class Hashes {
   }
 
   public static int hashCode(Object object) {
-    return Identity.isPlainValue(object)
-            || object instanceof Enum
-            || JobClassLoader.defined(object.getClass())
+    return Identity.isPlainValue(object) || JobClassLoader.defined(object.getClass())
         ? object.hashCode()
         : inheritedHash(object);
   }
@@ -50,12 +51,20 @@ public final class Hashes {
       case Map<?, ?> map -> sumOfHashes(map.entrySet());
       case Map.Entry<?, ?> entry -> hashOrZero(entry.getKey()) ^ hashOrZero(entry.getValue());
       case Optional<?> optional -> hashOrZero(optional.orElse(null));
-      case Enum<?> _, Identity.Plain _, Buffer _, BitSet _, MathContext _ -> object.hashCode();
+      case Solution<?> s -> 31 * Double.hashCode(s.cost()) + hashOrZero(s.path());
+      case BestMove<?> best -> 31 * best.score() + hashOrZero(best.move());
+      case Witnessed<?, ?> w -> 31 * hashOrZero(w.value()) + hashOrZero(w.witness());
+      case Enum<?> constant when EnumHashes.isSettled(constant) -> constant.hashCode();
+      case Identity.Plain _, Buffer _, BitSet _, MathContext _ -> object.hashCode();
       case OptionalInt _, OptionalLong _, OptionalDouble _ -> object.hashCode();
       case Locale _, Charset _, HexFormat _ -> object.hashCode();
       default -> {
         Meter.current().addressesHidden++;
-        yield object instanceof Class<?> type ? Texts.getName(type).hashCode() : 0;
+        yield switch (object) {
+          case Class<?> type -> Texts.getName(type).hashCode();
+          case Enum<?> constant -> constant.name().hashCode();
+          default -> 0;
+        };
       }
     };
   }

@@ -28,7 +28,7 @@ public final class Identity {
 
   /**
    * Java's {@code ==}, but for the objects whose identity the JVM or its compilers choose: boxes,
-   * lambdas that capture nothing, and the JVM's own exceptions.
+   * and lambdas that capture nothing.
    */
   @SuppressWarnings("ReferenceEquality")
   public static boolean same(@Nullable Object a, @Nullable Object b) {
@@ -38,10 +38,6 @@ public final class Identity {
   private static boolean sameValue(Object a, Object b) {
     if (a instanceof JobRecord) {
       return a instanceof Single;
-    }
-    if (a instanceof Throwable x && b instanceof Throwable y) {
-      // Hot code throws one preallocated exception again and again.
-      return !Thrown.isAuthored(x) && !Thrown.isAuthored(y);
     }
     return isBox(a) && a.equals(b);
   }

@@ -5,13 +5,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Defines one job's rewritten classes. Beside them it shows only what rewritten code calls. */
 final class JobClassLoader extends ClassLoader {
+  static final String NAME = "job";
+
   private static final String SANDBOX_PREFIX = JobClassLoader.class.getPackageName() + ".";
 
   private final Map<String, byte[]> classFiles;
 
   /** {@code classFiles} are by {@link Class#getName() name}. */
   JobClassLoader(Map<String, byte[]> classFiles) {
-    super("job", null);
+    super(NAME, null);
     this.classFiles = classFiles;
   }
 

@@ -3,6 +3,8 @@ package quarry.runtime.sandbox;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver.ClassHierarchyInfo;
 import java.lang.classfile.ClassModel;
+import java.lang.classfile.constantpool.ConstantDynamicEntry;
+import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
@@ -207,10 +209,24 @@ final class JobClasses {
     }
   }
 
+  /** A class has too few constants to fill a step's stack, unless one is part of itself. */
+  private static void readConstants(String name, ClassModel model) {
+    try {
+      for (PoolEntry entry : model.constantPool()) {
+        if (entry instanceof ConstantDynamicEntry dynamic) {
+          var _ = dynamic.asSymbol();
+        }
+      }
+    } catch (StackOverflowError e) {
+      throw new IllegalArgumentException(name + " has a constant that contains itself", e);
+    }
+  }
+
   private @Nullable JobClass parse(String name) {
     byte[] bytes = jar.classFiles().get(name);
     if (bytes != null && !parsed.containsKey(name)) {
       ClassModel model = ClassFile.of().parse(bytes);
+      readConstants(name, model);
       if (!model.thisClass().name().equalsString(name)) {
         throw new IllegalArgumentException(name + ".class holds a class of another name");
       }

@@ -29,10 +29,18 @@ public final class JobCode {
    * @throws VirtualMachineError if this machine has too little memory, which is not the job's fault
    */
   public static JobCode load(byte[] jar) throws Refusal {
+    return load(jar, () -> {});
+  }
+
+  /**
+   * The same, with a checkpoint that runs before any of the job's code, and then about every
+   * millisecond of it. It may block, or throw a cancellation.
+   */
+  public static JobCode load(byte[] jar, Runnable checkpoint) throws Refusal {
     var thread = (StepThread) Thread.currentThread();
     Meter before = thread.meter;
     try {
-      return new Loading(UnpackedJar.read(jar)).load();
+      return new Loading(UnpackedJar.read(jar), checkpoint).load();
     } finally {
       thread.meter = before;
     }

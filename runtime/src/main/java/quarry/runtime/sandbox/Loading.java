@@ -14,15 +14,19 @@ import quarry.runtime.sandbox.StepStopped.Reason;
 final class Loading {
   static final long INITIALISER_FUEL = 10_000 * Meter.FUEL_PER_MILLI;
   private static final int MAX_ROUNDS = 8;
+  private static final long CHECKPOINT_FUEL = Meter.FUEL_PER_MILLI;
+  private static final String LOST_CLASS = "Could not initialize class ";
 
   private final JobClasses classes;
+  private final Runnable checkpoint;
 
   /** Library classes whose initialisers failed. They are left out, and the load starts again. */
   private final Set<String> uninitialised = new TreeSet<>();
 
   private long fuelLeft = INITIALISER_FUEL;
 
-  Loading(UnpackedJar jar) {
+  Loading(UnpackedJar jar, Runnable checkpoint) {
+    this.checkpoint = checkpoint;
     classes = new JobClasses(jar);
     EnumHashes.settleJdks();
   }
@@ -37,13 +41,32 @@ final class Loading {
       }
       throw new Refusal("too many library initialisers cannot run in a job: " + uninitialised);
     } catch (StepStopped e) {
+      rethrowIfLocal(e);
       throw new Refusal("the static fields cannot be prepared: " + e.getMessage());
     } catch (RuntimeException | LinkageError | ClassNotFoundException | AssertionError e) {
+      rethrowIfLocal(e);
       // The ClassFile API and the JVM report malformed input in all of these ways.
       throw new Refusal("the job's classes are not valid: " + firstLine(e), e);
-    } catch (StackOverflowError e) {
-      throw new Refusal("the job's classes are not valid: a constant or a type contains itself");
     }
+  }
+
+  /** A refusal is signed, so it must not come from the state of this process. */
+  private void rethrowIfLocal(Throwable thrown) {
+    boolean isLocal =
+        switch (thrown) {
+          case StepStopped stop -> stop.reason() == Reason.CANCELLED;
+          case ExceptionInInitializerError _ -> false;
+          case NoClassDefFoundError lost when namesJobClass(lost) -> false;
+          default -> MachineErrors.includes(thrown);
+        };
+    if (isLocal) {
+      throw (Error) thrown;
+    }
+  }
+
+  private boolean namesJobClass(NoClassDefFoundError lost) {
+    String name = firstLine(lost).replace(LOST_CLASS, "");
+    return classes.find(name.replace('.', '/')) != null;
   }
 
   private @Nullable JobCode attempt() throws Refusal, ClassNotFoundException {
@@ -62,11 +85,12 @@ final class Loading {
       loaded.add(Class.forName(type.displayName(), false, loader));
     }
     var notes = new Initialising();
-    Meter meter = Meter.install(new Statics(notes, plan.slots), Loading::outOfFuel, _ -> {});
+    Meter meter = Meter.install(new Statics(notes, plan.slots), this::allowanceSpent, _ -> {});
+    checkpoint.run();
     if (!initialise(loaded, notes, meter)) {
       return null;
     }
-    meter.begin(fuelLeft);
+    meter.begin(Math.min(fuelLeft, CHECKPOINT_FUEL));
     loaded.sort(Comparator.comparing(Class::getName));
     Statics statics = new StaticSurvey(notes.parts, reach, plan).survey(loaded);
     meter.throwIfStopped();
@@ -80,21 +104,20 @@ final class Loading {
   private boolean initialise(List<Class<?>> loaded, Initialising notes, Meter meter)
       throws Refusal, ClassNotFoundException {
     int failedBefore = uninitialised.size();
-    meter.begin(fuelLeft);
+    meter.begin(Math.min(fuelLeft, CHECKPOINT_FUEL));
     for (Class<?> type : loaded) {
       try {
         Class.forName(type.getName(), true, type.getClassLoader());
         meter.throwIfStopped();
-      } catch (VirtualMachineError e) {
-        throw e;
       } catch (Error e) {
+        rethrowIfLocal(meter.causeOf(e));
         // Classes that need one which failed fail too, and get their turn in the next round.
         if (!(e instanceof NoClassDefFoundError && uninitialised.size() > failedBefore)) {
           leaveOut(notes.running.peek(), e);
         }
         notes.running.clear();
         fuelLeft -= meter.used();
-        meter.begin(fuelLeft);
+        meter.begin(Math.min(fuelLeft, CHECKPOINT_FUEL));
       }
     }
     fuelLeft -= meter.used();
@@ -132,8 +155,13 @@ final class Loading {
     return message == null ? thrown.getClass().getName() : message.lines().findFirst().orElse("");
   }
 
-  private static long outOfFuel(long usedFuel) {
-    throw new StepStopped(
-        Reason.FUEL, "initialisers may compute for about 10 s in all; compute the table in a task");
+  private long allowanceSpent(long usedFuel) {
+    if (usedFuel > fuelLeft) {
+      throw new StepStopped(
+          Reason.FUEL,
+          "initialisers may compute for about 10 s in all; compute the table in a task");
+    }
+    checkpoint.run();
+    return Math.min(fuelLeft, usedFuel + CHECKPOINT_FUEL);
   }
 }

@@ -83,6 +83,7 @@ public final class Meter {
 
   private long granted;
   private long allowance;
+  private long laterFuel;
   private int depthLeft;
   private int hashesGiven;
   private boolean inEquals;
@@ -124,6 +125,7 @@ public final class Meter {
     tank = cancelled ? EMPTY_TANK : granted;
     depthLeft = MAX_CALL_DEPTH;
     hashesGiven = 0;
+    laterFuel = 0;
     inEquals = false;
     own = null;
     madeOddNan = false;
@@ -175,6 +177,14 @@ public final class Meter {
     if (stopped instanceof RuntimeException exception) {
       throw exception;
     }
+  }
+
+  /** Why the step failed: what stopped it, if anything did, or else what it threw. */
+  public Throwable causeOf(Throwable caught) {
+    if (stopped instanceof RuntimeException inHook) {
+      throw inHook;
+    }
+    return stopped == null || MachineErrors.includes(caught) ? caught : stopped;
   }
 
   /** From any thread: the running step, and each later one on this meter, stops as cancelled. */
@@ -273,6 +283,18 @@ public final class Meter {
     charge(bytes >> 1);
   }
 
+  /** Charges what the last such call put off, and puts this off. Nothing outlasts a free call. */
+  void chargeLater(long fuel) {
+    long due = inEquals ? fuel : laterFuel;
+    laterFuel = inEquals ? laterFuel : fuel;
+    charge(due);
+  }
+
+  /** Lowers the charge that was put off. */
+  void forgiveAbove(long fuel) {
+    laterFuel = inEquals ? laterFuel : Math.min(laterFuel, fuel);
+  }
+
   /** A hash code for an object that has none of its own: the same sequence in every step. */
   int nextHash() {
     return (++hashesGiven * 0x9E3779B9) >>> 1 | 1;
@@ -326,7 +348,7 @@ public final class Meter {
   }
 
   /** Empties the tank too, so that any job code that still runs stops at its first tick. */
-  private void remember(Throwable cause) {
+  void remember(Throwable cause) {
     stopped = cause;
     granted = used() - 1;
     tank = -1;

@@ -75,6 +75,7 @@ final class MethodRewriter {
   }
 
   void write() {
+    OverflowLines overflows = new OverflowLines(method, reach, code);
     writeEntry();
     int line = 0;
     for (int at = 0; at < method.code().size(); at++) {
@@ -93,7 +94,9 @@ final class MethodRewriter {
                 method.type,
                 call.isInterface());
           } else {
+            overflows.before(at);
             instructions.write(tab.redirect(instruction, at), at, line);
+            overflows.after(at);
           }
         }
         case LineNumber number -> {
@@ -108,6 +111,7 @@ final class MethodRewriter {
       }
     }
     writeGates();
+    overflows.close();
     tab.close();
   }
 

@@ -89,8 +89,24 @@ public final class Numbers {
   }
 
   public static boolean isProbablePrime(BigInteger number, int certainty) {
+    if (certainty <= 0) {
+      return true;
+    } else if (isPlainlyComposite(number.abs())) {
+      return false;
+    }
     chargeModularPowers(16L * number.bitLength(), number);
-    return certainty <= 0 || number.isProbablePrime(MIN_PRIME_CERTAINTY);
+    return number.isProbablePrime(MIN_PRIME_CERTAINTY);
+  }
+
+  /** Nearly every composite number fails Fermat's test, and pays for that one round alone. */
+  private static boolean isPlainlyComposite(BigInteger number) {
+    if (number.bitLength() <= 2) {
+      return false;
+    } else if (!number.testBit(0)) {
+      return true;
+    }
+    chargeModularPowers(number.bitLength(), number);
+    return !BigInteger.TWO.modPow(number, number).equals(BigInteger.TWO);
   }
 
   public static BigInteger nextProbablePrime(BigInteger number) {

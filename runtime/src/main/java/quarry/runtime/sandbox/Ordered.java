@@ -13,9 +13,11 @@ import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.BaseStream;
 import java.util.stream.Collector;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The JDK's set and map factories, but in insertion order: theirs is salted or by address. */
 public final class Ordered {
@@ -82,6 +84,13 @@ public final class Ordered {
     Arrays.sort(array, from, to);
   }
 
+  /** For rewritten code: the JDK makes a stream parallel if a job's own stream says that it is. */
+  public static void makeSequential(@Nullable BaseStream<?, ?> stream) {
+    if (stream != null && !JobClassLoader.defined(stream.getClass())) {
+      var _ = stream.sequential();
+    }
+  }
+
   private static IntFunction<Object[]> writable(IntFunction<Object[]> maker) {
     return length -> {
       Object[] array = maker.apply(length);
@@ -91,7 +100,7 @@ public final class Ordered {
   }
 
   public static <T> Collector<T, ?, Set<T>> toSet() {
-    return Collectors.toCollection(LinkedHashSet::new);
+    return Collectors.toCollection(HashTables.OfElements::new);
   }
 
   public static <T> Collector<T, ?, Set<T>> toUnmodifiableSet() {
@@ -101,7 +110,7 @@ public final class Ordered {
   public static <T, K, V> Collector<T, ?, Map<K, V>> toMap(
       Function<T, K> key, Function<T, V> value) {
     return Collector.<T, Map<K, V>>of(
-        LinkedHashMap::new,
+        HashTables.OfKeys::new,
         (map, element) -> {
           K k = key.apply(element);
           V v = Objects.requireNonNull(value.apply(element));
@@ -117,7 +126,7 @@ public final class Ordered {
 
   public static <T, K, V> Collector<T, ?, Map<K, V>> toMap(
       Function<T, K> key, Function<T, V> value, BinaryOperator<V> merge) {
-    return Collectors.toMap(key, value, merge, LinkedHashMap::new);
+    return Collectors.toMap(key, value, merge, HashTables.OfKeys::new);
   }
 
   public static <T, K, V> Collector<T, ?, Map<K, V>> toUnmodifiableMap(
@@ -136,7 +145,7 @@ public final class Ordered {
 
   public static <T, K, D> Collector<T, ?, Map<K, D>> groupingBy(
       Function<T, K> key, Collector<T, ?, D> downstream) {
-    return Collectors.groupingBy(key, LinkedHashMap::new, downstream);
+    return Collectors.groupingBy(key, HashTables.OfKeys::new, downstream);
   }
 
   private static <K, V> void putOnce(Map<K, V> map, K key, V value) {

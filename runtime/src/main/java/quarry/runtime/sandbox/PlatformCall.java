@@ -7,6 +7,7 @@ import static java.lang.constant.ConstantDescs.CD_byte;
 import static java.lang.constant.ConstantDescs.CD_double;
 import static java.lang.constant.ConstantDescs.CD_float;
 import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 
 import java.lang.classfile.CodeBuilder;
@@ -52,7 +53,7 @@ final class PlatformCall {
           Platform.describe(StringBuilder.class),
           Platform.describe(BitSet.class));
   private static final Set<String> TAGS_THAT_NEED_NO_OPERANDS =
-      Set.of("plain", "fuel", "via", "as", "result", "stream");
+      Set.of("plain", "fuel", "via", "as", "result", "stream", "sequential", "stops");
 
   /** Arguments of these types have no size, so the call is spared the question. */
   private static final Set<String> SIZELESS_PACKAGES = Set.of("java.util.function", "quarry.api");
@@ -115,6 +116,9 @@ final class PlatformCall {
       for (int i = operands.size() - 1; i >= 0; i--) {
         code.storeLocal(TypeKind.from(operands.get(i)), slots[i]);
       }
+      if (takesCauseAsDetail()) {
+        load(0).astore(slots[0] + 2);
+      }
       convertArguments();
       chargeAndGuard();
       if (makesException) {
@@ -130,10 +134,34 @@ final class PlatformCall {
       code.invoke(
           call.opcode(), constructs ? made(owner) : owner, target, type, call.isInterface());
     }
+    if (takesCauseAsDetail()) {
+      Support.call(code.dup().aload(slots[0] + 2), Thrown.class, "keepCause");
+    }
     if (makesException) {
       Support.call(code, Thrown.class, "authored");
     }
+    if (rule.has("scan")) {
+      code.dup();
+      loadBytes(rule.has("over") ? rule.number("over") : 0);
+      Support.call(code, Costs.class, "of" + rule.text("scan"), type.returnType(), CD_long);
+    }
+    if (rule.has("stops")) {
+      Support.call(code, Costs.class, "stopsEarly");
+    }
     handleResult();
+  }
+
+  private boolean takesCauseAsDetail() {
+    return constructs && use.owner() == AssertionError.class && operands.equals(List.of(CD_Object));
+  }
+
+  /** Pushes the size of an operand, or of the part of it that the call picks. */
+  private void loadBytes(int operand) {
+    if (loadLengthOfPart(operand)) {
+      code.loadConstant((long) elementBytes(operands.get(operand))).lmul();
+    } else {
+      Support.call(load(operand), Costs.class, rule.has("search") ? "searchedBytes" : "bytes");
+    }
   }
 
   private boolean needsOperands() {
@@ -178,8 +206,9 @@ final class PlatformCall {
     if (rule.has("this") && firstArgument == 1) {
       chargeSize(load(0), operands.getFirst());
     }
-    if (rule.has("search")) {
-      Support.call(load(0), Costs.class, "ofSearch");
+    if (rule.has("lazy")) {
+      loadBytes(0);
+      Support.call(code, Costs.class, "ofSource");
     }
     if (rule.has("shift")) {
       load(0);
@@ -319,6 +348,9 @@ final class PlatformCall {
     }
     if (rule.has("stream")) {
       Support.call(code, Costs.class, "metered").checkcast(type.returnType());
+    }
+    if (rule.has("sequential")) {
+      Support.call(code.dup(), Ordered.class, "makeSequential");
     }
     if (rule.has("composes")) {
       code.dup();

@@ -2,6 +2,7 @@ package quarry.runtime.sandbox;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
 
 /** Regular expressions for jobs. Backtracking can be exponential, so each look at the text pays. */
 public final class Regexes {
@@ -9,7 +10,8 @@ public final class Regexes {
   private static final int LOOK_FUEL = 20;
   private static final int COMPILE_FUEL_PER_CHAR = 500;
 
-  private record MeteredText(String text) implements CharSequence {
+  /** A view and no copy, since a matcher sees later changes to its text. */
+  private record MeteredText(CharSequence text) implements CharSequence {
     @Override
     public char charAt(int index) {
       Meter.current().tick(LOOK_FUEL);
@@ -23,12 +25,12 @@ public final class Regexes {
 
     @Override
     public CharSequence subSequence(int start, int end) {
-      return text.substring(start, end);
+      return text.subSequence(start, end);
     }
 
     @Override
     public String toString() {
-      return text;
+      return text.toString();
     }
   }
 
@@ -40,11 +42,18 @@ public final class Regexes {
 
   public static Pattern compile(String regex, int flags) {
     Meter.current().charge((long) COMPILE_FUEL_PER_CHAR * regex.length());
-    return Pattern.compile(regex, flags);
+    try {
+      return Pattern.compile(regex, flags);
+    } catch (PatternSyntaxException e) {
+      if (e.getDescription().startsWith("Stack overflow")) {
+        throw new StackOverflowError();
+      }
+      throw e;
+    }
   }
 
   public static Matcher matcher(Pattern pattern, CharSequence text) {
-    return pattern.matcher(new MeteredText(text.toString()));
+    return pattern.matcher(new MeteredText(text));
   }
 
   public static boolean matches(String text, String regex) {
@@ -83,6 +92,6 @@ public final class Regexes {
   }
 
   public static String[] split(Pattern pattern, CharSequence text, int limit) {
-    return pattern.split(new MeteredText(text.toString()), limit);
+    return pattern.split(new MeteredText(text), limit);
   }
 }

@@ -13,7 +13,7 @@ record Rule(Map<String, String> tags, @Nullable String advice) {
   private static final Set<String> PRICE_TAGS =
       Set.of(
           "plain", "fuel", "this", "args", "result", "count", "digits", "search", "shift", "sort",
-          "big");
+          "big", "scan", "over", "lazy", "stops");
 
   private static final int DEFAULT_FUEL = 10;
 

@@ -29,6 +29,9 @@ public final class TableMath {
 
   private static final double MAX_EXPONENT = 700;
 
+  /** Above this exponent, {@link StrictMath#pow} can be hundreds of ulps off. */
+  private static final double MAX_STRICT_POWER = 0x1p31;
+
   /** The bits of 0.6875. A logarithm's argument is scaled to lie between that and its double. */
   private static final long LOWEST = 0x3fe6_0000_0000_0000L;
 
@@ -70,7 +73,7 @@ public final class TableMath {
   private TableMath() {}
 
   public static double exp(double x) {
-    return Math.abs(x) < MAX_EXPONENT ? exp(x, 0) : StrictMath.exp(x);
+    return Math.abs(x) < MAX_EXPONENT ? exp(x, 0, 0) : StrictMath.exp(x);
   }
 
   public static double log(double x) {
@@ -97,8 +100,9 @@ public final class TableMath {
       return Math.sqrt(base);
     } else if (isNormal(base)) {
       return positivePow(base, exponent);
-    } else if (isNormal(-base) && exponent == (int) exponent) {
-      return positivePow(-base, exponent) * (1 - 2 * ((int) exponent & 1));
+    } else if (isNormal(-base) && exponent == Math.rint(exponent)) {
+      long odd = Math.abs(exponent) < 0x1p53 ? (long) exponent & 1 : 0;
+      return positivePow(-base, exponent) * (double) (1 - 2 * odd);
     }
     return StrictMath.pow(base, exponent);
   }
@@ -124,18 +128,24 @@ public final class TableMath {
     double logHead = firstHalf(log + tail);
     double exponentHead = firstHalf(exponent);
     double product = exponentHead * logHead;
-    return Math.abs(product) < MAX_EXPONENT
-        ? exp(product, (exponent - exponentHead) * logHead + exponent * (log - logHead + tail))
-        : StrictMath.pow(base, exponent);
+    double rest = (exponent - exponentHead) * logHead + exponent * (log - logHead + tail);
+    if (Math.abs(product) < MAX_EXPONENT) {
+      return exp(product, rest, 0);
+    } else if (Math.abs(exponent) > MAX_STRICT_POWER && Math.abs(product) < 2 * MAX_EXPONENT) {
+      int doubled = product > 0 ? Double.MAX_EXPONENT : -Double.MAX_EXPONENT;
+      return Math.scalb(exp(product, rest, -doubled), doubled);
+    }
+    return StrictMath.pow(base, exponent);
   }
 
-  private static double exp(double head, double tail) {
+  /** The result is doubled so many times, which keeps it within the range. */
+  private static double exp(double head, double tail, long doublings) {
     double rounded = head * STEPS_PER_UNIT + ROUNDER;
     long step = Double.doubleToRawLongBits(rounded);
     double steps = rounded - ROUNDER;
     double r = (head - steps * STEP_HEAD) + (tail - steps * STEP_TAIL);
     int part = (int) step & (STEPS - 1);
-    double scale = Double.longBitsToDouble(POWER_BITS[part] + (step >> 7 << 52));
+    double scale = Double.longBitsToDouble(POWER_BITS[part] + (((step >> 7) + doublings) << 52));
     double r2 = r * r;
     double series = (0.5 + r * (1 / 6.0)) + r2 * (1 / 24.0 + r * (1 / 120.0));
     return scale + scale * ((POWER_TAILS[part] + r) + r2 * series);

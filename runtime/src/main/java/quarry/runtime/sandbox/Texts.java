@@ -2,16 +2,21 @@ package quarry.runtime.sandbox;
 
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.math.BigDecimal;
 import java.math.MathContext;
 import java.nio.Buffer;
 import java.nio.ByteOrder;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.AbstractCollection;
+import java.util.AbstractMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.DoubleSummaryStatistics;
 import java.util.HexFormat;
+import java.util.IdentityHashMap;
 import java.util.IntSummaryStatistics;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
@@ -20,6 +25,7 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -29,6 +35,9 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import quarry.api.BestMove;
+import quarry.api.Solution;
+import quarry.api.Witnessed;
 
 /** How jobs turn things into text: with no identity hash, locale or line separator of the host. */
 public final class Texts {
@@ -36,6 +45,8 @@ public final class Texts {
   private static final int FORMAT_FUEL = 5_000;
   private static final Pattern SPECIFIER =
       Pattern.compile("%(?:\\d+\\$)?[-#+ 0,(<]*+(\\d*+)(?:\\.(\\d++))?([a-zA-Z%])");
+
+  private static final Pattern NEW_LINE = Pattern.compile("%([1-9]\\d*\\$)?n");
 
   private static final Pattern STANDARD_CHARSET =
       Pattern.compile("(?i)UTF-?8|US-ASCII|ISO-8859-1|UTF-(16|32)(BE|LE)?");
@@ -60,6 +71,10 @@ public final class Texts {
   }
 
   public static String toString(Object object) {
+    if (object instanceof BigDecimal) {
+      // The number keeps its text, and steps that share it race to store theirs.
+      return new String(object.toString());
+    }
     return Identity.isPlainValue(object) || JobClassLoader.defined(object.getClass())
         ? object.toString()
         : inheritedText(object);
@@ -81,11 +96,26 @@ public final class Texts {
 
   private static String textOfContents(Object object) {
     return switch (object) {
-      case Collection<?> collection -> join(collection, "[", "]", Texts::valueOf);
-      case Map<?, ?> map -> join(map.entrySet(), "{", "}", Texts::valueOf);
-      case Map.Entry<?, ?> entry -> valueOf(entry.getKey()) + "=" + valueOf(entry.getValue());
+      case Collection<?> all when inheritsText(all) ->
+          join(all, "[", "]", element -> partOf(all, "Collection", element));
+      case Map<?, ?> map when inheritsText(map) ->
+          join(
+              map.entrySet(),
+              "{",
+              "}",
+              entry ->
+                  partOf(map, "Map", entry.getKey()) + "=" + partOf(map, "Map", entry.getValue()));
+      case Map.Entry<?, ?> entry when inheritsText(entry) ->
+          valueOf(entry.getKey()) + "=" + valueOf(entry.getValue());
+      case Solution<?> s -> "Solution[cost=" + s.cost() + ", path=" + valueOf(s.path()) + "]";
+      case BestMove<?> b -> "BestMove[score=" + b.score() + ", move=" + valueOf(b.move()) + "]";
+      case Witnessed<?, ?> w ->
+          "Witnessed[value=" + valueOf(w.value()) + ", witness=" + valueOf(w.witness()) + "]";
       case Optional<?> o -> o.isEmpty() ? "Optional.empty" : "Optional[" + valueOf(o.get()) + "]";
-      case Enum<?> constant -> constant.name();
+      case Enum<?> constant ->
+          JobClassLoader.defined(constant.getDeclaringClass())
+              ? constant.name()
+              : constant.toString();
       case Class<?> type -> getName(type).equals("Lambda") ? "class Lambda" : type.toString();
       case AtomicReference<?> reference -> valueOf(reference.get());
       case IntSummaryStatistics s ->
@@ -101,8 +131,25 @@ public final class Texts {
       default ->
           !JobClassLoader.defined(object.getClass()) && hasStableText(object)
               ? object.toString()
-              : getName(object.getClass()) + "@" + Integer.toHexString(Hashes.hashCode(object));
+              : getName(HashTables.getClass(object))
+                  + "@"
+                  + Integer.toHexString(Hashes.hashCode(object));
     };
+  }
+
+  /** A job's class that only implements the interface has the text of any other object. */
+  private static boolean inheritsText(Object object) {
+    return !JobClassLoader.defined(object.getClass())
+        || object instanceof AbstractCollection
+        || object instanceof AbstractMap
+        || object instanceof AbstractMap.SimpleEntry
+        || object instanceof AbstractMap.SimpleImmutableEntry
+        || object instanceof JobEntry;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static String partOf(Object whole, String kind, @Nullable Object part) {
+    return part == whole ? "(this " + kind + ")" : valueOf(part);
   }
 
   private static boolean hasStableText(Object object) {
@@ -125,16 +172,21 @@ public final class Texts {
   }
 
   public static String deepToString(@Nullable Object @Nullable [] array) {
-    Meter meter = Meter.current();
-    int depth = meter.enter(1);
-    String text = array == null ? "null" : join(Arrays.asList(array), "[", "]", Texts::deepText);
-    meter.leave(depth);
-    return text;
+    return deepText(array, Collections.newSetFromMap(new IdentityHashMap<>()));
   }
 
-  private static String deepText(@Nullable Object element) {
+  /** {@code open} are the arrays that hold the element. */
+  private static String deepText(@Nullable Object element, Set<Object> open) {
     if (element instanceof Object[] nested) {
-      return deepToString(nested);
+      if (!open.add(nested)) {
+        return "[...]";
+      }
+      Meter meter = Meter.current();
+      int depth = meter.enter(1);
+      String text = join(Arrays.asList(nested), "[", "]", inner -> deepText(inner, open));
+      meter.leave(depth);
+      open.remove(nested);
+      return text;
     }
     if (element == null || !element.getClass().isArray()) {
       return valueOf(element);
@@ -143,10 +195,10 @@ public final class Texts {
     return wrapped.substring(1, wrapped.length() - 1);
   }
 
-  private static String join(
-      Iterable<?> elements, String open, String close, Function<@Nullable Object, String> show) {
+  private static <E extends @Nullable Object> String join(
+      Iterable<E> elements, String open, String close, Function<E, String> show) {
     var text = new StringJoiner(", ", open, close);
-    for (Object element : elements) {
+    for (E element : elements) {
       String shown = show.apply(element);
       Meter.current().charge(ELEMENT_FUEL + shown.length());
       Costs.limit(text.add(shown).length());
@@ -163,15 +215,16 @@ public final class Texts {
     return element.isHidden() ? "Lambda" : type.getName();
   }
 
+  /** The JDK keeps this text only until memory is short, so it is not always one object. */
   public static String getSimpleName(Class<?> type) {
-    return getName(type).equals("Lambda") ? "Lambda" : type.getSimpleName();
+    return getName(type).equals("Lambda") ? "Lambda" : new String(type.getSimpleName());
   }
 
   public static String format(String format, @Nullable Object @Nullable [] arguments) {
     Meter meter = Meter.current();
     meter.charge(FORMAT_FUEL + 50L * format.length());
     String portable = SPECIFIER.matcher(format).replaceAll(Texts::portable);
-    @Nullable Object[] shown = new Object[arguments == null ? 1 : arguments.length];
+    @Nullable Object[] shown = new Object[arguments == null ? 0 : arguments.length];
     for (int i = 0; arguments != null && i < shown.length; i++) {
       Object value = arguments[i];
       if (value instanceof Number) {
@@ -180,7 +233,7 @@ public final class Texts {
       }
       shown[i] = value == null || Identity.isPlainValue(value) ? value : new Shown(value);
     }
-    String text = String.format(Locale.ROOT, portable, shown);
+    String text = String.format(Locale.ROOT, portable, arguments == null ? null : shown);
     Meter.allocate(text.length());
     return text;
   }
@@ -200,7 +253,9 @@ public final class Texts {
     if (specifier.group(3).equalsIgnoreCase("t")) {
       throw Guards.forbidden("%t formats depend on the time zone; format the numbers yourself");
     }
-    return specifier.group().equals("%n") ? "\n" : Matcher.quoteReplacement(specifier.group());
+    return NEW_LINE.matcher(specifier.group()).matches()
+        ? "\n"
+        : Matcher.quoteReplacement(specifier.group());
   }
 
   /** Only those that every JDK has. */

@@ -1,8 +1,6 @@
 package quarry.runtime.sandbox;
 
-import java.util.Collections;
-import java.util.Set;
-import java.util.WeakHashMap;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -11,24 +9,50 @@ import org.jspecify.annotations.Nullable;
  * unless it shows an address or the rewritten code. That needs {@link #JVM_FLAG}.
  */
 public final class Thrown {
-  /** Without it, compiled code leaves out the messages that the interpreter gives. */
+  /** Without it, compiled code throws one shared exception again and again, with no message. */
   static final String JVM_FLAG = "-XX:-OmitStackTraceInFastThrow";
 
   private static final Pattern ADDRESS = Pattern.compile("@\\p{XDigit}|/0x");
   private static final int CONSTRUCTION_FUEL = 5_000;
-  private static final Set<Throwable> AUTHORED =
-      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
+  /**
+   * The first suppressed exception of each that a job made. Jobs cannot read those, and a mark on
+   * the exception itself needs no table that steps would share.
+   */
+  @SuppressWarnings("StaticAssignmentOfThrowable") // It is never thrown.
+  private static final Throwable AUTHORED = new Mark();
+
+  private static final class Mark extends Throwable {
+    private static final long serialVersionUID = 1L;
+
+    Mark() {
+      super(null, null, false, false);
+    }
+  }
 
   private Thrown() {}
 
-  /** For rewritten code: the job has made this exception, of one of the JDK's classes. */
+  /** For rewritten code: the job has made this exception, or called this superclass constructor. */
   public static void authored(Throwable thrown) {
-    AUTHORED.add(thrown);
+    if (!JobClassLoader.defined(thrown.getClass())) {
+      thrown.addSuppressed(AUTHORED);
+    }
     Meter.current().tick(CONSTRUCTION_FUEL);
   }
 
-  static boolean isAuthored(Throwable thrown) {
-    return JobClassLoader.defined(thrown.getClass()) || AUTHORED.contains(thrown);
+  /** For rewritten code: an {@code AssertionError} was given the text of this in its place. */
+  public static void keepCause(Throwable thrown, @Nullable Object detail) {
+    if (detail instanceof Throwable cause) {
+      thrown.initCause(cause);
+    }
+  }
+
+  private static boolean isAuthored(Throwable thrown) {
+    if (JobClassLoader.defined(thrown.getClass())) {
+      return true;
+    }
+    Throwable[] suppressed = thrown.getSuppressed();
+    return suppressed.length > 0 && suppressed[0] instanceof Mark;
   }
 
   public static @Nullable String getMessage(Throwable thrown) {
@@ -44,27 +68,22 @@ public final class Thrown {
     return cause == null ? null : Texts.toString(cause);
   }
 
-  public static Throwable initCause(Throwable thrown, Throwable cause) {
-    return isAuthored(thrown) ? thrown.initCause(cause) : thrown;
-  }
-
-  public static void addSuppressed(Throwable thrown, Throwable suppressed) {
-    if (isAuthored(thrown)) {
-      thrown.addSuppressed(suppressed);
-    }
-  }
-
   public static void printStackTrace(Throwable thrown) {
     Meter.current().out().println(Texts.toString(thrown));
   }
 
-  public static Object requireNonNull(@Nullable Object object, String message) {
+  public static Object requireNonNull(@Nullable Object object, @Nullable String message) {
     if (object == null) {
       var thrown = new NullPointerException(message);
       authored(thrown);
       throw thrown;
     }
     return object;
+  }
+
+  public static Object requireNonNull(
+      @Nullable Object object, @Nullable Supplier<@Nullable String> message) {
+    return object != null ? object : requireNonNull(null, message == null ? null : message.get());
   }
 
   private static @Nullable String repeatableMessage(Throwable thrown) {

@@ -10,6 +10,7 @@ import quarry.runtime.codec.SimpleNodes;
 import quarry.runtime.codec.Style;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.sandbox.JobRecord;
+import quarry.runtime.sandbox.MachineErrors;
 import quarry.runtime.sandbox.Meter;
 import quarry.runtime.sandbox.StepStopped;
 
@@ -113,13 +114,8 @@ final class Calls {
 
   /** Ends a visit that threw, and gives the cause. Throws what is this machine's own trouble. */
   Throwable failed(Throwable caught) {
-    Throwable cause = caught;
-    try {
-      meter.throwIfStopped();
-    } catch (StepStopped stop) {
-      cause = stop;
-    }
-    if (cause instanceof VirtualMachineError
+    Throwable cause = meter.causeOf(caught);
+    if (MachineErrors.includes(cause)
         || (cause instanceof StepStopped stop && stop.reason() == StepStopped.Reason.CANCELLED)) {
       throw (Error) cause;
     }

@@ -3,69 +3,143 @@ package quarry.runtime.worker;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.engine.Program;
 import quarry.runtime.sandbox.Refusal;
+import quarry.runtime.sandbox.StepStopped;
 import quarry.wire.FromWorker;
 import quarry.wire.ToWorker;
 
 /**
- * A job's code and inputs, loaded by the first step that needs them. It asks for one chunk at a
- * time, so a large input never fills the peer's memory or holds up its other steps.
+ * A job's code and inputs, loaded on a thread of their own. It asks for one chunk at a time, so a
+ * large input never fills the peer's memory or holds up its other steps. The initialisers are job
+ * code, so they run only while a step that is not paused waits for them.
  */
 final class PipedProgram {
   private final ToWorker.Define definition;
   private final Consumer<FromWorker.Builder> peer;
+  private final Executor threads;
   private final BlockingQueue<ByteString> chunks = new LinkedBlockingQueue<>();
+  private final Set<WorkerRun> waiting = new HashSet<>();
   private volatile boolean dropped;
-  private @Nullable Program program;
-  private @Nullable Refusal refusal;
+  private @Nullable CompletableFuture<Program> loaded;
 
-  PipedProgram(ToWorker.Define definition, Consumer<FromWorker.Builder> peer) {
+  /** From the first initialiser to the end of the load. */
+  private @Nullable Leash leash;
+
+  PipedProgram(ToWorker.Define definition, Consumer<FromWorker.Builder> peer, Executor threads) {
     this.definition = definition;
     this.peer = peer;
+    this.threads = threads;
   }
 
   void deliver(ByteString chunk) {
     chunks.add(chunk);
   }
 
-  /** Wakes a cancelled step that is still loading, since no more chunks will come. */
-  void drop() {
+  /** Ends a load, to which no more chunks will come. */
+  synchronized void drop() {
     dropped = true;
     chunks.add(ByteString.EMPTY);
+    steer();
   }
 
-  /** Call it on a step thread. */
-  void load() {
-    try {
-      get();
-    } catch (Refusal | IOException | InterruptedException | StackOverflowError e) {
-      // The first step meets the same, and reports it.
+  /** Starts the load, unless that is under way or has come to a program or a refusal. */
+  synchronized CompletableFuture<Program> load() {
+    if (loaded == null) {
+      CompletableFuture<Program> started = new CompletableFuture<>();
+      loaded = started;
+      threads.execute(() -> loadInto(started));
     }
+    return loaded;
   }
 
-  synchronized Program get() throws Refusal, IOException, InterruptedException {
-    if (refusal != null) {
-      throw refusal;
-    }
-    if (program == null) {
-      Map<String, byte[]> inputs = new HashMap<>();
-      for (int file = 1; file < definition.getFilesCount(); file++) {
-        inputs.put(definition.getFiles(file).getName(), fetch(file));
-      }
+  /** Blocks the run's thread. It fails with a refusal, or because a chunk is missing. */
+  Program get(WorkerRun run) throws ExecutionException, InterruptedException {
+    CompletableFuture<Program> program = load();
+    if (!program.isDone()) {
+      setWaiting(run, true);
       try {
-        program = Program.load(fetch(0), inputs);
-      } catch (Refusal e) {
-        refusal = e;
-        throw e;
+        var _ = program.whenComplete((_, _) -> run.leash.wake());
+        run.leash.await(program::isDone);
+      } finally {
+        setWaiting(run, false);
       }
     }
-    return program;
+    return program.get();
+  }
+
+  /** Call it when a run has been paused or resumed. */
+  synchronized void steer() {
+    if (leash != null && dropped) {
+      leash.cancel();
+    } else if (leash != null) {
+      leash.setRestarts(waiting.stream().mapToInt(WorkerRun::restarts).max().orElse(0));
+      leash.setPaused(waiting.stream().allMatch(run -> run.leash.isHeld()));
+    }
+  }
+
+  private synchronized void setWaiting(WorkerRun run, boolean waits) {
+    var _ = waits ? waiting.add(run) : waiting.remove(run);
+    steer();
+  }
+
+  private void loadInto(CompletableFuture<Program> result) {
+    try {
+      result.complete(read());
+    } catch (Refusal e) {
+      result.completeExceptionally(e);
+    } catch (IOException | InterruptedException | StepStopped e) {
+      forgetLoad();
+      result.completeExceptionally(e);
+    } catch (StackOverflowError e) {
+      overflowed(e);
+    }
+  }
+
+  private Program read() throws Refusal, IOException, InterruptedException {
+    Map<String, byte[]> inputs = new HashMap<>();
+    for (int file = 1; file < definition.getFilesCount(); file++) {
+      inputs.put(definition.getFiles(file).getName(), fetch(file));
+    }
+    try {
+      return Program.load(fetch(0), inputs, () -> leash().heed());
+    } finally {
+      releaseThread();
+    }
+  }
+
+  private synchronized Leash leash() {
+    if (leash == null) {
+      leash = new Leash();
+      steer();
+    }
+    return Objects.requireNonNull(leash);
+  }
+
+  private synchronized void releaseThread() {
+    if (leash != null) {
+      leash.close();
+      leash = null;
+    }
+  }
+
+  private synchronized void forgetLoad() {
+    loaded = null;
+  }
+
+  private synchronized void overflowed(StackOverflowError error) {
+    Worker.endSpoilt(error, waiting);
   }
 
   private byte[] fetch(int file) throws IOException, InterruptedException {

@@ -1,6 +1,7 @@
 package quarry.runtime.worker;
 
 import com.google.protobuf.ByteString;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -10,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import quarry.runtime.codec.Shelf;
 import quarry.runtime.confine.Confinement;
+import quarry.runtime.sandbox.MachineErrors;
 import quarry.runtime.sandbox.StepThread;
 import quarry.runtime.search.Memory;
 import quarry.wire.FromWorker;
@@ -21,14 +23,17 @@ import quarry.wire.ToWorker;
  * itself it just exits: the peer starts another, and finds out which step was to blame.
  */
 public final class Worker {
-  /** The exit status after a cancelled step would not stop. */
+  /** The exit status after job code that was cancelled or paused would not stop. */
   public static final int STUCK = 4;
+
+  /** The exit status after a stack overflow. */
+  public static final int SPOILT = 5;
 
   private final Nursery nursery = new Nursery();
   private final PeerPipe peer = new PeerPipe();
   private final Shelf shelf = new Shelf(Runtime.getRuntime().maxMemory() / 16);
   private final Map<Long, PipedProgram> programs = new HashMap<>();
-  private final Map<Long, Memory> memories = new ConcurrentHashMap<>();
+  private final Map<ByteString, Memory> memories = new ConcurrentHashMap<>();
   private final Map<Long, WorkerRun> runs = new ConcurrentHashMap<>();
   private final Executor threads =
       Executors.newCachedThreadPool(body -> new StepThread(body, "step"));
@@ -54,6 +59,12 @@ public final class Worker {
     Thread.currentThread().join();
   }
 
+  /** An overflow can strike anywhere, and leave a class or a table that all jobs use half made. */
+  static void endSpoilt(StackOverflowError error, Collection<WorkerRun> toBlame) {
+    toBlame.forEach(run -> run.reportOverflow(MachineErrors.describe(error)));
+    Runtime.getRuntime().halt(SPOILT);
+  }
+
   /** The thread that reads an order runs it, so that no step waits for another to wake. */
   private void serve() {
     ToWorker message = peer.read();
@@ -63,7 +74,7 @@ public final class Worker {
     ToWorker.Run order = message.getRun();
     PipedProgram program = Objects.requireNonNull(programs.get(order.getProgram()));
     MemoryGauge memory = new MemoryGauge(bytes -> nursery.allocated(bytes, runs.size()));
-    WorkerRun run = new WorkerRun(order, program, peer, shelf, memory, runs.values());
+    WorkerRun run = new WorkerRun(order, program, peer, shelf, memory);
     Memory found = memories.computeIfAbsent(order.getJob(), _ -> new Memory());
     runs.put(order.getRun(), run);
     threads.execute(this::serve);
@@ -75,15 +86,17 @@ public final class Worker {
     switch (message.getKindCase()) {
       case DEFINE ->
           programs.put(
-              message.getDefine().getProgram(), new PipedProgram(message.getDefine(), peer::send));
+              message.getDefine().getProgram(),
+              new PipedProgram(message.getDefine(), peer::send, threads));
       case KEEP ->
           run(message.getKeep().getRun()).ifPresent(run -> run.keep(message.getKeep().getOrder()));
       case FETCHED -> {
         ByteString bytes = peer.readBytes(message.getFetched().getSize());
         run(message.getFetched().getRun()).ifPresent(run -> run.depot.deliver(bytes));
       }
-      case LOAD_PROGRAM ->
-          threads.execute(Objects.requireNonNull(programs.get(message.getLoadProgram()))::load);
+      case LOAD_PROGRAM -> {
+        var _ = Objects.requireNonNull(programs.get(message.getLoadProgram())).load();
+      }
       case HURRY_RUN -> run(message.getHurryRun()).ifPresent(WorkerRun::hurry);
       case CHUNK ->
           Optional.ofNullable(programs.get(message.getChunk().getProgram()))

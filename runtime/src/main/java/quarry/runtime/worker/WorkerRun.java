@@ -1,14 +1,9 @@
 package quarry.runtime.worker;
 
-import java.io.IOException;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
-import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.codec.Shelf;
 import quarry.runtime.engine.Host;
@@ -26,92 +21,85 @@ import quarry.wire.ToWorker;
 
 /** A step on its thread, and then the step of each task that it has begun. */
 final class WorkerRun implements Host {
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-  private static final Executor SOON =
-      CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS, Runnable::run);
-
-  /** CPU time, not wall time: a worker at low priority may wait long for a core. */
-  private static final long STUCK_AFTER_CPU_NANOS = 1_000_000_000L;
-
   private static final long MEMORY_GAP_NANOS = 500_000;
 
   final PipedDepot depot;
+  final Leash leash = new Leash();
 
   private final ToWorker.Run first;
   private final PipedProgram program;
   private final PeerPipe peer;
   private final MemoryGauge memory;
-  private final Collection<WorkerRun> all;
-  private final long threadId = Thread.currentThread().threadId();
 
-  private volatile boolean paused;
   private volatile boolean hurried;
-  private long waitedNanos;
   private long gaugedNanos = System.nanoTime();
+  private volatile @Nullable StepOrder begunOrder;
+  private volatile @Nullable StepRunner runner;
 
-  /** The thread's CPU time when its step began. */
-  private volatile long beganCpuNanos = cpuNanos();
-
-  private volatile boolean cancelled;
-  private @Nullable StepOrder begunOrder;
-  private @Nullable StepRunner runner;
-
-  /** Make it on the thread that will run it. {@code all} is a view of the worker's runs. */
+  /** Make it on the thread that will run it. */
   WorkerRun(
-      ToWorker.Run first,
-      PipedProgram program,
-      PeerPipe peer,
-      Shelf shelf,
-      MemoryGauge memory,
-      Collection<WorkerRun> all) {
-    this.all = all;
+      ToWorker.Run first, PipedProgram program, PeerPipe peer, Shelf shelf, MemoryGauge memory) {
     this.first = first;
     this.program = program;
     this.peer = peer;
     this.memory = memory;
     depot = new PipedDepot(first.getRun(), peer, shelf);
+    leash.setRestarts(first.getRestarts());
   }
 
   /** Loads the native libraries behind its gauges, while the process still may. */
   static void prepare() {
     new MemoryGauge(_ -> {}).news(0);
-    THREADS.getCurrentThreadCpuTime();
+    Leash.THREADS.getCurrentThreadCpuTime();
   }
 
   void run(Memory found) {
-    try {
+    try (leash) {
       StepRunner started =
-          new StepRunner(program.get().with(found), Limits.STANDARD, this, depot, printed -> {});
-      if (begin(started)) {
-        send(started.run(first.getOrder()));
-      }
-    } catch (Refusal refusal) {
-      Failure.Builder failure =
-          Failure.newBuilder().setKind("refused").setMessage(String.valueOf(refusal.getMessage()));
-      send(StepReport.newBuilder().setOutcome(Outcome.newBuilder().setFailure(failure)).build());
-    } catch (StepStopped stopped) {
+          new StepRunner(program.get(this).with(found), Limits.STANDARD, this, depot, _ -> {});
+      runner = started;
+      leash.heed();
+      send(started.run(first.getOrder()));
+    } catch (ExecutionException notLoaded) {
+      send(reportOf(Objects.requireNonNull(notLoaded.getCause())));
+    } catch (StepStopped | InterruptedException stopped) {
       // Its data is missing, or else the peer has cancelled it and ignores this.
-      send(StepReport.newBuilder().setTrouble(String.valueOf(stopped.getMessage())).build());
-      end();
+      send(reportOf(stopped));
+      runner = null;
       memory.abandon();
-    } catch (IOException | InterruptedException | StackOverflowError e) {
-      send(StepReport.newBuilder().setTrouble(e.toString()).build());
-    } finally {
-      end();
+    } catch (StackOverflowError e) {
+      Worker.endSpoilt(e, List.of(this));
     }
+  }
+
+  private static StepReport reportOf(Throwable cause) {
+    String message = String.valueOf(cause.getMessage());
+    if (cause instanceof Refusal) {
+      Failure.Builder failure = Failure.newBuilder().setKind("refused").setMessage(message);
+      return StepReport.newBuilder().setOutcome(Outcome.newBuilder().setFailure(failure)).build();
+    }
+    return StepReport.newBuilder().setTrouble(message).build();
+  }
+
+  void reportOverflow(String trouble) {
+    StepReport.Builder report =
+        StepReport.newBuilder().setTrouble(trouble).setCpuMicros(leash.workedNanos() / 1000);
+    send(FromWorker.Report.newBuilder().setReport(report).setOverflowed(true));
+  }
+
+  int restarts() {
+    return first.getRestarts();
   }
 
   @Override
   public long nanos() {
-    if (paused) {
-      await(() -> !paused);
-    }
+    leash.heed();
     long nowNanos = System.nanoTime();
     if (nowNanos - gaugedNanos >= MEMORY_GAP_NANOS) {
       gaugedNanos = nowNanos;
       tellHunger(Objects.requireNonNull(runner));
     }
-    return nowNanos - waitedNanos;
+    return nowNanos - leash.waitedNanos();
   }
 
   private void tellHunger(StepRunner running) {
@@ -124,7 +112,7 @@ final class WorkerRun implements Host {
 
   @Override
   public long cpuNanos() {
-    return THREADS.getCurrentThreadCpuTime();
+    return Leash.THREADS.getCurrentThreadCpuTime();
   }
 
   @Override
@@ -134,90 +122,43 @@ final class WorkerRun implements Host {
 
   @Override
   public void begun(StepReport report) {
-    synchronized (this) {
-      begunOrder = null;
-    }
-    beganCpuNanos = cpuNanos();
+    begunOrder = null;
+    leash.beginsAnew();
     send(report);
   }
 
   @Override
-  public synchronized StepOrder begunOrder() {
-    await(() -> begunOrder != null);
+  public StepOrder begunOrder() {
+    leash.await(() -> begunOrder != null);
     return Objects.requireNonNull(begunOrder);
   }
 
-  synchronized void keep(StepOrder order) {
-    begunOrder = order;
+  void keep(StepOrder order) {
     hurried = false;
-    setPaused(false);
+    leash.setPaused(false);
+    begunOrder = order;
+    leash.wake();
   }
 
   void hurry() {
     hurried = true;
   }
 
-  synchronized void setPaused(boolean pause) {
-    paused = pause;
-    notifyAll();
+  void setPaused(boolean pause) {
+    leash.setPaused(pause);
+    program.steer();
   }
 
-  synchronized void cancel() {
-    cancelled = true;
-    notifyAll();
-    if (runner != null) {
-      runner.cancel();
-      watch(THREADS.getThreadCpuTime(threadId));
-    }
-  }
-
-  private synchronized void await(BooleanSupplier condition) {
-    long fromNanos = System.nanoTime();
-    try {
-      while (!cancelled && !condition.getAsBoolean()) {
-        wait();
-      }
-    } catch (InterruptedException e) {
-      cancelled = true;
-    }
-    if (cancelled) {
-      throw new StepStopped(StepStopped.Reason.CANCELLED, "the step was cancelled");
-    }
-    waitedNanos += System.nanoTime() - fromNanos;
-  }
-
-  /**
-   * One long library call never looks at the meter, and only ending the process stops it. That
-   * waits while the other steps would lose more than the call has wasted.
-   */
-  private synchronized void watch(long cpuNanosAtCancel) {
-    if (runner == null) {
-      return;
-    }
-    long wastedNanos = THREADS.getThreadCpuTime(threadId) - cpuNanosAtCancel;
-    if (wastedNanos > STUCK_AFTER_CPU_NANOS
-        && wastedNanos > all.stream().mapToLong(WorkerRun::atStakeNanos).sum()) {
-      Runtime.getRuntime().halt(Worker.STUCK);
-    }
-    SOON.execute(() -> watch(cpuNanosAtCancel));
-  }
-
-  private long atStakeNanos() {
-    return cancelled ? 0 : THREADS.getThreadCpuTime(threadId) - beganCpuNanos;
-  }
-
-  private synchronized boolean begin(StepRunner started) {
-    runner = started;
-    return !cancelled;
-  }
-
-  private synchronized void end() {
-    runner = null;
+  void cancel() {
+    leash.cancel();
+    Optional.ofNullable(runner).ifPresent(StepRunner::cancel);
   }
 
   private void send(StepReport report) {
-    peer.send(
-        FromWorker.newBuilder()
-            .setReport(FromWorker.Report.newBuilder().setRun(first.getRun()).setReport(report)));
+    send(FromWorker.Report.newBuilder().setReport(report));
+  }
+
+  private void send(FromWorker.Report.Builder report) {
+    peer.send(FromWorker.newBuilder().setReport(report.setRun(first.getRun())));
   }
 }
