@@ -120,6 +120,16 @@ class FoldersTest {
     assertThat(quarry("members", "--dir", dir).out()).containsPattern("bob +south +volunteer");
   }
 
+  @Test
+  void limitsKeepTheirCommentsAndTakeNone() throws IOException {
+    quarry("init", "Test", "--dir", dir).expect(Exit.OK);
+    Path profile = join(dir, "ann");
+    Path file = Files.writeString(profile.resolve("limits.txt"), "# mine\r\nCores = 2 # quiet\r\n");
+    assertThat(quarry("limits", "cores=1", "traffic_mb_per_day=none", "--profile", profile).out())
+        .containsPattern("traffic_mb_per_day +none");
+    assertThat(file).hasContent("# mine\ncores = 1 # quiet\ntraffic_mb_per_day = none\n");
+  }
+
   private Path up(String name) {
     quarry("grid", "up", "--peers", 2, "--dir", dir.resolve(name)).expect(Exit.OK);
     return dir.resolve(name);

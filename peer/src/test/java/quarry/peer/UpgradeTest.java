@@ -119,6 +119,14 @@ class UpgradeTest {
   }
 
   @Test
+  void aLargeValueThatIsStillOnTheGridIsDescribedByItsSize() throws IOException {
+    assumeThat(release).as("only this release left payloads").isEqualTo("0.2.0");
+    assertThat(JobJson.result(client.status(client.resolve("large")).chain()))
+        .containsKey("value_bytes")
+        .doesNotContainKey("value");
+  }
+
+  @Test
   void noWorkOfAnOlderReleaseEntersANewJob() {
     assertThatThrownBy(() -> client.resumption(client.resolve("cancelled"), null))
         .hasMessageContaining("another release");

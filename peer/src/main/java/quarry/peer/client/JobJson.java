@@ -7,6 +7,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.core.client.JobStatus;
 import quarry.core.keepers.Chain;
@@ -29,9 +30,23 @@ public final class JobJson {
 
   private JobJson() {}
 
-  /** Once the job has ended, this never changes. */
+  /**
+   * Once the job has ended, this never changes. A large value that is still on the grid gives
+   * "value_bytes" in place of "value".
+   */
   public static Map<String, @Nullable Object> result(Chain chain) {
-    return result(chain, PlainValues::decode);
+    return withValueAtHand(chain, decoder -> result(chain, decoder));
+  }
+
+  private static Map<String, @Nullable Object> withValueAtHand(
+      Chain chain, Function<Decoder, Map<String, @Nullable Object>> describe) {
+    if (chain.isWhole() || chain.state() != JobListing.State.DONE) {
+      return describe.apply(PlainValues::decode);
+    }
+    Map<String, @Nullable Object> object = describe.apply(_ -> null);
+    object.remove("value");
+    object.put("value_bytes", chain.valueBytes());
+    return object;
   }
 
   public static Map<String, @Nullable Object> result(Chain chain, Decoder decoder) {
@@ -49,7 +64,7 @@ public final class JobJson {
 
   /** The result, and the members on whose word alone it may rest and who were convicted since. */
   public static Map<String, @Nullable Object> result(JobStatus status) {
-    return result(status, PlainValues::decode);
+    return withValueAtHand(status.chain(), decoder -> result(status, decoder));
   }
 
   private static Map<String, @Nullable Object> result(JobStatus status, Decoder decoder) {
@@ -76,7 +91,7 @@ public final class JobJson {
   }
 
   public static Map<String, @Nullable Object> status(JobStatus status) {
-    return status(status, PlainValues::decode);
+    return withValueAtHand(status.chain(), decoder -> status(status, decoder));
   }
 
   public static Map<String, @Nullable Object> status(JobStatus status, Decoder decoder) {

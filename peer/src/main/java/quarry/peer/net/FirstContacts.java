@@ -30,6 +30,10 @@ public final class FirstContacts {
   private final Consumer<Member> introduce;
   private final Set<Contact> met = new HashSet<>();
   private final Queue<Contact> untried = new ArrayDeque<>();
+
+  /** The failures since the last success, each of which is logged once. */
+  private final Set<String> logged = new HashSet<>();
+
   private int backoffTicks = 1;
   private int ticksSinceTry = IN_COMPANY_TICKS;
   private boolean metAll;
@@ -88,6 +92,7 @@ public final class FirstContacts {
             untried.clear();
             backoffTicks = 1;
             trouble = null;
+            logged.clear();
             introduce.accept(member);
           }
         },
@@ -98,7 +103,7 @@ public final class FirstContacts {
   }
 
   private void failed(String reason) {
-    if (!reason.equals(trouble)) {
+    if (logged.size() < MAX_TRIED && logged.add(reason)) {
       host.monitor().event("net_contacts_failed", reason);
     }
     trouble = reason;

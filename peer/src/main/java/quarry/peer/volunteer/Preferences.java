@@ -3,11 +3,11 @@ package quarry.peer.volunteer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quarry.peer.keys.PrivateFiles;
 import quarry.peer.keys.SettingLines;
@@ -16,6 +16,8 @@ import quarry.peer.keys.SettingLines;
 public record Preferences(
     int cores, int memoryMb, int diskMb, int trafficMbPerDay, boolean onBattery, boolean whenBusy) {
   public static final String FILE_NAME = "limits.txt";
+
+  private static final String NONE = "none";
 
   /** Quiet and cool: a quarter of the cores, and only when nothing else wants them. */
   public static Preferences volunteer(int machineCores) {
@@ -44,14 +46,31 @@ public record Preferences(
 
   /** Saves settings such as {@code cores=2}, or throws IllegalArgumentException and saves none. */
   public static void change(Path folder, List<String> changes) throws IOException {
+    Map<String, String> changed = new LinkedHashMap<>();
+    changes.forEach(change -> changed.putAll(setting(change)));
     Map<String, String> settings = saved(folder);
-    changes.forEach(change -> settings.putAll(setting(change)));
+    settings.putAll(changed);
     Preferences _ = volunteer(1).with(settings);
-    PrivateFiles.write(
-        folder.resolve(FILE_NAME),
-        settings.entrySet().stream()
-            .map(setting -> setting.getKey() + " = " + setting.getValue() + "\n")
-            .collect(Collectors.joining("", "# quarry limits 1\n", "")));
+    Path file = folder.resolve(FILE_NAME);
+    String text = Files.exists(file) ? PrivateFiles.read(file) : "# quarry limits 1";
+    List<String> lines = new ArrayList<>(text.lines().toList());
+    changed.forEach((name, value) -> put(name, value, lines));
+    PrivateFiles.write(file, String.join("\n", lines) + "\n");
+  }
+
+  /** Changes the setting's lines and keeps their comments, or adds a line. */
+  private static void put(String name, String value, List<String> lines) {
+    boolean found = false;
+    for (int i = 0; i < lines.size(); i++) {
+      String[] parts = lines.get(i).split("#", 2);
+      if (!SettingLines.tidy(parts[0]).isEmpty() && setting(parts[0]).containsKey(name)) {
+        lines.set(i, name + " = " + value + (parts.length > 1 ? " #" + parts[1] : ""));
+        found = true;
+      }
+    }
+    if (!found) {
+      lines.add(name + " = " + value);
+    }
   }
 
   /** By the names that the file uses. */
@@ -60,7 +79,7 @@ public record Preferences(
     values.put("cores", cores);
     values.put("memory_mb", memoryMb);
     values.put("disk_mb", diskMb);
-    values.put("traffic_mb_per_day", trafficMbPerDay);
+    values.put("traffic_mb_per_day", trafficMbPerDay == Integer.MAX_VALUE ? NONE : trafficMbPerDay);
     values.put("on_battery", onBattery);
     values.put("when_busy", whenBusy);
     return values;
@@ -86,7 +105,9 @@ public record Preferences(
         number(values, "cores", 0, 1024),
         number(values, "memory_mb", 256, 1 << 20),
         number(values, "disk_mb", 1, Integer.MAX_VALUE),
-        number(values, "traffic_mb_per_day", 1, Integer.MAX_VALUE),
+        NONE.equals(values.get("traffic_mb_per_day"))
+            ? Integer.MAX_VALUE
+            : number(values, "traffic_mb_per_day", 1, Integer.MAX_VALUE),
         flag(values, "on_battery"),
         flag(values, "when_busy"));
   }

@@ -7,13 +7,17 @@ import { show } from "./screen.js";
 import { drawTree } from "./tree.js";
 import { drawValue, valueState } from "./value.js";
 
-/** Its step is "", "asked" or "sent". */
+/** By job, once it has been sent. Its step is "", "asked" or "sent". */
+const cancellations = new Map();
 let cancellation = { id: null, step: "", trouble: "" };
 let latest = {};
 
 /** Takes a status, or the job's line in the list until there is one. */
 export function showJob(job, trouble, refresh) {
-  if (job?.id !== cancellation.id) cancellation = { id: job?.id, step: "", trouble: "" };
+  if (job && job.state !== "running") cancellations.delete(job.id);
+  if (job?.id !== cancellation.id) {
+    cancellation = cancellations.get(job?.id) ?? { id: job?.id, step: "", trouble: "" };
+  }
   latest = { job, trouble, refresh };
   redraw();
 }
@@ -22,10 +26,12 @@ function redraw() {
   const { job, trouble } = latest;
   const hadFocus = byId("job").contains(document.activeElement);
   byId("job").hidden = !job;
-  show("job", [job, trouble, cancellation, job && valueState(job)], () => job && drawJob(job, trouble));
+  show("job", [job, trouble, cancellation, failedElsewhere(), job && valueState(job)], () => job && drawJob(job, trouble));
   // The button that had it has gone.
   if (hadFocus && document.activeElement === document.body) byId("job-heading")?.focus({ preventScroll: true });
 }
+
+const failedElsewhere = () => [...cancellations.values()].filter((it) => it.trouble && it !== cancellation);
 
 function drawJob(job, trouble) {
   const isRunning = job.state === "running";
@@ -36,8 +42,9 @@ function drawJob(job, trouble) {
       { id: "job-head" },
       html("span", { class: `badge ${job.state}` }, job.state),
       html("h2", { id: "job-heading", tabindex: -1 }, job.name || job.title),
-      isRunning && drawCancel(),
+      isRunning && cancellation.step !== "sent" && button("cancel", "Cancel job", go("asked", "cancel-no"), "failed"),
     ),
+    isRunning && cancellation.step && drawConfirmation(),
     html(
       "div",
       { id: "job-about" },
@@ -45,6 +52,7 @@ function drawJob(job, trouble) {
       html("p", { class: "note" }, html("code", { id: "job-id" }, job.id)),
       note(settings(job).join(" · ")),
       isRunning && cancellation.trouble && failure(cancellation.trouble),
+      failedElsewhere().map((it) => failure(`Job ${it.id.slice(0, 10)}: ${it.trouble}`)),
       trouble && warning(hasStatus ? `This may be out of date: ${trouble}` : trouble),
     ),
     job.provisional_best && html("p", { id: "job-best" }, `Best so far (provisional): ${job.provisional_best}`),
@@ -61,14 +69,15 @@ const settings = (job) =>
     job.resumes && `resumes ${job.resumes.slice(0, 10)}`,
   ].filter(Boolean);
 
-function drawCancel() {
-  const go = (step, focus) => () => {
-    Object.assign(cancellation, { step, trouble: "" });
-    redraw();
-    byId(focus).focus();
-  };
+const go = (step, focus) => () => {
+  Object.assign(cancellation, { step, trouble: "" });
+  redraw();
+  byId(focus).focus({ preventScroll: true });
+};
+
+/** On a row of its own below "Cancel job", which stays where it is: a second tap cannot land on it. */
+function drawConfirmation() {
   const controls = {
-    "": [button("cancel", "Cancel job", go("asked", "cancel-no"), "failed")],
     asked: [button("cancel-yes", "Yes, cancel it", cancel, "failed"), button("cancel-no", "Keep it running", go("", "cancel"))],
     sent: [note("Cancelling…")],
   };
@@ -77,6 +86,7 @@ function drawCancel() {
 
 async function cancel() {
   const own = Object.assign(cancellation, { step: "sent" });
+  cancellations.set(own.id, own);
   redraw();
   try {
     const { state } = await call(`jobs/${own.id}/cancel`, "POST");

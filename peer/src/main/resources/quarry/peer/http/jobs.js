@@ -12,11 +12,13 @@ const PAGE_SIZE = 10000;
 /** Each status costs the grid a question to the job's keepers, so many jobs take turns. */
 const ASKED_AT_ONCE = 8;
 
-/** By ID: the latest status, why the latest question failed, and the most recoveries reported. */
+/** An end never changes, but a member whose word it rests on may be convicted later. */
+const ENDED_PERIOD_MS = 10000;
+
+/** By ID: the latest status, when it was asked for, and why that failed. */
 const known = new Map();
 let jobs = null;
 let chosenId = sessionStorage.getItem("job");
-let recovered = 0;
 
 const stateOf = (job) => (job.state === "running" ? (known.get(job.id)?.status?.state ?? job.state) : job.state);
 const running = () => jobs.filter((job) => stateOf(job) === "running");
@@ -52,20 +54,16 @@ export async function refreshStatuses() {
 }
 
 async function refreshStatus(id) {
-  if (!known.has(id)) known.set(id, { status: null, trouble: "", recoveries: 0 });
+  if (!known.has(id)) known.set(id, { status: null, trouble: "" });
   const entry = known.get(id);
   const hasEnded = () => entry.status && entry.status.state !== "running";
-  if (hasEnded()) return;
+  if (hasEnded() && Date.now() - entry.askedMs < ENDED_PERIOD_MS) return;
   entry.askedMs = Date.now();
   try {
     const status = await call(`jobs/${id}`);
     // Answers can overtake each other.
-    if (!hasEnded()) entry.status = status;
+    if (!hasEnded() || status.state !== "running") entry.status = status;
     entry.trouble = "";
-    // A count can fall when the part that reported it is lost, and goes when the job ends.
-    const more = Math.max(0, (status.progress?.recoveries ?? 0) - entry.recoveries);
-    entry.recoveries += more;
-    recovered += more;
   } catch (error) {
     entry.trouble = error.message;
   }
@@ -91,7 +89,7 @@ function draw() {
   const text = count(all.length, "running job");
   show("running-count", whole(heard.reduce((sum, job) => sum + progressOf(job).running, 0)));
   show("job-count", heard.length < all.length ? `in ${whole(heard.length)} of ${text}` : `in ${text}`);
-  show("recovery-count", whole(recovered));
+  show("recovery-count", whole(heard.reduce((sum, job) => sum + progressOf(job).recoveries, 0)));
   showList(jobs.map((job) => ({ ...job, state: stateOf(job) })), chosenId);
   const { status, trouble } = known.get(chosenId) ?? {};
   showJob(status ?? jobs.find((job) => job.id === chosenId), trouble, () => refreshStatus(chosenId));

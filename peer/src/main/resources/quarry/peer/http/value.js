@@ -36,6 +36,12 @@ async function download(state, response) {
 /** A space after each comma outside a string lets lines break between numbers. */
 const spaced = (json) => json.replace(/("(?:[^"\\]|\\.)*"?)|,/g, (_, string) => string ?? ", ");
 
+/** The text of a JSON string that may be cut short, even within an escape. */
+function unquoted(json) {
+  const sound = json.slice(1).replace(/\\(?:u[\da-f]{4}|["\\/bfnrt])|(\\.*$|"$)/gis, (escape, rest) => (rest ? "" : escape));
+  return JSON.parse(`"${sound}"`);
+}
+
 export function drawValue(status, redraw) {
   const state = own(status);
   const fetchTo = (use) => async () => {
@@ -53,7 +59,7 @@ export function drawValue(status, redraw) {
   const text = state.text ?? status.preview;
   const isWhole = state.isWhole || status.preview_is_whole;
   return [
-    html("pre", { id: "value", tabindex: 0 }, isWhole && text.startsWith('"') ? JSON.parse(text) : spaced(text)),
+    html("pre", { id: "value", tabindex: 0 }, text.startsWith('"') ? unquoted(text) : spaced(text)),
     html(
       "div",
       { id: "value-actions", class: "actions" },

@@ -173,6 +173,57 @@ class PageTest {
   }
 
   @Test
+  void twoTapsOnAPhoneCancelNothingAndAFailedCancelStaysOnShow() throws IOException {
+    String id = api.save(job("Tree", "tapped", "binary", 100_000, 20));
+    String other = api.save(job("Fib", "other", 3));
+    resize(360, 1700);
+    choose(id);
+    await("#detail-" + id, "Tasks done");
+    Object underTheFinger =
+        browser.executeScript(
+            """
+            const was = document.getElementById("cancel").getBoundingClientRect();
+            document.getElementById("cancel").click();
+            const yes = document.getElementById("cancel-yes").getBoundingClientRect();
+            return was.left < yes.right && yes.left < was.right && was.top < yes.bottom && yes.top < was.bottom;
+            """);
+    assertThat(underTheFinger).isEqualTo(false);
+    intercept(
+        "v1/jobs/" + id + "/cancel",
+        """
+        await new Promise((resolve) => (window.fail = resolve));
+        return Response.json({ message: "no keeper answers" }, { status: 504 });
+        """);
+    click("cancel-yes");
+    choose(other);
+    await("#job-heading", "other");
+    browser.executeScript("fail()");
+    await("#job", "may not be cancelled. no keeper answers");
+    api.post(200, "/v1/jobs/" + id + "/cancel");
+  }
+
+  @Test
+  void aLongTextIsShownAsTextAndALaterConvictionShows() {
+    String source =
+        """
+        import quarry.api.*;
+        public record Lines() implements Task<String> {
+          public Step<String> run() { return Step.done("a\\\"\\n".repeat(100_000)); }
+        }
+        """;
+    String id = api.save(Map.of("sources", Map.of("Lines.java", source)));
+    api.await(id);
+    choose(id);
+    await("#detail-" + id, "Read it");
+    click("read");
+    await("#value", "a\"\n".repeat(1000));
+    intercept(
+        "v1/jobs/" + id,
+        "return Response.json({ ...(await (await reply()).json()), convicted: ['eve'] });");
+    await("#job", "the word of eve alone");
+  }
+
+  @Test
   void aLongValueIsReadAndDownloadedWithAllItsDigits() throws IOException {
     String source =
         """

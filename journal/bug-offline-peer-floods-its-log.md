@@ -1,0 +1,11 @@
+# An offline peer logged every dial
+
+**How it showed.** With two or more first contacts, each failed dial made a line in the log, for as long as the machine was offline.
+
+**Cause.** Only a repeat of the very last reason was left out, and contacts take turns.
+
+**Fix.** Each reason is logged once until a contact answers.
+
+**Test.** `FirstContactsTest`.
+
+**Cost.** None.
