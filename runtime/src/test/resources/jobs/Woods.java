@@ -21,9 +21,13 @@ public record Woods(Kind kind, long seed, boolean brute) implements Task<String>
     TREE,
     GAME,
     CYCLIC_GAME,
+    /** The same, after so many forced moves that only a few plies are left. */
+    FAR_GAME,
     SHARED,
     LONG_SHARED,
-    CYCLIC_SHARED
+    CYCLIC_SHARED,
+    /** The same, for a root that lies {@code seed % 12 + 1} levels above the limit on depth. */
+    DEEP_SHARED
   }
 
   @Override
@@ -39,14 +43,20 @@ public record Woods(Kind kind, long seed, boolean brute) implements Task<String>
       return (forest.sign() > 0 ? Step.minimum(forest, root, limit) : Step.maximum(forest, root, -limit))
           .then(best -> Step.done(best.map(forest::describe).orElse("none")));
     }
-    if (kind == Kind.CYCLIC_SHARED) {
-      return brute ? Step.done(Knot.brute(seed)) : Step.forward(new Knot(seed, 0)).then(value -> Step.done("" + value));
+    if (kind == Kind.CYCLIC_SHARED || kind == Kind.DEEP_SHARED) {
+      int levels = kind == Kind.DEEP_SHARED ? (int) (seed % 12) : Knot.SIZE + 1;
+      return brute ? Step.done(Knot.brute(seed, levels)) : Step.forward(new Knot(seed, 0)).then(value -> Step.done("" + value));
     }
     if (kind == Kind.SHARED || kind == Kind.LONG_SHARED) {
       Web top = new Web(kind == Kind.SHARED ? seed : -1 - seed, 0, kind == Kind.SHARED ? 9 : 6);
       return brute ? Step.done(top.brute(new HashMap<>())) : Step.forward(top).then(value -> Step.done(Web.show(value)));
     }
-    Board board = new Board(seed, kind == Kind.CYCLIC_GAME);
+    if (kind == Kind.FAR_GAME) {
+      Board board = new Board(seed, 40);
+      Square start = new Square(0, -1000 + 2 * (int) (seed % 7), null);
+      return brute ? Step.done(board.bruteFromAfar(start)) : Step.score(board, start).then(score -> Step.done("" + score));
+    }
+    Board board = new Board(seed, kind == Kind.CYCLIC_GAME ? 7 : 0);
     Square start = new Square(0, 0, seed % 4 == 3 ? "text" : null);
     if (brute) {
       return Step.done(board.brute(start));
@@ -144,22 +154,29 @@ public record Woods(Kind kind, long seed, boolean brute) implements Task<String>
   /** What is known of a score. */
   record Range(int least, int most) {}
 
-  /** Many lines lead to each square. In a cyclic game a move may lead to any of a few. */
-  record Board(long seed, boolean cyclic) implements Minimax<Square> {
+  /** Many lines lead to each square. In a cyclic game a move may lead to any of so many squares. A negative ply has one move. */
+  record Board(long seed, int squares) implements Minimax<Square> {
+    static final Range UNKNOWN = new Range(-MAX_SCORE, MAX_SCORE);
+    static final Range DRAW = new Range(0, 0);
+
     int of(Square square, int salt, int bound) {
       return pick(seed * 1009 + square.id * 17L + square.ply, salt, bound);
     }
 
     @Override
     public List<Square> moves(Square square) {
+      if (square.ply < 0) {
+        return List.of(new Square(0, square.ply + 1, null));
+      }
       linger();
+      boolean cyclic = squares > 0;
       if (seed % 3 == 0 && square.ply > 1 && of(square, 1, 25) == 0) {
         throw new IllegalStateException("failed");
       }
       int count = square.ply == 9 ? 0 : cyclic ? of(square, 2, 3) : square.ply < 2 ? 11 : of(square, 2, 6);
       List<Square> moves = new ArrayList<>();
       for (int i = 0; i < count; i++) {
-        moves.add(new Square(of(square, 10 + i, cyclic ? 7 : 40), cyclic ? 0 : square.ply + 1, square.note));
+        moves.add(new Square(of(square, 10 + i, cyclic ? squares : 40), cyclic ? 0 : square.ply + 1, square.note));
       }
       return moves;
     }
@@ -171,57 +188,66 @@ public record Woods(Kind kind, long seed, boolean brute) implements Task<String>
 
     @Override
     public int atLeast(Square square) {
-      return seed % 2 == 0 && of(square, 4, 4) == 0 ? of(square, 5, 6) - 4 : -MAX_SCORE;
+      return seed % 2 == 0 && square.ply >= 0 && of(square, 4, 4) == 0 ? of(square, 5, 6) - 4 : -MAX_SCORE;
     }
 
     @Override
     public int atMost(Square square) {
-      return seed % 2 == 0 && of(square, 6, 4) == 0 ? 4 - of(square, 7, 6) : MAX_SCORE;
+      return seed % 2 == 0 && square.ply >= 0 && of(square, 6, 4) == 0 ? 4 - of(square, 7, 6) : MAX_SCORE;
     }
 
+    /** Endless play is a draw, but one player must be able to force the score. */
     String brute(Square start) {
       Map<String, Range> known = new HashMap<>();
-      Range score = range(start, 0, known);
-      if (score.least < score.most) {
+      Range score = range(start, 0, DRAW, known);
+      Range forced = range(start, 0, UNKNOWN, new HashMap<>());
+      if (score.least < score.most || (forced.least < 0 && forced.most > 0)) {
         return "failed";
       }
       List<Square> moves = moves(start);
       for (int i = 0; i < moves.size(); i++) {
-        Range reply = range(moves.get(i), 1, known);
-        if (score.least == atLeast(start) || -reply.most >= score.least) {
+        Range reply = range(moves.get(i), 1, DRAW, known);
+        if (-reply.most >= score.least) {
           return describe(new BestMove<>(score.least, Optional.of(moves.get(i))));
         } else if (-reply.least >= score.least) {
           return "failed";
         }
       }
-      return describe(new BestMove<>(score.least, Optional.empty()));
+      // Only a wrong bound gives a score that no move gets.
+      return describe(new BestMove<>(score.least, moves.stream().findFirst()));
     }
 
-    Range range(Square square, int ply, Map<String, Range> known) {
+    /** What the limit leaves open may fail, or else be the score that the game has with no limit. */
+    String bruteFromAfar(Square start) {
+      Range forced = range(start, 0, UNKNOWN, new HashMap<>());
+      return forced.least == forced.most ? "" + forced.least : "failed|" + range(new Square(0, 0, null), 0, DRAW, new HashMap<>()).least;
+    }
+
+    Range range(Square square, int ply, Range beyond, Map<String, Range> known) {
       if (ply > 1000) {
-        return new Range(-MAX_SCORE, MAX_SCORE);
+        return beyond;
       }
       String key = square.id + " " + ply;
       if (!known.containsKey(key)) {
         int floor = atLeast(square);
         int ceiling = Math.max(floor, atMost(square));
-        Range range = unbounded(square, ply, known);
+        Range range = unbounded(square, ply, beyond, known);
         known.put(key, new Range(Math.clamp(range.least, floor, ceiling), Math.clamp(range.most, floor, ceiling)));
       }
       return known.get(key);
     }
 
-    Range unbounded(Square square, int ply, Map<String, Range> known) {
+    Range unbounded(Square square, int ply, Range beyond, Map<String, Range> known) {
       List<Square> moves;
       try {
         moves = moves(square);
       } catch (IllegalStateException e) {
-        return new Range(-MAX_SCORE, MAX_SCORE);
+        return UNKNOWN;
       }
       int least = moves.isEmpty() ? score(square) : -MAX_SCORE;
       int most = least;
       for (Square move : moves) {
-        Range reply = range(move, ply + 1, known);
+        Range reply = range(move, ply + 1, beyond, known);
         least = Math.max(least, -reply.most);
         most = Math.max(most, -reply.least);
       }
@@ -354,22 +380,26 @@ public record Woods(Kind kind, long seed, boolean brute) implements Task<String>
 
     @Override
     public Step<Boolean> run() {
+      Arrays.fill(new long[of(5, 3) == 0 ? 100_000 : 1], 1);
       if (fails()) {
         throw new IllegalStateException("failed");
       }
       return isAny() ? Step.any(parts()) : Step.all(parts()).then(values -> Step.done(!values.contains(false)));
     }
 
-    /** The least fixed point, by going over all the tasks until nothing can change. */
-    static String brute(long seed) {
+    /** What the plain recursion gives with so many levels to spare, found for all tasks a level at a time. */
+    static String brute(long seed, int levels) {
       String[] known = new String[SIZE];
       Arrays.fill(known, "endless");
-      for (int turn = 0; turn < SIZE * SIZE; turn++) {
-        Knot knot = new Knot(seed, turn % SIZE);
-        List<String> parts = knot.parts().stream().map(part -> known[part.id]).toList();
-        String any = List.of("true", "endless", "failed").stream().filter(parts::contains).findFirst().orElse("false");
-        String all = parts.stream().filter(it -> it.equals("endless") || it.equals("failed")).findFirst().orElse("" + !parts.contains("false"));
-        known[knot.id] = knot.fails() ? "failed" : knot.isAny() ? any : all;
+      for (int level = 0; level <= levels; level++) {
+        String[] below = known.clone();
+        for (int id = 0; id < SIZE; id++) {
+          Knot knot = new Knot(seed, id);
+          List<String> parts = knot.parts().stream().map(part -> below[part.id]).toList();
+          String any = List.of("true", "endless", "failed").stream().filter(parts::contains).findFirst().orElse("false");
+          String all = parts.stream().filter(it -> it.equals("endless") || it.equals("failed")).findFirst().orElse("" + !parts.contains("false"));
+          known[id] = knot.fails() ? "failed" : knot.isAny() ? any : level == 0 ? "endless" : all;
+        }
       }
       return known[0];
     }

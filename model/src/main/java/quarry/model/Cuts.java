@@ -56,6 +56,11 @@ public final class Cuts {
     return fuel > 16 * MAX_FUEL && calls > 50_000;
   }
 
+  /** A host ends its step here at any cost. One whose clock stands still has no checker. */
+  public static boolean isNearlyTooLongToCheck(long ageNanos, long fuel, long calls) {
+    return ageNanos > 0 && isTooLongToCheck(2 * fuel, 2 * calls);
+  }
+
   /** The cut just before the call that follows so many. */
   public static ByteString after(long calls) {
     return ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(calls).flip());

@@ -34,8 +34,9 @@ public final class Join {
   private static final int MAX_PATH = 200;
 
   /**
-   * The limit on depth in a job with shared tasks. It has no path, and under an ANY it comes before
-   * other failures. So a cycle that nothing resolves ends in just this, wherever it is entered.
+   * The limit on depth in a job with shared tasks, and within a game. It has no path, and under an
+   * ANY it comes before other failures. So a cycle that nothing resolves ends in just this,
+   * wherever it is entered.
    */
   public static final Outcome ENDLESS =
       failure("limit", "tasks are nested more than 100,000 deep: does a shared task need itself?");
@@ -232,6 +233,9 @@ public final class Join {
     Vertex gate = vertex(v);
     if (hasTask(gate)) {
       Outcome input = input(gate, 0);
+      if (gate.getTakesEndless() && input.equals(ENDLESS)) {
+        return null;
+      }
       boolean passes =
           input.hasFailure()
               || (gate.getPacks() && !Values.isLooseList(Rope.parse(input.getValue())));

@@ -40,7 +40,7 @@ record Body(byte kind, Parcel parcel) {
   /** See {@link Rounds}. */
   static final byte ROUND = 12;
 
-  /** Four bytes by which the task's depth is overstated, and then its body. See {@link Cargo}. */
+  /** Two numbers by which the task's depth is overstated, and then its body. See {@link Cargo}. */
   static final byte LIFTED = 13;
 
   /** A continuation that gives what it gets, and ends the labels of a step that has no other. */

@@ -6,10 +6,8 @@ import org.jspecify.annotations.Nullable;
 import quarry.api.CheckedTask;
 import quarry.api.Continuation;
 import quarry.api.Measured;
-import quarry.api.SharedTask;
 import quarry.api.Task;
 import quarry.api.Witnessed;
-import quarry.model.Join;
 import quarry.model.Malformed;
 import quarry.model.Packing;
 import quarry.model.Rope;
@@ -42,6 +40,9 @@ final class Caller {
   private final Planner planner;
   private final Meter meter;
   private final Limits limits;
+
+  /** Set before a call: what the limit on depth adds to the call's own. See {@link Node#base}. */
+  int base;
 
   long fuel;
 
@@ -83,7 +84,7 @@ final class Caller {
     ranJobTask = false;
     workDone = 0;
     try {
-      if (isTooDeep(use, depth)) {
+      if (isTooDeep(use, depth + base)) {
         throw TaskFailure.limit("tasks are nested more than 100,000 deep");
       }
       Object result;
@@ -109,7 +110,7 @@ final class Caller {
     }
   }
 
-  private static boolean isTooDeep(byte use, int depth) {
+  static boolean isTooDeep(byte use, int depth) {
     return use != Body.PACK && (depth < 0 || depth > Limits.MAX_TASK_DEPTH);
   }
 
@@ -222,12 +223,16 @@ final class Caller {
     Failures.rethrowIfLocal(cause);
     thrown = cause;
     Held.Failed failed =
-        codec.hasSharedTasks && isTooDeep(use, depth)
-            ? new Held.Failed(Join.ENDLESS, List.of())
+        codec.hasSharedTasks && isTooDeep(use, depth + base)
+            ? Held.Failed.ENDLESS
             : Failures.carrying(
                 Failures.of(cause, owner),
                 Body.rope(call, use, codec),
-                use == Body.RUN && owner instanceof SharedTask
+                // Bytes that cannot be unpacked may be a shared task's.
+                use == Body.RUN
+                        && codec.hasSharedTasks
+                        && running == null
+                        && !(call instanceof Range)
                     ? Math.min(depth, Limits.SHARED_DEPTH)
                     : depth,
                 waits(use) ? Held.rope(input, codec) : Rope.EMPTY);

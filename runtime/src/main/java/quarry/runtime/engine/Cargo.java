@@ -16,7 +16,7 @@ import quarry.wire.Task;
 
 /** Takes a step's task off the wire, and puts what its report holds on it. */
 final class Cargo {
-  private static final int LIFT_BYTES = 1 + Integer.BYTES;
+  private static final int LIFT_BYTES = 1 + 2 * Integer.BYTES;
 
   final Codec codec;
   private final Depot depot;
@@ -30,12 +30,17 @@ final class Cargo {
    */
   private int lift;
 
+  /** The {@link Node#base} of the step's task. */
+  int base;
+
   Cargo(Codec codec, Depot depot) {
     this.codec = codec;
     this.depot = depot;
   }
 
-  /** Gives the task at its true depth. Only its payloads are sure to stay in the depot. */
+  /**
+   * Gives the task at the depth that it runs at. Only its payloads are sure to stay in the depot.
+   */
   Task startStep(Task task) {
     stored.clear();
     stored.addAll(task.getPayloadsList());
@@ -43,17 +48,20 @@ final class Cargo {
     ByteString head = body.head();
     if (head.size() < LIFT_BYTES || head.byteAt(0) != Body.LIFTED) {
       lift = 0;
+      base = 0;
       return task;
     }
-    lift = head.substring(1).asReadOnlyByteBuffer().getInt();
+    ByteBuffer numbers = head.substring(1).asReadOnlyByteBuffer();
+    lift = numbers.getInt();
+    base = numbers.getInt();
     return task.toBuilder()
         .setBody(body.from(LIFT_BYTES).wire())
-        .setDepth(task.getDepth() - lift)
+        .setDepth(task.getDepth() - lift - base)
         .build();
   }
 
   boolean isLifted() {
-    return lift != 0;
+    return lift != 0 || base != 0;
   }
 
   Rope unload(ByteString wire) {
@@ -73,17 +81,22 @@ final class Cargo {
   }
 
   Task task(Rope body, int depth) {
-    return lifted(body, depth, lift);
+    return task(body, depth, base);
   }
 
-  Task lifted(Rope body, int depth, int by) {
+  Task task(Rope body, int depth, int ownBase) {
+    return lifted(body, depth, ownBase, lift);
+  }
+
+  Task lifted(Rope body, int depth, int ownBase, int by) {
     store(body.stored());
-    if (by == 0) {
+    if (by == 0 && ownBase == 0) {
       return name(body, depth, Rope.EMPTY);
     }
-    ByteBuffer head = ByteBuffer.allocate(LIFT_BYTES).put(Body.LIFTED).putInt(by).flip();
+    ByteBuffer head =
+        ByteBuffer.allocate(LIFT_BYTES).put(Body.LIFTED).putInt(by).putInt(ownBase).flip();
     Rope whole = new Rope.Builder().add(ByteString.copyFrom(head)).add(body).build();
-    return name(whole, depth + by, Rope.EMPTY);
+    return name(whole, depth + ownBase + by, Rope.EMPTY);
   }
 
   Outcome outcome(@Nullable Object held) {

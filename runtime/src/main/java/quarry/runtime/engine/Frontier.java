@@ -16,11 +16,15 @@ final class Frontier {
   private final Node top;
   private int nextCall = NONE;
 
+  /** Of the run whose nodes are being added. */
+  private int base;
+
   Frontier(Node top, Cargo cargo) {
     this.cargo = cargo;
     this.top = top;
     int inner = NONE;
     for (Node node = top; node != null; node = node.parent) {
+      base = node.base;
       inner = add(node, inner);
     }
   }
@@ -60,7 +64,8 @@ final class Frontier {
       if (node.packs()) {
         Vertex.Builder packing = Vertex.newBuilder().setKind(Vertex.Kind.THEN).setPacks(true);
         node.vertex =
-            append(packing.addInputs(node.vertex).setTask(cargo.task(Body.PACKING, node.depth)));
+            append(
+                packing.addInputs(node.vertex).setTask(cargo.task(Body.PACKING, node.depth, base)));
       }
     } else if (node.next == 1 && active != NONE) {
       node.vertex = active;
@@ -96,7 +101,7 @@ final class Frontier {
     Vertex.Builder vertex =
         Vertex.newBuilder()
             .setKind(kind)
-            .setTask(cargo.task(Body.rope(call, node.use, cargo.codec), node.depth));
+            .setTask(cargo.task(Body.rope(call, node.use, cargo.codec), node.depth, base));
     return append(input == NONE ? vertex : vertex.addInputs(input));
   }
 

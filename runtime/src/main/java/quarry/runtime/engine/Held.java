@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quarry.model.Join;
 import quarry.model.Piece;
 import quarry.model.Rope;
 import quarry.model.Values;
@@ -44,6 +45,8 @@ abstract sealed class Held {
   }
 
   static final class Failed extends Held {
+    static final Failed ENDLESS = new Failed(Join.ENDLESS, List.of());
+
     final Outcome outcome;
 
     /** The large parts of the task that it carries. */

@@ -19,7 +19,7 @@ public record Limits(long stepCalls, long taskFuel) {
   /** Spawns, forwards, continuations and each level of a wide join's ranges add one. */
   static final int MAX_TASK_DEPTH = 100_000;
 
-  /** A shared task's outcome must not show where it was called, so this stands for its depth. */
+  /** A shared task runs at this depth, so that no label or failure shows where it was called. */
   static final int SHARED_DEPTH = 1;
 
   /** All that one run spawns, captures and returns. An array that tasks share counts once. */

@@ -1,8 +1,6 @@
 package quarry.runtime.engine;
 
 import com.google.protobuf.ByteString;
-import java.util.HashSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.Meter;
 import quarry.runtime.search.Paths;
@@ -17,7 +15,12 @@ final class Line {
   /** Lower nodes are left out of a cut if what they have found is kept anyway. */
   private static final int USUAL_FRAMES = 32;
 
-  private static final int MAX_FRAMES = 20_000;
+  /** A full frontier, and then the nodes of one run. */
+  private static final int MAX_FRAMES = 4 * Limits.MAX_FORMULA_NODES;
+
+  /** What a frame takes in a frontier if it holds no data to speak of. */
+  private static final int LIGHT_FRAME_BYTES = 128;
+
   private static final long MAX_UNSAVED_FUEL = 10 * Meter.FUEL_PER_MILLI;
 
   /** Shared tasks are split only once they have taken this long. */
@@ -40,7 +43,7 @@ final class Line {
 
   /** Bytes that name no line ask for the outcome. */
   void follow(ByteString cut) {
-    given = Paths.parse(cut, MAX_FRAMES + 1);
+    given = Paths.parse(cut, MAX_FRAMES);
     followed = 0;
     crowdedFrames = Integer.MAX_VALUE;
   }
@@ -64,15 +67,6 @@ final class Line {
     return isGiven() && followed == given.length;
   }
 
-  /** Whether the call at hand is part of a shared task that this step has begun. */
-  boolean isWithinSharedTask(@Nullable Node top) {
-    Node node = top;
-    while (node != null && node.keptAs == null) {
-      node = node.parent;
-    }
-    return sharing.misses > 0 && (node != null || sharing.missed != null);
-  }
-
   /**
    * Another peer would have to find again what this one has, and rounds need the task whole. A
    * crowded stack is left to {@link #isOverdue}.
@@ -81,15 +75,14 @@ final class Line {
     return sharing.misses > 0 && (ageNanos < WHOLE_NANOS || isCrowded);
   }
 
-  /** Whether a shared task on the stack needs itself, or the stack only ever grows. */
-  boolean looksEndless(Node top, int frames, boolean isOverdue) {
-    Set<Long> open = new HashSet<>();
-    for (@Nullable Node node = top; node != null; node = node.parent) {
-      if (node.keptAs != null && !open.add(node.keptAs.high())) {
-        return true;
-      }
-    }
-    return isOverdue && frames > Limits.FRONTIER_FRAMES;
+  /**
+   * Whether the stack is too deep for a frontier, and yet takes little memory. A cut would throw
+   * the top of it away.
+   */
+  boolean isDeepAndLight(int frames, long frontierBytes) {
+    return sharing.isWithinTask()
+        && frames > Limits.FRONTIER_FRAMES
+        && frontierBytes <= Limits.FRONTIER_BYTES + (long) LIGHT_FRAME_BYTES * frames;
   }
 
   /** Whether a host should stop, as it is doing much that a cut would have to throw away. */
@@ -99,14 +92,14 @@ final class Line {
       crowdedFrames = isCrowded ? frames : Integer.MAX_VALUE;
       unsavedWhenCrowded = unsaved;
     }
-    return frames > MAX_FRAMES
-        || unsaved - unsavedWhenCrowded > Math.max(MAX_UNSAVED_FUEL, fuel / 2);
+    return unsaved - unsavedWhenCrowded > Math.max(MAX_UNSAVED_FUEL, fuel / 2);
   }
 
   /** The node at which a host that stops now cuts its stack. */
   Node choose(Node top, int frames, long fuel) {
     Node chosen = top;
-    boolean fits = frames < crowdedFrames;
+    int tooMany = Math.min(crowdedFrames, Limits.FRONTIER_FRAMES + 1);
+    boolean fits = frames < tooMany;
     long unsaved = fuel - sharing.savedFuel;
     Node above = top;
     for (Node node = top.parent; node != null; above = node, node = node.parent) {
@@ -118,7 +111,7 @@ final class Line {
         break;
       }
       chosen = node;
-      fits = frames < crowdedFrames;
+      fits = frames < tooMany;
     }
     return chosen;
   }

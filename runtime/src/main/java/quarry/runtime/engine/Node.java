@@ -9,6 +9,7 @@ import quarry.model.Join;
 import quarry.model.Values;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Parcel;
+import quarry.runtime.search.Goal;
 import quarry.wire.Vertex;
 
 /**
@@ -24,8 +25,11 @@ final class Node {
   /** Nodes, or tasks to call. A THEN has two: the node that it waits for, and its continuation. */
   final Object[] inputs;
 
-  /** The depth of the tasks among the inputs. */
+  /** The depth of the tasks among the inputs. It starts again at each shared task. */
   final int depth;
+
+  /** What that lacks of their depth from the job's root. Set when it is entered. */
+  int base;
 
   /**
    * The held outcomes of the inputs before {@link #next}. A THEN keeps its one in {@link #value}.
@@ -72,6 +76,9 @@ final class Node {
   // With shared tasks: the one that it is the result of, and the fuel that no kept value held then.
   Sharing.@Nullable Open keptAs;
   long unsavedFuel;
+
+  /** What stands for it in a {@link Knot}. */
+  @Nullable Goal goal;
 
   /** Its place in the frontier's graph, once it has one. */
   int vertex = -1;

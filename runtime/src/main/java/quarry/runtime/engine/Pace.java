@@ -128,7 +128,8 @@ final class Pace {
         || ageNanos >= Cuts.LAST_TASK_MS * lazyMs;
   }
 
-  private void readIfDue(long fuel) {
+  /** Reads the clock if enough work has been done since the last time. */
+  void readIfDue(long fuel) {
     if (fuel >= nextReadFuel) {
       nextReadFuel = fuel + READ_FUEL;
       nowNanos = host.nanos();

@@ -7,7 +7,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import quarry.model.Join;
 import quarry.model.Malformed;
 import quarry.model.Named;
 import quarry.model.Packing;
@@ -26,12 +25,12 @@ import quarry.wire.Task;
 import quarry.wire.Vertex;
 
 /**
- * Lets long shared tasks meet across peers, and ends cycles among them. Each round is a task that
- * walks from the goal with {@link Tabling}, spawns the long calls that it needs, and hands what is
- * known to the next. These are pure tasks like any other, so no peer takes another's word.
+ * Lets long shared tasks meet across peers. Each round is a task that walks from the goal with
+ * {@link Tabling}, spawns the long calls that it needs, and hands what is known to the next. These
+ * are pure tasks like any other, so no peer takes another's word.
  *
- * <p>Rounds give the outcome of the plain recursion. Where they cannot tell that, they hand the
- * goal back to it.
+ * <p>Rounds give the outcome of the plain recursion. They hand the goal back to it, once and for
+ * all, where they cannot tell that outcome or cost more than the calls that they make.
  */
 final class Rounds implements Tabling.Caller {
   /** The cut of a step that leaves its whole task to rounds. It is no path. */
@@ -45,23 +44,41 @@ final class Rounds implements Tabling.Caller {
   /** What a cell costs beside its call. */
   private static final long CELL_FUEL = 20_000;
 
+  /**
+   * Only a round's first call is sure to be needed, since it may fail. So the others are given up
+   * after this much, or after a few times the fuel of the average call.
+   */
+  private static final long LEAST_FUEL_EACH = 1_000_000_000;
+
+  private static final int AVERAGES_EACH = 4;
+
+  // What a round costs a grid, and each of its cells and long calls. So much may never be repaid.
+  private static final long ROUND_COST = 200_000_000;
+  private static final long CELL_COST = 200_000;
+  private static final long CALL_COST = 20_000_000;
+  private static final long MAX_DEBT = 10_000_000_000L;
+
   // A round's results must fit in a join, and what it knows in a message and a worker.
   private static final int MAX_RESULT_BYTES = 256 << 10;
   private static final int MAX_ROUND_BYTES = 16 << 20;
   private static final long MAX_PAYLOAD_BYTES = 256 << 20;
 
+  /** A round could not cancel the calls that these make needless. */
+  private static final Set<Vertex.Kind> NOT_CARRIED =
+      Set.of(Vertex.Kind.ANY, Vertex.Kind.FIRST, Vertex.Kind.CHECK);
+
   private final Caller caller;
   private final Cargo cargo;
-  private final Sharing sharing;
+  private final SharedTable table;
   private final Task running;
   private final Set<Payload> atHand;
   private final Graph.Builder graph = Graph.newBuilder();
   private final StepReport.Builder report = StepReport.newBuilder();
-  private boolean isTrying;
+  private long fuelOfTry = Long.MAX_VALUE;
   private boolean wasLong;
 
-  Rounds(Caller caller, Cargo cargo, Sharing sharing, Task running) {
-    this.sharing = sharing;
+  Rounds(Caller caller, Cargo cargo, SharedTable table, Task running) {
+    this.table = table;
     this.caller = caller;
     this.cargo = cargo;
     this.running = running;
@@ -87,41 +104,43 @@ final class Rounds implements Tabling.Caller {
   StepReport.Builder run(Body body) {
     Round round = parse(body.parcel().rope());
     if (round.getCallsCount() == 1) {
-      return report.setOutcome(resultOf(round.getCalls(0)));
+      return report.setOutcome(resultOf(round));
     } else if (round.getCallsCount() > 1) {
-      spawn(round.getCallsList());
+      spawn(round);
       return report.setGraph(graph);
     }
     Task goal = round.getGoal();
+    Round.Builder state = withResults(round);
     Tabling walk;
     try {
-      walk = new Tabling(round.toBuilder().addAllKnown(results()).build(), this);
+      walk = new Tabling(state.build(), this);
     } catch (Malformed fromAFalseHint) {
       return handBack(goal);
     }
     Outcome outcome = walk.outcome();
     if (outcome != null) {
-      boolean fits =
-          Integer.toUnsignedLong(goal.getDepth()) + walk.height() <= Limits.MAX_TASK_DEPTH;
-      // Any other task that fails shows its depth, which is not the one that it had here.
-      boolean isSame = outcome.hasValue() || isShared(outcome.getFailure().getTask());
-      return fits && isSame ? report.setOutcome(outcome) : handBack(goal);
-    } else if (walk.isEndless()) {
-      return report.setOutcome(Join.ENDLESS);
+      return walk.height() <= Limits.MAX_TASK_DEPTH ? report.setOutcome(outcome) : handBack(goal);
     }
-    Round next = walk.goesOn() ? walk.next() : null;
-    if (next == null
-        || next.getSerializedSize() > MAX_ROUND_BYTES
+    long cost = ROUND_COST + fuel() + CELL_COST * walk.size() + CALL_COST * walk.wanted.size();
+    state.setSpentFuel(state.getSpentFuel() + cost);
+    if (!walk.goesOn() || state.getSpentFuel() - state.getMadeFuel() > MAX_DEBT) {
+      return handBack(goal);
+    }
+    Round next = state.clearKnown().addAllKnown(walk.kept()).build();
+    if (next.getSerializedSize() > MAX_ROUND_BYTES
         || namedBy(next).stream().mapToLong(Payload::getSize).sum() > MAX_PAYLOAD_BYTES) {
       return handBack(goal);
     }
-    add(Vertex.Kind.THEN, List.of(spawn(walk.wanted)), task(next));
+    long usualFuel = state.getMadeFuel() / Math.max(1, state.getMade());
+    Round.Builder calls = Round.newBuilder().addAllCalls(walk.wanted).setLeads(true);
+    calls.setFuelEach(Math.max(LEAST_FUEL_EACH, AVERAGES_EACH * usualFuel));
+    add(Vertex.Kind.THEN, List.of(spawn(calls.build())), task(next));
     return report.setGraph(graph);
   }
 
-  /** From the meter's hook: ends a call that is only being tried, once it is surely long. */
+  /** From the meter's hook: ends a call that is only being tried, once it is surely too long. */
   void stopIfLong(long usedFuel) {
-    if (isTrying && usedFuel > SHORT_FUEL + Caller.POLL_FUEL) {
+    if (usedFuel - Caller.POLL_FUEL > fuelOfTry) {
       wasLong = true;
       throw new StepStopped(StepStopped.Reason.CANCELLED, "the call is long");
     }
@@ -129,15 +148,25 @@ final class Rounds implements Tabling.Caller {
 
   @Override
   public Known.@Nullable Builder callIfShort(Task task) {
+    long tasksBefore = report.getTasks();
+    Known.Builder result = callWithin(SHORT_FUEL, task);
+    // A payload that is new in this step cannot be read in it.
+    if (result != null && atHand.containsAll(Named.by(result.getOutcome(), result.getGraph()))) {
+      return result;
+    }
+    report.setTasks(tasksBefore);
+    return null;
+  }
+
+  /** Null if it takes more. */
+  private Known.@Nullable Builder callWithin(long maxFuel, Task task) {
     long fuelBefore = fuel();
     long tasksBefore = report.getTasks();
-    isTrying = true;
+    fuelOfTry = maxFuel;
     wasLong = false;
     try {
       Known.Builder result = call(task);
-      // A payload that is new in this step cannot be read in it.
-      if (fuel() - fuelBefore <= SHORT_FUEL
-          && atHand.containsAll(Named.by(result.getOutcome(), result.getGraph()))) {
+      if (fuel() - fuelBefore <= maxFuel) {
         return result;
       }
     } catch (StepStopped stop) {
@@ -145,9 +174,9 @@ final class Rounds implements Tabling.Caller {
         throw stop;
       }
     } finally {
-      isTrying = false;
+      fuelOfTry = Long.MAX_VALUE;
     }
-    report.setFuel(fuelBefore + SHORT_FUEL + Caller.POLL_FUEL).setTasks(tasksBefore);
+    report.setFuel(fuelBefore + maxFuel + Caller.POLL_FUEL).setTasks(tasksBefore);
     return null;
   }
 
@@ -178,20 +207,24 @@ final class Rounds implements Tabling.Caller {
     }
     boolean isPlain =
         result.getGraph().getVerticesList().stream()
-            .noneMatch(vertex -> vertex.getKind() == Vertex.Kind.CHECK);
+            .noneMatch(vertex -> NOT_CARRIED.contains(vertex.getKind()));
     return isPlain && result.build().getSerializedSize() <= MAX_RESULT_BYTES
         ? result
         : result.clear();
   }
 
   private boolean isShared(Task task) {
-    return sharing.isShared(Body.parse(cargo.unload(task.getBody())));
+    return table.names(Body.parse(cargo.unload(task.getBody())), Body.RUN);
   }
 
   /** A list of one result, so that a round's results are joined as ranges are. */
-  private Outcome resultOf(Task call) {
-    Round result = Round.newBuilder().addKnown(call(call).setName(Tabling.nameOf(call))).build();
-    report.setWorkDone(caller.workDone);
+  private Outcome resultOf(Round round) {
+    Task call = round.getCalls(0);
+    long maxFuel = round.getLeads() ? Long.MAX_VALUE : Math.max(0, round.getFuelEach());
+    Known.Builder known = callWithin(maxFuel, call);
+    report.setWorkDone(known == null ? 0 : caller.workDone);
+    known = known == null ? Known.newBuilder() : known.setName(Tabling.nameOf(call));
+    Round result = Round.newBuilder().addKnown(known.setFuel(fuel())).build();
     Rope list = Values.listOf(List.of(Packing.of(Rope.of(result.toByteString()))));
     Outcome stored = cargo.outcome(Parcel.of(list));
     return stored.toBuilder()
@@ -200,19 +233,34 @@ final class Rounds implements Tabling.Caller {
         .build();
   }
 
+  private Round.Builder withResults(Round round) {
+    Round.Builder state = round.toBuilder();
+    for (Known result : results()) {
+      if (result.getName().isEmpty()) {
+        state.setSpentFuel(state.getSpentFuel() + result.getFuel());
+      } else {
+        state.setMade(state.getMade() + 1).setMadeFuel(state.getMadeFuel() + result.getFuel());
+        state.addKnown(result.toBuilder().clearFuel());
+      }
+    }
+    return state;
+  }
+
   /** Messages in a row read as one. */
   private List<Known> results() {
     Rope list = cargo.unload(running.getInput());
     return Values.isList(list) ? parse(Values.elementsOf(list)).getKnownList() : List.of();
   }
 
-  private int spawn(List<Task> calls) {
+  private int spawn(Round round) {
+    List<Task> calls = round.getCallsList();
     List<Integer> parts = new ArrayList<>();
     int size = Math.ceilDiv(calls.size(), Limits.FAN_OUT);
     for (int from = 0; from < calls.size(); from += size) {
-      List<Task> part = calls.subList(from, Math.min(calls.size(), from + size));
-      parts.add(
-          add(Vertex.Kind.SPAWN, List.of(), task(Round.newBuilder().addAllCalls(part).build())));
+      Round.Builder part = Round.newBuilder().setFuelEach(round.getFuelEach());
+      part.setLeads(round.getLeads() && from == 0);
+      part.addAllCalls(calls.subList(from, Math.min(calls.size(), from + size)));
+      parts.add(add(Vertex.Kind.SPAWN, List.of(), task(part.build())));
     }
     graph.addVerticesBuilder().setKind(Vertex.Kind.CONCAT).addAllInputs(parts);
     return graph.getVerticesCount() - 1;
@@ -220,16 +268,8 @@ final class Rounds implements Tabling.Caller {
 
   /** The goal as a task that is deeper than this round, and yet counts from its own depth. */
   private StepReport.Builder handBack(Task goal) {
-    int lift = running.getDepth() + 1 - goal.getDepth();
-    Task plain = cargo.lifted(cargo.unload(goal.getBody()), goal.getDepth(), lift);
-    if (goal.getInput().isEmpty()) {
-      add(Vertex.Kind.SPAWN, List.of(), plain);
-    } else {
-      graph
-          .addVerticesBuilder()
-          .setOutcome(cargo.outcome(Parcel.of(cargo.unload(goal.getInput()))));
-      add(Vertex.Kind.THEN, List.of(0), plain);
-    }
+    Task plain = cargo.lifted(cargo.unload(goal.getBody()), 0, 0, running.getDepth() + 1);
+    add(Vertex.Kind.SPAWN, List.of(), plain);
     return report.setGraph(graph);
   }
 

@@ -66,6 +66,16 @@ final class Searches implements Engine {
   }
 
   @Override
+  public int problemBytes() {
+    return problem.size();
+  }
+
+  @Override
+  public boolean hasInput() {
+    return !running.getInput().isEmpty();
+  }
+
+  @Override
   public @Nullable Object input() {
     return new Baggage(program.codec()).value(Parcel.of(cargo.unload(running.getInput())), 0);
   }

@@ -1,38 +1,62 @@
 package quarry.runtime.engine;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.api.SharedTask;
-import quarry.runtime.codec.Baggage;
-import quarry.runtime.codec.Codec;
-import quarry.runtime.codec.Fingerprint;
-import quarry.runtime.codec.Style;
-import quarry.runtime.sandbox.Meter;
-import quarry.runtime.search.Memory;
-import quarry.runtime.search.Results;
-import quarry.runtime.search.Table;
+import quarry.runtime.search.Trail;
 
 /**
- * Keeps the values of the {@link SharedTask}s that a worker has run inline, and gives them in place
- * of a call. A value holds wherever its tasks would not pass the limit on depth. Failures are not
- * kept, since most end the job.
+ * Follows the {@link SharedTask}s that a step has under way. It gives a known outcome in place of a
+ * call, keeps new ones, and sees where the recursion goes round in circles or too deep.
  */
 final class Sharing {
-  /** What {@link #find} gives if the task has to run. */
-  static final Object UNKNOWN = new Object();
+  /** What is to be done about a call. */
+  enum Way {
+    /** Make it. */
+    CALL,
+    /** Take the outcome that the table has found. */
+    KNOWN,
+    /** The task is under way already. */
+    CYCLE,
+    /** It is past the limit on depth, and part of a shared task whose outcome would be kept. */
+    TOO_DEEP
+  }
 
-  private static final int LONG = 0;
-  private static final int INT = 1;
-  private static final int DOUBLE = 2;
-  private static final int BOOLEAN = 3;
+  /** A task that has been cut before is left whole for this long, and longer after each cut. */
+  private static final long PATIENCE_NANOS = 10_000_000_000L;
+
+  private static final int MAX_DOUBLINGS = 20;
 
   /** A shared task that is under way. */
-  record Open(
-      long high, long low, int depth, int deepestBefore, long fuelBefore, long savedBefore) {}
+  static final class Open {
+    final Object call;
 
-  /** The encoded size of the value that was found. */
-  long bytes;
+    /** From the job's root. */
+    final int depth;
 
-  /** The task that was not found, if it is shared. */
+    private final long high;
+    private final long low;
+
+    /** It is not on a given line, so its outcome is all that the step needs of it. */
+    private boolean isWhole;
+
+    private @Nullable Open below;
+    private long patienceNanos;
+    private int deepestBefore;
+    private long fuelBefore;
+    private long savedBefore;
+
+    private Open(Object call, int depth, long high, long low) {
+      this.call = call;
+      this.depth = depth;
+      this.high = high;
+      this.low = low;
+    }
+  }
+
+  final SharedTable table;
+
+  /** The latest call, if it is a shared task that was not found. */
   @Nullable Open missed;
 
   long misses;
@@ -40,116 +64,126 @@ final class Sharing {
   /** The step's fuel that has gone into kept values. */
   long savedFuel;
 
-  private final Codec codec;
-  private final Fingerprint print;
-  private final Table.Cursor table;
-  private final Results results;
+  private final Trail trail = new Trail();
+  private @Nullable Open innermost;
 
   /** The depth of the deepest call for the innermost shared task. */
   private int deepest;
 
   Sharing(Program program) {
-    codec = program.codec();
-    Memory memory = program.memory();
-    print = memory.fingerprint(codec);
-    table = memory.tables().large().cursor();
-    results = memory.tables().results();
+    table = new SharedTable(program);
   }
 
-  void startStep() {
+  /** If a call goes on as the first of this step, it stays under way. */
+  void startStep(boolean goesOn) {
+    Open running = goesOn ? missed : null;
+    while (innermost != null) {
+      leave(innermost);
+    }
     misses = 0;
     savedFuel = 0;
+    missed = running;
+    if (running != null) {
+      running.fuelBefore = 0;
+      running.savedBefore = 0;
+      enter(running);
+    }
   }
 
-  /** Precedes every call. Gives the held value if it is known and may be used, else UNKNOWN. */
-  @Nullable Object find(Object call, byte use, int depth, long fuel, boolean mayUse) {
+  /** Precedes every call. {@code depth} counts from the job's root. */
+  Way find(Object call, byte use, int depth, long fuel, boolean isWhole) {
     missed = null;
+    if (Caller.isTooDeep(use, depth)) {
+      deepest = Limits.MAX_TASK_DEPTH + 1;
+      return innermost != null && innermost.isWhole ? Way.TOO_DEEP : Way.CALL;
+    }
     deepest = Math.max(deepest, depth);
-    boolean isTask = use == Body.RUN && call instanceof SharedTask;
-    Object key = call instanceof Body body ? keyOf(body) : isTask ? call : null;
-    if (key == null) {
-      return UNKNOWN;
+    if (!table.names(call, use)) {
+      return Way.CALL;
     }
-    print.take(key, 0, 0);
-    if (mayUse && table.find(print.high, print.low) && fits(depth, table.height)) {
-      Object value = boxed(table.kind, table.value);
-      bytes = codec.smallBytes(value, Style.VALUE);
-      return value;
+    long high = table.print.high;
+    long low = table.print.low;
+    // A job's root may do what no other task may.
+    isWhole &= depth > 0;
+    if (isWhole && table.find(high, low) && depth <= Limits.MAX_TASK_DEPTH - table.height) {
+      deepest = Math.max(deepest, depth + table.height);
+      return Way.KNOWN;
     }
-    Results.Result result = mayUse ? results.get(print.high, print.low) : null;
-    if (result != null && fits(depth, result.height())) {
-      bytes = result.bytes();
-      return result.held();
+    Way way = isWhole && trail.has(high, low) ? Way.CYCLE : Way.CALL;
+    Open task = new Open(call, depth, high, low);
+    task.isWhole = isWhole;
+    if (isWhole && table.cuts > 0) {
+      task.patienceNanos = PATIENCE_NANOS << Math.min(table.cuts - 1, MAX_DOUBLINGS);
     }
+    task.deepestBefore = deepest;
+    task.fuelBefore = fuel;
+    task.savedBefore = savedFuel;
+    enter(task);
     misses++;
-    missed = new Open(print.high, print.low, depth, deepest, fuel, savedFuel);
+    missed = task;
     deepest = depth;
-    return UNKNOWN;
+    return way;
   }
 
-  /** Takes the outcome of a task that was missed. */
-  @SuppressWarnings("IfChainToSwitch") // A type switch costs more than these compares.
+  /** Takes the outcome of the innermost task. */
   void keep(Open task, @Nullable Object held, long size, long fuel) {
     int height = deepest - task.depth;
-    deepest = Math.max(deepest, task.deepestBefore);
-    if (held instanceof Held.Failed || height < 0 || height > Limits.MAX_TASK_DEPTH) {
-      return;
-    }
-    // A task that was begun inline has gone on as a step whose fuel starts again.
-    long work = Math.max(0, fuel - task.fuelBefore);
-    savedFuel = task.savedBefore + work;
-    if (held instanceof Long number) {
-      table.put(task.high, task.low, number, LONG, height, work);
-    } else if (held instanceof Integer number) {
-      table.put(task.high, task.low, number, INT, height, work);
-    } else if (held instanceof Double number) {
-      table.put(task.high, task.low, Double.doubleToRawLongBits(number), DOUBLE, height, work);
-    } else if (held instanceof Boolean truth) {
-      table.put(task.high, task.low, truth ? 1 : 0, BOOLEAN, height, work);
-    } else {
-      results.put(task.high, task.low, new Results.Result(held, size, height));
+    // With more levels to spare, a task that has met the limit might have an outcome.
+    boolean holds = deepest <= Limits.MAX_TASK_DEPTH || !(held instanceof Held.Failed);
+    end(task, height, fuel);
+    if (task.isWhole && holds) {
+      table.put(task.high, task.low, held, size, height, fuel - task.fuelBefore);
     }
   }
 
-  boolean isShared(Body body) {
-    return keyOf(body) != null;
+  /** Ends a task and all within it. Its outcome has taken so many levels. */
+  void end(Open task, int height, long fuel) {
+    while (innermost != task.below && innermost != null) {
+      leave(innermost);
+    }
+    deepest = Math.max(task.depth + height, task.deepestBefore);
+    savedFuel = task.savedBefore + fuel - task.fuelBefore;
   }
 
-  private boolean fits(int depth, int height) {
-    boolean fits = depth >= 0 && depth <= Limits.MAX_TASK_DEPTH - height;
-    if (fits) {
-      deepest = Math.max(deepest, depth + height);
+  /** The outermost task whose outcome can be given in place of all that is under way in it. */
+  Open outermost() {
+    Open task = Objects.requireNonNull(innermost);
+    while (task.below != null && task.below.isWhole) {
+      task = task.below;
     }
-    return fits;
+    return task;
   }
 
-  /** A small task has one print, whether it is inlined or has arrived as bytes. */
-  private @Nullable Object keyOf(Body body) {
-    if (body.kind() != Body.RUN) {
-      return null;
-    }
-    Class<?> type = body.parcel().type;
-    if (type != null) {
-      return SharedTask.class.isAssignableFrom(type) ? body.parcel().rope().wire() : null;
-    }
-    try {
-      Meter.current().begin(Caller.POLL_FUEL);
-      Object task = new Baggage(codec).begin(body.parcel(), 0);
-      return !(task instanceof SharedTask)
-          ? null
-          : print.isFlat(task) ? task : body.parcel().rope().wire();
-    } catch (Throwable theCallWillFailToo) {
-      Failures.rethrowIfLocal(theCallWillFailToo);
-      return null;
+  boolean isWithinTask() {
+    return innermost != null;
+  }
+
+  /**
+   * The age up to which the step should not be cut. A task that is cut is never kept, so one that
+   * was cut at each meeting would be run once for each path to it.
+   */
+  long patienceNanos() {
+    return innermost == null ? 0 : innermost.patienceNanos;
+  }
+
+  /** The step ends at this node. */
+  void noteCut(Node top) {
+    for (@Nullable Node node = top; node != null; node = node.parent) {
+      if (node.keptAs != null) {
+        table.noteCut(node.keptAs.high, node.keptAs.low);
+      }
     }
   }
 
-  private static Object boxed(int kind, long bits) {
-    return switch (kind) {
-      case LONG -> Long.valueOf(bits);
-      case INT -> Integer.valueOf((int) bits);
-      case DOUBLE -> Double.valueOf(Double.longBitsToDouble(bits));
-      default -> Boolean.valueOf(bits != 0);
-    };
+  private void enter(Open task) {
+    task.patienceNanos = Math.max(task.patienceNanos, patienceNanos());
+    task.below = innermost;
+    innermost = task;
+    trail.push(task.high, task.low);
+  }
+
+  private void leave(Open task) {
+    innermost = task.below;
+    trail.pop();
   }
 }

@@ -11,6 +11,7 @@ import quarry.runtime.codec.Names;
 import quarry.runtime.codec.Parcel;
 import quarry.runtime.sandbox.Meter;
 import quarry.runtime.sandbox.StepStopped;
+import quarry.runtime.search.Fixpoint.Verdict;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
@@ -32,6 +33,9 @@ public final class StepRunner {
 
   private static final long FUEL_PER_LOOKUP = 200;
 
+  /** Stands for the outcome of a call that this step cannot finish. */
+  private static final Object UNFINISHED = new Object();
+
   private final Program program;
   private final Codec codec;
   private final Limits limits;
@@ -50,6 +54,9 @@ public final class StepRunner {
 
   /** The call at hand was stopped, so that rounds can take the step's task. */
   private boolean turnsToRounds;
+
+  /** The call at hand is part of a {@link Knot}, so no cut lies before it. */
+  private boolean isInKnot;
 
   private long maxCalls;
   private long maxFuel;
@@ -101,13 +108,14 @@ public final class StepRunner {
    * @throws VirtualMachineError if this machine cannot run it
    */
   public StepReport run(StepOrder order) {
-    startStep();
+    startStep(false);
     obey(order);
     pace.start();
     startCpuNanos = host.cpuNanos();
     caller.vouched = false;
     outOfFuel = false;
     turnsToRounds = false;
+    isInKnot = false;
     rounds = null;
     try {
       return timed(program.withInputs(() -> evaluate(order)), 1);
@@ -141,7 +149,7 @@ public final class StepRunner {
     return caller.thrown;
   }
 
-  private void startStep() {
+  private void startStep(boolean goesOn) {
     top = null;
     frames = 0;
     frontierBytes = 0;
@@ -153,7 +161,7 @@ public final class StepRunner {
     tasks = 0;
     workDone = 0;
     if (sharing != null) {
-      sharing.startStep();
+      sharing.startStep(goesOn);
     }
   }
 
@@ -172,20 +180,24 @@ public final class StepRunner {
     lacksOrder = false;
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private StepReport.Builder evaluate(StepOrder order) {
     Task task = cargo.startStep(order.getTask());
     running = task;
     Body body = Body.parse(cargo.unload(task.getBody()));
+    caller.base = 0;
     if (body.kind() == Body.SEARCH) {
+      // A search keeps to its own fuel. This only ends a visit that no host can have made.
+      maxFuel = isCheck ? Cuts.maxFuelWithTable(order) : maxFuel;
       return new Searches(program, host, caller, cargo, task).run(body, order);
     } else if (body.kind() == Body.ROUND && sharing != null) {
-      rounds = new Rounds(caller, cargo, sharing, task);
+      rounds = new Rounds(caller, cargo, sharing.table, task);
       return rounds.run(body);
     } else if (order.getCut().equals(Rounds.CUT) && fitsRounds()) {
       return beginRounds();
     }
-    Object current =
-        call(body, Body.RUN, task.getDepth(), Parcel.of(cargo.unload(task.getInput())));
+    Parcel input = Parcel.of(cargo.unload(task.getInput()));
+    Object current = call(body, Body.RUN, task.getDepth(), cargo.base, input);
     while (true) {
       Node node = top;
       if (current instanceof Node entered) {
@@ -202,8 +214,7 @@ public final class StepRunner {
         current = pop(node);
         continue;
       }
-      if (pace.cutsBefore(node, fuel, calls)
-          && (line == null || !line.isBetterLeftWhole(pace.ageNanos(), isCrowded()))) {
+      if (pace.cutsBefore(node, fuel, calls) && !isBetterLeftWhole()) {
         maxCalls = calls;
       }
       StepReport.Builder cut =
@@ -215,8 +226,15 @@ public final class StepRunner {
       }
       node.inputNanos = pace.nowNanos;
       chainFuel = node.kind == Vertex.Kind.THEN ? node.chainFuelAfter : node.chainFuelBefore;
-      Object input = node.inputs[node.next];
-      current = input instanceof Node ? input : call(input, node.use, node.depth, node.value);
+      current = node.inputs[node.next];
+      if (current instanceof Node inner) {
+        inner.base = node.base;
+      } else {
+        current = call(current, node.use, node.depth, node.base, node.value);
+      }
+      if (current == UNFINISHED && line != null) {
+        return isCheck ? outOfFuel(fuel) : reportAt(line.choose(node, frames, fuel));
+      }
     }
   }
 
@@ -246,46 +264,68 @@ public final class StepRunner {
       return isStuck(node) || Cuts.isTooLongToCheck(fuel, calls) ? outOfFuel(fuel) : null;
     }
     boolean isOverdue = line.isOverdue(frames, isCrowded(), fuel);
-    if (!isOverdue && !isStuck(node) && !isDue(node)) {
-      return null;
-    }
-    return mayTurnToRounds() && line.looksEndless(node, frames, isOverdue)
-        ? beginRounds()
-        : reportAt(line.choose(node, frames, fuel));
+    return isStuck(node) || ((isOverdue || isDue(node)) && !mustStayWhole())
+        ? reportAt(line.choose(node, frames, fuel))
+        : null;
   }
 
+  private boolean isBetterLeftWhole() {
+    return line != null
+        && (line.isBetterLeftWhole(pace.ageNanos(), isCrowded()) || mustStayWhole());
+  }
+
+  /** Whether cuts like this one could keep the job from ending, by losing work again and again. */
+  private boolean mustStayWhole() {
+    if (sharing == null || line == null || isNearlyTooLongToCheck()) {
+      return false;
+    }
+    boolean isChain = 2 * spanFuel > fuel && line.isDeepAndLight(frames, frontierBytes);
+    return isChain || pace.ageNanos() < sharing.patienceNanos();
+  }
+
+  private boolean isNearlyTooLongToCheck() {
+    return Cuts.isNearlyTooLongToCheck(pace.ageNanos(), fuel, calls);
+  }
+
+  /** Only a job's root turns to rounds, since several chains of them would not meet. */
   private boolean fitsRounds() {
     return line != null
+        && running.getDepth() == 0
+        && running.getInput().isEmpty()
         && !cargo.isLifted()
         && Rounds.canCarry(Body.parse(cargo.unload(running.getBody())));
   }
 
   private boolean mayTurnToRounds() {
-    return line != null
-        && line.isWithinSharedTask(top)
+    return sharing != null
+        && line != null
+        && sharing.isWithinTask()
         && !isCheck
         && !line.isGiven()
         && fitsRounds();
   }
 
   private StepReport.Builder beginRounds() {
-    return new Rounds(caller, cargo, Objects.requireNonNull(sharing), running).begin();
+    return new Rounds(caller, cargo, Objects.requireNonNull(sharing).table, running).begin();
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  private @Nullable Object call(Object call, byte use, int depth, @Nullable Object input) {
+  private @Nullable Object call(
+      Object call, byte use, int depth, int base, @Nullable Object input) {
     if (sharing == null || line == null) {
-      return invoke(call, use, depth, input);
+      return invoke(call, use, depth, base, input);
     }
-    Object result = sharing.find(call, use, depth, fuel, !line.passesThrough(frames));
-    if (result != Sharing.UNKNOWN) {
-      bytes = sharing.bytes;
+    Sharing.Way way = sharing.find(call, use, depth + base, fuel, !line.passesThrough(frames));
+    Sharing.Open task = sharing.missed;
+    if (way == Sharing.Way.KNOWN) {
+      bytes = sharing.table.bytes;
       fuel += FUEL_PER_LOOKUP + bytes;
       calls++;
-      return result;
+      return sharing.table.held;
+    } else if (way != Sharing.Way.CALL) {
+      return untie(task, sharing);
     }
-    Sharing.Open task = sharing.missed;
-    result = invoke(call, use, depth, input);
+    int ownDepth = task == null ? depth : Math.min(task.depth, Limits.SHARED_DEPTH);
+    Object result = invoke(call, use, ownDepth, depth + base - ownDepth, input);
     if (result instanceof Node node) {
       node.keptAs = task;
       node.unsavedFuel = fuel - caller.fuel - sharing.savedFuel;
@@ -295,7 +335,68 @@ public final class StepRunner {
     return result;
   }
 
-  private @Nullable Object invoke(Object call, byte use, int depth, @Nullable Object input) {
+  /**
+   * Solves the task that closes a cycle. If the limit on depth has a say, it solves the outermost
+   * task instead, whose outcome then stands for the frames within it.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  private @Nullable Object untie(Sharing.@Nullable Open closing, Sharing sharing) {
+    Sharing.Open task = closing == null ? sharing.outermost() : closing;
+    Knot knot = new Knot(new InKnot(), sharing.table, codec, task);
+    isInKnot = true;
+    Verdict verdict = knot.untie(task == sharing.outermost());
+    isInKnot = false;
+    if (verdict == Verdict.STOPPED) {
+      return UNFINISHED;
+    } else if (task != sharing.outermost()
+        && (verdict == Verdict.TOO_DEEP || verdict == Verdict.TOO_HIGH)) {
+      sharing.end(task, 0, fuel);
+      return untie(null, sharing);
+    }
+    for (boolean isLeft = task == closing; !isLeft; ) {
+      Node node = Objects.requireNonNull(top);
+      leave(node);
+      isLeft = node.keptAs == task;
+    }
+    if (verdict != Verdict.RESOLVED) {
+      sharing.end(task, verdict == Verdict.ENDLESS ? 0 : Limits.MAX_TASK_DEPTH + 1, fuel);
+      bytes = 0;
+      return Held.Failed.ENDLESS;
+    }
+    sharing.end(task, knot.height(), fuel);
+    bytes = knot.outcome().bytes();
+    return knot.outcome().held();
+  }
+
+  private final class InKnot implements Knot.Step {
+    @Override
+    public Knot.Result call(Object call, byte use, int depth, @Nullable Object input) {
+      Object result = invoke(call, use, depth, 0, input);
+      return new Knot.Result(result, bytes);
+    }
+
+    @Override
+    public void close(Node node) {
+      nameInFailure(node);
+    }
+
+    @Override
+    public long fuel() {
+      return fuel;
+    }
+
+    @Override
+    public boolean givesUp() {
+      pace.readIfDue(fuel);
+      return isCheck
+          ? fuel > maxFuel || Cuts.isTooLongToCheck(fuel, calls)
+          : isNearlyTooLongToCheck();
+    }
+  }
+
+  private @Nullable Object invoke(
+      Object call, byte use, int depth, int base, @Nullable Object input) {
+    caller.base = base;
     Object result = caller.call(call, use, depth, input);
     bytes = caller.bytes;
     calls++;
@@ -304,8 +405,11 @@ public final class StepRunner {
     spanFuel = Math.max(spanFuel, chainFuel);
     tasks += caller.ranJobTask ? 1 : 0;
     workDone += caller.workDone;
-    if (lacksOrder && result instanceof Node) {
-      obey(host.begunOrder());
+    if (result instanceof Node node) {
+      node.base = base;
+      if (lacksOrder) {
+        obey(host.begunOrder());
+      }
     }
     return result;
   }
@@ -328,23 +432,31 @@ public final class StepRunner {
     return node.accept(held, bytes, codec);
   }
 
-  private @Nullable Object pop(Node node) {
+  private void nameInFailure(Node node) {
     if (node.value instanceof Held.Failed failed && node.owner != null) {
       Held.Failed longer = Failures.through(node.owner, failed);
       node.resolve(longer, longer.size());
       node.owner = null;
       fuel += FUEL_PER_PATH_ENTRY;
     }
+  }
+
+  private @Nullable Object pop(Node node) {
+    nameInFailure(node);
     if (node.keptAs != null && sharing != null) {
       sharing.keep(node.keptAs, node.value, node.bytes, fuel);
     }
-    top = node.parent;
-    frames--;
-    frontierBytes = node.frontierBytesBelow;
+    leave(node);
     sharedBytes += node.shared ? inFrontier(node.bytes) : 0;
     bytes = node.bytes;
     chainFuel = node.chainFuelAfter;
     return node.value;
+  }
+
+  private void leave(Node node) {
+    top = node.parent;
+    frames--;
+    frontierBytes = node.frontierBytesBelow;
   }
 
   private static long inFrontier(long valueBytes) {
@@ -361,6 +473,9 @@ public final class StepRunner {
   }
 
   private StepReport.Builder report(Frontier frontier, Node at) {
+    if (sharing != null && !isCheck) {
+      sharing.noteCut(at);
+    }
     return report()
         .setGraph(frontier.graph())
         .setCut(line == null ? Cuts.after(calls) : Line.to(at));
@@ -396,18 +511,18 @@ public final class StepRunner {
     boolean cuts = pace.cutsInside(top, fuel + usedFuel, calls);
     if (rounds != null) {
       rounds.stopIfLong(usedFuel);
-    } else if (mayTurnToRounds()) {
+    } else if (mayTurnToRounds() && !isInKnot) {
       turnsToRounds = Rounds.paysFor(usedFuel, pace.nanosInCall());
       if (turnsToRounds) {
         throw new StepStopped(StepStopped.Reason.CANCELLED, "rounds take over");
       }
-    } else if (cuts && top != null && !isCrowded()) {
+    } else if (cuts && top != null && !isCrowded() && !isInKnot && !isBetterLeftWhole()) {
       Frontier frontier = new Frontier(top, cargo);
       StepReport report =
           timed(report(frontier, top).setBegun(frontier.nextCall()), pace.shareBeforeCall());
       host.begun(report);
       running = cargo.startStep(Join.begunTask(report));
-      startStep();
+      startStep(true);
       pace.startAtCall();
       lacksOrder = true;
     }

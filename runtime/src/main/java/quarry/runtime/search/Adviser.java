@@ -13,18 +13,25 @@ final class Adviser {
   /** A position is worth advice if it took as much as so many visits. */
   private static final long LEAST_VISITS = 500;
 
+  /** Advice may cost as much as the step did, and some milliseconds more. */
+  private static final long SPARE_FUEL = 100_000_000;
+
   private final Visit visit;
+  private final Calls calls;
   private final Scores scores;
   private final int firstPly;
   private final long leastFuel;
+  private final long maxFuel;
   private final Advice.Writer writer = new Advice.Writer();
   private final Set<Long> seen = new HashSet<>();
 
   Adviser(Visit visit, Calls calls, Scores scores, int firstPly) {
     this.visit = visit;
+    this.calls = calls;
     this.scores = scores;
     this.firstPly = firstPly;
     leastFuel = LEAST_VISITS * (calls.fuel / calls.visits);
+    maxFuel = 2 * calls.fuel + SPARE_FUEL;
   }
 
   ByteString advice() {
@@ -56,6 +63,7 @@ final class Adviser {
   void at(Object position, int above, int level) {
     scores.name(position);
     if (writer.isFull()
+        || calls.fuel > maxFuel
         || seen.size() == Advice.MAX_MOVES
         || !scores.find(firstPly + level, true)
         || scores.fuel < leastFuel

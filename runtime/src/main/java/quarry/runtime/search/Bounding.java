@@ -40,6 +40,7 @@ final class Bounding {
   /** A step that has news ends this soon, so that the news spreads. */
   private static final long NEWS_MS = 20;
 
+  private final SearchStep step;
   private final Engine engine;
   private final Calls calls;
   private final SearchTask task;
@@ -51,6 +52,7 @@ final class Bounding {
   private final int[] to;
 
   Bounding(SearchStep step, BranchAndBound<Object> problem, SearchTask.Explore goal) {
+    this.step = step;
     engine = step.engine;
     calls = step.calls;
     task = step.task;
@@ -89,7 +91,7 @@ final class Bounding {
     hear(order.getLeadsList());
     // Weighing leads is no part of the step, whose check has only the host's fuel.
     calls.fuel = 0;
-    Timer timer = new Timer(engine, calls, order);
+    Timer timer = new Timer(step, order);
     boolean follows = order.hasMaxFuel() || !order.getCut().isEmpty();
     ExploreCut cut = follows ? confirmed(order.getCut(), timer) : null;
     if (cut == null && order.hasMaxFuel()) {

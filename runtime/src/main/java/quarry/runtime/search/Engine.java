@@ -10,6 +10,11 @@ public interface Engine {
   /** A new copy of the author's problem. It needs a meter. */
   @Nullable Object problem();
 
+  int problemBytes();
+
+  /** Whether the task waited for a value, and got one. */
+  boolean hasInput();
+
   /** The value that the task waited for. */
   @Nullable Object input();
 

@@ -1,16 +1,23 @@
 package quarry.runtime.search;
 
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import quarry.api.BestMove;
 import quarry.api.Minimax;
 import quarry.model.Malformed;
+import quarry.runtime.codec.TaskFailure;
+import quarry.runtime.search.Fixpoint.Verdict;
+import quarry.wire.Outcome;
 import quarry.wire.SearchTask;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
-import quarry.wire.Vertex;
 
 /**
  * Closes in on a game's score with probes, each of which asks whether it is above some number. Then
  * it probes the moves in order, if the first that gets that score is wanted.
+ *
+ * <p>Play that can only go round in circles counts as a draw. The search fails if that alone gives
+ * the score, so that neither player can force it.
  */
 final class Narrowing {
   /** In a range this narrow the author's bounds prune, so probes near its ends are cheap. */
@@ -20,9 +27,11 @@ final class Narrowing {
   private final Engine engine;
   private final Calls calls;
   private final Minimax<Object> game;
+  private final StepOrder order;
   private final SearchTask.Narrow.Builder round;
 
-  Narrowing(SearchStep step, Minimax<Object> game) {
+  Narrowing(SearchStep step, Minimax<Object> game, StepOrder order) {
+    this.order = order;
     this.step = step;
     this.game = game;
     engine = step.engine;
@@ -34,38 +43,88 @@ final class Narrowing {
     Visit root = new Visit(game, calls);
     Object start = step.start();
     boolean isMoveFound = false;
-    if (!root.bounds(start, 0)) {
+    if (!root.bounds(start)) {
       return failure(root);
     } else if (!round.getProbed()) {
       round.setLeast(root.least).setMost(root.most).setProbed(true);
-    } else if (!(engine.input() instanceof Boolean isAbove)) {
-      throw new Malformed("a probe gave no truth");
-    } else if (round.getLeast() == round.getMost()) {
-      isMoveFound = isAbove;
-      round.setMove(round.getMove() + (isAbove ? 0 : 1));
-    } else if (isAbove) {
-      round.setLeast(threshold() + 1);
+    } else if (!engine.hasInput()) {
+      StepReport.Builder trouble = unlessDrawn(root, start);
+      if (trouble != null) {
+        return trouble;
+      }
+      isMoveFound = hear(question().getAbove() < 0);
+    } else if (engine.input() instanceof Boolean isAbove) {
+      isMoveFound = hear(isAbove);
     } else {
-      round.setMost(threshold());
+      throw new Malformed("a probe gave no truth");
     }
     int score = round.getLeast();
     if (score < round.getMost()) {
-      return probe(SearchTask.Probe.newBuilder().setAbove(threshold()));
+      return probe();
     } else if (!round.getWantsMove()) {
       return report().setOutcome(engine.outcome(score));
     } else if (!root.moves(start)) {
       return failure(root);
     }
     int move = round.getMove();
-    if (!isMoveFound && score > root.least && move + 1 < root.moves.length) {
-      return probe(SearchTask.Probe.newBuilder().setAbove(score - 1).setFrom(move).setTo(move + 1));
+    // One move must get the score, unless the position only has it from its bound.
+    int doubtful = score > root.least ? root.moves.length - 1 : root.moves.length;
+    if (!isMoveFound && move < doubtful) {
+      return probe();
     }
+    move = move == root.moves.length ? 0 : move;
     calls.begin();
     Optional<Object> next =
         move >= 0 && move < root.moves.length
             ? Optional.ofNullable(calls.open(root.moves[move]))
             : Optional.empty();
     return report().setOutcome(engine.outcome(new BestMove<>(score, next)));
+  }
+
+  /** What is asked next, and so in the round after that, what was asked. */
+  private SearchTask.Probe question() {
+    SearchTask.Probe.Builder probe = SearchTask.Probe.newBuilder();
+    if (round.getLeast() < round.getMost()) {
+      return probe.setAbove(threshold()).build();
+    }
+    int move = round.getMove();
+    return probe.setAbove(round.getLeast() - 1).setFrom(move).setTo(move + 1).build();
+  }
+
+  /** Takes the answer, and says whether it has found the best move. */
+  private boolean hear(boolean isAbove) {
+    if (round.getLeast() == round.getMost()) {
+      round.setMove(round.getMove() + (isAbove ? 0 : 1));
+      return isAbove;
+    } else if (isAbove) {
+      round.setLeast(threshold() + 1);
+    } else {
+      round.setMost(threshold());
+    }
+    return false;
+  }
+
+  /** The probe was endless. Gives null if that is a draw, and not a line that is only long. */
+  private StepReport.@Nullable Builder unlessDrawn(Visit visit, Object start) {
+    SearchTask.Probe asked = question();
+    Malformed.unless(asked.getFrom() >= 0, "a probe is out of range");
+    Timer timer = new Timer(step, order);
+    Circuit circuit =
+        new Circuit(step, visit, () -> timer.ticks() && order.hasMaxFuel() && timer.isSpent());
+    Verdict verdict = circuit.retrace(start, asked);
+    if (verdict == Verdict.STOPPED) {
+      return StepReport.newBuilder().setOutOfFuel(true).setFuel(calls.fuel);
+    }
+    boolean bordersOnDraw = asked.getTo() == 0 && (asked.getAbove() == 0 || asked.getAbove() == -1);
+    if (verdict != Verdict.ENDLESS || (bordersOnDraw && round.getDrawn())) {
+      calls.begin();
+      throw TaskFailure.limit(
+          "the score depends on a line of more than 1,000 moves: if positions can repeat, count"
+              + " the moves in the position and end the game at some number");
+    }
+    round.setDrawn(round.getDrawn() || bordersOnDraw);
+    Outcome failure = circuit.nearestFailure();
+    return failure == null ? null : report().setOutcome(failure);
   }
 
   /** At least the least score, and below the most. */
@@ -83,10 +142,10 @@ final class Narrowing {
             : most <= 0 ? Math.max(middle, 2 * most - NARROW / 4) : 0);
   }
 
-  private StepReport.Builder probe(SearchTask.Probe.Builder probe) {
+  private StepReport.Builder probe() {
     Sketch graph = new Sketch(engine);
-    int isAbove = graph.spawn(step.task.toBuilder().setProbe(probe), 1);
-    graph.waiting(Vertex.Kind.THEN, isAbove, step.task.toBuilder().setNarrow(round));
+    int isAbove = graph.spawn(step.task.toBuilder().setProbe(question()), 1);
+    graph.afterProbe(isAbove, step.task.toBuilder().setNarrow(round));
     return report().mergeFrom(graph.report().build());
   }
 

@@ -24,6 +24,12 @@ final class Ply {
 
   long openedFuel;
 
+  /** The fuel of the visits to this position and those above it. A cut keeps none of that. */
+  long lineFuel;
+
+  /** It is on no given line and has all its moves, so its answer is all that the step needs. */
+  boolean isWhole;
+
   void open(Object position, int above, Object[] moves, int first, int end) {
     this.position = position;
     this.above = above;

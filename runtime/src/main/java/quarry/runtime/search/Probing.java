@@ -6,8 +6,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Minimax;
 import quarry.model.Cuts;
+import quarry.model.Join;
 import quarry.model.Malformed;
-import quarry.runtime.search.Setbacks.Question;
+import quarry.runtime.search.Fixpoint.Verdict;
 import quarry.wire.Outcome;
 import quarry.wire.SearchTask;
 import quarry.wire.StepOrder;
@@ -16,7 +17,9 @@ import quarry.wire.StepReport;
 /**
  * Finds whether a position's score is above a number: alpha-beta with a null window. As under
  * {@code any}, it is true if one move makes it so, and otherwise fails if one move fails. The table
- * holds only what this worker has proved, so it changes no answer.
+ * holds only what this worker has proved, so it changes no answer. Past the limit on plies a line
+ * is {@link Join#ENDLESS}. Where lines repeat or come to that limit, a {@link Circuit} finds the
+ * answer.
  *
  * <p>A cut is a line of moves. Those to its left are searched, and the rest become tasks. The table
  * is not asked about positions on the line, so every worker leaves the same tasks.
@@ -25,6 +28,9 @@ final class Probing {
   // What a search gives in place of a bound on the score.
   private static final int FAILED = Integer.MIN_VALUE;
   private static final int STOPPED = Integer.MIN_VALUE + 1;
+
+  /** A position further up has its answer, in {@link #answer}. */
+  private static final int OVERTAKEN = Integer.MIN_VALUE + 2;
 
   /** Moving a smaller task costs more than running it, since the table stays behind. */
   private static final long EAGER_MS = 100;
@@ -41,6 +47,7 @@ final class Probing {
   private final Scores scores;
   private final Ply[] frames = new Ply[Visit.MAX_PLIES + 2];
   private final Setbacks setbacks;
+  private final Trail trail = new Trail();
 
   /** The given cut, or null if the clock is to choose one. */
   private int @Nullable [] line;
@@ -52,6 +59,10 @@ final class Probing {
   private @Nullable Outcome failure;
   private int height;
 
+  // What a circuit has found last, and for the position at which level.
+  private int answer;
+  private int answerLevel;
+
   /** What the entries that were used stand for. Each counts half, since their proofs overlap. */
   private long borrowedFuel;
 
@@ -62,9 +73,9 @@ final class Probing {
     calls = step.calls;
     probe = step.task.getProbe();
     visit = new Visit(game, calls);
-    timer = new Timer(engine, calls, order);
-    scores = new Scores(step.memory.tables(), calls.print, step.named().hash());
-    setbacks = step.memory.tables().setbacks();
+    timer = new Timer(step, order);
+    scores = new Scores(step.memory.tables(), calls.print, step.name());
+    setbacks = new Setbacks(step.memory);
   }
 
   static StepReport.Builder negate(Engine engine) {
@@ -77,7 +88,9 @@ final class Probing {
   StepReport.Builder run() {
     Malformed.unless(
         Math.abs((long) probe.getAbove()) <= Minimax.MAX_SCORE + 1, "a probe is out of range");
-    Malformed.unless(probe.getFrom() >= 0 && probe.getPly() >= 0, "a probe is out of range");
+    Malformed.unless(
+        probe.getFrom() >= 0 && probe.getPly() >= 0 && probe.getPly() <= Visit.MAX_PLIES,
+        "a probe is out of range");
     Object start = step.start();
     StepReport.Builder report = null;
     if (order.hasMaxFuel() || !order.getCut().isEmpty()) {
@@ -101,14 +114,17 @@ final class Probing {
     boolean onLine = line != null && line.length > 0;
     int above = probe.getAbove();
     Advice advice = Advice.parse(order.getAdvice());
+    long fuelBefore = calls.fuel;
     int bound;
     if (probe.getTo() == 0) {
       bound = search(start, above, 0, onLine, advice);
     } else if (visit.moves(start)) {
       int end = Math.min(probe.getTo(), visit.moves.length);
-      bound = searchMoves(open(start, above, 0, probe.getFrom(), end), 0, onLine, advice);
+      Ply frame = open(start, above, 0, probe.getFrom(), end, fuelBefore);
+      frame.isWhole = false;
+      bound = searchMoves(frame, 0, onLine, advice);
     } else {
-      bound = failed(start, above, 0);
+      bound = failed(start, above);
     }
     if (bound == STOPPED && cutPlies == 0) {
       return null;
@@ -142,8 +158,11 @@ final class Probing {
   private int search(
       Object position, int above, int level, boolean onLine, @Nullable Advice advice) {
     int ply = probe.getPly() + level;
-    if (!visit.bounds(position, ply)) {
-      return failed(position, above, level);
+    long lineFuel = calls.fuel;
+    if (ply > Visit.MAX_PLIES) {
+      return circuit(position, above, level, outermost(level));
+    } else if (!visit.bounds(position)) {
+      return failed(position, above);
     }
     int least = visit.least;
     int most = visit.most;
@@ -168,38 +187,87 @@ final class Probing {
         return least > above ? least : most;
       }
     }
-    if (!onLine && step.memory.hasSetbacks) {
-      failure = setbacks.get(new Question(high, low, above, ply));
-      if (failure != null) {
-        return FAILED;
-      }
+    failure = onLine ? null : setbacks.find(high, low, above, ply);
+    if (failure != null) {
+      height = setbacks.height;
+      return FAILED;
+    } else if (!onLine && trail.has(high, Setbacks.asked(low, above))) {
+      return circuit(position, above, level, level);
     }
     long visitsBefore = calls.visits;
-    long fuelBefore = calls.fuel + borrowedFuel;
+    long fuelBefore = calls.fuel;
+    long borrowedBefore = borrowedFuel;
+    int refutation = Ply.NONE;
+    int bound;
     if (!visit.moves(position)) {
-      return failed(position, above, level);
+      bound = failed(position, above);
     } else if (visit.moves.length == 0) {
-      return Math.clamp(visit.score, least, most);
+      bound = Math.clamp(visit.score, least, most);
+      if (!Scores.isSlow(calls.fuel - fuelBefore)) {
+        return bound;
+      }
+    } else {
+      Ply frame = open(position, above, level, 0, visit.moves.length, lineFuel);
+      frame.isWhole = !onLine;
+      trail.push(high, Setbacks.asked(low, above));
+      bound =
+          !onLine && isLarge && hasKnownRefutation(frame, ply)
+              ? -scores.most
+              : searchMoves(frame, level, onLine, advice);
+      trail.pop();
+      refutation = frame.refutation;
     }
-    Ply frame = open(position, above, level, 0, visit.moves.length);
-    int bound =
-        !onLine && isLarge && hasKnownRefutation(frame, ply)
-            ? -scores.most
-            : searchMoves(frame, level, onLine, advice);
-    if (bound == FAILED) {
-      step.memory.hasSetbacks = true;
-      setbacks.put(new Question(high, low, above, ply), Objects.requireNonNull(failure));
-    } else if (bound != STOPPED) {
+    if (bound == STOPPED || bound == OVERTAKEN) {
+      return bound == OVERTAKEN && level == answerLevel ? answer : bound;
+    }
+    long fuel = calls.fuel - fuelBefore;
+    if (bound != FAILED) {
       bound = Math.clamp(bound, least, most);
       height = Math.max(height, knownHeight);
       scores.least = bound > above ? bound : least;
       scores.most = bound > above ? most : bound;
-      scores.refutation = bound > above ? frame.refutation : knownRefutation;
+      scores.refutation = bound > above ? refutation : knownRefutation;
       scores.height = height;
-      scores.fuel = calls.fuel + borrowedFuel - fuelBefore;
-      scores.put(high, low, ply, calls.visits - visitsBefore);
+      scores.fuel = fuel + borrowedFuel - borrowedBefore;
+      scores.put(high, low, ply, calls.visits - visitsBefore, fuel);
+    } else if (!onLine) {
+      // Only below a given line can a probe be endless for want of plies: see circuit.
+      setbacks.put(high, low, above, Objects.requireNonNull(failure), height, fuel);
     }
     return bound;
+  }
+
+  /**
+   * Has the position at the level {@code goal} answered whole. If the limit on plies has a say, it
+   * takes the outermost position instead, whose answer then stands for the frames within it.
+   */
+  private int circuit(Object position, int above, int level, int goal) {
+    boolean isOutermost = goal == outermost(level);
+    Circuit circuit = new Circuit(step, visit, () -> timer.ticks() && timer.isSpent());
+    Verdict verdict =
+        circuit.answer(
+            goal == level ? position : frames[goal].position,
+            goal == level ? above : frames[goal].above,
+            probe.getPly() + goal,
+            isOutermost);
+    if (verdict == Verdict.STOPPED) {
+      cutPlies = line == null ? Math.min(level, MAX_CUT_PLIES) : 0;
+      return STOPPED;
+    } else if (!isOutermost && (verdict == Verdict.TOO_DEEP || verdict == Verdict.TOO_HIGH)) {
+      return circuit(position, above, level, outermost(level));
+    }
+    failure = verdict == Verdict.RESOLVED ? circuit.root().failure : Join.ENDLESS;
+    height = verdict == Verdict.RESOLVED ? circuit.root().plies() : 0;
+    answer = failure == null ? circuit.root().bound : FAILED;
+    answerLevel = goal;
+    return goal == level ? answer : OVERTAKEN;
+  }
+
+  private int outermost(int level) {
+    while (level > 0 && frames[level - 1].isWhole) {
+      level--;
+    }
+    return level;
   }
 
   /** Whether the table has one of the moves as good enough. It then holds that. */
@@ -239,10 +307,12 @@ final class Probing {
               level + 1,
               staysOnLine,
               advice == null ? null : advice.below(move));
-      if (reply == STOPPED) {
-        return STOPPED;
+      if (reply == STOPPED || reply == OVERTAKEN) {
+        return reply;
       } else if (reply == FAILED) {
-        frame.failure = frame.failure == null && turn == move ? failure : frame.failure;
+        boolean counts = turn == move && (frame.failure == null || Join.ENDLESS.equals(failure));
+        frame.failure = counts ? failure : frame.failure;
+        highest = Math.max(highest, height);
       } else if (-reply > frame.above) {
         height++;
         frame.refutation = move;
@@ -261,10 +331,11 @@ final class Probing {
   }
 
   /** Takes the moves of the latest visit. */
-  private Ply open(Object position, int above, int level, int first, int end) {
+  private Ply open(Object position, int above, int level, int first, int end, long fuelBefore) {
     Ply frame = ply(level);
     frame.open(position, above, visit.moves, first, end);
     frame.openedFuel = calls.fuel;
+    frame.lineFuel = calls.fuel - fuelBefore + (level == 0 ? 0 : frames[level - 1].lineFuel);
     return frame;
   }
 
@@ -275,8 +346,9 @@ final class Probing {
     return frames[level];
   }
 
-  private int failed(Object position, int above, int level) {
-    failure = visit.failure(engine, Remainder.probe(step, position, above, level).build());
+  private int failed(Object position, int above) {
+    failure = visit.failure(step, position, above);
+    height = 0;
     return FAILED;
   }
 
@@ -290,7 +362,9 @@ final class Probing {
       return timer.givesUp(true);
     }
     long dueMs = timer.isEager() && !step.memory.hasSetbacks ? EAGER_MS : Cuts.LAST_TASK_MS;
-    if (timer.ageNanos < dueMs * Timer.MS) {
+    // Steps that kept little of their work would search a position once for each line to it.
+    boolean keepsLittle = 2 * frames[level].lineFuel > calls.fuel && !timer.isSpent();
+    if (timer.ageNanos < dueMs * Timer.MS || keepsLittle) {
       return false;
     }
     long halfFuel = (calls.fuel + frames[0].openedFuel) / 2;

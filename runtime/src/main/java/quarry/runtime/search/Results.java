@@ -5,7 +5,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The values of shared tasks that do not fit in the {@link Table}. The least used are forgotten.
+ * The outcomes of shared tasks and probes that do not fit in the {@link Table}. The least used are
+ * forgotten.
  */
 public final class Results {
   private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 8;

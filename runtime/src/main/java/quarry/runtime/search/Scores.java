@@ -15,6 +15,9 @@ final class Scores {
   /** A proof this large is kept for {@link Adviser}, however little of it was new. */
   private static final long LARGE_FUEL = 1 << 17;
 
+  /** So much fuel counts as a visit, so that a few slow visits make a search large too. */
+  private static final long FUEL_PER_VISIT = LARGE_FUEL / LARGE_VISITS;
+
   /** The average at a ply is a sum over about so many of its latest searches. */
   private static final int AVERAGED = 16;
 
@@ -56,6 +59,10 @@ final class Scores {
 
   /** Looks for the position that was named last, and if {@code far} in the large table too. */
   boolean find(int ply, boolean far) {
+    return find(high, low, ply, far);
+  }
+
+  boolean find(long high, long low, int ply, boolean far) {
     Table.Cursor found =
         small.find(high, low) ? small : far && large.find(high, low) ? large : null;
     if (found == null || ply + found.height > Visit.MAX_PLIES) {
@@ -69,12 +76,23 @@ final class Scores {
     return true;
   }
 
-  /** Keeps what the fields hold. {@code work} is the visits that it took here and now. */
-  void put(long high, long low, int ply, long work) {
-    long bounds = ((long) least << Integer.SIZE) | Integer.toUnsignedLong(most);
+  /** Whether a position with no moves is worth an entry. */
+  static boolean isSlow(long fuel) {
+    return fuel > LARGE_FUEL;
+  }
+
+  /** Keeps what the fields hold, which took so many visits and so much fuel here and now. */
+  void put(long high, long low, int ply, long newVisits, long newFuel) {
+    long work = Math.max(newVisits, newFuel / FUEL_PER_VISIT);
     visits[ply] += (int) Math.min(work, 32 * LARGE_VISITS) - visits[ply] / AVERAGED;
+    put(high, low, work >= LARGE_VISITS || fuel > LARGE_FUEL);
+  }
+
+  /** Keeps what the fields hold, and if {@code far} in the large table too. */
+  void put(long high, long low, boolean far) {
+    long bounds = ((long) least << Integer.SIZE) | Integer.toUnsignedLong(most);
     small.replace(high, low, bounds, refutation + 1, height, fuel);
-    if (work >= LARGE_VISITS || fuel > LARGE_FUEL) {
+    if (far) {
       large.put(high, low, bounds, refutation + 1, height, fuel);
     }
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import quarry.api.BranchAndBound;
 import quarry.api.Form;
 import quarry.api.Minimax;
+import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Malformed;
 import quarry.runtime.codec.Codec;
@@ -17,10 +18,18 @@ import quarry.wire.StepReport;
 
 /** Runs one task of a search, on a step thread that has a meter. */
 public final class SearchStep {
+  /** With less, the time went on loading classes or on waiting for a core. */
+  private static final long TRIFLING_FUEL = 100_000;
+
   final Engine engine;
   final Memory memory;
   final Calls calls;
   final SearchTask task;
+
+  /** How long the problem took to unpack, if that was more than a trifle. */
+  long setupNanos;
+
+  private long setupFuel;
   private final ByteString problemName;
 
   /** Equal problems have one {@code problemName}, and no others do. */
@@ -52,8 +61,13 @@ public final class SearchStep {
     return !task.hasLeast() && !task.hasNegate();
   }
 
-  @SuppressWarnings("unchecked")
   public StepReport.Builder run(StepOrder order) {
+    StepReport.Builder report = evaluate(order);
+    return report.setFuel(report.getFuel() + setupFuel);
+  }
+
+  @SuppressWarnings("unchecked")
+  private StepReport.Builder evaluate(StepOrder order) {
     calls.begin();
     try {
       return switch (task.getKindCase()) {
@@ -61,7 +75,7 @@ public final class SearchStep {
             new Bounding(this, problem(BranchAndBound.class), task.getExplore()).explore(order);
         case LEAST -> Bounding.least(engine);
         case FINISH -> new Bounding(this, problem(BranchAndBound.class), task.getFinish()).finish();
-        case NARROW -> new Narrowing(this, problem(Minimax.class)).run();
+        case NARROW -> new Narrowing(this, problem(Minimax.class), order).run();
         case PROBE -> new Probing(this, problem(Minimax.class), order).run();
         case NEGATE -> Probing.negate(engine);
         case KIND_NOT_SET -> throw new Malformed("a search's task has no kind");
@@ -81,17 +95,25 @@ public final class SearchStep {
     return Hasher.of("search").add(problemName);
   }
 
+  Hash name() {
+    return named().hash();
+  }
+
   /** The held node that the task starts from. */
   Object start() {
     return calls.hold(calls.open(task.getStart()));
   }
 
   private <T> T problem(Class<T> type) {
+    long startNanos = engine.nanos();
     Object problem = engine.problem();
     if (!type.isInstance(problem)) {
       throw new Malformed("a search has no problem");
     }
     Meter.current().freeze(ReadOnly.arraysOf(problem));
+    setupFuel = Meter.current().used();
+    boolean isTrifle = setupFuel + engine.problemBytes() < TRIFLING_FUEL;
+    setupNanos = isTrifle ? 0 : engine.nanos() - startNanos;
     return type.cast(problem);
   }
 }

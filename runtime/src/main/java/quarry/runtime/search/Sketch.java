@@ -41,6 +41,11 @@ final class Sketch {
         Vertex.newBuilder().setKind(kind).addInputs(input).setTask(engine.task(task.build(), 1)));
   }
 
+  /** A THEN that also runs if its input is endless. */
+  void afterProbe(int input, SearchTask.Builder task) {
+    graph.getVerticesBuilder(waiting(Vertex.Kind.THEN, input, task)).setTakesEndless(true);
+  }
+
   StepReport.Builder report() {
     return StepReport.newBuilder().setGraph(graph);
   }

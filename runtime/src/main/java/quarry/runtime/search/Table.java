@@ -7,8 +7,8 @@ import java.lang.foreign.ValueLayout;
 
 /**
  * One long for each of many fingerprints, in bounded memory. Of two entries that want one place,
- * the one that took more work stays. Threads share it without locks: an entry's words are mixed
- * into its key, so one that is half written matches nothing.
+ * the one that took more work stays. Threads share it without locks: an entry holds a hash of its
+ * key and contents, so one that is half written matches by a chance of one in 2^64.
  */
 public final class Table {
   /** They are aligned, but a check of that would cost time. */
@@ -16,7 +16,7 @@ public final class Table {
 
   // An entry's words. A bucket of two fills one line of the cache.
   private static final int LOW = 0;
-  private static final int HIGH = Long.BYTES;
+  private static final int SEAL = Long.BYTES;
   private static final int VALUE = 2 * Long.BYTES;
   private static final int NOTES = 3 * Long.BYTES;
   private static final int ENTRY = 4 * Long.BYTES;
@@ -32,11 +32,16 @@ public final class Table {
   private static final int HEIGHT_SHIFT = 32;
 
   private final long maxBytes;
-  private volatile MemorySegment words = Pages.zeroed(FIRST_BYTES);
+  private volatile MemorySegment words;
 
   /** One that does not grow fits in a core's own cache. */
   Table(boolean grows) {
-    maxBytes = grows ? MAX_BYTES : FIRST_BYTES;
+    this(Pages.zeroed(FIRST_BYTES), grows ? MAX_BYTES : FIRST_BYTES);
+  }
+
+  Table(MemorySegment words, long maxBytes) {
+    this.words = words;
+    this.maxBytes = maxBytes;
   }
 
   /** One thread's way in. The fields describe what {@link #find} found last. */
@@ -93,7 +98,7 @@ public final class Table {
       MemorySegment all = seen;
       long notes = ((long) height << HEIGHT_SHIFT) | ((long) kind << KIND_SHIFT) | effort;
       all.set(WORD, at + LOW, low);
-      all.set(WORD, at + HIGH, high ^ value ^ notes);
+      all.set(WORD, at + SEAL, seal(high, value, notes));
       all.set(WORD, at + VALUE, value);
       all.set(WORD, at + NOTES, notes);
     }
@@ -108,7 +113,7 @@ public final class Table {
       height = (int) (notes >>> HEIGHT_SHIFT);
       kind = (int) notes >>> KIND_SHIFT;
       effort = (byte) notes;
-      return (all.get(WORD, at + HIGH) ^ value ^ notes) == high;
+      return all.get(WORD, at + SEAL) == seal(high, value, notes);
     }
   }
 
@@ -135,6 +140,17 @@ public final class Table {
     for (int word = 0; word < ENTRY; word += Long.BYTES) {
       target.set(WORD, to + word, source.get(WORD, from + word));
     }
+  }
+
+  /** No job knows {@code high}, so none can choose two contents that have one seal. */
+  private static long seal(long high, long value, long notes) {
+    return mix(mix(high ^ value) + notes);
+  }
+
+  private static long mix(long word) {
+    word = (word ^ word >>> 32) * 0xBF58476D1CE4E5B9L;
+    word = (word ^ word >>> 29) * 0x94D049BB133111EBL;
+    return word ^ word >>> 32;
   }
 
   private static int effortOf(long work) {

@@ -6,13 +6,13 @@ import java.lang.ref.WeakReference;
  * The room that all of a worker's jobs share, so that its size does not grow with their number.
  * Each job's fingerprints have a secret of their own. It is freed once no job holds it.
  */
-public record Tables(Table large, Table small, Results results, Setbacks setbacks) {
+public record Tables(Table large, Table small, Results results) {
   private static WeakReference<Tables> inUse = new WeakReference<>(null);
 
   static synchronized Tables get() {
     Tables tables = inUse.get();
     if (tables == null) {
-      tables = new Tables(new Table(true), new Table(false), new Results(), new Setbacks());
+      tables = new Tables(new Table(true), new Table(false), new Results());
       inUse = new WeakReference<>(tables);
     }
     return tables;

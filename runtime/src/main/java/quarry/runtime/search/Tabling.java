@@ -12,19 +12,16 @@ import quarry.model.Hasher;
 import quarry.model.Join;
 import quarry.model.Named;
 import quarry.model.ReadyTasks;
-import quarry.wire.Graph;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;
 import quarry.wire.Round;
 import quarry.wire.Round.Known;
 import quarry.wire.Task;
-import quarry.wire.Vertex;
 
 /**
  * One round: it walks from a goal as far as short calls and known results go, and lists the long
  * calls that it comes to. Equal tasks are one cell. Shared ones all come with one depth, from which
- * those below count. A task on a cycle waits like any other, so values are the least fixed point.
- * No clock or table of this worker's has a say.
+ * those below count. No clock or table of this worker's has a say.
  */
 public final class Tabling {
   /** Makes one call of the job's code. */
@@ -41,7 +38,7 @@ public final class Tabling {
   private static final long MAX_FUEL = 10_000_000_000L;
   private static final int MAX_LONG_CALLS = 1024;
 
-  /** Under {@code any} and {@code first}, later inputs are begun only to make up so many. */
+  /** A round asks for so many more calls than all before it, since a failure may waste them. */
   private static final int FEW_LONG_CALLS = 16;
 
   /** A call that takes less is made again in each round, which is cheaper than carrying it. */
@@ -62,8 +59,6 @@ public final class Tabling {
     @Nullable Join join;
     @Nullable Outcome outcome;
     int height;
-    int openParts;
-    boolean isSearch;
     boolean isContinuation;
 
     /** Whether it has taken a call that is not worth making again. */
@@ -93,7 +88,6 @@ public final class Tabling {
     while (!agenda.isEmpty() && goal.outcome == null && !isBeyondRounds && !isFull()) {
       advance(agenda.getFirst());
     }
-    isBeyondRounds |= !agenda.isEmpty() && isFull() && wanted.size() < FEW_LONG_CALLS;
   }
 
   public static ByteString nameOf(Task task) {
@@ -116,13 +110,13 @@ public final class Tabling {
     return goal.outcome == null && !isBeyondRounds && !wanted.isEmpty();
   }
 
-  /** Whether the goal waits for a cycle that nothing can resolve. */
-  public boolean isEndless() {
-    return goal.outcome == null && !isBeyondRounds && wanted.isEmpty();
+  /** How many tasks it has come to. */
+  public int size() {
+    return cells.size();
   }
 
   /** What the next round starts from, but for the results of the wanted calls. */
-  public Round next() {
+  public Iterable<Known> kept() {
     Map<ByteString, Known> needed = new LinkedHashMap<>();
     for (Cell cell : cells.values()) {
       if (cell.outcome == null) {
@@ -141,17 +135,18 @@ public final class Tabling {
         kept.addFirst(each);
       }
     }
-    return Round.newBuilder().setGoal(round.getGoal()).addAllKnown(kept).build();
+    return kept;
   }
 
   private boolean isFull() {
-    return wanted.size() == MAX_LONG_CALLS || cells.size() > MAX_CELLS || caller.fuel() > MAX_FUEL;
+    return wanted.size() >= Math.min(MAX_LONG_CALLS, FEW_LONG_CALLS + round.getMade())
+        || cells.size() > MAX_CELLS
+        || caller.fuel() > MAX_FUEL;
   }
 
   private void advance(Cell cell) {
     Outcome result = Objects.requireNonNull(cell.join).result();
-    boolean rests = cell.isSearch && cell.openParts > 0 && wanted.size() >= FEW_LONG_CALLS;
-    if (result != null || cell.ready.isEmpty() || rests) {
+    if (result != null || cell.ready.isEmpty()) {
       agenda.pop();
       if (result != null && cell.outcome == null) {
         finish(cell, result);
@@ -162,7 +157,6 @@ public final class Tabling {
     Cell part = cellOf(next.getValue());
     Wait wait = new Wait(cell, next.getKey());
     cell.parts.add(part);
-    cell.openParts++;
     if (part.outcome == null) {
       part.waits.add(wait);
     } else {
@@ -202,7 +196,6 @@ public final class Tabling {
     if (result.hasOutcome()) {
       cell.outcome = result.getOutcome();
     } else if (result.hasGraph()) {
-      cell.isSearch = isSearch(result.getGraph());
       cell.join = new Join(result.getGraph(), cell.ready);
       agenda.push(cell);
     } else {
@@ -226,7 +219,6 @@ public final class Tabling {
 
   private static void deliver(Cell part, Wait wait) {
     Cell cell = wait.cell;
-    cell.openParts--;
     cell.isCostly |= part.isCostly;
     cell.height = Math.max(cell.height, part.height + 1);
     Objects.requireNonNull(cell.join).resolve(wait.vertex, Objects.requireNonNull(part.outcome));
@@ -235,12 +227,6 @@ public final class Tabling {
   private static Known resultOf(Cell cell) {
     Known.Builder result = Known.newBuilder().setName(cell.name).setHeight(cell.height);
     return result.setOutcome(Objects.requireNonNull(cell.outcome)).build();
-  }
-
-  private static boolean isSearch(Graph graph) {
-    return graph.getVerticesList().stream()
-        .map(Vertex::getKind)
-        .anyMatch(kind -> kind == Vertex.Kind.ANY || kind == Vertex.Kind.FIRST);
   }
 
   private static long weightOf(Known each) {

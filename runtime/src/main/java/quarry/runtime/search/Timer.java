@@ -10,24 +10,29 @@ final class Timer {
   /** Some tens of microseconds of work. */
   private static final long READ_FUEL = 200_000;
 
+  /** Each step unpacks the problem anew, so its clock starts only after a few times that long. */
+  private static final int SETUPS = 4;
+
   private final Engine engine;
   private final Calls calls;
   private final StepOrder order;
+  private final long delayNanos;
   private long startNanos;
   private long nextReadFuel;
 
   /** At the latest reading. */
   long ageNanos;
 
-  Timer(Engine engine, Calls calls, StepOrder order) {
-    this.engine = engine;
-    this.calls = calls;
+  Timer(SearchStep step, StepOrder order) {
+    engine = step.engine;
+    calls = step.calls;
+    delayNanos = SETUPS * step.setupNanos;
     this.order = order;
     restart();
   }
 
   void restart() {
-    startNanos = engine.nanos();
+    startNanos = engine.nanos() + delayNanos;
     ageNanos = 0;
   }
 
@@ -43,6 +48,13 @@ final class Timer {
 
   boolean isEager() {
     return order.getEager() || engine.isHurried();
+  }
+
+  /** Whether work that cannot be cut has to be given up. */
+  boolean isSpent() {
+    return order.hasMaxFuel()
+        ? givesUp(true)
+        : Cuts.isNearlyTooLongToCheck(ageNanos, calls.fuel, calls.visits);
   }
 
   /** Whether following a given cut has taken more than a check may, or than a host should. */

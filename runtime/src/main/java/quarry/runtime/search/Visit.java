@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Minimax;
-import quarry.runtime.codec.TaskFailure;
 import quarry.wire.Outcome;
 import quarry.wire.SearchTask;
 
@@ -38,8 +37,8 @@ final class Visit {
             .anyMatch(method -> method.getDeclaringClass() != Minimax.class);
   }
 
-  boolean bounds(Object held, int ply) {
-    if (!hasBounds && ply >= 0 && ply <= MAX_PLIES) {
+  boolean bounds(Object held) {
+    if (!hasBounds) {
       least = -Minimax.MAX_SCORE;
       most = Minimax.MAX_SCORE;
       return true;
@@ -48,11 +47,6 @@ final class Visit {
     calls.begin();
     try {
       position = calls.open(held);
-      if (ply > MAX_PLIES || ply < 0) {
-        throw TaskFailure.limit(
-            "the score depends on a line of more than 1,000 moves: if positions can repeat, count"
-                + " the moves in the position and end the game at some number");
-      }
       least = Math.clamp(game.atLeast(position), -Minimax.MAX_SCORE, Minimax.MAX_SCORE);
       most = Math.clamp(game.atMost(position), least, Minimax.MAX_SCORE);
       calls.end();
@@ -78,6 +72,13 @@ final class Visit {
 
   Outcome failure(Engine engine, SearchTask shows) {
     return engine.failure(Objects.requireNonNull(thrown), failed, shows);
+  }
+
+  /** The same for a probe. It does not show the ply, so that it holds at any. */
+  Outcome failure(SearchStep step, Object position, int above) {
+    SearchTask.Builder shows = Remainder.probe(step, position, above, 0);
+    shows.getProbeBuilder().clearPly();
+    return failure(step.engine, shows.build());
   }
 
   private boolean fail(Throwable caught, @Nullable Object position) {

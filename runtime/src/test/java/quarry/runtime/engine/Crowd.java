@@ -6,11 +6,13 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import quarry.model.Join;
+import quarry.model.ReadyTasks;
 import quarry.runtime.search.Memory;
 import quarry.runtime.search.Paths;
 import quarry.wire.Lead;
@@ -52,8 +54,31 @@ final class Crowd {
     return this;
   }
 
-  Outcome solve(Task task) {
+  /** Takes the leftmost task that is still needed, so none that one thread would have spared. */
+  Outcome solveInOrder(Task task) {
     StepReport report = step(task);
+    if (report.hasOutcome()) {
+      return report.getOutcome();
+    }
+    ReadyTasks ready = new ReadyTasks();
+    Join join = new Join(report.getGraph(), ready);
+    while (join.result() == null) {
+      Map.Entry<Integer, Task> next = ready.takeFirst();
+      join.resolve(next.getKey(), solveInOrder(next.getValue()));
+    }
+    return Objects.requireNonNull(join.result());
+  }
+
+  /** As if its first holder had met a long shared task. Only a job's root turns to rounds. */
+  Outcome solveInRounds(Task task) {
+    return finish(task, run(anyWorker(), order(task).setCut(Rounds.CUT)));
+  }
+
+  Outcome solve(Task task) {
+    return finish(task, step(task));
+  }
+
+  private Outcome finish(Task task, StepReport report) {
     if (report.hasOutcome()) {
       return report.getOutcome();
     }

@@ -30,10 +30,13 @@ class SearchTest {
   @CsvSource({
     "TREE, 60, 15, 8",
     "GAME, 30, 30, 8",
-    "CYCLIC_GAME, 12, 6, 8",
+    "CYCLIC_GAME, 48, 6, 8",
+    "FAR_GAME, 20, 60, 4",
     "SHARED, 40, 150, 8",
     "LONG_SHARED, 9, 20, 4",
-    "CYCLIC_SHARED, 30, 5, 1"
+    "CYCLIC_SHARED, 30, 5, 1",
+    "CYCLIC_SHARED, 60, 150, 2",
+    "DEEP_SHARED, 120, 150, 2"
   })
   void anyCrowdFindsWhatBruteForceDoes(String kind, int seeds, long tickMs, int stepsEach)
       throws Exception {
@@ -45,8 +48,15 @@ class SearchTest {
     for (long seed = 0; seed < (long) seeds * SEEDS; seed++) {
       String expected = (String) TestJobs.answerOf(alone(program, root(program, kind, seed, true)));
       Task root = root(program, kind, seed, false);
+      if (kind.equals("DEEP_SHARED")) {
+        root = root.toBuilder().setDepth(Limits.MAX_TASK_DEPTH - 1 - (int) (seed % 12)).build();
+      }
       Outcome outcome = alone(program, root);
-      if (outcome.equals(Join.ENDLESS)) {
+      if (kind.equals("FAR_GAME")) {
+        assertThat(outcome.hasValue() ? TestJobs.answerOf(outcome) : "failed")
+            .as("seed %d", seed)
+            .isIn(List.of(expected.split("\\|", -1)));
+      } else if (outcome.equals(Join.ENDLESS)) {
         assertThat(expected).as("seed %d", seed).isEqualTo("endless");
       } else if (outcome.hasValue() || kind.equals("TREE")) {
         Object answer =
@@ -56,21 +66,61 @@ class SearchTest {
         assertThat(expected).as("seed %d: %s", seed, outcome).isEqualTo("failed");
       }
       Crowd crowd = new Crowd(program, seed, tickMs * 1_000_000);
-      if (kind.equals("CYCLIC_SHARED")) {
-        // A false cut would send its checkers round the cycle until their fuel is spent.
-        crowd.withoutLiars();
-      }
-      Outcome together = TestJobs.with(program, _ -> crowd.solve(root));
+      Task task = root;
+      Outcome together = TestJobs.with(program, _ -> crowd.solve(task));
       assertThat(together).as("seed %d", seed).isEqualTo(outcome);
-      failed.add(outcome.hasFailure());
       steps += crowd.steps;
+      if (seed % 5 == 0) {
+        Outcome inRounds = TestJobs.with(program, _ -> crowd.solveInRounds(task));
+        assertThat(inRounds).as("seed %d", seed).isEqualTo(outcome);
+      }
+      failed.add(outcome.hasFailure());
       rounds += crowd.rounds;
       confirmed += crowd.spoiltCutsConfirmed;
     }
     assertThat(failed).hasSize(2);
     assertThat(steps).isGreaterThan(stepsEach * seeds);
-    assertThat(confirmed > 0).isEqualTo(!kind.equals("CYCLIC_SHARED"));
-    assertThat(rounds).isPositive();
+    assertThat(confirmed).isPositive();
+    assertThat(rounds > 0).isEqualTo(!kind.equals("DEEP_SHARED"));
+  }
+
+  /** Each position is bounded from below, from above, on both sides or not, and often tightly. */
+  @Test
+  void trueBoundsNeverChangeAScoreOrABestMove() throws Exception {
+    JobPackage job =
+        TestJobs.source(
+            """
+            public record Job() implements Task<List<List<BestMove<Integer>>>> {
+              record Game(int seed, boolean bounded) implements Minimax<Integer> {
+                int pick(int at, int salt, int bound) {
+                  return new SplittableRandom(seed * 7919L + at * 31 + salt).nextInt(bound);
+                }
+                public List<Integer> moves(Integer at) {
+                  List<Integer> moves = new ArrayList<>();
+                  for (int i = at > 20 ? 0 : 2 + pick(at, 0, 3); i > 0; i--) moves.add(4 * at + i);
+                  return moves;
+                }
+                public int score(Integer at) { return pick(at, 1, 7) - 3; }
+                int value(int at) { return moves(at).stream().mapToInt(next -> -value(next)).max().orElse(score(at)); }
+                public int atLeast(Integer at) { return bounded && pick(at, 2, 3) > 0 ? value(at) - pick(at, 3, 2) : -MAX_SCORE; }
+                public int atMost(Integer at) { return bounded && pick(at, 4, 3) > 0 ? value(at) + pick(at, 5, 2) : MAX_SCORE; }
+                BestMove<Integer> plain() {
+                  return new BestMove<>(value(0), moves(0).stream().filter(next -> -value(next) == value(0)).findFirst());
+                }
+              }
+              public Step<List<List<BestMove<Integer>>>> run() {
+                List<Step<List<BestMove<Integer>>>> games = new ArrayList<>();
+                for (int seed = 0; seed < 100; seed++) {
+                  Game game = new Game(seed, false);
+                  games.add(Step.allOf(List.of(Step.done(game.plain()), Step.bestMove(game, 0), Step.bestMove(new Game(seed, true), 0))));
+                }
+                return Step.allOf(games);
+              }
+            }
+            """);
+    assertThat((List<?>) TestJobs.answerOf(job))
+        .hasSize(100)
+        .allSatisfy(answers -> assertThat(Set.copyOf((List<?>) answers)).hasSize(1));
   }
 
   @Test

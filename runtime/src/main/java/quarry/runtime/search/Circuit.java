@@ -1,0 +1,226 @@
+package quarry.runtime.search;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import quarry.api.Minimax;
+import quarry.model.Join;
+import quarry.runtime.search.Fixpoint.Verdict;
+import quarry.wire.Outcome;
+import quarry.wire.SearchTask;
+
+/**
+ * Answers a probe whose lines go round in circles or past the limit on plies, with {@link
+ * Fixpoint}. All that it finds goes into the tables.
+ */
+final class Circuit {
+  private static final Object[] NONE = {};
+
+  private record Key(long high, long low, int above) {}
+
+  private final SearchStep step;
+  private final Visit visit;
+  private final Scores scores;
+  private final Setbacks setbacks;
+  private final BooleanSupplier stops;
+  private final Map<Key, Question> questions = new HashMap<>();
+  private @Nullable Question root;
+  private boolean usesTables;
+
+  Circuit(SearchStep step, Visit visit, BooleanSupplier stops) {
+    this.step = step;
+    this.visit = visit;
+    this.stops = stops;
+    scores = new Scores(step.memory.tables(), step.calls.print, step.name());
+    setbacks = new Setbacks(step.memory);
+  }
+
+  /** Unless it is {@code exact}, it may give {@link Verdict#TOO_HIGH}. */
+  Verdict answer(Object position, int above, int ply, boolean exact) {
+    int plies = Visit.MAX_PLIES - ply;
+    return exact
+        ? Fixpoint.solve(mayUseTables -> begin(position, above, mayUseTables), plies, stops)
+        : Fixpoint.attempt(begin(position, above, true), plies, stops);
+  }
+
+  /** For a probe of a game's first position. It uses no table, so all peers find the same. */
+  Verdict retrace(Object start, SearchTask.Probe probe) {
+    root = begin(start, probe.getAbove(), false);
+    if (probe.getTo() > 0) {
+      root = new Question(null, start, probe.getAbove());
+      root.first = probe.getFrom();
+      root.end = probe.getTo();
+    }
+    return Fixpoint.attempt(root, Visit.MAX_PLIES, stops);
+  }
+
+  /** The root, with its answer if it is resolved. */
+  Question root() {
+    return Objects.requireNonNull(root);
+  }
+
+  /** If the root is endless: the failure of a position that might have ended it. */
+  @Nullable Outcome nearestFailure() {
+    Set<Goal> seen = new HashSet<>();
+    ArrayDeque<Goal> open = new ArrayDeque<>(List.of(root()));
+    while (!open.isEmpty()) {
+      Question question = (Question) open.pop();
+      if (question.failure != null) {
+        return question.failure;
+      }
+      question.inputs.stream().filter(seen::add).forEach(open::addLast);
+    }
+    return null;
+  }
+
+  private Question begin(Object position, int above, boolean mayUseTables) {
+    usesTables = mayUseTables;
+    questions.clear();
+    root = about(position, above);
+    return root;
+  }
+
+  private Question about(Object position, int above) {
+    scores.name(position);
+    return questions.computeIfAbsent(
+        new Key(scores.high, scores.low, above), key -> new Question(key, position, above));
+  }
+
+  /** Whether a position's score is above a number. */
+  final class Question extends Goal {
+    /** As {@link Probing} gives it, unless there is a failure. */
+    int bound;
+
+    @Nullable Outcome failure;
+
+    /** Null if it asks about some of the moves only. */
+    private final @Nullable Key key;
+
+    private final Object position;
+    private final int above;
+    private Object[] moves = NONE;
+    private int first;
+    private int end = Integer.MAX_VALUE;
+    private int taken;
+    private int refutation = Ply.NONE;
+    private long fuelBefore;
+    private boolean isWorthKeeping;
+
+    private Question(@Nullable Key key, Object position, int above) {
+      this.key = key;
+      this.position = position;
+      this.above = above;
+      bound = above;
+    }
+
+    int plies() {
+      return height;
+    }
+
+    @Override
+    protected boolean isCall() {
+      return true;
+    }
+
+    @Override
+    protected boolean open() {
+      fuelBefore = step.calls.fuel;
+      if (!visit.bounds(position)) {
+        return fail();
+      } else if (key != null && decides(visit.least, visit.most)) {
+        return true;
+      } else if (key != null && usesTables) {
+        if (scores.find(key.high, key.low, 0, true) && decides(scores.least, scores.most)) {
+          height = scores.height;
+          return true;
+        }
+        Outcome known = setbacks.find(key.high, key.low, above, 0);
+        if (known != null) {
+          height = setbacks.height;
+          failure = known;
+          return !known.equals(Join.ENDLESS);
+        }
+      }
+      isWorthKeeping = true;
+      if (!visit.moves(position)) {
+        return fail();
+      }
+      moves = visit.moves;
+      width = Math.max(0, Math.min(end, moves.length) - first);
+      bound = moves.length == 0 ? Math.clamp(visit.score, visit.least, visit.most) : above;
+      return width == 0;
+    }
+
+    private boolean decides(int least, int most) {
+      bound = least > above ? least : most;
+      return least > above || most <= above;
+    }
+
+    private boolean fail() {
+      failure = visit.failure(step, position, above);
+      return true;
+    }
+
+    @Override
+    protected Goal input(int index) {
+      return about(moves[first + index], -above - 1);
+    }
+
+    @Override
+    protected boolean isAny() {
+      return true;
+    }
+
+    @Override
+    protected boolean isDecidedBy(Goal input) {
+      Question reply = (Question) input;
+      return reply.failure == null && -reply.bound > above;
+    }
+
+    @Override
+    protected boolean take(Goal input) {
+      if (isDecidedBy(input)) {
+        // Only the answer is proved at the height that is kept, and not how far the score passes.
+        bound = above + 1;
+        refutation = inputs.indexOf(input);
+        return true;
+      }
+      failure = failure == null ? ((Question) input).failure : failure;
+      return ++taken == width;
+    }
+
+    @Override
+    protected void keep() {
+      moves = NONE;
+      if (key == null) {
+        return;
+      } else if (usesTables) {
+        questions.remove(key);
+      }
+      long fuel = step.calls.fuel - fuelBefore;
+      if (isWorthKeeping && failure != null) {
+        setbacks.put(key.high, key.low, above, failure, height, fuel);
+      } else if (isWorthKeeping) {
+        scores.least = bound > above ? bound : -Minimax.MAX_SCORE;
+        scores.most = bound > above ? Minimax.MAX_SCORE : bound;
+        scores.refutation = refutation;
+        scores.height = height;
+        scores.fuel = fuel;
+        scores.put(key.high, key.low, true);
+      }
+    }
+
+    @Override
+    protected void keepEndless() {
+      if (key != null && isWorthKeeping) {
+        setbacks.put(key.high, key.low, above, Join.ENDLESS, 0, step.calls.fuel - fuelBefore);
+      }
+    }
+  }
+}
