@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import quarry.peer.workers.ChildJvm;
 import quarry.peer.workers.ProcessWorkers;
+import quarry.runtime.engine.LargeRoot;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.Packaging;
 import quarry.wire.PackagingReply;
@@ -53,6 +54,9 @@ final class Packager implements AutoCloseable {
           Problem.Kind.TOO_LARGE, "unpacked, the job takes more than 128 MiB; use `quarry submit`");
     }
     PackagingReply.Root root = starter.call(start).getRoot();
+    if (!root.getLarge().isEmpty()) {
+      upload.inputs.put(LargeRoot.INPUT, root.getLarge().toByteArray());
+    }
     return new JobPackage(
         jar.toByteArray(), upload.inputs, root.getTask(), root.getTitle(), root.getWorkTotal());
   }

@@ -37,10 +37,12 @@ import quarry.peer.DaemonOptions;
 import quarry.peer.DataFolder;
 import quarry.peer.TestCooperative;
 import quarry.peer.client.GridClient;
+import quarry.peer.client.JobJson;
 import quarry.peer.client.JobTimes;
 import quarry.peer.client.Json;
 import quarry.peer.keys.Profile;
 import quarry.runtime.job.JobPackage;
+import quarry.runtime.job.SequentialRun;
 import quarry.wire.Progress;
 import tools.jackson.databind.JsonNode;
 
@@ -102,6 +104,32 @@ class ApiTest {
                 "args", List.of("a b", "1_000")));
     assertThat(api.await(id).get("value").asString()).isEqualTo("😀".repeat(500));
     assertThat(api.get(200, "/v1/jobs/" + id).get("preview").asString()).matches("\"(😀)+…");
+  }
+
+  @Test
+  void aLargeRootTaskRunsOnTheGridAsItDoesHereAndIsNoInputOfTheJobs() throws Exception {
+    String source =
+        """
+        import java.util.*;
+        import quarry.api.*;
+        public record Wide(long[] state) implements Task<List<Object>> {
+          public Wide(int n, long seed) { this(new SplittableRandom(seed).longs(n, 0, 1000).toArray()); }
+          record At(long[] state, int i) implements Task<Long> {
+            public Step<Long> run() { return Step.done(state[i] % 1); }
+          }
+          public Step<List<Object>> run() {
+            return Step.all(2, i -> new At(state, i))
+                .then(zeros -> Step.done(List.of(zeros, state.length, Inputs.names())));
+          }
+        }
+        """;
+    List<String> args = List.of("500000", "7");
+    Path file = Files.writeString(folder.resolve("Wide.java"), source);
+    JobPackage job = JobPackage.prepare(file, args, List.of(), grid.cache);
+    assertThat(Json.write(JobJson.outcome(SequentialRun.run(job, System.err).outcome())))
+        .isEqualTo("{\"value\":[[0,0],500000,[]]}");
+    String id = api.save(Map.of("sources", Map.of("Wide.java", source), "args", args));
+    assertThat(api.await(id).get("value").toString()).isEqualTo("[[0,0],500000,[]]");
   }
 
   @Test

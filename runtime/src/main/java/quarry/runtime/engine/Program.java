@@ -86,6 +86,10 @@ public record Program(JobCode code, Codec codec, SortedMap<String, byte[]> input
 
   /** A job's view of its inputs. */
   public record Source(SortedMap<String, byte[]> inputs, boolean metered) implements Inputs.Source {
+    public Source {
+      inputs = LargeRoot.hiddenFrom(inputs);
+    }
+
     @Override
     public List<String> names() {
       return new ArrayList<>(inputs.keySet());

@@ -9,6 +9,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import quarry.api.Measured;
 import quarry.runtime.codec.Names;
+import quarry.runtime.engine.LargeRoot;
 import quarry.runtime.engine.Program;
 import quarry.runtime.sandbox.Refusal;
 import quarry.runtime.sandbox.StepStopped;
@@ -18,7 +19,7 @@ import quarry.wire.Task;
  * A job that is ready to run or to submit: compiled, checked, and given its arguments. The same
  * sources and arguments give the same bytes.
  *
- * @param inputs the read-only files, by file name
+ * @param inputs the read-only files, by file name, and any {@link LargeRoot}
  * @param title the root task as text
  * @param workTotal all the work in the job's own measure, or 0 if it declares none
  */
@@ -28,6 +29,7 @@ public record JobPackage(
   public static final int RUNTIME_VERSION = Program.RUNTIME_VERSION;
 
   private static final long MAX_INPUT_BYTES = 256L << 20;
+  private static final int MAX_INPUTS = 256;
 
   /**
    * Prepares a job.
@@ -46,7 +48,18 @@ public record JobPackage(
   /** Runs job code: the classes' initialisers and the root task's constructor. */
   static JobPackage start(byte[] jar, SortedMap<String, byte[]> files, List<String> args)
       throws RefusedJob {
-    return OnStepThread.call(() -> withRoot(load(jar, files), jar, args));
+    JobPackage job = OnStepThread.call(() -> withRoot(load(jar, files), jar, args));
+    if (LargeRoot.isLarge(job.root)) {
+      SortedMap<String, byte[]> inputs = new TreeMap<>(job.inputs);
+      inputs.put(LargeRoot.INPUT, job.root.getBody().toByteArray());
+      job = new JobPackage(jar, inputs, LargeRoot.STAND_IN, job.title, job.workTotal);
+    }
+    if (job.inputs.size() > MAX_INPUTS
+        || job.inputs.values().stream().mapToLong(bytes -> bytes.length).sum() > MAX_INPUT_BYTES) {
+      throw new RefusedJob(
+          "a job takes at most 256 inputs and 256 MiB, counting a root task of over 128 KiB as one");
+    }
+    return job;
   }
 
   /** A refusal is the same on every peer, so the lines at which it arose are added only here. */

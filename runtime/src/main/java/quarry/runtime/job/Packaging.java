@@ -19,6 +19,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import quarry.runtime.confine.Confinement;
+import quarry.runtime.engine.LargeRoot;
 import quarry.runtime.worker.Frames;
 import quarry.runtime.worker.HeapTrimmer;
 import quarry.wire.PackagingReply;
@@ -30,6 +31,8 @@ import quarry.wire.PackagingRequest;
  */
 public final class Packaging {
   public static final int MAX_FRAME_BYTES = 128 << 20;
+
+  private static final int MAX_ROOT_BYTES = 100 << 20;
 
   private interface Stage {
     PackagingReply.Builder answer(PackagingRequest request) throws RefusedJob, IOException;
@@ -101,10 +104,15 @@ public final class Packaging {
     request.getInputsList().forEach(it -> inputs.put(it.getName(), it.getData().toByteArray()));
     byte[] jar = request.getCode(0).getData().toByteArray();
     JobPackage job = JobPackage.start(jar, inputs, request.getArgsList());
+    byte[] large = job.inputs().getOrDefault(LargeRoot.INPUT, new byte[0]);
+    if (large.length > MAX_ROOT_BYTES) {
+      throw new RefusedJob("the root task takes more than 100 MiB; use `quarry submit`");
+    }
     return PackagingReply.newBuilder()
         .setRoot(
             PackagingReply.Root.newBuilder()
                 .setTask(job.root())
+                .setLarge(ByteString.copyFrom(large))
                 .setTitle(job.title())
                 .setWorkTotal(job.workTotal()));
   }

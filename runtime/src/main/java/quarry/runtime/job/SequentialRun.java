@@ -4,6 +4,7 @@ import java.io.PrintStream;
 import java.util.Objects;
 import quarry.model.Named;
 import quarry.runtime.engine.Host;
+import quarry.runtime.engine.LargeRoot;
 import quarry.runtime.engine.Limits;
 import quarry.runtime.engine.Program;
 import quarry.runtime.engine.StepRunner;
@@ -44,7 +45,9 @@ public final class SequentialRun {
   /** Call it on a step thread. */
   public static Result run(Program program, Task root, Limits limits, PrintStream printed) {
     SequentialRun run = new SequentialRun(program, limits, printed);
-    for (Task task = root; task != null; task = run.walk.next()) {
+    for (Task task = LargeRoot.resolve(root, program.inputs());
+        task != null;
+        task = run.walk.next()) {
       run.step(task);
     }
     Outcome outcome = Named.readInto(Objects.requireNonNull(run.walk.outcome()), run.depot);

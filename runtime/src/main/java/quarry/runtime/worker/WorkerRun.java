@@ -7,7 +7,9 @@ import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.codec.Shelf;
 import quarry.runtime.engine.Host;
+import quarry.runtime.engine.LargeRoot;
 import quarry.runtime.engine.Limits;
+import quarry.runtime.engine.Program;
 import quarry.runtime.engine.StepRunner;
 import quarry.runtime.sandbox.Refusal;
 import quarry.runtime.sandbox.StepStopped;
@@ -17,6 +19,7 @@ import quarry.wire.FromWorker;
 import quarry.wire.Outcome;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
+import quarry.wire.Task;
 import quarry.wire.ToWorker;
 
 /** A step on its thread, and then the step of each task that it has begun. */
@@ -55,11 +58,13 @@ final class WorkerRun implements Host {
 
   void run(Memory found) {
     try (leash) {
-      StepRunner started =
-          new StepRunner(program.get(this).with(found), Limits.STANDARD, this, depot, _ -> {});
+      Program loaded = program.get(this).with(found);
+      StepRunner started = new StepRunner(loaded, Limits.STANDARD, this, depot, _ -> {});
       runner = started;
       leash.heed();
-      send(started.run(first.getOrder()));
+      StepOrder order = first.getOrder();
+      Task task = LargeRoot.resolve(order.getTask(), loaded.inputs());
+      send(started.run(order.toBuilder().setTask(task).build()));
     } catch (ExecutionException notLoaded) {
       send(reportOf(Objects.requireNonNull(notLoaded.getCause())));
     } catch (StepStopped | InterruptedException stopped) {
