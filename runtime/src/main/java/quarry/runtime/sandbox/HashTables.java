@@ -64,6 +64,17 @@ public final class HashTables {
     return type == OfKeys.class ? HashMap.class : type == OfElements.class ? HashSet.class : type;
   }
 
+  public static boolean isInstance(Class<?> type, @Nullable Object object) {
+    return type.isInstance(object) && (unlessUnordered(object) != null || !isOnlyLinked(type));
+  }
+
+  /** For rewritten code: a constructor checks the capacity first, and is not given the factor. */
+  public static void checkLoadFactor(int capacity, float factor) {
+    if (capacity >= 0 && (Float.isNaN(factor) || factor <= 0)) {
+      throw new IllegalArgumentException("Illegal load factor: " + factor);
+    }
+  }
+
   /** For rewritten code: precedes a test for one of the types that only the linked tables have. */
   public static @Nullable Object unlessUnordered(@Nullable Object object) {
     return object instanceof OfKeys || object instanceof OfElements ? null : object;

@@ -127,9 +127,8 @@ public final class Numbers {
   /** Only algorithms that every JDK has, whatever its security providers. */
   public static MessageDigest getInstance(String algorithm) throws NoSuchAlgorithmException {
     if (!DIGESTS.contains(algorithm.toUpperCase(Locale.ROOT))) {
-      var unknown = new NoSuchAlgorithmException(algorithm + " is not available to jobs");
-      Thrown.authored(unknown);
-      throw unknown;
+      throw Guards.forbiddenHere(
+"asks for the digest " + algorithm + "; use SHA-256, SHA-512, SHA3-256, SHA-1 or MD5");
     }
     return MessageDigest.getInstance(algorithm);
   }

@@ -203,6 +203,10 @@ final class PlatformCall {
     if (rule.has("writes")) {
       Support.call(load(firstArgument + rule.number("writes")), Guards.class, "writingArgument");
     }
+    if (rule.has("hint") && operands.getLast().equals(CD_float)) {
+      load(0);
+      Support.call(load(1), HashTables.class, "checkLoadFactor");
+    }
     if (rule.has("this") && firstArgument == 1) {
       chargeSize(load(0), operands.getFirst());
     }

@@ -1,5 +1,6 @@
 package quarry.runtime.sandbox;
 
+import java.util.IllegalFormatConversionException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.math.BigDecimal;
@@ -233,9 +234,17 @@ public final class Texts {
       }
       shown[i] = value == null || Identity.isPlainValue(value) ? value : new Shown(value);
     }
-    String text = String.format(Locale.ROOT, portable, arguments == null ? null : shown);
-    Meter.allocate(text.length());
-    return text;
+    try {
+      String text = String.format(Locale.ROOT, portable, arguments == null ? null : shown);
+      Meter.allocate(text.length());
+      return text;
+    } catch (IllegalFormatConversionException e) {
+      if (e.getArgumentClass() == Shown.class) {
+        // This fails at the same argument, and names its own class.
+        var _ = String.format(Locale.ROOT, portable, arguments);
+      }
+      throw e;
+    }
   }
 
   /** Jobs can name only the root and English locales, which format alike. */
@@ -259,8 +268,8 @@ public final class Texts {
   }
 
   /** Only those that every JDK has. */
-  public static Charset charset(String name) {
-    if (!STANDARD_CHARSET.matcher(name).matches()) {
+  public static Charset charset(@Nullable String name) {
+    if (name != null && !STANDARD_CHARSET.matcher(name).matches()) {
       throw Guards.forbiddenHere("asks for the charset " + name + "; use StandardCharsets.UTF_8");
     }
     return Charset.forName(name);

@@ -64,6 +64,11 @@ final class ProbeSource {
   }
 
   String text() {
+    return Jobs.resource("probe.java.txt").replace("/* GENERATED */", callers() + writers());
+  }
+
+  /** The method {@code call(n, pool)}, which makes call number n. */
+  String callers() {
     StringBuilder out = new StringBuilder("static Object call(int n, Pool p) throws Throwable {\n");
     int methods = Math.ceilDiv(calls.size(), CALLS_PER_METHOD);
     for (int i = 0; i < methods; i++) {
@@ -85,7 +90,7 @@ final class ProbeSource {
       }
       out.append("} return null; }\n");
     }
-    return Jobs.resource("probe.java.txt").replace("/* GENERATED */", out + writers());
+    return out.toString();
   }
 
   /** Each is a class of its own, since what a task may write to is worked out for its class. */
