@@ -30,9 +30,12 @@ public record Hoard(boolean shares, int size) implements Task<String> {
     for (int i = 0; i < n; i++) {
       parts.add(new Move(i, new int[2][2], new long[4], new int[2], new String[2]));
       parts.add(new Scan(i, data, WEIGHTS, PRIMES));
-      parts.add(shares ? new Cell(n, i) : new Texts(i, Side.values()[i % 2]));
+      parts.add(shares ? new Cell(0, i) : new Texts(i, Side.values()[i % 2]));
     }
-    return Step.all(parts).then(all -> Step.done(all + constants()));
+    if (shares) parts.add(new Cell(n - 1, 0));
+    // This one fails, since only a job's first task may leave a static field changed.
+    if (shares && n == 2) parts.add(new Cell(0, 9));
+    return Step.all((List<Task<Object>>) (List<?>) parts).then(all -> Step.done(all + constants()));
   }
 
   static String constants() {

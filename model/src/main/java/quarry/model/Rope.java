@@ -122,6 +122,7 @@ public final class Rope {
       if (role == Role.LITERAL) {
         rope.add(ByteString.copyFrom(in, size));
       } else {
+        Malformed.unless(in.remaining() >= Hash.BYTES, "a piece's hash is cut short");
         Payload.Builder name = Payload.newBuilder().setHash(ByteString.copyFrom(in, Hash.BYTES));
         rope.add(resolver.apply(role, name.setSize(size).build()));
       }

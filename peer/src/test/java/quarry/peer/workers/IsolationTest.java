@@ -111,6 +111,13 @@ class IsolationTest {
   }
 
   @Test
+  void noStreamThatTheJdkMakesOfAJobsOwnIsParallel() throws Exception {
+    String streams = "Stream.of(new Empty().takeWhile(e -> true), new Empty().dropWhile(e -> true))";
+    assertThat(valueOf(job("return " + streams + ".anyMatch(Stream::isParallel);", emptyStream())))
+        .isEqualTo(false);
+  }
+
+  @Test
   void aCancelledStepLeavesNoOtherThreadAtWork() throws Exception {
     // In a parallel stream, the step's own thread would get the quick element and then wait.
     Job job =

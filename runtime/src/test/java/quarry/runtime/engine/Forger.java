@@ -1,5 +1,11 @@
 package quarry.runtime.engine;
 
+import java.util.HashSet;
+import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.Collections;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -14,6 +20,8 @@ final class Forger {
   /** More than the encoding has, so that it need not know what each means. */
   private static final int TAGS = 48;
 
+  private static final int NUMBERS = 80;
+  private static final int SHORT_BYTES = 20;
   private static final int[] DEPTHS = {0, 0, 1, 2, 99_990, 99_999, 100_000, 100_001, -1};
 
   private final List<StepOrder> honest;
@@ -22,6 +30,59 @@ final class Forger {
   Forger(List<StepOrder> honest, Random random) {
     this.honest = honest;
     this.random = random;
+  }
+
+  /**
+   * Orders that are likely to be well formed: each task at the root's depth, and with each mark
+   * that any honest task has, such as a label or a constant, before its record or as its last part.
+   */
+  List<StepOrder> plausible(int most) {
+    Set<ByteString> marks = new LinkedHashSet<>();
+    honest.forEach(order -> addMarks(order.getTask().getBody(), marks));
+    List<Byte> tags = marks.stream().map(mark -> mark.byteAt(0)).distinct().toList();
+    Set<ByteString> kindsSeen = new HashSet<>();
+    Set<Task> tasks = new LinkedHashSet<>();
+    for (StepOrder order : honest) {
+      Task task = order.getTask();
+      ByteString body = task.getBody();
+      tasks.add(task.toBuilder().setDepth(0).build());
+      for (ByteString mark : marks) {
+        tasks.add(task.toBuilder().setBody(body.substring(0, 1).concat(mark).concat(body.substring(1))).build());
+        tasks.add(endingIn(task, mark));
+      }
+      // Honest tasks name only some of the constants.
+      if (body.size() < SHORT_BYTES && kindsSeen.add(body.substring(0, Math.min(4, body.size())))) {
+        for (byte tag : tags) {
+          IntStream.range(0, NUMBERS).forEach(n -> tasks.add(endingIn(task, mark(tag, n, 5))));
+        }
+      }
+    }
+    honest.forEach(order -> tasks.remove(order.getTask()));
+    List<Task> shuffled = new ArrayList<>(tasks);
+    Collections.shuffle(shuffled, random);
+    return shuffled.stream().limit(most).map(task -> TestHost.order(task).setMaxFuel(1L << 40).build()).toList();
+  }
+
+  private static Task endingIn(Task task, ByteString mark) {
+    ByteString body = task.getBody();
+    return task.toBuilder().setBody(body.substring(0, body.size() - 1).concat(mark)).build();
+  }
+
+  private static ByteString mark(int tag, int number, int bytes) {
+    return ByteString.copyFrom(ByteBuffer.allocate(bytes).put((byte) tag).putInt(number).array());
+  }
+
+  /** A byte that a small number follows, with that number or another, and with the next one. */
+  private static void addMarks(ByteString body, Set<ByteString> marks) {
+    for (int at = 0; at + 5 <= body.size(); at++) {
+      ByteBuffer in = body.substring(at).asReadOnlyByteBuffer();
+      byte tag = in.get();
+      int number = in.getInt();
+      if (tag > 0 && tag < TAGS && number >>> 8 == 0) {
+        marks.add(body.substring(at, at + 5));
+        marks.add(mark(tag, 77, 9));
+      }
+    }
   }
 
   StepOrder next() {
@@ -62,9 +123,7 @@ final class Forger {
 
   /** A tag with one or two small numbers, as a constant, a reference or a label has. */
   private ByteString tagged() {
-    ByteBuffer bytes = ByteBuffer.allocate(9).put((byte) random.nextInt(TAGS));
-    bytes.putInt(random.nextInt(16)).putInt(0).flip();
-    return ByteString.copyFrom(bytes, random.nextBoolean() ? 5 : 9);
+    return mark(random.nextInt(TAGS), random.nextInt(16), random.nextBoolean() ? 5 : 9);
   }
 
   private static ByteString from(ByteString bytes, int at) {

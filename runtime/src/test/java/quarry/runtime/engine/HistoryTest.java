@@ -72,8 +72,10 @@ class HistoryTest {
   /** With a table, a step's fuel is less for what it finds there, and that alone may differ. */
   @ParameterizedTest
   @CsvSource({
-    "Hoard, false 5, false",
-    "Hoard, true 5, true",
+    "Hoard, false 3, false",
+    "Hoard, true 3, true",
+    "Hoard, true 2, true",
+    "Rows, 666, false",
     "Maze, 3, false",
     "Maze, 8, false",
     "Woods, TREE 3 false, true",
@@ -89,7 +91,8 @@ class HistoryTest {
     Worker host = new Worker(job);
     TestJobs.with(host.program, _ -> solve(host, job.root(), random));
     Forger forger = new Forger(honest, random);
-    List<StepOrder> lies = Stream.generate(forger::next).limit(LIES).toList();
+    List<StepOrder> lies =
+        Stream.concat(forger.plausible(3 * LIES).stream(), Stream.generate(forger::next).limit(LIES)).toList();
 
     Worker worn = new Worker(job);
     Map<StepOrder, StepReport> first = worn.endure(lies, random);
@@ -98,12 +101,14 @@ class HistoryTest {
     for (StepOrder lie : lies) {
       compared += compare(lie, first.get(lie), second.get(lie), hasTable) ? 1 : 0;
     }
-    assertThat(compared).isGreaterThan(LIES / 2);
+    assertThat(compared).isGreaterThan(lies.size() / 2);
 
     Worker clean = new Worker(job);
     for (StepOrder order : honest) {
       StepReport fresh = clean.forgetful().alone(order);
-      assertThat(compare(order, worn.alone(order), fresh, hasTable)).isTrue();
+      boolean ended = compare(order, worn.alone(order), fresh, hasTable);
+      // A search that is told of no cut may give up.
+      assertThat(ended || order.getCut().isEmpty()).isTrue();
       compare(order, second.get(order), fresh, hasTable);
     }
   }
@@ -131,11 +136,12 @@ class HistoryTest {
   /** Runs the job in small steps, and keeps the order that checks each. */
   private Outcome solve(Worker host, Task task, Random random) {
     StepOrder.Builder order = TestHost.order(task).setEager(true);
-    if (!host.program.codec().hasSharedTasks) {
-      order.setCut(Cuts.after(1 + random.nextInt(3)));
-    }
-    StepReport report = host.run(order.build(), new Clock(Integer.MAX_VALUE, 2_000_000)).orElseThrow();
+    long tickNanos = 1_000_000L << random.nextInt(12);
+    // The first step inlines nothing, so that small tasks have orders too.
+    Limits limits = honest.isEmpty() ? new Limits(1, LIMITS.taskFuel()) : LIMITS;
+    StepReport report = host.run(host.program, limits, order.build(), new Clock(Integer.MAX_VALUE, tickNanos)).orElseThrow();
     if (honest.size() < MAX_HONEST) {
+      honest.add(TestHost.order(task).setMaxFuel(1L << 40).build());
       order.setCut(report.getCut()).setAdvice(report.getAdvice()).setMaxFuel(1L << 40);
       honest.add((report.hasLead() ? order.addLeads(report.getLead()) : order).build());
     }
@@ -186,8 +192,8 @@ class HistoryTest {
       for (StepOrder order : orders) {
         Clock brief = new Clock(random.nextInt(6), 0);
         switch (random.nextInt(12)) {
-          case 0 -> steps.add(() -> run(neighbour, TestHost.order(hostile.root()).build(), new Clock(MAX_LOOKS, 0)));
-          case 1 -> steps.add(() -> run(twin, order, new Clock(MAX_LOOKS, 0)));
+          case 0 -> steps.add(() -> run(neighbour, LIMITS, TestHost.order(hostile.root()).build(), new Clock(MAX_LOOKS, 0)));
+          case 1 -> steps.add(() -> run(twin, LIMITS, order, new Clock(MAX_LOOKS, 0)));
           case 2 -> steps.add(() -> run(order, brief));
           default -> {}
         }
@@ -203,13 +209,13 @@ class HistoryTest {
     }
 
     Optional<StepReport> run(StepOrder order, Clock clock) {
-      return run(program, order, clock);
+      return run(program, LIMITS, order, clock);
     }
 
     /** Anything else that a step throws would end a real worker. */
-    private Optional<StepReport> run(Program code, StepOrder order, Clock clock) {
+    Optional<StepReport> run(Program code, Limits limits, StepOrder order, Clock clock) {
       try {
-        StepReport last = new StepRunner(code, LIMITS, clock, this, _ -> {}).run(order);
+        StepReport last = new StepRunner(code, limits, clock, this, _ -> {}).run(order);
         return Optional.of(last);
       } catch (StepStopped stop) {
         assertThat(stop.reason()).as("%s", order).isEqualTo(StepStopped.Reason.CANCELLED);

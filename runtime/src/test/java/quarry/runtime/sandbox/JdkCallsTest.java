@@ -1,0 +1,177 @@
+package quarry.runtime.sandbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.runtime.job.RefusedJob;
+import quarry.runtime.job.TestJobs;
+
+/** Calls to the JDK whose meaning or price shows only in a longer program. */
+@Timeout(120)
+class JdkCallsTest {
+  private static final String CASES = Jobs.resource("calls.java.txt");
+  private static final Map<String, byte[]> CLASSES = Jobs.compile(CASES);
+
+  static Stream<String> cases() {
+    return Jobs.cases(CASES).stream();
+  }
+
+  @ParameterizedTest
+  @MethodSource("cases")
+  void aJobGivesWhatPlainJavaGives(String name) throws Exception {
+    assertThat(Jobs.run(Jobs.load(Jobs.jar(CLASSES)), name).text())
+        .isEqualTo(String.valueOf(Jobs.plain(CLASSES).apply(name)));
+  }
+
+  /** Each would cost over 100,000 if it paid for all of its operand. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "text.indexOf('a')",
+        "text.indexOf(\"ab\")",
+        "text.contains(\"b\")",
+        "\"c\".startsWith(text)",
+        "text.chars().anyMatch(c -> c == 'b')",
+        "text.lines().limit(0).count()",
+        "list.contains(0)",
+        "list.indexOf(1)",
+        "list.lastIndexOf(999_999)",
+        "list.stream().filter(n -> n > 1).findFirst()",
+        "Arrays.stream(array).takeWhile(n -> n < 2).sum()",
+        "Arrays.equals(array, zeros)",
+        "Arrays.mismatch(array, zeros)",
+        "IntStream.range(0, 30_000_000).anyMatch(n -> n > 1)",
+        "linked.remove(0)"
+      })
+  void aCallThatEndsEarlyPaysForLittle(String call) throws Refusal {
+    assertThat(priceOf(call)).isLessThan(3_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "text.indexOf('c')",
+        "text.contains(\"c\")",
+        "list.contains(-1)",
+        "list.indexOf(999_999)",
+        "list.lastIndexOf(0)",
+        "Arrays.stream(array).sum()",
+        "Arrays.equals(zeros, zeros)"
+      })
+  void aCallThatReadsAllPaysForAll(String call) throws Refusal {
+    assertThat(priceOf(call)).isGreaterThan(400_000);
+  }
+
+  private static long priceOf(String call) throws Refusal {
+    JobCode code =
+        Jobs.load(
+            """
+            String text = "ab".repeat(500_000);
+            int[] array = IntStream.range(0, 1_000_000).toArray(), zeros = new int[array.length];
+            List<Integer> list = Arrays.stream(array).boxed().toList(), linked = new LinkedList<>(list);
+            for (int i = 0; i < name.length(); i++) { Object unused = %s; }
+            return 0;
+            """
+                .formatted(call),
+            "");
+    return Jobs.run(code, "...").fuel() - Jobs.run(code, "..").fuel();
+  }
+
+  @Test
+  void aCompositeNumberPaysForOneRoundOfItsTest() throws Refusal {
+    String count =
+        """
+        BigInteger from = BigInteger.ONE.shiftLeft(1024);
+        return IntStream.range(0, 700).filter(i -> from.add(BigInteger.valueOf(i)).isProbablePrime(20)).count();
+        """;
+    Jobs.Run run = Jobs.run(Jobs.load(count, ""), "");
+    assertThat(run.text()).isEqualTo("1");
+    assertThat(run.fuel()).isLessThan(400 * Meter.FUEL_PER_MILLI);
+  }
+
+  @Test
+  void noEnumOfTheJdksShowsAnAddress() throws Refusal {
+    String hashes =
+        """
+        Object day = java.time.DayOfWeek.class.getEnumConstants()[0];
+        Object unit = Enum.valueOf(java.util.concurrent.TimeUnit.class, "DAYS");
+        Object gate = EnumSet.allOf(quarry.api.Form.Gate.class).iterator().next();
+        return Stream.of(day, unit, gate, Comparator.naturalOrder(), RoundingMode.UP)
+            .map(e -> List.of(e).hashCode() - 31 == e.toString().hashCode()).toList();
+        """;
+    assertThat(Jobs.run(Jobs.load(hashes, ""), "").text())
+        .isEqualTo("[true, true, true, true, true]");
+  }
+
+  @Test
+  void hugePowersAreAsNearAsOthers() {
+    SplittableRandom random = new SplittableRandom(1);
+    MathContext digits = new MathContext(50);
+    for (int i = 0; i < 400; i++) {
+      double base = 1 + random.nextDouble(-3e-7, 3e-7);
+      // Both ends of the range are tried, as is a negative base.
+      double log = i % 2 == 0 ? random.nextDouble(-744, 709) : random.nextDouble(700, 709) * (1 - i % 4 / 2 * 2);
+      long exponent = (long) (log / Math.log(base));
+      if (Math.abs(exponent) > 1L << 31 && Math.abs(exponent) < 1L << 53) {
+        BigDecimal exact = new BigDecimal(base);
+        double expected =
+            exact.pow(1 << 24, digits).pow((int) (exponent >> 24), digits)
+                .multiply(exact.pow((int) (exponent & 0xffffff), digits)).doubleValue();
+        assertThat(Math.abs(TableMath.pow(base, (double) exponent) - expected)).isLessThanOrEqualTo(Math.ulp(expected));
+        assertThat(TableMath.pow(-base, (double) exponent))
+            .isEqualTo(TableMath.pow(base, (double) exponent) * (exponent % 2 == 0 ? 1 : -1));
+      }
+    }
+  }
+
+  @Test
+  void aConstructorTakesAListArgument() throws Exception {
+    String job =
+        """
+        public record Job(int sum, int n) implements Task<Integer> {
+          public Job(List<Integer> values) { this(values.stream().mapToInt(x -> x).sum(), values.size()); }
+          public Step<Integer> run() { return Step.done(sum / n); }
+        }
+        """;
+    assertThat(TestJobs.answerOf(TestJobs.source(job, "1,2,3"))).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Set<Object> a = new HashSet<>(), b = new HashSet<>(); a.add(b); b.add(a); new HashSet<>().add(a);",
+        "\"ab\".repeat(3_000_000).matches(\"(a|b)*\");"
+      })
+  void anOverflowInsideTheJdkNamesItsLine(String statements) {
+    String job =
+        """
+        public record Job() implements Task<Integer> { public Step<Integer> run() {
+          List.of("another call").contains("");
+          %s
+          return Step.done(0);
+        } }
+        """;
+    assertThatExceptionOfType(RefusedJob.class)
+        .isThrownBy(() -> TestJobs.answerOf(TestJobs.source(job.formatted(statements))))
+        .withMessageStartingWith("Job.run (Job.java:4) overflows the stack inside the JDK");
+  }
+
+  @Test
+  void aClassThatThisProcessHasLostIsNoOutcomeButOneThatTheJarLacksIs() {
+    Throwable lacking = new NoClassDefFoundError("library/Gone").initCause(new ClassNotFoundException());
+    Throwable lost = new NoClassDefFoundError("Could not initialize class java.util.regex.Pattern");
+    assertThat(Stream.of(lacking, lost, new AbstractMethodError()).map(MachineErrors::includes))
+        .isEqualTo(List.of(false, true, false));
+  }
+}
