@@ -112,7 +112,8 @@ class IsolationTest {
 
   @Test
   void noStreamThatTheJdkMakesOfAJobsOwnIsParallel() throws Exception {
-    String streams = "Stream.of(new Empty().takeWhile(e -> true), new Empty().dropWhile(e -> true))";
+    String streams =
+        "Stream.of(new Empty().takeWhile(e -> true), new Empty().dropWhile(e -> true))";
     assertThat(valueOf(job("return " + streams + ".anyMatch(Stream::isParallel);", emptyStream())))
         .isEqualTo(false);
   }

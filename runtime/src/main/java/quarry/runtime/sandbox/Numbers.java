@@ -128,7 +128,7 @@ public final class Numbers {
   public static MessageDigest getInstance(String algorithm) throws NoSuchAlgorithmException {
     if (!DIGESTS.contains(algorithm.toUpperCase(Locale.ROOT))) {
       throw Guards.forbiddenHere(
-"asks for the digest " + algorithm + "; use SHA-256, SHA-512, SHA3-256, SHA-1 or MD5");
+          "asks for the digest " + algorithm + "; use SHA-256, SHA-512, SHA3-256, SHA-1 or MD5");
     }
     return MessageDigest.getInstance(algorithm);
   }

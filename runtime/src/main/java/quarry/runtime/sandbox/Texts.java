@@ -1,6 +1,5 @@
 package quarry.runtime.sandbox;
 
-import java.util.IllegalFormatConversionException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.math.BigDecimal;
@@ -18,6 +17,7 @@ import java.util.Collections;
 import java.util.DoubleSummaryStatistics;
 import java.util.HexFormat;
 import java.util.IdentityHashMap;
+import java.util.IllegalFormatConversionException;
 import java.util.IntSummaryStatistics;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;

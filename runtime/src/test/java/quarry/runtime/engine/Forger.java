@@ -1,15 +1,15 @@
 package quarry.runtime.engine;
 
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import java.util.Set;
-import java.util.LinkedHashSet;
-import java.util.ArrayList;
-import java.util.Collections;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
 import quarry.model.Cuts;
 import quarry.wire.Lead;
 import quarry.wire.StepOrder;
@@ -47,7 +47,10 @@ final class Forger {
       ByteString body = task.getBody();
       tasks.add(task.toBuilder().setDepth(0).build());
       for (ByteString mark : marks) {
-        tasks.add(task.toBuilder().setBody(body.substring(0, 1).concat(mark).concat(body.substring(1))).build());
+        tasks.add(
+            task.toBuilder()
+                .setBody(body.substring(0, 1).concat(mark).concat(body.substring(1)))
+                .build());
         tasks.add(endingIn(task, mark));
       }
       // Honest tasks name only some of the constants.
@@ -60,7 +63,10 @@ final class Forger {
     honest.forEach(order -> tasks.remove(order.getTask()));
     List<Task> shuffled = new ArrayList<>(tasks);
     Collections.shuffle(shuffled, random);
-    return shuffled.stream().limit(most).map(task -> TestHost.order(task).setMaxFuel(1L << 40).build()).toList();
+    return shuffled.stream()
+        .limit(most)
+        .map(task -> TestHost.order(task).setMaxFuel(1L << 40).build())
+        .toList();
   }
 
   private static Task endingIn(Task task, ByteString mark) {
@@ -101,7 +107,8 @@ final class Forger {
       case 4 -> {
         order.setAdvice(spoil(order.getAdvice(), any().getAdvice()));
         for (Lead lead : any().getLeadsList()) {
-          order.addLeads(lead.toBuilder().setRank(-1e9).setProof(spoil(lead.getProof(), any().getCut())));
+          order.addLeads(
+              lead.toBuilder().setRank(-1e9).setProof(spoil(lead.getProof(), any().getCut())));
         }
       }
       case 5 -> task.setInput(spoil(task.getInput(), any().getTask().getInput()));
@@ -117,7 +124,9 @@ final class Forger {
       case 0 -> head.concat(other.substring(random.nextInt(other.size() + 1)));
       case 1 -> head.concat(tagged()).concat(bytes.substring(at));
       case 2 -> head.concat(tagged()).concat(from(bytes, at + random.nextInt(40)));
-      default -> head.concat(ByteString.copyFrom(new byte[] {(byte) random.nextInt(TAGS)})).concat(from(bytes, at + 1));
+      default ->
+          head.concat(ByteString.copyFrom(new byte[] {(byte) random.nextInt(TAGS)}))
+              .concat(from(bytes, at + 1));
     };
   }
 

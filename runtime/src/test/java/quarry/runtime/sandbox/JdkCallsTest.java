@@ -121,14 +121,21 @@ class JdkCallsTest {
     for (int i = 0; i < 400; i++) {
       double base = 1 + random.nextDouble(-3e-7, 3e-7);
       // Both ends of the range are tried, as is a negative base.
-      double log = i % 2 == 0 ? random.nextDouble(-744, 709) : random.nextDouble(700, 709) * (1 - i % 4 / 2 * 2);
+      double log =
+          i % 2 == 0
+              ? random.nextDouble(-744, 709)
+              : random.nextDouble(700, 709) * (1 - i % 4 / 2 * 2);
       long exponent = (long) (log / Math.log(base));
       if (Math.abs(exponent) > 1L << 31 && Math.abs(exponent) < 1L << 53) {
         BigDecimal exact = new BigDecimal(base);
         double expected =
-            exact.pow(1 << 24, digits).pow((int) (exponent >> 24), digits)
-                .multiply(exact.pow((int) (exponent & 0xffffff), digits)).doubleValue();
-        assertThat(Math.abs(TableMath.pow(base, (double) exponent) - expected)).isLessThanOrEqualTo(Math.ulp(expected));
+            exact
+                .pow(1 << 24, digits)
+                .pow((int) (exponent >> 24), digits)
+                .multiply(exact.pow((int) (exponent & 0xffffff), digits))
+                .doubleValue();
+        assertThat(Math.abs(TableMath.pow(base, (double) exponent) - expected))
+            .isLessThanOrEqualTo(Math.ulp(expected));
         assertThat(TableMath.pow(-base, (double) exponent))
             .isEqualTo(TableMath.pow(base, (double) exponent) * (exponent % 2 == 0 ? 1 : -1));
       }
@@ -161,15 +168,17 @@ class JdkCallsTest {
           %s
           return Step.done(0);
         } }
-        """;
+        """
+            .formatted(statements);
     assertThatExceptionOfType(RefusedJob.class)
-        .isThrownBy(() -> TestJobs.answerOf(TestJobs.source(job.formatted(statements))))
+        .isThrownBy(() -> TestJobs.answerOf(TestJobs.source(job)))
         .withMessageStartingWith("Job.run (Job.java:4) overflows the stack inside the JDK");
   }
 
   @Test
   void aClassThatThisProcessHasLostIsNoOutcomeButOneThatTheJarLacksIs() {
-    Throwable lacking = new NoClassDefFoundError("library/Gone").initCause(new ClassNotFoundException());
+    Throwable lacking =
+        new NoClassDefFoundError("library/Gone").initCause(new ClassNotFoundException());
     Throwable lost = new NoClassDefFoundError("Could not initialize class java.util.regex.Pattern");
     assertThat(Stream.of(lacking, lost, new AbstractMethodError()).map(MachineErrors::includes))
         .isEqualTo(List.of(false, true, false));

@@ -1,8 +1,8 @@
 package quarry.runtime.sandbox;
 
-import java.nio.ByteOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +59,8 @@ class SubstitutesTest {
       if (!got.equals(expected)
           && expected.equals(plainly(plain, name))
           && !mayDiffer(call, expected, got)) {
-        return List.of("%s, seed %d\n  plain: %s\n  job:   %s".formatted(call, seed, expected, got));
+        return List.of(
+            "%s, seed %d\n  plain: %s\n  job:   %s".formatted(call, seed, expected, got));
       }
     }
     return List.of();
@@ -71,7 +72,9 @@ class SubstitutesTest {
 
   private static boolean mayDiffer(ProbeSource.Call call, String expected, String got) {
     // Java does not say which of two faults a call reports, and here one is a null.
-    if (expected.startsWith("throws") && got.startsWith("throws") && got.matches("(?s).*, with.* null\\b.*")) {
+    if (expected.startsWith("throws")
+        && got.startsWith("throws")
+        && got.matches("(?s).*, with.* null\\b.*")) {
       return true;
     }
     return switch (call.member().getName()) {
