@@ -92,7 +92,8 @@ public record Cases(String name, int n) implements Task<Object> {
 
   static final class Digits extends AbstractList<Integer> {
     public Integer get(int index) { return index; }
-    public int size() { return 10; }
+    public int size() { return count; }
+    transient int count = 10;
   }
 
   record Leaf(int n) implements Task<Integer> {

@@ -287,6 +287,10 @@ public record Travel(String name) implements Task<String> {
         List<Integer> path = new ArrayList<>();
         return Step.all(3, i -> new Use<>(path, p -> p.add(i) + " " + p + p.removeLast())).then(v -> Step.done("" + v + path));
       }
+      case "view that came back": {
+        Map<Integer, Integer> map = new TreeMap<>();
+        return Step.forward(new Keys(map)).then(keys -> Step.done(map.put(1, 2) + "" + keys));
+      }
       case "results that differ": return Step.all(3, i -> new Give<>(new Item(i))).then(v -> Step.done("" + (v.get(0) == v.get(1)) + (v.get(2) != five)));
       case "large array down a tree": return text(Step.forward(new Sum(new Random(3).longs(300).toArray(), 0, 300)));
       default: return failing();
@@ -306,7 +310,7 @@ public record Travel(String name) implements Task<String> {
       for (Object each : all.subList(0, 6)) {
         if (each instanceof Collection<?> c) c.clear(); else if (each instanceof Map<?, ?> m) m.clear(); else ((Integer[]) each)[0] = 5;
       }
-      return all;
+      try { return "" + all.getLast(); } catch (ConcurrentModificationException e) { return "outdated"; }
     });
   }
 
@@ -336,9 +340,9 @@ public record Travel(String name) implements Task<String> {
         Step.forward(new Give<List<Integer>>(new ArrayList<>(List.of(2, 1)))).to(slot);
         yield text(Step.allOf(List.of(slot.then(l -> Step.done(l.removeFirst())), slot.then(l -> Step.done(l.getFirst())))));
       }
-      case "view that came back" -> {
+      case "keys that came back first" -> {
         Map<Integer, Integer> map = new TreeMap<>();
-        yield Step.forward(new Keys(map)).then(keys -> Step.done(map.put(1, 2) + "" + keys));
+        yield Step.both(Step.forward(new Keys(map)), Step.done(map), (keys, back) -> Step.done(back.put(1, 2) + "" + keys));
       }
       case "static array" -> after(weights(), w -> w[0]++);
       case "static list" -> after(group(), g -> g.add(2));

@@ -238,7 +238,8 @@ public final class Join {
       }
       boolean passes =
           input.hasFailure()
-              || (gate.getPacks() && !Values.isLooseList(Rope.parse(input.getValue())));
+              || (gate.getPacks() && !Values.isLooseList(Rope.parse(input.getValue())))
+              || (gate.getProofreads() && Values.isTiny(Rope.parse(input.getValue()).size()));
       return passes ? input : null;
     }
     Outcome news = outcomes[arrived];

@@ -25,6 +25,15 @@ public final class Values {
   /** The same for the values of one join together: 512 MiB. */
   public static final int MAX_JOIN_BYTES = 520 << 20;
 
+  /** How many lists, records and the like may lie around a part of a value. */
+  public static final int MAX_NESTING = 400;
+
+  /** A job's own value is written out as a tree. Its repeated parts may add so much to it. */
+  public static final int MAX_REPEATED_BYTES = 256 << 20;
+
+  /** A level takes a byte, and doubling a value takes eleven. */
+  private static final int TINY_BYTES = 200;
+
   public static final ByteString FALSE = ByteString.copyFrom(new byte[] {FALSE_TAG});
   public static final ByteString TRUE = ByteString.copyFrom(new byte[] {TRUE_TAG});
   public static final ByteString EMPTY_OPTIONAL =
@@ -33,6 +42,11 @@ public final class Values {
   private static final int LIST_HEADER_BYTES = 1 + Integer.BYTES;
 
   private Values() {}
+
+  /** Whether a value of that size is within every limit, whatever it holds. */
+  public static boolean isTiny(long bytes) {
+    return bytes <= TINY_BYTES;
+  }
 
   /** For values that name no payloads. */
   public static ByteString list(List<ByteString> elements) {

@@ -24,6 +24,9 @@ final class Arrivals {
     @Nullable Numbering writtenIn;
     int number;
 
+    /** It is part of a slot's value, and no other task can reach it. */
+    boolean isOwn;
+
     private Arrival(Object object, long label, int place) {
       this.object = object;
       this.label = label;

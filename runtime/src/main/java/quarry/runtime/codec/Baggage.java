@@ -1,6 +1,5 @@
 package quarry.runtime.codec;
 
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -24,11 +23,12 @@ public final class Baggage implements JobRecord.Copier {
   private static final int MAX_TWIN_BYTES = 32 << 20;
 
   public final Holders holders;
-  final Watch watch = new Watch();
+  final Watch watch;
   final Labels labels = new Labels();
+  final Originals originals = new Originals();
 
-  /** Of the running task. */
-  int depth;
+  /** Whether the running code has the mark of {@link Parcel#markAsLast}. */
+  public boolean isLast;
 
   private final Codec codec;
 
@@ -45,15 +45,17 @@ public final class Baggage implements JobRecord.Copier {
   private @Nullable IdentityHashMap<Object, Table> tables;
 
   /** How much of the latest parcel is arrays that were {@link #packed} already. */
-  private long repeatedBytes;
+  long repeatedBytes;
 
   private @Nullable Set<Object> remembered;
 
   private @Nullable Crates crates;
+  private @Nullable Families families;
 
   public Baggage(Codec codec) {
     this.codec = codec;
     holders = new Holders(codec);
+    watch = new Watch(codec);
   }
 
   /**
@@ -62,7 +64,6 @@ public final class Baggage implements JobRecord.Copier {
    * @param held a {@link Parcel}, or what {@link Codec#smallBytes} accepts
    */
   public @Nullable Object begin(Object held, int runDepth) {
-    depth = runDepth;
     bulks = null;
     tables = null;
     packed = null;
@@ -70,7 +71,10 @@ public final class Baggage implements JobRecord.Copier {
     crates = null;
     watch.clear();
     labels.begin(runDepth);
-    holders.clear();
+    holders.begin(runDepth + 1);
+    originals.clear();
+    families = null;
+    isLast = false;
     if (!(held instanceof Parcel parcel)) {
       running = held.getClass();
       return ((JobRecord) held).quarry$copy(this);
@@ -78,33 +82,28 @@ public final class Baggage implements JobRecord.Copier {
     running = parcel.type;
     Object code = new Decoder(codec, Style.TASK, parcel, 0, this).readWhole();
     running = code == null ? null : code.getClass();
+    originals.add(code);
     return code;
   }
 
-  /**
-   * Gives the input of the running continuation back, and watches what others get of it too. A
-   * record of several arrays is left alone: a wavefront deals those out, one to each neighbour.
-   */
-  public @Nullable Object sharing(@Nullable Object input) {
-    if (labels.sharesInput()) {
-      for (Object part : labels.sharedParts(input)) {
-        if (!(part instanceof JobRecord record && isDealtOut(record))) {
-          for (Object object : Reading.allIn(Collections.singletonList(part))) {
-            if (Watch.canChange(object)) {
-              watch(Tag.WATCHED, object, null, null, 0);
-            }
-          }
+  /** Gives the input of the running continuation back, all of which has now been unpacked. */
+  public @Nullable Object complete(@Nullable Object input) {
+    if (families != null) {
+      JobType code = codec.holderOf(running);
+      families.forEachTied((object, lasts) -> {
+        if (lasts) {
+          watch.arrived(Tag.TIED, object, null, true, code, -1);
+        } else {
+          watch.holdStill(object, code, -1);
         }
-      }
+      });
     }
     return input;
   }
 
-  private static boolean isDealtOut(JobRecord record) {
-    return Arrays.stream(record.quarry$fields())
-            .filter(field -> field != null && Watch.canChange(field))
-            .count()
-        > 1;
+  /** The run has returned this step, whose parts are about to be packed. */
+  public void gives(@Nullable Object step) {
+    originals.step(step);
   }
 
   /** Ends a run. Throws {@link TaskFailure} if another task would miss what it has written. */
@@ -122,9 +121,12 @@ public final class Baggage implements JobRecord.Copier {
     if (Constants.isPlain(held)) {
       return held;
     }
-    return held instanceof Parcel parcel
-        ? new Decoder(codec, Style.VALUE, parcel, depth, this).readWhole()
-        : copy(held);
+    if (!(held instanceof Parcel parcel)) {
+      return copy(held);
+    }
+    Object value = new Decoder(codec, Style.VALUE, parcel, depth, this).readWhole();
+    originals.add(value);
+    return value;
   }
 
   /** Copies a part of one of the {@link SmallTrees}. */
@@ -142,7 +144,6 @@ public final class Baggage implements JobRecord.Copier {
 
   /** Throws {@link TaskFailure} if the value cannot travel or is too large. */
   public Parcel pack(@Nullable Object value, Style style) {
-    repeatedBytes = 0;
     return new Encoder(codec, style, this, null).encode(value);
   }
 
@@ -152,7 +153,6 @@ public final class Baggage implements JobRecord.Copier {
    * @param waits whether it is a continuation
    */
   public Parcel handOut(@Nullable Object value, Style style, Holders.Use use, boolean waits) {
-    repeatedBytes = 0;
     var draft = new Holders.Draft(use, waits ? value : null);
     draft.parcel = new Encoder(codec, style, this, draft).encode(value);
     return draft.parcel;
@@ -185,8 +185,17 @@ public final class Baggage implements JobRecord.Copier {
       Table.@Nullable Place source,
       @Nullable JobType holder,
       int component) {
+    if (isLive(object)) {
+      return;
+    }
     JobType place = holder == null ? codec.holderOf(running) : holder;
     watch.arrived(mark, object, source, mayWrite(object), place, holder == null ? -1 : component);
+  }
+
+  /** Two copies of one object have arrived, the second in that place. */
+  void mustBeAlike(Object first, Object second, @Nullable JobType holder, int component) {
+    JobType place = holder == null ? codec.holderOf(running) : holder;
+    Watch.mustBeAlike(first, second, place, holder == null ? -1 : component);
   }
 
   /** Where the running code is, for a value that lies in no record. */
@@ -202,8 +211,7 @@ public final class Baggage implements JobRecord.Copier {
       if (tables.isEmpty()) {
         return false;
       }
-      remembered = Collections.newSetFromMap(new IdentityHashMap<>());
-      remembered.addAll(Reading.allIn(tables));
+      remembered = Reading.allIn(tables);
     }
     return remembered.contains(object);
   }
@@ -263,6 +271,30 @@ public final class Baggage implements JobRecord.Copier {
     Bulk crate = crates().pack(collection, elements, encoder);
     repeatedBytes += crate != null && crates().repeated ? Bulk.bytesOf(crate.array) : 0;
     return crate;
+  }
+
+  Families families() {
+    if (families == null) {
+      families = new Families(labels);
+    }
+    return families;
+  }
+
+  /** See {@link Families#dropped}. */
+  void dropped(Object copy) {
+    if (families != null) {
+      families.dropped(copy);
+    }
+  }
+
+  boolean isLive(Object view) {
+    return families != null && families.isLive(view);
+  }
+
+  /** See {@link Families#shownBy}. */
+  @SuppressWarnings("ReferenceEquality")
+  Families.@Nullable Shown shownBy(Object object, Object original) {
+    return families == null && object == original ? null : families().shownBy(object, original);
   }
 
   Crates crates() {

@@ -44,6 +44,14 @@ final class Bounds {
     };
   }
 
+  static boolean isSubMap(Object view) {
+    return SUB_MAP.isInstance(view);
+  }
+
+  static boolean isDescending(Object subMap) {
+    return subMap.getClass() != ASCENDING;
+  }
+
   private static @Nullable Object inclusion(Object view, int end) {
     return (boolean) read(view, end) ? null : read(view, end + 2);
   }

@@ -24,7 +24,9 @@ import quarry.api.SharedTask;
 import quarry.api.Task;
 import quarry.api.Witnessed;
 import quarry.model.Malformed;
+import quarry.model.Values;
 import quarry.runtime.sandbox.Handover;
+import quarry.runtime.sandbox.Identity;
 import quarry.runtime.sandbox.JobCode;
 import quarry.runtime.sandbox.JobRecord;
 
@@ -35,7 +37,9 @@ import quarry.runtime.sandbox.JobRecord;
  * (iterators, {@code hashCode}, comparators), so those need a meter.
  */
 public final class Codec {
-  static final int MAX_DEPTH = 400;
+  /** The innermost part counts as a level. */
+  static final int MAX_DEPTH = Values.MAX_NESTING + 1;
+
   static final String TOO_DEEP = "a task or a value is nested more than 400 deep, or holds itself";
   static final int COMPACT_ENUM_BYTES = 5;
 
@@ -139,7 +143,7 @@ public final class Codec {
 
   /** The same for bytes that a liar may have made, which must be the value's only encoding. */
   public @Nullable Object decodeUntrusted(ByteString bytes, Style style) {
-    Object value = decode(bytes, style);
+    Object value = new Decoder(this, style, Parcel.of(bytes), 0, new Baggage(this)).readUntrusted();
     try {
       Malformed.unless(encode(value, style).equals(bytes), Reader.NOT_CANONICAL);
     } catch (TaskFailure noEncodingAtAll) {
@@ -185,8 +189,38 @@ public final class Codec {
         || type.footprint.arraysWritten().contains(object.getClass());
   }
 
+  /** Whether the job could tell a copy of the object from the object itself. */
+  boolean needsIdentity(Object object) {
+    return comparesObjects || mayChange(object) || equalsOnlyItself(object);
+  }
+
+  /** A read-only view changes with what it shows. */
+  static boolean mayChange(Object object) {
+    return !(object instanceof JobRecord || object instanceof String)
+        && (Watch.canChange(object) || Views.isView(object));
+  }
+
+  /** Any of the JDK's collections can tell such an object from a copy, with no {@code ==}. */
+  static boolean equalsOnlyItself(Object object) {
+    if (object instanceof JobRecord) {
+      return object.getClass().isSynthetic() && !(object instanceof Identity.Single);
+    }
+    Kind kind = object instanceof String ? null : Kind.of(object);
+    return kind != null && kind.equalsOnlyItself(object);
+  }
+
   @Nullable JobType holderOf(@Nullable Class<?> code) {
     return records.get(code);
+  }
+
+  /** The number by which bytes name one of the job's classes, or -1. */
+  public int indexOf(@Nullable Class<?> type) {
+    return indexes.getOrDefault(type, -1);
+  }
+
+  /** Whether it is one of the JDK's classes that travel. */
+  static boolean isLibrary(Class<?> type) {
+    return LIBRARY.contains(type) || Kind.ALL.stream().anyMatch(kind -> kind.arrivesAs == type);
   }
 
   boolean owns(Class<?> type) {
@@ -229,10 +263,6 @@ public final class Codec {
   Class<?> classAt(int index) {
     Malformed.unless(index < classes.size(), "a value names a class that the job does not have");
     return classes.get(index);
-  }
-
-  int indexOf(Class<?> type) {
-    return indexes.getOrDefault(type, -1);
   }
 
   JobType typeOf(JobRecord record) {

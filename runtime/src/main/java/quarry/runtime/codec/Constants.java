@@ -36,6 +36,9 @@ final class Constants {
 
   private final Handover handover;
 
+  /** The arrays whose stores have no guard, and all that leads to one. No task may name these. */
+  private final Set<Object> exposed = Collections.newSetFromMap(new IdentityHashMap<>());
+
   /** An object that the walk has entered, and the parts that it has yet to look at. */
   private record Visit(Object object, Collection<?> parts, Iterator<?> rest) {}
 
@@ -118,6 +121,11 @@ final class Constants {
   private void keepIfSafe(Visit visit) {
     Object object = visit.object;
     Class<?> type = object.getClass();
+    if ((type.isArray() && !handover.isKeptSafe(object))
+        || (!exposed.isEmpty() && visit.parts.stream().anyMatch(exposed::contains))) {
+      exposed.add(object);
+      return;
+    }
     boolean neverChanges =
         object instanceof JobRecord
             || object instanceof String
@@ -128,10 +136,7 @@ final class Constants {
             || type == List.of().getClass()
             || type == List.of(0).getClass()
             || type == Collections.emptyList().getClass();
-    boolean travels =
-        object instanceof JobRecord
-            || type.isArray()
-            || (isTheJdks(object) && Kind.of(object) != null);
+    boolean travels = object instanceof JobRecord || type.isArray() || Kind.of(object) != null;
     if ((travels && handover.isKeptSafe(object))
         || (neverChanges && visit.parts.stream().allMatch(p -> isPlain(p) || numberOf(p) >= 0))) {
       numbers.put(object, all.size());

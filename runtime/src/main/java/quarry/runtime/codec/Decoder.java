@@ -14,11 +14,12 @@ import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Witnessed;
 import quarry.model.Malformed;
 
-/** Builds a job's own objects. The only job code that it runs hashes and compares keys. */
+/** Builds a job's own objects. The only job code that it runs hashes keys, and makes views. */
 class Decoder extends Reader {
   private static final String WRONG_TYPE = "a value does not fit the job's classes";
 
@@ -32,6 +33,22 @@ class Decoder extends Reader {
 
   private int component;
   private boolean inCrate;
+  private boolean isUntrusted;
+
+  /** The innermost that is being read. */
+  private @Nullable SlotValue slot;
+
+  /** The value after a {@link SlotMark}. */
+  private static final class SlotValue {
+    /** The objects that it has given labels, of which the run had no copy before. */
+    final List<Object> arrived = new ArrayList<>();
+
+    long nextLabel;
+
+    SlotValue(long firstLabel) {
+      nextLabel = firstLabel;
+    }
+  }
 
   Decoder(Codec codec, Style style, Parcel parcel, int depth, Baggage baggage) {
     super(parcel, depth);
@@ -60,23 +77,79 @@ class Decoder extends Reader {
 
   @Override
   @Nullable Object labelled(long label, @Nullable Object copy) {
-    Object first = baggage.labels.earlierCopy(label, Objects.requireNonNull(copy));
+    Object first = firstCopy(label, Objects.requireNonNull(copy));
+    return first != null
+        ? first
+        : baggage.labels.isReleased(label) ? copy : watched(Tag.LABELLED, copy);
+  }
+
+  /** The copy with that label that came before the one just read, if any, takes its place. */
+  private @Nullable Object firstCopy(long label, Object copy) {
+    Object first = baggage.labels.earlierCopy(label, copy);
     if (first == null) {
-      return baggage.labels.isReleased(label) ? copy : watched(Tag.LABELLED, copy);
+      if (Views.shownBy(copy) != null) {
+        baggage.families().noteFront(copy);
+      }
+      return null;
+    } else if (!baggage.isLive(first) && !baggage.isLive(copy)) {
+      baggage.mustBeAlike(first, copy, holder, component);
     }
-    Watch.mustBeAlike(first, copy, holder, component);
+    baggage.dropped(copy);
     built.set(built.size() - 1, first);
     return first;
   }
 
   @Override
-  @Nullable Object showing(long label, @Nullable Object view) {
-    Object original = baggage.labels.shownBy(Objects.requireNonNull(view), label);
-    if (original != null) {
-      watched(Tag.TIED, original);
-      return watched(Tag.TIED, view);
+  @Nullable Object showing(long label, @Nullable String route, @Nullable Object copy) {
+    Malformed.unless(route == null || Route.isWellFormed(route), NOT_CANONICAL);
+    var shown = new Families.Shown(label, route);
+    Object view = baggage.families().arrived(Objects.requireNonNull(copy), shown);
+    built.set(built.size() - 1, view);
+    return baggage.labels.isReleased(label) ? view : watched(Tag.WATCHED, view);
+  }
+
+  @Override
+  @Nullable Object slot(long label, int[] readers) {
+    Malformed.unless(style == Style.VALUE, WRONG_TYPE);
+    SlotValue outer = slot;
+    SlotValue own = new SlotValue(label);
+    slot = own;
+    Object value = read();
+    slot = outer;
+    if (!own.arrived.isEmpty() && !baggage.labels.isReleased(label)) {
+      Predicate<Object> isUnshared = SlotMark.unshared(value, readers, codec);
+      for (Object object : own.arrived) {
+        if (isUnshared.test(object)) {
+          Objects.requireNonNull(baggage.labels.arrivalOf(object)).isOwn = true;
+        } else {
+          baggage.watch(Tag.LABELLED, object, null, null, 0);
+        }
+      }
     }
-    return baggage.labels.labelShownBy(view) == Labels.NONE ? view : watched(Tag.WATCHED, view);
+    return value;
+  }
+
+  /** In a slot's value, labels each object that has no label yet. */
+  @Override
+  @Nullable Object ended(byte tag, @Nullable Object value) {
+    if (slot == null || value == null || Tag.rank(tag) == 0 || tag == Tag.LABELLED) {
+      return value;
+    }
+    long label = slot.nextLabel++;
+    if (!codec.needsIdentity(value)) {
+      return value;
+    }
+    Object first = firstCopy(label, value);
+    if (first == null) {
+      slot.arrived.add(value);
+    }
+    return first != null ? first : value;
+  }
+
+  /** Like {@link #readWhole}, and refuses a tree or a heap that is out of order. */
+  @Nullable Object readUntrusted() {
+    isUntrusted = true;
+    return readWhole();
   }
 
   @Override
@@ -101,6 +174,12 @@ class Decoder extends Reader {
   /** A decoder for other bytes of the same task. */
   Decoder alike(Parcel parcel) {
     return new Decoder(codec, style, parcel, 0, baggage);
+  }
+
+  @Override
+  void last() {
+    Malformed.unless(style == Style.TASK, WRONG_TYPE);
+    baggage.isLast = true;
   }
 
   @Override
@@ -132,7 +211,13 @@ class Decoder extends Reader {
   @Override
   Object parts(Kind kind, List<@Nullable Object> parts) {
     try {
-      return kind.build(parts);
+      Malformed.unless(!isUntrusted || Presorted.isInOrder(kind, parts), NOT_CANONICAL);
+      if (kind != Kind.LINK) {
+        return kind.build(parts);
+      }
+      String route = (String) Objects.requireNonNull(parts.get(0));
+      Malformed.unless(Route.isWellFormed(route), NOT_CANONICAL);
+      return baggage.families().link(Objects.requireNonNull(parts.get(2)), route, parts.get(1));
     } catch (ClassCastException
         | IllegalArgumentException
         | IndexOutOfBoundsException

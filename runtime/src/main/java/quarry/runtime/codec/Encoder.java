@@ -9,7 +9,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -47,11 +46,14 @@ final class Encoder {
 
   private boolean unfit;
 
-  /** What the views so far show, and how many show each. */
-  private @Nullable IdentityHashMap<Object, Integer> originals;
+  /** The routes of the views that were written as copies, by their originals. */
+  private @Nullable IdentityHashMap<Object, List<@Nullable String>> views;
 
-  /** Set when a value is written a second time, since a mark precedes its object. */
-  private @Nullable Set<Object> tied;
+  /**
+   * The originals that an earlier attempt found to overlap with their views, or whose views overlap
+   * with each other. True if all the views can be built on the original; otherwise they are tied.
+   */
+  private Map<Object, Boolean> overlapping = Map.of();
 
   /** The innermost record and component, to tell the author where a bad value is. */
   private @Nullable JobType holder;
@@ -74,11 +76,19 @@ final class Encoder {
   }
 
   Parcel encode(@Nullable Object value) {
+    baggage.repeatedBytes = 0;
+    if (overlapping.isEmpty()) {
+      baggage.originals.packing(value);
+    }
     write(value, Object.class);
-    Set<Object> sharedOriginals = tied == null ? sharedOriginals() : Set.of();
-    if (!sharedOriginals.isEmpty()) {
+    Map<Object, Boolean> found = overlaps();
+    if (!found.isEmpty()) {
       Encoder again = new Encoder(codec, style, baggage, draft);
-      again.tied = sharedOriginals;
+      overlapping.forEach(found::putIfAbsent);
+      again.overlapping = found;
+      if (draft != null) {
+        draft.restart();
+      }
       return again.encode(value);
     }
     Parcel parcel = out.toParcel(value == null ? null : value.getClass());
@@ -86,23 +96,31 @@ final class Encoder {
     return parcel;
   }
 
-  /** The originals that the value holds beside a view of them. A tree set counts as a view. */
-  private Set<Object> sharedOriginals() {
-    if (originals == null) {
-      return Set.of();
+  /** What this attempt adds to {@link #overlapping}. */
+  private Map<Object, Boolean> overlaps() {
+    if (views == null) {
+      return Map.of();
     }
-    Set<Object> shared = Collections.newSetFromMap(new IdentityHashMap<>());
-    originals.forEach((original, views) -> {
-      if ((views > 1 && original instanceof Map)
-          || numberOf(original, baggage.labels.arrivalOf(original)) >= 0) {
-        shared.add(original);
+    IdentityHashMap<Object, Boolean> found = new IdentityHashMap<>();
+    views.forEach((original, routes) -> {
+      if (!isTied(original)
+          && (numberOf(original, baggage.labels.arrivalOf(original)) >= 0
+              || Route.overlap(routes))) {
+        found.put(original, !routes.contains(null));
       }
     });
-    return shared;
+    return found;
   }
 
-  private boolean isTied(Object value) {
-    return tied != null && tied.contains(Views.original(value));
+  private boolean isTied(Object original) {
+    return !overlapping.isEmpty() && !overlapping.getOrDefault(original, true);
+  }
+
+  /** Whether its views are built on it. A constant costs nothing, and a job's class has no copy. */
+  private boolean carriesViews(Object original) {
+    return (!overlapping.isEmpty() && overlapping.getOrDefault(original, false))
+        || codec.constants.numberOf(original) >= 0
+        || Kind.of(original) == Kind.OWN_COLLECTION;
   }
 
   private void write(@Nullable Object value, Class<?> declared) {
@@ -135,6 +153,7 @@ final class Encoder {
   }
 
   /** Writes a value that has an identity. */
+  @SuppressWarnings("ReferenceEquality")
   private void object(Object value, Class<?> declared) {
     if (style == Style.CONTENTS) {
       contents(value, declared);
@@ -155,14 +174,29 @@ final class Encoder {
       out.tag(Tag.EARLIER, 4).putInt(written.size() - 1 - earlier);
       return;
     }
+    Object original = constant >= 0 ? value : originalOf(value);
+    String route = original == value ? null : Originals.routeOf(value, original);
+    boolean isLinked = route != null && carriesViews(original);
+    if (original != value && !isLinked) {
+      views = views == null ? new IdentityHashMap<>() : views;
+      views.computeIfAbsent(original, _ -> new ArrayList<>()).add(route);
+    }
     if (constant >= 0) {
       out.tag(Tag.NAMED_CONSTANT, 4).putInt(constant);
+    } else if (isLinked) {
+      label(value, value, null, baggage.labels.labelOf(arrival), null);
     } else if (!inCrate) {
-      mark(value, baggage.labels.labelOf(arrival));
+      mark(value, original, route, baggage.labels.labelOf(arrival));
     }
     int from = out.size();
     long wholeFrom = out.wholeSize();
-    contents(value, declared);
+    if (isLinked) {
+      mustFit(value, declared);
+      face(value);
+      parts(Kind.LINK, value, Arrays.asList(route, Route.argumentOf(value), original));
+    } else {
+      contents(value, declared);
+    }
     out.ended(from, wholeFrom);
     if (arrival != null) {
       arrival.writtenIn = written;
@@ -183,53 +217,91 @@ final class Encoder {
   private boolean fitsInCrate(Object value, int constant) {
     return value instanceof String
         || value.getClass() == BigInteger.class
-        || (value instanceof JobRecord && (constant < 0 || codec.constants.isShared(constant)));
+        || (value instanceof JobRecord
+            && (constant < 0
+                ? !Codec.equalsOnlyItself(value)
+                : codec.constants.isShared(constant)));
   }
 
-  /** Writes what says that others hold the object too. */
-  private void mark(Object value, long label) {
-    boolean mayChange = mayChange(value);
+  private Object originalOf(Object value) {
+    try {
+      return value instanceof JobRecord || value instanceof String
+          ? value
+          : baggage.originals.of(value);
+    } catch (Originals.Entangled e) {
+      throw TaskFailure.mistake(
+          "a "
+              + stableName(value.getClass())
+              + place()
+              + " cannot travel, since it shows arrays or collections that others hold too: copy it"
+              + " into one of the JDK's collections");
+    }
+  }
+
+  /** Writes what says that others hold the object too, or the original that it is a view of. */
+  @SuppressWarnings("ReferenceEquality")
+  private void mark(Object value, Object original, @Nullable String route, long label) {
+    boolean mayChange = Codec.mayChange(value);
     changeable += mayChange ? 1 : 0;
-    byte arrivedWith = baggage.watch.markOf(value);
-    boolean isTied =
-        arrivedWith == Tag.TIED || isTied(value) || (mayChange && baggage.isRemembered(value));
-    if (mayChange && !isTied && codec.handover.isScratch(Views.original(value))) {
+    byte arrivedWith = baggage.watch.markOf(value, original);
+    byte lasting = arrivedWith == Tag.TIED || arrivedWith == Tag.KEPT ? arrivedWith : 0;
+    if (isTied(original) || (route == null && original != value && carriesViews(original))) {
+      lasting = Tag.TIED;
+    } else if (lasting == 0
+        && mayChange
+        && (Originals.isFlattened(Views.bottom(value)) || baggage.isRemembered(original))) {
+      lasting = Tag.KEPT;
+    }
+    if (mayChange && codec.handover.isScratch(original) && !baggage.isRemembered(original)) {
       throw TaskFailure.mistake(
           "a task passes on an array or collection"
               + place()
               + " that a static field holds as scratch space, where later tasks would overwrite"
               + " it: pass on a copy");
     }
-    long shown =
-        mayChange && style == Style.VALUE ? baggage.labels.labelShownBy(value) : Labels.NONE;
-    if (label == Labels.NONE && shown != Labels.NONE) {
-      out.tag(Tag.SHOWING, Long.BYTES).putLong(shown);
-      return;
-    } else if (label == Labels.NONE && arrivedWith == Tag.WATCHED) {
-      if (isTied || style == Style.TASK) {
-        out.tag(isTied ? Tag.TIED : Tag.WATCHED, 0);
-      }
-      return;
+    Families.Shown shown =
+        value instanceof JobRecord || value instanceof String
+            ? null
+            : baggage.shownBy(value, original);
+    if (label != Labels.NONE || shown != null || arrivedWith != Tag.WATCHED) {
+      label(value, shown == null ? original : value, route, label, shown);
+    } else if (lasting == 0 && style == Style.TASK) {
+      out.tag(Tag.WATCHED, 0);
     }
-    boolean counts = draft == null || draft.use != Holders.Use.UNLABELLED || mayChange;
-    if (label == Labels.NONE && draft != null && (codec.comparesObjects || mayChange)) {
-      int number = counts ? baggage.holders.add(value, draft, out.size()) : -1;
-      label = number < 0 ? Labels.NONE : Labels.of(baggage.depth + 1, number);
-    }
-    if (label != Labels.NONE && counts) {
-      ByteString mark = Labels.mark(label, draft);
-      mark.copyTo(out.room(mark.size()));
-    }
-    if (isTied) {
-      out.tag(Tag.TIED, 0);
+    if (lasting != 0) {
+      out.tag(lasting, 0);
     }
   }
 
-  /** A read-only view changes with what it shows. */
-  @SuppressWarnings("ReferenceEquality")
-  private static boolean mayChange(Object value) {
-    return !(value instanceof JobRecord || value instanceof String)
-        && (Watch.canChange(value) || Views.original(value) != value);
+  /**
+   * Writes the labels that the object arrived with, and lets the run give it one if it has none.
+   */
+  private void label(
+      Object value,
+      Object original,
+      @Nullable String route,
+      long label,
+      Families.@Nullable Shown shown) {
+    boolean isUnlabelled = draft != null && draft.use == Holders.Use.UNLABELLED;
+    if (isUnlabelled && !Codec.mayChange(value)) {
+      return;
+    }
+    // What a run hands out is itself never a value, and cannot be asked what it is.
+    boolean isCode = depth == 1 && style == Style.TASK && !codec.comparesObjects;
+    if (label == Labels.NONE
+        && draft != null
+        && !(isUnlabelled && shown != null)
+        && !isCode
+        && codec.needsIdentity(value)) {
+      put(baggage.holders.add(value, original, route, draft, out.size()));
+    }
+    if (label != Labels.NONE || shown != null) {
+      put(Labels.mark(label, shown, draft));
+    }
+  }
+
+  private void put(ByteString marks) {
+    marks.copyTo(out.room(marks.size()));
   }
 
   private void contents(Object value, Class<?> declared) {
@@ -279,21 +351,32 @@ final class Encoder {
     }
   }
 
-  @SuppressWarnings({"EnumOrdinal", "ReferenceEquality"}) // Kinds are only ever added at the end.
   private void parts(Object value, Class<?> declared) {
     Kind kind = Kind.of(value);
     if (kind == null || codec.changesWhatItExtends(value.getClass())) {
       throw cannotTravel(value.getClass());
     }
     mustFit(value, declared);
-    Object original = Views.original(value);
-    if (original != value) {
-      originals = originals == null ? new IdentityHashMap<>() : originals;
-      originals.merge(original, 1, Integer::sum);
+    if (kind == Kind.OWN_COLLECTION) {
+      face(value);
     }
-    List<@Nullable Object> parts = kind.parts(value);
+    parts(kind, value, kind.parts(value));
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Kinds are only ever added at the end.
+  private void parts(Kind kind, Object value, List<@Nullable Object> parts) {
     out.tag(Tag.PARTS, 1).put((byte) kind.ordinal());
     elements(value, parts, Object.class);
+  }
+
+  /** In a value, writes what a reader without the job shows for the object. */
+  private void face(Object value) {
+    if (style == Style.VALUE) {
+      Kind kind = Kind.faceOf(value);
+      out.tag(Tag.FACED, 0);
+      parts(kind, value, kind.parts(value));
+      written.skip();
+    }
   }
 
   private void elements(Object whole, List<@Nullable Object> parts, Class<?> declared) {
@@ -455,10 +538,13 @@ final class Encoder {
     return Arrays.compareUnsigned(bytes, a.start, a.keyEnd, bytes, b.start, b.keyEnd);
   }
 
-  /** A view, or a collection class of the job's, arrives as another class. */
+  /** A view, or a job's collection that cannot go whole, arrives as another class. */
   private void mustFit(Object value, Class<?> declared) {
     Kind kind = declared == Object.class || value instanceof JobRecord ? null : Kind.of(value);
-    if (kind != null && !declared.isAssignableFrom(kind.arrivesAs)) {
+    if (kind != null
+        && !kind.isOwn()
+        && kind != Kind.WRAPPER
+        && !declared.isAssignableFrom(kind.arrivesAs)) {
       throw TaskFailure.mistake(
           "a collection declared as "
               + declared.getName()

@@ -1,5 +1,6 @@
 package quarry.runtime.codec;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -10,12 +11,16 @@ import org.jspecify.annotations.Nullable;
  * Labels labelled}. The first parcel that holds one is packed before that is known, so it gets its
  * marks when the run ends.
  */
+@SuppressWarnings("ReferenceEquality")
 public final class Holders {
   /** A continuation, and the tasks that it waits for. */
   public static final class Scope {
     private final @Nullable Scope outer;
     private final List<Integer> released = new ArrayList<>();
     private boolean ended;
+
+    /** Something else waits for one of its tasks too, and may so get any of its objects. */
+    private boolean leaks;
 
     private Scope(@Nullable Scope outer) {
       this.outer = outer;
@@ -33,14 +38,23 @@ public final class Holders {
     final List<Parcel.Insertion> marks = new ArrayList<>();
     @Nullable Parcel parcel;
 
-    /** For a continuation, until its first object: the code, and then all that it can read. */
+    /** The objects that were first written in it. */
+    private final List<Held> firsts = new ArrayList<>();
+
+    /** For a continuation, until its first object: the code, and then what it cannot read. */
     private @Nullable Object waiter;
 
-    private @Nullable Set<Object> reads;
+    private Set<Object> hidden = Set.of();
 
     Draft(Use use, @Nullable Object waiter) {
       this.use = use;
       this.waiter = waiter;
+    }
+
+    /** It is written again from its start. */
+    void restart() {
+      firsts.forEach(held -> held.place = null);
+      firsts.clear();
     }
   }
 
@@ -54,15 +68,15 @@ public final class Holders {
     UNLABELLED
   }
 
-  /** An object, and where it was first written. */
+  /** Where an object is written. The copy of a view has an original, and may have a route. */
+  private record Place(Draft draft, int at, @Nullable Held original, @Nullable String route) {}
+
+  /** An object that the run gives away, whole or through a view. */
   private static final class Held {
-    Draft draft;
+    final Draft firstHolder;
 
-    /** Negative if the object was only seen through a view. */
-    int at = -1;
-
-    /** What the object is a view of, or else itself. That one has the next two fields. */
-    Held original = this;
+    /** Where it was first written, if it was. */
+    @Nullable Place place;
 
     boolean shared;
 
@@ -71,33 +85,35 @@ public final class Holders {
 
     int number = -1;
 
-    Held(Draft draft, @Nullable Scope scope) {
-      this.draft = draft;
+    Held(Draft firstHolder, @Nullable Scope scope) {
+      this.firstHolder = firstHolder;
       this.scope = scope;
     }
   }
-
-  /** As a place in an input, all of it. */
-  public static final int WHOLE_INPUT = Integer.MAX_VALUE;
 
   private final Codec codec;
   private final List<Held> all = new ArrayList<>();
   private Numbering index = new Numbering();
   private @Nullable Scope scope;
+  private int depth;
   private int labels;
+  private int slots;
   private boolean anyLeft;
 
   Holders(Codec codec) {
     this.codec = codec;
   }
 
-  void clear() {
+  /** For a run whose tasks have that depth. */
+  void begin(int childDepth) {
+    depth = childDepth;
     scope = null;
+    labels = 0;
+    slots = 0;
+    anyLeft = false;
     if (!all.isEmpty()) {
       all.clear();
       index = new Numbering();
-      labels = 0;
-      anyLeft = false;
     }
   }
 
@@ -113,70 +129,110 @@ public final class Holders {
     scope = inner.outer;
   }
 
+  /** Null stands for the whole run. */
+  public @Nullable Scope scope() {
+    return scope;
+  }
+
+  /** A step that was first reached in that scope has another waiter. */
+  public static void reachedAgain(@Nullable Scope first) {
+    for (Scope left = first; left != null && left.ended; left = left.outer) {
+      left.leaks = true;
+    }
+  }
+
   /** How many objects the run has given away so far. */
   public int count() {
     return all.size();
   }
 
-  /** Notes that the draft holds the object there. Gives the label's number, or -1 if none yet. */
-  @SuppressWarnings("ReferenceEquality")
-  int add(Object object, Draft draft, int at) {
+  /**
+   * Notes that the draft holds the object there, and through it that original. Gives the marks that
+   * are known already.
+   */
+  ByteString add(Object object, Object original, @Nullable String route, Draft draft, int at) {
     if (draft.waiter != null) {
-      draft.reads = Reading.by(draft.waiter, codec);
+      draft.hidden = Reading.hiddenFrom(draft.waiter, codec);
       draft.waiter = null;
     }
-    if (draft.reads != null && !draft.reads.contains(object)) {
-      return -1;
+    if (!draft.hidden.isEmpty() && draft.hidden.contains(object)) {
+      return ByteString.EMPTY;
     }
-    Held held = find(object, draft);
-    Object original = Views.original(object);
-    held.original = original == object ? held : find(original, draft);
-    Held root = held.original;
-    root.shared |= root.draft != draft || draft.use == Use.REPEATED;
-    while (root.scope != null && root.scope.ended) {
-      root.scope = root.scope.outer;
+    Held held = hold(object, draft);
+    Place place = new Place(draft, at, original == object ? null : hold(original, draft), route);
+    if (held.place != null) {
+      return marksOf(held, place);
     }
-    if (held.at < 0 || held.draft == draft) {
-      held.draft = draft;
-      held.at = at;
-      return -1;
-    }
-    return numberOf(held);
+    held.place = place;
+    draft.firsts.add(held);
+    return ByteString.EMPTY;
   }
 
-  private Held find(Object object, Draft draft) {
+  private Held hold(Object object, Draft draft) {
     int known = index.find(object);
-    if (known >= 0) {
-      return all.get(known);
+    if (known < 0) {
+      index.add(object);
+      all.add(new Held(draft, scope));
     }
-    index.add(object);
-    all.add(new Held(draft, scope));
-    return all.getLast();
+    Held held = known < 0 ? all.getLast() : all.get(known);
+    held.shared |= held.firstHolder != draft || draft.use == Use.REPEATED;
+    while (held.scope != null && held.scope.ended) {
+      held.scope = held.scope.outer;
+    }
+    return held;
   }
 
-  private int numberOf(Held held) {
+  private ByteString marksOf(Held held, Place place) {
+    Held original = place.original;
+    var shown =
+        original != null && original.shared
+            ? new Families.Shown(labelOf(original), place.route)
+            : null;
+    return held.shared || shown != null
+        ? Labels.mark(held.shared ? labelOf(held) : Labels.NONE, shown, place.draft)
+        : ByteString.EMPTY;
+  }
+
+  private long labelOf(Held held) {
     if (held.number < 0) {
       held.number = labels++;
     }
-    return held.number;
+    return Labels.of(depth, held.number);
+  }
+
+  /** Numbers a slot whose step was first reached in that scope. Call it once all are reached. */
+  public int addSlot(@Nullable Scope first) {
+    releaseAfter(first, - ++slots);
+    return slots;
+  }
+
+  private void releaseAfter(@Nullable Scope holders, int number) {
+    Scope last = holders;
+    while (last != null && last.leaks) {
+      last = last.outer;
+    }
+    anyLeft |= last == null;
+    if (last != null) {
+      last.released.add(number);
+    }
   }
 
   /** Ends the run: marks each shared object where it was first written. Gives the bytes added. */
-  public long finish(int depth) {
+  public long finish() {
     List<Draft> changed = new ArrayList<>();
     for (Held held : all) {
-      if (held.at >= 0 && held.original.shared) {
-        int number = numberOf(held);
-        Scope last = held.original.scope;
-        anyLeft |= last == null;
-        if (last != null) {
-          last.released.add(number);
+      Place place = held.place;
+      ByteString marks = place == null ? ByteString.EMPTY : marksOf(held, place);
+      if (place != null && !marks.isEmpty()) {
+        if (place.draft.marks.isEmpty()) {
+          changed.add(place.draft);
         }
-        if (held.draft.marks.isEmpty()) {
-          changed.add(held.draft);
-        }
-        held.draft.marks.add(
-            new Parcel.Insertion(held.at, Labels.mark(Labels.of(depth, number), held.draft)));
+        place.draft.marks.add(new Parcel.Insertion(place.at, marks));
+      }
+    }
+    for (Held held : all) {
+      if (held.number >= 0) {
+        releaseAfter(held.scope, held.number);
       }
     }
     long bytes = 0;
@@ -186,26 +242,15 @@ public final class Holders {
     return bytes;
   }
 
-  /** After {@link #finish}: whether the run has labelled anything. */
-  public boolean hasLabels() {
-    return labels > 0;
-  }
-
-  /** The same, for labels that no {@link Scope} releases. */
+  /** After {@link #finish}: whether there are labels that no {@link Scope} releases. */
   public boolean hasLabelsLeft() {
     return anyLeft;
   }
 
-  /**
-   * Tells a continuation which labels end with it: those of its scope, or with none, all.
-   *
-   * @param sharedInputs the places in its input of values that other continuations get too
-   */
-  public static int release(
-      Parcel continuation, @Nullable Scope scope, List<Integer> sharedInputs) {
-    List<Integer> numbers = new ArrayList<>(scope == null ? List.of() : scope.released);
-    sharedInputs.forEach(place -> numbers.add(~place));
-    var header = new Parcel.Insertion(0, Labels.release(numbers));
+  /** Tells a continuation which labels end with it: those of its scope, or with none, all. */
+  public static int release(Parcel continuation, @Nullable Scope scope) {
+    var header =
+        new Parcel.Insertion(0, Labels.release(scope == null ? List.of() : scope.released));
     return continuation.insert(new ArrayList<>(List.of(header)));
   }
 }

@@ -14,6 +14,10 @@ final class JobType {
   final List<RecordComponent> components;
   final String descriptor;
   final boolean hasConstants;
+
+  /** It is a lambda that captures something. */
+  final boolean equalsOnlyItself;
+
   final Handover.Footprint footprint;
   final String line;
 
@@ -32,6 +36,7 @@ final class JobType {
     this.index = index;
     shape = Shape.of(type);
     components = shape.components();
+    equalsOnlyItself = Shape.isLambda(type) && !components.isEmpty();
     StringBuilder names = new StringBuilder(type.getName());
     List<Integer> references = new ArrayList<>();
     List<Integer> others = new ArrayList<>();

@@ -1,6 +1,7 @@
 package quarry.runtime.codec;
 
 import java.lang.reflect.Array;
+import java.lang.reflect.Modifier;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.AbstractMap;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.api.BestMove;
 import quarry.api.Solution;
 import quarry.runtime.sandbox.HashTables;
-import quarry.runtime.sandbox.JobObject;
+import quarry.runtime.sandbox.JobFields;
 
 /**
  * The JDK's objects that travel as a list of parts, and are built again from those. A collection's
@@ -63,19 +64,16 @@ enum Kind {
   STACK(Stack.class, parts -> filled(new Stack<>(), parts, 0)),
   VECTOR(Vector.class, Vector::new),
   FIXED_SIZE_LIST(List.class, parts -> Arrays.asList(parts.toArray())),
-  READ_ONLY_LIST(List.class, Collections::unmodifiableList),
+  READ_ONLY_LIST(List.class, parts -> parts.stream().toList()),
   DEQUE(ArrayDeque.class, ArrayDeque::new),
-  /** Elements that are added in the order of a heap's array stay in those places. */
-  HEAP(PriorityQueue.class, parts -> filled(new PriorityQueue<>(order(parts)), parts, 1)),
+  HEAP(PriorityQueue.class, parts -> Presorted.heap(order(parts), rest(parts))),
 
   HASH_SET(HashSet.class, parts -> filled(new HashTables.OfElements<>(), parts, 0)),
   LINKED_SET(LinkedHashSet.class, LinkedHashSet::new),
-  READ_ONLY_SET(Set.class, parts -> Collections.unmodifiableSet(new LinkedHashSet<>(parts))),
+  READ_ONLY_SET(Set.class, Kind::readOnlySet),
   TREE_SET(
       TreeSet.class,
-      parts ->
-          Bounds.narrow(
-              (TreeSet<Object>) filled(new TreeSet<>(order(parts)), parts, 1), parts.getFirst())),
+      parts -> Bounds.narrow(Presorted.set(order(parts), rest(parts)), parts.getFirst())),
   READ_ONLY_TREE_SET(
       NavigableSet.class,
       parts -> Collections.unmodifiableNavigableSet((NavigableSet<?>) TREE_SET.build(parts))),
@@ -83,14 +81,10 @@ enum Kind {
 
   HASH_MAP(HashMap.class, parts -> filled(new HashTables.OfKeys<>(), parts, 0)),
   LINKED_MAP(LinkedHashMap.class, parts -> filled(new LinkedHashMap<>(), parts, 0)),
-  READ_ONLY_MAP(
-      Map.class, parts -> Collections.unmodifiableMap((Map<?, ?>) LINKED_MAP.build(parts))),
+  READ_ONLY_MAP(Map.class, Kind::readOnlyMap),
   TREE_MAP(
       TreeMap.class,
-      parts ->
-          Bounds.narrow(
-              (TreeMap<Object, Object>) filled(new TreeMap<>(order(parts)), parts, 1),
-              parts.getFirst())),
+      parts -> Bounds.narrow(Presorted.map(order(parts), rest(parts), true), parts.getFirst())),
   READ_ONLY_TREE_MAP(
       NavigableMap.class,
       parts -> Collections.unmodifiableNavigableMap((NavigableMap<?, ?>) TREE_MAP.build(parts))),
@@ -102,7 +96,8 @@ enum Kind {
   READ_ONLY_ENTRY(
       AbstractMap.SimpleImmutableEntry.class,
       parts -> new AbstractMap.SimpleImmutableEntry<>(parts.get(0), parts.get(1))),
-  BITS(BitSet.class, parts -> BitSet.valueOf((long[]) parts.getFirst())),
+  /** A {@code BitSet} in a result of 0.1.0 or 0.2.0, whose export shows its words. */
+  WORDS(BitSet.class, Kind::bits),
   TEXT(StringBuilder.class, parts -> new StringBuilder((String) parts.getFirst())),
   ATOMIC_INT(AtomicInteger.class, parts -> new AtomicInteger((int) parts.getFirst())),
   ATOMIC_LONG(AtomicLong.class, parts -> new AtomicLong((long) parts.getFirst())),
@@ -111,17 +106,17 @@ enum Kind {
       MathContext.class, parts -> new MathContext((int) parts.get(0), (RoundingMode) parts.get(1))),
   COMPARATOR(Comparator.class, Orders::build),
   /** A class of the job's, as for {@code new Comparator<>() {...}}: the class, then its fields. */
-  OWN_COMPARATOR(Comparator.class, Orders::buildOwn),
+  OWN_COMPARATOR(Comparator.class, OwnObjects::build),
   ATOMIC_BOOLEAN(AtomicBoolean.class, parts -> new AtomicBoolean((boolean) parts.getFirst())),
   SOLUTION(Solution.class, parts -> new Solution<>((double) parts.get(0), (List<?>) parts.get(1))),
   BEST_MOVE(
       BestMove.class, parts -> new BestMove<>((int) parts.get(0), (Optional<?>) parts.get(1))),
   // A map's views can lose elements and not gain any.
-  KEYS(Set.class, parts -> asKeys(new LinkedHashMap<>(), parts, 0).keySet()),
+  KEYS(Set.class, parts -> asKeys(parts).keySet()),
   SORTED_KEYS(
       NavigableSet.class,
       parts ->
-          Bounds.narrow(asKeys(new TreeMap<>(order(parts)), parts, 1), parts.getFirst())
+          Bounds.narrow(Presorted.map(order(parts), rest(parts), false), parts.getFirst())
               .navigableKeySet()),
   VALUES(
       Collection.class,
@@ -129,6 +124,26 @@ enum Kind {
         Map<Integer, Object> map = new LinkedHashMap<>();
         parts.forEach(value -> map.put(map.size(), value));
         return map.values();
+      }),
+  WRAPPER(Object.class, Wrappers::build),
+  /** A collection or map of a class of the job's, which goes like {@link #OWN_COMPARATOR}. */
+  OWN_COLLECTION(Object.class, OwnObjects::build),
+  /** A view that goes with its original: a {@link Route}, its argument, and the original. */
+  LINK(
+      Object.class,
+      _ -> {
+        throw new IllegalArgumentException("a link is followed, not built");
+      }),
+  BITS(BitSet.class, Kind::bits),
+  /** What {@code Collections.newSetFromMap} makes of a sorted map. */
+  SET_FROM_TREE(
+      Set.class,
+      parts -> {
+        Map<Object, Object> map = new TreeMap<>(order(parts));
+        Set<Object> set = Collections.newSetFromMap((Map) map);
+        map.putAll(Presorted.map(order(parts), rest(parts), false));
+        map.replaceAll((_, _) -> true);
+        return set;
       });
 
   static final List<Kind> ALL = List.of(values());
@@ -138,7 +153,9 @@ enum Kind {
           "java\\.util\\.(ImmutableCollections.+|KeyValueHolder|AbstractMap.SimpleImmutableEntry"
               + "|Collections.(Unmodifiable|Empty|Singleton|Copies).+)");
 
-  private static final Pattern VIEW_OF_MAP = Pattern.compile("java\\.util\\.\\w+Map\\$.+");
+  private static final String WRAPPERS = "java.util.Collections$Unmodifiable";
+
+  private static final Pattern VIEW_OF_MAP = Pattern.compile("java\\.util\\.\\w+Map(View)?\\$.+");
 
   /** The kinds that are one class each, the most specific first. */
   private static final List<Kind> CLASSES =
@@ -178,15 +195,49 @@ enum Kind {
     this.builder = builder;
   }
 
-  /** A view, or a collection class of the job's, goes as the JDK's class that is most like it. */
+  /**
+   * A view, or a job's collection that cannot go whole, goes as the JDK's class that is most like
+   * it.
+   */
   static @Nullable Kind of(Object object) {
     if (object.getClass() == ArrayList.class) {
       return ARRAY_LIST;
     }
     Kind kind = BY_CLASS.get(object.getClass());
-    Object shown = kind == ARRAY_LIST ? Views.shownBy(object) : null;
-    Kind ofShown = shown == null ? null : of(shown);
-    return ofShown == FIXED_SIZE_LIST || ofShown == READ_ONLY_LIST ? ofShown : kind;
+    Object shown = kind == null || kind == WRAPPER ? null : Views.shownBy(object);
+    return shown == null ? kind : kind.over(shown, object);
+  }
+
+  /** A view can do no more than what it shows, and looks keys up as that does. */
+  private Kind over(Object shown, Object view) {
+    Kind ofShown = of(shown);
+    Kind kind = this;
+    if (this == ARRAY_LIST && ofShown == FIXED_SIZE_LIST) {
+      return ofShown;
+    } else if (this == LINKED_SET && ofShown == HASH_MAP) {
+      return HASH_SET;
+    } else if ((this == KEYS || this == LINKED_SET)
+        && shown instanceof SortedMap
+        && !view.getClass().getName().contains("Entry")) {
+      kind = this == KEYS ? SORTED_KEYS : SET_FROM_TREE;
+    }
+    return ofShown == null || ofShown.canChange() ? kind : kind.readOnly();
+  }
+
+  private Kind readOnly() {
+    return switch (this) {
+      case ARRAY_LIST, VALUES -> READ_ONLY_LIST;
+      case KEYS, LINKED_SET -> READ_ONLY_SET;
+      case SORTED_KEYS, TREE_SET, SET_FROM_TREE -> READ_ONLY_TREE_SET;
+      case LINKED_MAP -> READ_ONLY_MAP;
+      case TREE_MAP -> READ_ONLY_TREE_MAP;
+      default -> this;
+    };
+  }
+
+  /** The plain kind that stands for a view or a job's own collection in a result. */
+  static Kind faceOf(Object object) {
+    return object instanceof Map.Entry ? ENTRY : object instanceof Map ? LINKED_MAP : ARRAY_LIST;
   }
 
   private static @Nullable Kind find(Class<?> type) {
@@ -194,6 +245,17 @@ enum Kind {
     for (Kind kind : CLASSES) {
       if (kind.arrivesAs.isAssignableFrom(type)) {
         return kind;
+      }
+    }
+    if (Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type)) {
+      if (type.getName().startsWith(WRAPPERS)) {
+        return WRAPPER;
+      } else if (JobFields.canMake(type) && OwnObjects.fieldsTravel(type)) {
+        return OWN_COLLECTION;
+      } else if (type.getClassLoader() == null
+          && !(Modifier.isPublic(type.getModifiers()) || readOnly || Views.showsAnother(type))) {
+        // It is a view, and nothing says of what.
+        return null;
       }
     }
     if (Collection.class.isAssignableFrom(type) && VIEW_OF_MAP.matcher(type.getName()).matches()) {
@@ -226,7 +288,7 @@ enum Kind {
     }
     return type.getClassLoader() == null
         ? COMPARATOR
-        : type.getSuperclass() == Object.class ? OWN_COMPARATOR : null;
+        : JobFields.canMake(type) ? OWN_COMPARATOR : null;
   }
 
   boolean isMap() {
@@ -240,10 +302,28 @@ enum Kind {
   boolean canChange() {
     return switch (this) {
       case READ_ONLY_LIST, READ_ONLY_SET, READ_ONLY_TREE_SET, READ_ONLY_MAP -> false;
-      case READ_ONLY_TREE_MAP, READ_ONLY_ENTRY, PRECISION, COMPARATOR, OWN_COMPARATOR -> false;
+      case READ_ONLY_TREE_MAP, READ_ONLY_ENTRY, PRECISION, COMPARATOR, WRAPPER -> false;
       case SOLUTION, BEST_MOVE -> false;
       default -> true;
     };
+  }
+
+  /** Whether its parts are the fields of one of the job's classes. */
+  boolean isOwn() {
+    return this == OWN_COMPARATOR || this == OWN_COLLECTION;
+  }
+
+  /** Whether Java leaves the order of its elements open. */
+  boolean isUnordered() {
+    return this == HASH_SET || this == HASH_MAP || this == HEAP;
+  }
+
+  /** For an object of this kind that cannot change. */
+  boolean equalsOnlyItself(Object object) {
+    return this == COMPARATOR
+        ? Orders.equalsOnlyItself(object)
+        : this == WRAPPER
+            && !(object instanceof List || object instanceof Set || object instanceof Map);
   }
 
   /** How many parts precede the elements. */
@@ -251,13 +331,17 @@ enum Kind {
     return switch (this) {
       case HEAP, TREE_SET, READ_ONLY_TREE_SET, TREE_MAP, READ_ONLY_TREE_MAP, ENUM_SET, ENUM_MAP ->
           1;
-      case SORTED_KEYS -> 1;
+      case SORTED_KEYS, SET_FROM_TREE -> 1;
       default -> 0;
     };
   }
 
   List<@Nullable Object> parts(Object object) {
-    if (!isCollection() && !isMap()) {
+    if (isOwn()) {
+      return OwnObjects.parts(object);
+    } else if (this == WRAPPER) {
+      return Wrappers.parts(object);
+    } else if (!isCollection() && !isMap()) {
       return fields(object);
     } else if (object.getClass() == ArrayList.class) {
       return new ArrayList<>((List<?>) object);
@@ -298,7 +382,6 @@ enum Kind {
       case Solution<?> solution -> Arrays.asList(solution.cost(), solution.path());
       case BestMove<?> best -> Arrays.asList(best.score(), best.move());
       case MathContext context -> List.of(context.getPrecision(), context.getRoundingMode());
-      case JobObject own -> Orders.partsOfOwn(own);
       default -> Orders.parts((Comparator<?>) object);
     };
   }
@@ -313,12 +396,39 @@ enum Kind {
           Array.newInstance(set.iterator().next().getDeclaringClass(), 0);
       case EnumMap<?, ?> map when !map.isEmpty() ->
           Array.newInstance(map.keySet().iterator().next().getDeclaringClass(), 0);
+      case Set<?> keys when !(keys instanceof EnumSet) -> headerOf(Views.shownBy(keys));
       default -> Array.newInstance(Insides.enumClassOf(collection), 0);
     };
   }
 
   private static Comparator<Object> order(List<Object> parts) {
     return Bounds.comparatorOf(parts.getFirst());
+  }
+
+  private static Object bits(List<Object> parts) {
+    return BitSet.valueOf((long[]) parts.getFirst());
+  }
+
+  private static List<Object> rest(List<Object> parts) {
+    return parts.subList(1, parts.size());
+  }
+
+  // These two give the classes that have their kinds, where there are such.
+
+  private static Object readOnlySet(List<Object> parts) {
+    return switch (parts.size()) {
+      case 0 -> Collections.emptySet();
+      case 1 -> Collections.singleton(parts.getFirst());
+      default -> Collections.unmodifiableSet(new LinkedHashSet<>(parts));
+    };
+  }
+
+  private static Object readOnlyMap(List<Object> parts) {
+    return switch (parts.size()) {
+      case 0 -> Collections.emptyMap();
+      case 2 -> Collections.singletonMap(parts.get(0), parts.get(1));
+      default -> Collections.unmodifiableMap((Map<?, ?>) LINKED_MAP.build(parts));
+    };
   }
 
   private static Class enumClass(List<Object> parts) {
@@ -339,8 +449,9 @@ enum Kind {
     return map;
   }
 
-  private static <M extends Map<Object, Object>> M asKeys(M map, List<Object> parts, int from) {
-    parts.subList(from, parts.size()).forEach(key -> map.put(key, null));
+  private static Map<Object, Object> asKeys(List<Object> keys) {
+    Map<Object, Object> map = new LinkedHashMap<>();
+    keys.forEach(key -> map.put(key, null));
     return map;
   }
 }

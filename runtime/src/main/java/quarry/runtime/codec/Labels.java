@@ -2,9 +2,9 @@ package quarry.runtime.codec;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.IdentityHashMap;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,35 +17,55 @@ import org.jspecify.annotations.Nullable;
  * of them twice. No task may leave it changed, so the copies stay alike. The last continuation to
  * hold it releases the label, and the object is its own again.
  *
- * <p>A label is the depth of the tasks that it was made for, and a number. None outlives the step
- * that its run returned, so two that can meet never have one depth unless they have one maker.
+ * <p>A label is the depth of the tasks that it was made for, a {@linkplain SlotMark slot} or 0, and
+ * a number. None outlives the step that its run returned, so two that can meet never have one depth
+ * unless they have one maker.
  */
 final class Labels {
   static final long NONE = -1;
+
+  private static final int NUMBER_BITS = 29;
+  private static final int SLOT_BITS = 17;
+  private static final int DEPTH_SHIFT = SLOT_BITS + NUMBER_BITS;
 
   private @Nullable Map<Class<?>, Arrivals> arrived;
 
   private int depth;
 
-  /** The copies of views that have arrived, with the labels of what they showed. */
-  private @Nullable IdentityHashMap<Object, Long> shown;
-
   /**
    * The numbers that the running continuation releases, in order. Empty stands for all. A negative
-   * one is the complement of a place in its input whose value it shares.
+   * one stands for all those of a slot.
    */
   private int @Nullable [] released;
 
   static long of(int depth, int number) {
-    return (long) depth << Integer.SIZE | number;
+    return (long) depth << DEPTH_SHIFT | number;
   }
 
-  /** What precedes an object with that label. */
-  static ByteString mark(long label, Holders.@Nullable Draft draft) {
-    ByteBuffer bytes = ByteBuffer.allocate(1 + Long.BYTES);
-    boolean isUnlabelled = draft != null && draft.use == Holders.Use.UNLABELLED;
-    return ByteString.copyFrom(
-        (isUnlabelled ? bytes.put(Tag.WATCHED) : bytes.put(Tag.LABELLED).putLong(label)).flip());
+  /** The label of the first object in the value of that slot, which counts from 1. */
+  static long ofSlot(int depth, int slot) {
+    return of(depth, 0) | (long) slot << NUMBER_BITS;
+  }
+
+  /** What precedes an object with that label, or a view of what is shown, or both. */
+  static ByteString mark(
+      long label, Families.@Nullable Shown shown, Holders.@Nullable Draft draft) {
+    String route = shown == null ? null : shown.route();
+    ByteBuffer bytes =
+        ByteBuffer.allocate(2 * (1 + Long.BYTES) + (route == null ? 0 : route.length() + 1));
+    if (draft != null && draft.use == Holders.Use.UNLABELLED) {
+      return ByteString.copyFrom(bytes.put(Tag.WATCHED).flip());
+    }
+    if (label != NONE) {
+      bytes.put(Tag.LABELLED).putLong(label);
+    }
+    if (shown != null) {
+      bytes.put(route == null ? Tag.SHOWING : Tag.ROUTED).putLong(shown.label());
+    }
+    if (route != null) {
+      bytes.put(route.getBytes(StandardCharsets.US_ASCII)).put((byte) 0);
+    }
+    return ByteString.copyFrom(bytes.flip());
   }
 
   /** What precedes a continuation that releases these. */
@@ -60,33 +80,18 @@ final class Labels {
     depth = runDepth;
     arrived = null;
     released = null;
-    shown = null;
   }
 
   void releasing(int[] numbers) {
     released = numbers;
   }
 
-  /** The parts of the running continuation's input that other continuations get too. */
-  List<@Nullable Object> sharedParts(@Nullable Object input) {
-    List<@Nullable Object> parts = new ArrayList<>();
-    for (int i = 0; released != null && i < released.length && released[i] < 0; i++) {
-      int place = ~released[i];
-      parts.add(input instanceof List<?> list && place < list.size() ? list.get(place) : input);
-    }
-    return parts;
+  boolean isEmpty() {
+    return arrived == null;
   }
 
-  boolean sharesInput() {
-    return released != null && released.length > 0 && released[0] < 0;
-  }
-
-  /** A view of the object with that label has arrived. Gives that object, if this run has it. */
-  @Nullable Object shownBy(Object view, long label) {
-    if (!isReleased(label)) {
-      shown = shown == null ? new IdentityHashMap<>() : shown;
-      shown.put(view, label);
-    }
+  /** The object with that label, if this run has it. */
+  @Nullable Object withLabel(long label) {
     return arrived == null
         ? null
         : arrived.values().stream()
@@ -96,31 +101,20 @@ final class Labels {
             .orElse(null);
   }
 
-  /** The label of what the object is a view of, or was before it travelled. */
-  long labelShownBy(Object view) {
-    Object original = Views.original(view);
-    Long label = shown == null ? null : shown.getOrDefault(view, shown.get(original));
-    return label != null ? label : labelOf(arrivalOf(original));
-  }
-
-  boolean isEmpty() {
-    return arrived == null;
-  }
-
   Arrivals.@Nullable Arrival arrivalOf(Object object) {
-    Arrivals ofClass = arrived == null ? null : arrived.get(object.getClass());
+    Arrivals ofClass = arrived == null ? null : arrived.get(groupOf(object));
     return ofClass == null ? null : ofClass.of(object);
   }
 
   /** The label that stays on it. */
   long labelOf(Arrivals.@Nullable Arrival arrival) {
-    return arrival == null || isReleased(arrival.label) ? NONE : arrival.label;
+    return arrival == null || arrival.isOwn || isReleased(arrival.label) ? NONE : arrival.label;
   }
 
   /** A copy has arrived. Gives the one that came before it, if any. */
   @Nullable Object earlierCopy(long label, Object copy) {
     arrived = arrived == null ? new LinkedHashMap<>() : arrived;
-    Arrivals ofClass = arrived.computeIfAbsent(copy.getClass(), _ -> new Arrivals());
+    Arrivals ofClass = arrived.computeIfAbsent(groupOf(copy), _ -> new Arrivals());
     Object first = ofClass.withLabel(label);
     if (first == null) {
       ofClass.add(copy, label);
@@ -128,9 +122,24 @@ final class Labels {
     return first;
   }
 
+  /** A real view and a copy of it are of two classes. */
+  private static Class<?> groupOf(Object object) {
+    Class<?> type = object.getClass();
+    return !type.isArray()
+            && !(object instanceof Record)
+            && (object instanceof Collection
+                || object instanceof Map
+                || object instanceof Map.Entry)
+        ? Collection.class
+        : type;
+  }
+
   boolean isReleased(long label) {
-    return released != null
-        && label >>> Integer.SIZE == depth
-        && (released.length == 0 || Arrays.binarySearch(released, (int) label) >= 0);
+    if (released == null || label >>> DEPTH_SHIFT != depth) {
+      return false;
+    }
+    int slot = (int) (label >>> NUMBER_BITS) & ((1 << SLOT_BITS) - 1);
+    int number = slot > 0 ? -slot : (int) label;
+    return released.length == 0 || Arrays.binarySearch(released, number) >= 0;
   }
 }

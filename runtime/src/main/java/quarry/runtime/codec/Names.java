@@ -50,6 +50,11 @@ public final class Names {
             .formatted(ofClass(type.type), type.components.get(component).getName(), type.line);
   }
 
+  /** Where the record stands, in the same form. */
+  static String ofPlace(@Nullable JobType type) {
+    return type == null ? "" : " (at " + type.line + ")";
+  }
+
   private static String ofClass(Class<?> type) {
     String name = type.getName();
     if (Shape.isLambda(type)) {

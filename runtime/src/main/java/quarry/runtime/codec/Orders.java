@@ -1,7 +1,6 @@
 package quarry.runtime.codec;
 
 import java.lang.invoke.SerializedLambda;
-import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -13,8 +12,6 @@ import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.sandbox.JobFields;
-import quarry.runtime.sandbox.JobObject;
 
 /** Takes a comparator apart. One that the JDK made becomes its factory's name and arguments. */
 @SuppressWarnings({"unchecked", "rawtypes", "NullAway"}) // An order may be null.
@@ -54,15 +51,8 @@ final class Orders {
         : order.equals(Collections.reverseOrder()) ? "reverseOrder" : "ignoringCase";
   }
 
-  static List<@Nullable Object> partsOfOwn(JobObject order) {
-    List<Object> parts = new ArrayList<>(JobFields.fieldValues(order));
-    parts.addFirst(Array.newInstance(order.getClass(), 0));
-    return parts;
-  }
-
-  static Object buildOwn(List<@Nullable Object> parts) {
-    Class<?> type = ((Comparator[]) parts.getFirst()).getClass().getComponentType();
-    return JobFields.comparatorOf(type, parts.subList(1, parts.size()));
+  static boolean equalsOnlyItself(Object order) {
+    return order.getClass().isHidden() || order.getClass() == WITH_NULLS;
   }
 
   static Object build(List<@Nullable Object> parts) {

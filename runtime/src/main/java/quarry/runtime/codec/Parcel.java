@@ -65,6 +65,11 @@ public final class Parcel {
     return new Parcel(Rope.of(bytes));
   }
 
+  /** Says of a task that its value is the job's. No other mark may follow. */
+  public void markAsLast() {
+    insert(new ArrayList<>(List.of(new Insertion(0, ByteString.copyFrom(new byte[] {Tag.LAST})))));
+  }
+
   /** Only the run that packed it may do this. Gives how many bytes that added. */
   int insert(List<Insertion> insertions) {
     insertions.sort(Comparator.comparingInt(Insertion::at));

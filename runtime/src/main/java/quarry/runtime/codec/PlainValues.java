@@ -12,23 +12,26 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
+import quarry.model.Values;
 
 /** Reads a value as the objects that JSON has, without the job's classes. */
 public final class PlainValues extends Reader {
-  /** Plain values have no identities, so an object is written out each time that it is reached. */
-  private static final long MAX_REPEATED_BYTES = 1 << 28;
-
   /** An object, and how much it is once it is written out. */
   private record Built(@Nullable Object value, long bytes, int height) {}
 
   private final List<Built> built = new ArrayList<>();
+
+  /** Plain values have no identities, so an object is written out each time that it is reached. */
   private long repeatedBytes;
 
   /** Of the highest part so far of the value that is being read. */
   private int height;
 
-  private PlainValues(ByteString bytes) {
-    super(Parcel.of(bytes), 0);
+  /** It is reading what lies behind a face, which is not written out. */
+  private boolean isHidden;
+
+  private PlainValues(Parcel value) {
+    super(value, 0);
   }
 
   /**
@@ -37,7 +40,19 @@ public final class PlainValues extends Reader {
    * quarry.model.Named#readInto read in}. Throws {@link Malformed}.
    */
   public static @Nullable Object decode(ByteString value) {
-    return new PlainValues(value).readWhole();
+    return new PlainValues(Parcel.of(value)).readWhole();
+  }
+
+  /** Throws {@link TaskFailure} unless {@link #decode} can read it, as it must a job's value. */
+  public static void proofread(Parcel value) {
+    try {
+      new PlainValues(value).readWhole();
+    } catch (Malformed e) {
+      throw TaskFailure.limit(
+          "the job's value cannot be written out, since "
+              + e.getMessage()
+              + ": return a flat list, whose elements refer to each other by number");
+    }
   }
 
   @Override
@@ -46,9 +61,11 @@ public final class PlainValues extends Reader {
     int highestSibling = height;
     height = 0;
     Object value = super.read(tag);
-    Malformed.unless(++height <= Codec.MAX_DEPTH, Codec.TOO_DEEP);
+    // A mark is no level.
+    height += Tag.rank(tag) == 0 || Tag.startsObject(tag) ? 1 : 0;
+    Malformed.unless(height <= Codec.MAX_DEPTH || isHidden, Codec.TOO_DEEP);
     if (Tag.startsObject(tag)) {
-      long bytes = position() + repeatedBytes - start;
+      long bytes = Math.min(position() + repeatedBytes - start, Values.MAX_REPEATED_BYTES);
       built.add(new Built(value, bytes, height));
     }
     height = Math.max(height, highestSibling);
@@ -62,8 +79,24 @@ public final class PlainValues extends Reader {
     height = earlier.height - 1;
     repeatedBytes += earlier.bytes + 1;
     Malformed.unless(
-        repeatedBytes <= MAX_REPEATED_BYTES, "the value repeats more than 256 MiB of its parts");
+        repeatedBytes <= Values.MAX_REPEATED_BYTES || isHidden,
+        "it repeats more than 256 MiB of its parts");
     return earlier.value;
+  }
+
+  @Override
+  @Nullable Object faced() {
+    readHalf();
+    Built face = built.getLast();
+    long repeatedBefore = repeatedBytes;
+    boolean wasHidden = isHidden;
+    isHidden = true;
+    readHalf();
+    isHidden = wasHidden;
+    repeatedBytes = repeatedBefore;
+    height = face.height;
+    built.set(built.size() - 1, face);
+    return face.value;
   }
 
   @Override
@@ -80,7 +113,12 @@ public final class PlainValues extends Reader {
   @Nullable Object parts(Kind kind, List<@Nullable Object> parts) {
     Malformed.unless(parts.size() >= kind.header(), "a value is cut short");
     List<@Nullable Object> rest = parts.subList(kind.header(), parts.size());
-    if (kind.isMap()) {
+    if (kind == Kind.WRAPPER) {
+      Malformed.unless(!rest.isEmpty(), "a value is cut short");
+      return rest.getLast();
+    } else if (kind == Kind.BITS) {
+      return SetBits.of(rest);
+    } else if (kind.isMap()) {
       Malformed.unless(rest.size() % 2 == 0, "a value is cut short");
       return map(kind == Kind.HASH_MAP ? inOrder(rest, 2) : rest);
     } else if (kind == Kind.HASH_SET) {

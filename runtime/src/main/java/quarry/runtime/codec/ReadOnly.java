@@ -2,22 +2,19 @@ package quarry.runtime.codec;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import quarry.api.Witnessed;
-import quarry.runtime.sandbox.JobRecord;
+import quarry.runtime.sandbox.JobFields;
 
 /** Finds all that could change in a search's problem, which many calls share. */
 public final class ReadOnly {
   private ReadOnly() {}
 
   /** The arrays in a decoded value. Throws {@link TaskFailure} if anything else can change. */
-  public static List<Object> arraysOf(Object problem) {
+  public static List<Object> arraysOf(Object problem, Codec codec) {
     List<Object> arrays = new ArrayList<>();
     Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     ArrayDeque<Object> open = new ArrayDeque<>(List.of(problem));
@@ -25,8 +22,10 @@ public final class ReadOnly {
       Object object = open.pop();
       if (object.getClass().isArray()) {
         arrays.add(object);
+      } else if (Watch.canChange(object)) {
+        mustBeFixed(object, problem, codec);
       }
-      for (Object part : partsOf(object, problem)) {
+      for (Object part : partsOf(object)) {
         if (part != null && !Constants.isPlain(part) && seen.add(part)) {
           open.push(part);
         }
@@ -35,24 +34,36 @@ public final class ReadOnly {
     return arrays;
   }
 
-  private static List<? extends @Nullable Object> partsOf(Object object, Object problem) {
+  /** One of the JDK's collections cannot be changed through a wrapper. A job's own may do that. */
+  private static List<@Nullable Object> partsOf(Object object) {
+    Object shown = Kind.of(object) == Kind.WRAPPER ? Views.bottom(object) : object;
+    Kind kind = Kind.of(shown);
+    List<@Nullable Object> parts = new ArrayList<>();
+    if (Kind.of(object) == Kind.WRAPPER && kind != null && kind.isOwn()) {
+      parts.add(shown);
+    } else {
+      Reading.addParts(shown, parts);
+    }
+    return parts;
+  }
+
+  private static void mustBeFixed(Object object, Object problem, Codec codec) {
     Kind kind = Kind.of(object);
-    return switch (object) {
-      case JobRecord record -> Arrays.asList(record.quarry$fields());
-      case Object[] array -> Arrays.asList(array);
-      case Optional<?> optional -> optional.stream().toList();
-      case Witnessed<?, ?> pair -> Arrays.asList(pair.value(), pair.witness());
-      default -> {
-        if (kind != null && kind.canChange()) {
-          throw TaskFailure.mistake(
-              Names.of(problem)
-                  + " holds a "
-                  + kind.arrivesAs.getSimpleName()
-                  + " that can change, but a search's problem is read-only: use an array,"
-                  + " List.copyOf, Set.copyOf or Map.copyOf");
-        }
-        yield kind == null ? List.of() : kind.parts(object);
-      }
-    };
+    boolean isOwn = kind != null && kind.isOwn();
+    if (isOwn && !codec.handover.changesFieldsOf(object.getClass())) {
+      JobFields.settleHash(object);
+      return;
+    }
+    Class<?> type = isOwn || kind == null ? object.getClass() : kind.arrivesAs;
+    throw TaskFailure.mistake(
+        Names.of(problem)
+            + " holds a "
+            + (isOwn ? type.getName() : type.getSimpleName())
+            + " that can change"
+            + Names.ofPlace(codec.holderOf(problem.getClass()))
+            + ", but a search's problem is read-only: "
+            + (isOwn
+                ? "write to its fields only in its constructor"
+                : "use an array, List.copyOf, Set.copyOf or Map.copyOf"));
   }
 }

@@ -30,6 +30,7 @@ abstract class Reader {
 
   private final List<Parcel.Gap> gaps;
   private int gapsPassed;
+  private long gapBytes;
 
   /** While a table is read: its elements, the rows so far, and how many elements those took. */
   private @Nullable Object flat;
@@ -94,11 +95,25 @@ abstract class Reader {
     return object;
   }
 
-  @Nullable Object showing(long label, @Nullable Object view) {
+  @Nullable Object showing(long label, @Nullable String route, @Nullable Object view) {
     return view;
   }
 
+  /** Reads the value itself, with {@link #read}. */
+  @Nullable Object slot(long label, int[] readers) {
+    throw new Malformed(NOT_CANONICAL);
+  }
+
+  /** A value that began with that tag has been read, with all its marks. */
+  @Nullable Object ended(byte tag, @Nullable Object value) {
+    return value;
+  }
+
   @Nullable Object fromCrate(Bulk crate, Function<List<@Nullable Object>, @Nullable Object> build) {
+    throw new Malformed(NOT_CANONICAL);
+  }
+
+  void last() {
     throw new Malformed(NOT_CANONICAL);
   }
 
@@ -108,9 +123,10 @@ abstract class Reader {
 
   /** The elements of a table count as each row takes them. */
   final long position() {
+    long passed = in.position() + gapBytes;
     return flat == null
-        ? in.position()
-        : in.position()
+        ? passed
+        : passed
             - (long) (Array.getLength(flat) - taken)
                 * Tag.width(flat.getClass().getComponentType());
   }
@@ -134,9 +150,51 @@ abstract class Reader {
 
   final @Nullable Object read() {
     Malformed.unless(++depth <= Codec.MAX_DEPTH, Codec.TOO_DEEP);
-    Object value = read(in.get());
+    byte tag = in.get();
+    Object value = startsSlot(tag) ? readSlot() : ended(tag, read(tag));
     depth--;
     return value;
+  }
+
+  private boolean startsSlot(byte tag) {
+    return tag == Tag.LIST
+        && in.remaining() > Integer.BYTES
+        && in.get(in.position() + Integer.BYTES) == Tag.SLOT
+        && in.getInt(in.position()) == 2;
+  }
+
+  private @Nullable Object readSlot() {
+    in.position(in.position() + Integer.BYTES + 1);
+    return slot(label(), numbers());
+  }
+
+  private long label() {
+    long label = in.getLong();
+    Malformed.unless(label >= 0, NOT_CANONICAL);
+    return label;
+  }
+
+  private int[] numbers() {
+    int[] numbers = new int[count(in.getInt(), Integer.BYTES)];
+    Arrays.setAll(numbers, _ -> in.getInt());
+    return numbers;
+  }
+
+  /** Reads both halves of {@link Tag#FACED}, and gives one. */
+  @Nullable Object faced() {
+    readHalf();
+    return readHalf();
+  }
+
+  final @Nullable Object readHalf() {
+    Malformed.unless(nextTag() == Tag.PARTS, NOT_CANONICAL);
+    return read(in.get());
+  }
+
+  /** What follows that mark. */
+  private @Nullable Object marked(byte mark) {
+    Malformed.unless(Tag.rank(nextTag()) > Tag.rank(mark), NOT_CANONICAL);
+    return read(in.get());
   }
 
   @Nullable Object read(byte tag) {
@@ -194,31 +252,26 @@ abstract class Reader {
         Malformed.unless(kind >= 0 && kind < Kind.ALL.size(), "a value has an unknown tag");
         yield fromElements(elements -> parts(Kind.ALL.get(kind), elements));
       }
-      case Tag.WATCHED, Tag.TIED -> {
-        Malformed.unless(
-            Tag.startsObject(nextTag()) || (tag == Tag.WATCHED && nextTag() == Tag.TIED),
-            NOT_CANONICAL);
-        yield watched(tag, read(in.get()));
-      }
-      case Tag.LABELLED, Tag.SHOWING -> {
-        long label = in.getLong();
-        Malformed.unless(
-            label >= 0 && (Tag.startsObject(nextTag()) || nextTag() == Tag.TIED), NOT_CANONICAL);
-        Object object = read(in.get());
-        yield tag == Tag.SHOWING ? showing(label, object) : labelled(label, object);
-      }
+      case Tag.FACED -> faced();
+      case Tag.WATCHED, Tag.TIED, Tag.KEPT -> watched(tag, marked(tag));
+      case Tag.LABELLED -> labelled(label(), marked(tag));
+      case Tag.SHOWING -> showing(label(), null, marked(tag));
+      case Tag.ROUTED -> showing(label(), text(), marked(tag));
       case Tag.RELEASING -> {
+        Malformed.unless(in.position() == (in.get(0) == Tag.LAST ? 2 : 1), NOT_CANONICAL);
+        releasing(numbers());
+        yield read(in.get());
+      }
+      case Tag.LAST -> {
         Malformed.unless(in.position() == 1, NOT_CANONICAL);
-        int[] numbers = new int[count(in.getInt(), Integer.BYTES)];
-        Arrays.setAll(numbers, _ -> in.getInt());
-        releasing(numbers);
+        last();
         yield read(in.get());
       }
       case Tag.EARLIER -> earlier(in.getInt());
       case Tag.COMPACT_CONSTANT -> compactConstant(in.getInt());
       case Tag.NAMED_CONSTANT -> {
         int number = in.getInt();
-        Malformed.unless(Tag.startsObject(nextTag()), NOT_CANONICAL);
+        Malformed.unless(Tag.rank(nextTag()) > Tag.rank(Tag.TIED), NOT_CANONICAL);
         yield namedConstant(number, read(in.get()));
       }
       default -> throw new Malformed("a value has an unknown tag");
@@ -361,9 +414,11 @@ abstract class Reader {
   }
 
   private @Nullable Bulk leftOut(Class<?> element, int length) {
-    return gapsPassed < gaps.size() && gaps.get(gapsPassed).at() == in.position()
-        ? Bulk.in(gaps.get(gapsPassed++).pieces(), element, length)
-        : null;
+    if (gapsPassed == gaps.size() || gaps.get(gapsPassed).at() != in.position()) {
+      return null;
+    }
+    gapBytes += (long) length * Tag.width(element);
+    return Bulk.in(gaps.get(gapsPassed++).pieces(), element, length);
   }
 
   private Object inPlace(Class<?> element, int length) {

@@ -4,81 +4,96 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import quarry.api.Task;
+import quarry.api.Form;
+import quarry.api.Slot;
 import quarry.api.Witnessed;
 import quarry.runtime.sandbox.JobRecord;
 
-/** Finds what a continuation can read of all that it captures. */
+/** Finds what code can reach through the objects that it has. */
 final class Reading {
   private Reading() {}
 
   /**
-   * A lambda often captures the whole task that made it, and then only the components that it reads
-   * count. Null if it can read everything.
+   * What a continuation captures and cannot read. A lambda often captures the whole task that made
+   * it, for the sake of one component.
    */
-  static @Nullable Set<Object> by(Object continuation, Codec codec) {
-    if (!(continuation instanceof JobRecord code)) {
-      return null;
+  static Set<Object> hiddenFrom(Object continuation, Codec codec) {
+    Map<Integer, Set<String>> partly =
+        continuation instanceof JobRecord code
+            ? codec.typeOf(code).footprint.capturesRead()
+            : Map.of();
+    if (partly.isEmpty()) {
+      return Set.of();
     }
-    Set<String> fieldsRead = codec.typeOf(code).footprint.fieldsRead();
-    List<@Nullable Object> open = new ArrayList<>();
-    List<Object> entered = new ArrayList<>(List.of(code));
-    boolean skipped = false;
-    for (Object captured : code.quarry$fields()) {
-      if (captured instanceof JobRecord host && isHost(host, code)) {
-        entered.add(host);
-        JobType type = codec.typeOf(host);
-        @Nullable Object[] fields = host.quarry$fields();
-        for (int component : type.varying(Style.TASK)) {
-          boolean read = fieldsRead.contains(type.fieldId(component));
-          open.add(read ? fields[component] : null);
-          skipped |= !read;
-        }
+    List<@Nullable Object> read = new ArrayList<>();
+    List<@Nullable Object> skipped = new ArrayList<>();
+    @Nullable Object[] captures = ((JobRecord) continuation).quarry$fields();
+    for (int i = 0; i < captures.length; i++) {
+      Set<String> components = partly.get(i);
+      if (components != null && captures[i] instanceof JobRecord record) {
+        read.addAll(components(record, components, codec));
+        skipped.add(record);
       } else {
-        open.add(captured);
+        read.add(captures[i]);
       }
     }
-    if (!skipped) {
-      return null;
+    if (skipped.isEmpty()) {
+      return Set.of();
     }
-    Set<Object> read = Collections.newSetFromMap(new IdentityHashMap<>());
-    read.addAll(entered);
-    read.addAll(allIn(open));
-    return read;
+    Set<Object> hidden = allIn(skipped);
+    allIn(read).forEach(hidden::remove);
+    return hidden;
   }
 
-  /** Those objects and all that they hold, each once, in the same order on every peer. */
-  static List<Object> allIn(List<@Nullable Object> roots) {
+  /** The values of those components. */
+  static List<@Nullable Object> components(JobRecord record, Set<String> names, Codec codec) {
+    JobType type = codec.typeOf(record);
+    @Nullable Object[] fields = record.quarry$fields();
+    List<@Nullable Object> values = new ArrayList<>();
+    for (int component : type.varying(Style.TASK)) {
+      if (names.contains(type.fieldId(component))) {
+        values.add(fields[component]);
+      }
+    }
+    return values;
+  }
+
+  /** Those objects or steps and all that they hold, by identity. The set has no fixed order. */
+  static Set<Object> allIn(List<@Nullable Object> roots) {
     Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-    List<Object> all = new ArrayList<>();
     List<@Nullable Object> open = new ArrayList<>(roots);
     while (!open.isEmpty()) {
       Object next = open.removeLast();
       if (next != null && !Constants.isPlain(next) && seen.add(next)) {
-        all.add(next);
         addParts(next, open);
       }
     }
-    return all;
+    return seen;
   }
 
-  private static boolean isHost(JobRecord record, JobRecord lambda) {
-    return record instanceof Task
-        && lambda.getClass().getName().startsWith(record.getClass().getName() + "$$Lambda");
-  }
-
-  private static void addParts(Object object, List<@Nullable Object> open) {
+  /** A view leads to all of what it shows. */
+  static void addParts(Object object, List<@Nullable Object> open) {
     switch (object) {
       case JobRecord record -> Collections.addAll(open, record.quarry$fields());
       case Object[] elements -> Collections.addAll(open, elements);
       case Optional<?> optional -> open.add(optional.orElse(null));
       case Witnessed<?, ?> pair -> Collections.addAll(open, pair.value(), pair.witness());
+      case Form.Done<?> done -> open.add(done.value);
+      case Form.Spawn<?> spawn -> open.add(spawn.task);
+      case Form.Fork<?> fork -> open.add(fork.tasks);
+      case Form.Indexed<?> indexed -> open.add(indexed.maker);
+      case Form.Formula<?> formula -> open.add(formula.steps);
+      case Form.Then<?> then -> Collections.addAll(open, then.input, then.continuation);
+      case Form.Search<?> search -> Collections.addAll(open, search.problem, search.start);
+      case Slot<?> slot -> open.add(Form.source(slot));
       default -> {
-        Kind kind = Kind.of(object);
-        open.addAll(kind == null ? List.of() : kind.parts(object));
+        Object shown = Views.shownBy(object);
+        Kind kind = shown == null ? Kind.of(object) : null;
+        open.addAll(kind == null ? Collections.singleton(shown) : kind.parts(object));
       }
     }
   }

@@ -31,7 +31,10 @@ final class SmallTrees {
 
   private int recordBytes(JobRecord record, Style style, @Nullable Numbering outer) {
     JobType type = codec.typeOf(record);
-    if ((type.hasConstants && codec.constants.numberOf(record) >= 0) || !isNew(record, outer)) {
+    // A task cannot ask whether it is another.
+    if ((type.hasConstants && codec.constants.numberOf(record) >= 0)
+        || (type.equalsOnlyItself && (outer != null || style != Style.TASK))
+        || !isNew(record, outer)) {
       return -1;
     }
     int bytes = type.fixedBytes(style);

@@ -81,13 +81,13 @@ final class Tag {
   /** Precedes an object in a task that other tasks hold too. See {@link Watch}. */
   static final byte WATCHED = 31;
 
-  /** Precedes a view that travels with what it shows, and that too; or a memo's value. */
+  /** Precedes a view that could not be built on what it shows, and that too. */
   static final byte TIED = 32;
 
   /** Like {@link #WATCHED}, with eight bytes that say which object it is. See {@link Labels}. */
   static final byte LABELLED = 33;
 
-  /** Precedes a view in a value: eight bytes of the label of what it shows. */
+  /** Precedes a view: eight bytes of the label of what it shows. */
   static final byte SHOWING = 34;
 
   /** Precedes a continuation: a count, and the numbers of the labels that it releases. */
@@ -101,6 +101,27 @@ final class Tag {
 
   /** In a table, an array of so many of its next elements. */
   static final byte ROW = 37;
+
+  /** Like {@link #SHOWING}, and then a text: the view's {@link Route}. */
+  static final byte ROUTED = 38;
+
+  /**
+   * The first of a {@link #LIST} of two, which stands for its second: eight bytes of a label, a
+   * count, and so many readers. See {@link SlotMark}.
+   */
+  static final byte SLOT = 39;
+
+  /**
+   * An object that only the job can build: first a plain collection or entry that stands for it in
+   * a result, and then the object.
+   */
+  static final byte FACED = 40;
+
+  /** Precedes a copy whose original stays behind: a memo's value, or a job's own collection. */
+  static final byte KEPT = 41;
+
+  /** Precedes a task or a continuation whose value is the job's. */
+  static final byte LAST = 42;
 
   static final List<Class<?>> PRIMITIVES =
       List.of(
@@ -121,6 +142,16 @@ final class Tag {
         || tag == TABLE
         || tag == ROW
         || (tag >= STRING && tag <= PARTS && tag != NAMED_ENUM && tag != COMPACT_ENUM);
+  }
+
+  /** The marks before an object come in the order of their ranks. The object has the highest. */
+  static int rank(byte tag) {
+    return switch (tag) {
+      case LABELLED, WATCHED -> 1;
+      case SHOWING, ROUTED -> 2;
+      case TIED, KEPT -> 3;
+      default -> startsObject(tag) || tag == FACED ? 4 : 0;
+    };
   }
 
   /** Other tasks get what a crate holds too, so nothing that can change may be decoded in one. */

@@ -1,13 +1,20 @@
 package quarry.runtime.codec;
 
+import java.lang.invoke.MethodHandle;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiPredicate;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.sandbox.Identity;
+import quarry.runtime.sandbox.JdkFields;
+import quarry.runtime.sandbox.JobFields;
 import quarry.runtime.sandbox.JobRecord;
 
 /**
@@ -19,13 +26,27 @@ import quarry.runtime.sandbox.JobRecord;
 final class Watch {
   /** A marked object as it arrived. */
   private record Given(
-      byte mark, Object object, Object state, @Nullable JobType holder, int component) {}
+      byte mark,
+      Object object,
+      Object state,
+      int changes,
+      @Nullable JobType holder,
+      int component) {}
 
+  private static final Map<Class<?>, MethodHandle> CHANGE_COUNTS =
+      Stream.of(AbstractList.class, HashMap.class, TreeMap.class)
+          .collect(Collectors.toMap(type -> type, type -> JdkFields.getter(type, "modCount")));
+
+  private final Likeness likeness;
   private final List<Given> given = new ArrayList<>();
   private @Nullable IdentityHashMap<Object, Byte> marks;
 
   /** Otherwise no array of primitives need be hashed. */
   private boolean marksPrimitives;
+
+  Watch(Codec codec) {
+    likeness = new Likeness(codec.comparesObjects);
+  }
 
   void clear() {
     if (marks != null || !given.isEmpty()) {
@@ -35,16 +56,12 @@ final class Watch {
     }
   }
 
-  /** The mark that the object, or what it is a view of, arrived with; or 0. */
-  byte markOf(Object object) {
+  /** The mark that the object, or else the original that it is a view of, arrived with; or 0. */
+  byte markOf(Object object, Object original) {
     if (marks == null || (!marksPrimitives && isPrimitiveArray(object))) {
       return 0;
     }
-    Byte mark = marks.get(object);
-    if (mark != null) {
-      return mark;
-    }
-    return canChange(object) && marks.containsKey(Views.original(object)) ? Tag.WATCHED : 0;
+    return marks.getOrDefault(object, marks.getOrDefault(original, (byte) 0));
   }
 
   /** A marked object has arrived. It needs no check if the running code cannot write to it. */
@@ -59,41 +76,66 @@ final class Watch {
     if (mark != Tag.LABELLED || !isPrimitiveArray(object)) {
       marks = marks == null ? new IdentityHashMap<>() : marks;
       byte kept = mark == Tag.LABELLED ? Tag.WATCHED : mark;
-      marks.putIfAbsent(Views.original(object), kept);
-      marks.putIfAbsent(object, kept);
+      marks.merge(Views.bottom(object), kept, Watch::stricter);
+      marks.merge(object, kept, Watch::stricter);
       marksPrimitives |= isPrimitiveArray(object);
     }
-    if (mayBeWritten && canChange(object)) {
+    if (mark == Tag.TIED) {
+      holdStill(object, holder, component);
+    } else if (mayBeWritten && canChange(object)) {
       given.add(
-          new Given(mark, object, source != null ? source : stateOf(object), holder, component));
+          new Given(mark, object, source != null ? source : stateOf(object), 0, holder, component));
     }
+  }
+
+  /**
+   * The run has a view that does not follow this object, so even a change that is undone counts.
+   */
+  void holdStill(Object object, @Nullable JobType holder, int component) {
+    if (canChange(object)) {
+      given.add(new Given(Tag.TIED, object, stateOf(object), changesOf(object), holder, component));
+    }
+  }
+
+  private static byte stricter(byte old, byte mark) {
+    return old == Tag.WATCHED || mark == Tag.TIED ? mark : old;
   }
 
   void failIfChanged() {
     for (int i = 0; i < given.size(); i++) {
       Given one = given.get(i);
-      if (!matches(one.state, one.object, Watch::isSamePart)) {
+      if ((one.mark == Tag.TIED && one.changes != changesOf(one.object))
+          || !matches(one.state, one.object, likeness)) {
         throw TaskFailure.mistake(
-            "a task changes an array or collection"
+            "a task changes "
+                + (Kind.of(one.object) == Kind.OWN_COMPARATOR
+                    ? "a comparator"
+                    : "an array or collection")
                 + Names.ofComponent(one.holder, one.component)
-                + (one.mark == Tag.TIED
-                    ? " that travelled with a view of the same elements, or that a static memo table"
-                        + " holds too: change a copy of it, or make the view in the task that uses it"
-                    : " that another task holds too, and that task would not see the change:"
-                        + " change a copy of it, and return the data as the task's value"));
+                + adviceFor(one.mark));
       }
     }
   }
 
+  private static String adviceFor(byte mark) {
+    return switch (mark) {
+      case Tag.TIED ->
+          " that travelled with a view of the same elements: change a copy of it, or make the view"
+              + " in the task that uses it";
+      case Tag.KEPT ->
+          " that a static memo table holds too, or that stands for a collection of the job's own"
+              + " class: change a copy of it";
+      default ->
+          " that another task holds too, and that task would not see the change: change a copy of"
+              + " it, and return the data as the task's value";
+    };
+  }
+
   /** Two copies of one object differ only if it was changed between the making of two tasks. */
   static void mustBeAlike(Object first, Object second, @Nullable JobType holder, int component) {
-    boolean alike =
-        (!canChange(first)
-            || matches(
-                isPrimitiveArray(first) ? first : stateOf(first),
-                second,
-                (a, b) -> !(Constants.isPlain(a) || a instanceof String) || Objects.equals(a, b)));
-    if (!alike) {
+    if (canChange(first)
+        && !matches(
+            isPrimitiveArray(first) ? first : stateOf(first), second, new Likeness(false))) {
       throw TaskFailure.mistake(
           "an array or collection"
               + Names.ofComponent(holder, component)
@@ -114,6 +156,17 @@ final class Watch {
     return object.getClass().isArray() && !(object instanceof Object[]);
   }
 
+  /** How often elements were added or removed, where the JDK counts that. */
+  private static int changesOf(Object object) {
+    Object bottom = Views.bottom(object);
+    Object counter = Objects.requireNonNullElse(Views.inside(bottom), bottom);
+    return CHANGE_COUNTS.entrySet().stream()
+        .filter(it -> it.getKey().isInstance(counter))
+        .mapToInt(it -> (int) JdkFields.read(it.getValue(), counter))
+        .sum();
+  }
+
+  /** A list of parts, or else something for {@code deepEquals}. */
   private static Object stateOf(Object object) {
     if (object instanceof Object[] elements) {
       return Arrays.asList(elements.clone());
@@ -121,25 +174,33 @@ final class Watch {
     Kind kind = Kind.of(object);
     if (kind == null) {
       return Bulk.copyOf(object);
+    } else if (kind.isOwn()) {
+      return JobFields.stateOf(object);
     }
     List<@Nullable Object> parts = kind.parts(object);
-    return kind.header() == 0 ? parts : parts.subList(kind.header(), parts.size());
+    return kind == Kind.BITS || kind == Kind.TEXT
+        ? parts.toArray()
+        : parts.subList(kind.header(), parts.size());
   }
 
-  private static boolean matches(
-      Object state, Object object, BiPredicate<@Nullable Object, @Nullable Object> same) {
-    if (!(state instanceof List<?> before)) {
-      return state instanceof Table.Place source
-          ? source.holds(object)
-          : Objects.deepEquals(object, state);
+  @SuppressWarnings("unchecked")
+  private static boolean matches(Object state, Object object, Likeness likeness) {
+    if (state instanceof Table.Place source) {
+      return source.holds(object);
     }
-    Object[] now = ((List<?>) stateOf(object)).toArray();
-    return Arrays.equals(before.toArray(), now, (a, b) -> same.test(a, b) ? 0 : 1);
-  }
-
-  /** Some parts are made anew each time that an object is taken apart. */
-  private static boolean isSamePart(@Nullable Object a, @Nullable Object b) {
-    return Identity.same(a, b)
-        || ((a instanceof String || a instanceof long[]) && Objects.deepEquals(a, b));
+    Object now = isPrimitiveArray(object) ? object : stateOf(object);
+    if (!(state instanceof List<?> && now instanceof List<?>)) {
+      return Objects.deepEquals(state, now);
+    }
+    var before = (List<@Nullable Object>) state;
+    var after = (List<@Nullable Object>) now;
+    if (likeness.inOrder(before, after)) {
+      return true;
+    }
+    Kind kind = Kind.of(object);
+    return kind != null
+        && kind.isUnordered()
+        && before.size() == after.size()
+        && likeness.inAnyOrder(before, after, kind.isMap() ? 2 : 1);
   }
 }

@@ -46,6 +46,9 @@ record Body(byte kind, Parcel parcel) {
   /** A continuation that gives what it gets, and ends the labels of a step that has no other. */
   static final byte SETTLE = 20;
 
+  /** The continuation of a vertex that {@linkplain quarry.wire.Vertex#getProofreads proofreads}. */
+  static final byte PROOFREAD = 21;
+
   static final Rope PACKING = Rope.of(ByteString.copyFrom(new byte[] {PACK}));
 
   static Body parse(Rope rope) {

@@ -16,6 +16,7 @@ import quarry.runtime.codec.Baggage;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Conformance;
 import quarry.runtime.codec.Parcel;
+import quarry.runtime.codec.PlainValues;
 import quarry.runtime.codec.Style;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.sandbox.Meter;
@@ -98,6 +99,9 @@ final class Caller {
         ranJobTask = use != Body.CHECK;
         result = ranJobTask ? run(code, use, depth, input, owner) : check(code, input);
       }
+      if (!(call instanceof Range) && givesTheResult(use, depth)) {
+        result = proofread(result);
+      }
       if (use != Body.CHECK) {
         meter.endTask(result instanceof Node);
         meter.throwIfStopped();
@@ -110,12 +114,27 @@ final class Caller {
     }
   }
 
+  private boolean givesTheResult(byte use, int depth) {
+    return (depth == 0 && (use == Body.RUN || use == Body.CHECKED))
+        || (baggage.isLast && (use <= Body.RESUME_TWO || use == Body.SETTLE));
+  }
+
+  /** A job must not end as done with a value that nobody can read. */
+  private @Nullable Object proofread(@Nullable Object result) {
+    if (result instanceof Node node) {
+      return planner.asLast(node);
+    } else if (!Values.isTiny(planner.bytes)) {
+      PlainValues.proofread(Parcel.of(Held.rope(result, codec)));
+    }
+    return result;
+  }
+
   static boolean isTooDeep(byte use, int depth) {
     return use != Body.PACK && (depth < 0 || depth > Limits.MAX_TASK_DEPTH);
   }
 
   private static boolean waits(byte use) {
-    return use == Body.RESUME || use == Body.RESUME_TWO || use == Body.CHECK || use == Body.SETTLE;
+    return use == Body.RESUME || use == Body.RESUME_TWO || use == Body.CHECK || use >= Body.SETTLE;
   }
 
   private long usedFuel() {
@@ -132,15 +151,15 @@ final class Caller {
     if (use == Body.RUN) {
       step = ((Task<?>) code).run();
     } else if (use == Body.RESUME) {
-      step = ((Continuation<Object, ?>) code).resume(baggage.sharing(Held.open(input, baggage)));
+      step = ((Continuation<Object, ?>) code).resume(Held.open(input, baggage));
     } else if (use == Body.SOLVE) {
       step = ((CheckedTask<?, ?>) code).solve();
-    } else if (baggage.sharing(Held.open(input, baggage)) instanceof List<?> pair
-        && pair.size() == 2) {
+    } else if (Held.open(input, baggage) instanceof List<?> pair && pair.size() == 2) {
       step = ((Continuation.OfTwo<Object, Object, ?>) code).resume(pair.get(0), pair.get(1));
     } else {
       throw new Malformed("a task that waits for two values got something else");
     }
+    baggage.gives(step);
     Object result = planner.plan(step, depth + 1);
     baggage.end();
     if (result instanceof Node node) {
@@ -153,8 +172,8 @@ final class Caller {
   }
 
   /**
-   * The runtime's own tasks: ranges, tasks that could not be made, packing, settling, and a checked
-   * task that is a job's root.
+   * The runtime's own tasks: ranges, tasks that could not be made, packing, settling, proofreading,
+   * and a checked task that is a job's root.
    */
   private @Nullable Object expand(Object call, byte use, int childDepth, @Nullable Object input) {
     planner.start(childDepth);
@@ -164,6 +183,12 @@ final class Caller {
     if (use == Body.SETTLE) {
       baggage.begin(((Body) call).parcel(), childDepth - 1);
       return planner.holdValue(Held.open(input, baggage));
+    }
+    if (use == Body.PROOFREAD) {
+      Parcel value = Parcel.of(Held.rope(input, codec));
+      planner.bytes = value.size();
+      PlainValues.proofread(value);
+      return value;
     }
     if (use == Body.CHECKED) {
       return new Node(Vertex.Kind.SPAWN, new Object[] {call}, childDepth);

@@ -72,6 +72,7 @@ final class Frontier {
     } else {
       int waitedFor = input(node, 0, active);
       node.vertex = call(Vertex.Kind.THEN, node.inputs[1], node, waitedFor);
+      vertices.get(node.vertex).setProofreads(node.use == Body.PROOFREAD);
       nextCall = node == top ? node.vertex : nextCall;
     }
     if (node.owner != null) {

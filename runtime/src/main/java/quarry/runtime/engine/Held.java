@@ -70,9 +70,9 @@ abstract sealed class Held {
       for (Object part : joined.parts) {
         values.add(baggage.value(part, 1));
       }
-      return values;
+      return baggage.complete(values);
     }
-    return baggage.value(held, 0);
+    return baggage.complete(baggage.value(held, 0));
   }
 
   static Rope rope(@Nullable Object held, Codec codec) {

@@ -57,6 +57,9 @@ final class Node {
   /** A continuation waits for this one. */
   boolean awaited;
 
+  /** It puts a {@link quarry.runtime.codec.SlotMark} before a value. */
+  boolean marks;
+
   @Nullable Node parent;
   long frontierBytesBelow;
 
@@ -109,7 +112,9 @@ final class Node {
    * not, since that would put a step before it, and the list's parts are small or packed already.
    */
   boolean packs() {
-    return (kind == Vertex.Kind.ALL || kind == Vertex.Kind.CONCAT) && (shared || !awaited);
+    return (kind == Vertex.Kind.ALL || kind == Vertex.Kind.CONCAT)
+        && !marks
+        && (shared || !awaited);
   }
 
   /** How many inputs after the next could be under way beside it, counting only the nearest. */
@@ -125,7 +130,8 @@ final class Node {
   /** Takes the outcome of the next input, and says whether that resolves this node. */
   boolean accept(@Nullable Object held, long size, Codec codec) {
     boolean failed = held instanceof Held.Failed;
-    if (kind == Vertex.Kind.THEN && next == 0 && !failed) {
+    boolean passes = failed || (use == Body.PROOFREAD && Values.isTiny(size));
+    if (kind == Vertex.Kind.THEN && next == 0 && !passes) {
       value = held;
       next = 1;
       return false;
@@ -160,7 +166,8 @@ final class Node {
           results[i] = Parcel.of(Held.rope(nested, codec));
         }
       }
-      return resolve(new Held.Joined(results, null, packs()), LIST_HEADER_BYTES + bytes);
+      Held.Joined list = new Held.Joined(results, null, packs());
+      return resolve(marks ? Parcel.of(Held.rope(list, codec)) : list, LIST_HEADER_BYTES + bytes);
     }
     for (Object result : results) {
       if (result instanceof Held.Failed failed && failed.outcome.equals(Join.ENDLESS)) {

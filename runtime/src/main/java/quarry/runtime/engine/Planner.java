@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.api.CheckedTask;
 import quarry.api.Form;
@@ -25,7 +24,7 @@ import quarry.wire.Vertex;
  * mutable is packed here, whether or not it will travel, so a job cannot tell which it did.
  */
 final class Planner {
-  private static final int VERTEX_BYTES = 16;
+  static final int VERTEX_BYTES = 16;
   private static final Node IN_PROGRESS = Node.done(null, 0);
 
   /** A graph that reaches its steps a second time this often is {@link Node#woven}. */
@@ -39,6 +38,9 @@ final class Planner {
 
   /** Only steps below a slot or a formula can be reached twice, and most runs have neither. */
   private @Nullable IdentityHashMap<Object, Node> seen;
+
+  /** The scope that each of those was first reached in, unless that is the whole run. */
+  private IdentityHashMap<Node, Holders.@Nullable Scope> scopes = new IdentityHashMap<>(0);
 
   private final List<Waiter> waiters = new ArrayList<>();
 
@@ -96,11 +98,11 @@ final class Planner {
       bytes = root.bytes;
       return root.value;
     }
-    if (baggage.holders.count() > 0 || reuses > 0) {
-      root = label(root);
-    }
     if (seen != null && reuses >= WOVEN_REUSES) {
       seen.values().forEach(node -> node.woven = true);
+    }
+    if (baggage.holders.count() > 0 || reuses > 0) {
+      root = label(root);
     }
     if (graphBytes > Limits.MAX_GRAPH_BYTES) {
       throw TaskFailure.limit(
@@ -114,59 +116,73 @@ final class Planner {
   /** Labels what several tasks share, and has a continuation release each label. */
   private Node label(Node root) {
     Holders holders = baggage.holders;
-    long added = holders.finish(depth);
+    if (reuses > 0) {
+      new SharedValues(this, scopes).mark(root, depth);
+    }
+    long added = holders.finish();
     add(added, Math.min(added, Piece.LOOSE_BYTES));
     for (Node done : values) {
       done.bytes = done.value instanceof Parcel parcel ? parcel.size() : done.bytes;
     }
     for (Waiter waiter : waiters) {
-      List<Integer> shared = reuses == 0 ? List.of() : sharedInputs((Node) waiter.node.inputs[0]);
-      if (waiter.scope.releases() || !shared.isEmpty()) {
-        release(waiter.node, waiter.scope, shared);
+      if (waiter.scope.releases()) {
+        release(waiter.node, waiter.scope);
       }
     }
-    // A slot may take a label past the continuation that releases it.
-    if (!(reuses > 0 ? holders.hasLabels() : holders.hasLabelsLeft())
-        || root.kind == Vertex.Kind.ANY) {
+    if (!holders.hasLabelsLeft() || root.kind == Vertex.Kind.ANY) {
       return root;
     }
     Node last = root;
     if (!(rootStep instanceof Form.Then)) {
       root.awaited = true;
-      last = new Node(Vertex.Kind.THEN, new Object[] {root, snapshot(null, Body.SETTLE)}, depth);
-      last.use = Body.SETTLE;
+      last = then(root, Body.SETTLE);
     }
-    release(last, null, List.of());
+    release(last, null);
     return last;
   }
 
-  /** The places in a continuation's input of the values that others wait for too. */
-  private static List<Integer> sharedInputs(Node input) {
-    if (input.shared) {
-      return List.of(Holders.WHOLE_INPUT);
-    }
-    List<Object> parts = elementsOf(input);
-    return IntStream.range(0, parts.size())
-        .filter(i -> parts.get(i) instanceof Node part && part.shared)
-        .boxed()
-        .toList();
+  /** One of the runtime's own continuations. */
+  Node then(Node input, byte use) {
+    Node node = new Node(Vertex.Kind.THEN, new Object[] {input, snapshot(null, use)}, depth);
+    node.use = use;
+    return node;
   }
 
-  private static List<Object> elementsOf(Object list) {
-    if (!(list instanceof Node node)) {
-      return List.of();
-    }
-    return switch (node.kind) {
-      case ALL -> Arrays.asList(node.inputs);
-      case CONCAT -> Arrays.stream(node.inputs).flatMap(it -> elementsOf(it).stream()).toList();
-      default -> List.of();
-    };
+  private void release(Node then, Holders.@Nullable Scope scope) {
+    add(Holders.release(lastCallOf(then).parcel(), scope), VERTEX_BYTES);
   }
 
-  private void release(Node then, Holders.@Nullable Scope scope, List<Integer> sharedInputs) {
-    Body body = then.inputs[1] instanceof Body known ? known : snapshot(then.inputs[1], then.use);
-    then.inputs[1] = body;
-    add(Holders.release(body.parcel(), scope, sharedInputs), VERTEX_BYTES);
+  private Body lastCallOf(Node node) {
+    int last = node.inputs.length - 1;
+    Body body = node.inputs[last] instanceof Body it ? it : snapshot(node.inputs[last], node.use);
+    node.inputs[last] = body;
+    return body;
+  }
+
+  /**
+   * Has the value of the node, which is the job's, proofread. The task that gives it does that if
+   * there is one, and if its bytes may say so. Otherwise a continuation follows.
+   */
+  Node asLast(Node root) {
+    if (root.kind == Vertex.Kind.THEN
+        || (root.kind == Vertex.Kind.SPAWN && isPlainTask(root.inputs[0]))) {
+      lastCallOf(root).parcel().markAsLast();
+      return root;
+    } else if (root.kind == Vertex.Kind.ANY) {
+      return root;
+    }
+    Node last = then(root, Body.PROOFREAD);
+    last.owner = root.owner;
+    root.owner = null;
+    return last;
+  }
+
+  private static boolean isPlainTask(Object call) {
+    Class<?> type =
+        call instanceof Body body
+            ? (body.kind() == Body.RUN ? body.parcel().type : null)
+            : call instanceof Range ? null : call.getClass();
+    return type != null && !SharedTask.class.isAssignableFrom(type);
   }
 
   /** The gate over the tasks of an indexed range that is not wide. */
@@ -205,6 +221,7 @@ final class Planner {
   private Node node(@Nullable Object step) {
     if (seen == null && (step instanceof Slot || step instanceof Form.Formula)) {
       seen = new IdentityHashMap<>();
+      scopes = new IdentityHashMap<>();
     }
     IdentityHashMap<Object, Node> known = seen;
     if (known == null || step == null) {
@@ -216,6 +233,7 @@ final class Planner {
     } else if (node != null) {
       node.shared = true;
       reuses++;
+      Holders.reachedAgain(scopes.get(node));
       return node;
     }
     // Every cycle passes through a slot, and a slot has a name to report.
@@ -224,6 +242,9 @@ final class Planner {
     }
     node = build(step);
     known.put(step, node);
+    if (!scopes.containsKey(node)) {
+      scopes.put(node, baggage.holders.scope());
+    }
     return node;
   }
 

@@ -23,6 +23,7 @@ import java.util.AbstractMap;
 import java.util.AbstractQueue;
 import java.util.AbstractSequentialList;
 import java.util.AbstractSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -119,14 +120,13 @@ final class AddedMembers {
     } else if (isRoot && platformSuperclass != Enum.class) {
       writeHashAndText(out);
     }
-    if (isRoot
-        && platformSuperclass == Object.class
-        && classes.ancestry(type).platform().contains(Comparator.class)) {
+    if (travelsWhole()) {
+      ClassDesc superclass = Platform.describe(platformSuperclass);
       out.withMethodBody(
           INIT_NAME,
           MethodTypeDesc.of(CD_void, Platform.describe(Shape.class)),
           ClassFile.ACC_PRIVATE | ClassFile.ACC_SYNTHETIC,
-          code -> code.aload(0).invokespecial(CD_Object, INIT_NAME, MTD_void).return_());
+          code -> code.aload(0).invokespecial(superclass, INIT_NAME, MTD_void).return_());
     }
     if (isCopiable()) {
       MethodTypeDesc toObject = MethodTypeDesc.of(CD_Object);
@@ -148,6 +148,17 @@ final class AddedMembers {
     } else {
       code.invokevirtual(self, HASH_METHOD, TO_INT);
     }
+  }
+
+  /** Whether it is a comparator or a collection whose state is all in its own fields. */
+  private boolean travelsWhole() {
+    return isCopiable()
+        && !Map.Entry.class.isAssignableFrom(platformSuperclass)
+        && classes.ancestry(type).platform().stream()
+            .anyMatch(it ->
+                it == Comparator.class
+                    || Collection.class.isAssignableFrom(it)
+                    || Map.class.isAssignableFrom(it));
   }
 
   private boolean isCopiable() {

@@ -5,72 +5,71 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
+import java.lang.reflect.AccessFlag;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
- * Finds out whether a job's {@code ==} can tell two equal, immutable objects apart. Most jobs'
- * cannot, and their small tasks and values are spared the cost of keeping identities.
+ * Finds out whether any code that a job reaches may tell two equal, immutable objects apart. Most
+ * jobs' cannot, and their small tasks and values are spared the cost of keeping identities.
  */
 final class Comparisons {
-  /** Between the arguments of these, {@code ==} is a short cut with the same result. */
-  private static final Set<String> SHORT_CUTS = Set.of("equals", "compare", "compareTo");
-
-  private static final Set<String> SEARCHES =
+  /** The JDK's methods whose result may turn on an {@code ==} between their arguments. */
+  private static final Set<String> COMPARING =
       Set.of(
-          "equals", "indexOf", "lastIndexOf", "contains", "containsKey", "get", "remove", "merge");
+          "java/util/Objects.compare",
+          "java/util/Arrays.compare",
+          "java/util/Arrays.mismatch",
+          "java/util/concurrent/atomic/AtomicReference.compareAndSet");
 
   private Comparisons() {}
 
+  /** A lambda's own {@code equals} does not count: lambdas keep their identity in any job. */
   static boolean anyOfObjects(Reach reach) {
-    Set<ClassDesc> functions =
-        reach.present().stream()
-            .filter(type -> type.name.contains(Lambdas.NAME_PART))
-            .flatMap(lambda -> lambda.interfaceNames.stream().map(ClassDesc::ofInternalName))
-            .collect(Collectors.toSet());
     return reach.present().stream()
-        .filter(
-            type -> reach.classes.isAuthors(type.name) && !type.name.contains(Lambdas.NAME_PART))
+        .filter(type -> !type.name.contains(Lambdas.NAME_PART))
         .flatMap(type -> type.methods.values().stream())
         .filter(reach::isReached)
-        .anyMatch(method -> comparesObjects(method, reach.classes, functions));
+        .anyMatch(method -> isOwnEquals(method) || comparesObjects(method, reach.classes));
   }
 
-  private static boolean comparesObjects(
-      JobClass.Method method, JobClasses classes, Set<ClassDesc> functions) {
+  /** It may deny that a copy is equal, where the JDK's hash tables would not have asked. */
+  private static boolean isOwnEquals(JobClass.Method method) {
+    if (!method.owner.isRecord() || !method.signature().equals("equals(Ljava/lang/Object;)Z")) {
+      return false;
+    }
+    List<?> code = method.code().stream().filter(Instruction.class::isInstance).toList();
+    return !(code.size() == 4
+        && code.get(2) instanceof InvokeInstruction call
+        && call.name().stringValue().startsWith(Desugar.HELPER));
+  }
+
+  private static boolean comparesObjects(JobClass.Method method, JobClasses classes) {
     for (int at = 0; at < method.code().size(); at++) {
       if (method.code().get(at) instanceof Instruction test
           && (test.opcode() == Opcode.IF_ACMPEQ || test.opcode() == Opcode.IF_ACMPNE)) {
-        List<Set<Integer>> sides = method.values().operandsOf(at);
-        boolean isShortCut =
-            SHORT_CUTS.contains(method.name)
-                && sides.stream().flatMap(Set::stream).allMatch(origin -> origin < 0);
-        if (!isShortCut
-            && sides.stream()
-                .allMatch(
-                    side -> side.stream().anyMatch(o -> mayBeCopied(method.typeOf(o), classes)))) {
+        if (method.values().operandsOf(at).stream()
+            .allMatch(
+                side -> side.stream().anyMatch(o -> mayBeCopied(method.typeOf(o), classes)))) {
           return true;
         }
       } else if (method.code().get(at) instanceof InvokeInstruction call
-          && SEARCHES.contains(call.name().stringValue())
-          && call.type().stringValue().startsWith("(Ljava/lang/Object;")
-          && method.values().operandsOf(at).stream()
-              .flatMap(Set::stream)
-              .anyMatch(origin -> functions.contains(method.typeOf(origin)))) {
-        // A lambda equals only itself.
+          && COMPARING.contains(call.owner().asInternalName() + "." + call.name().stringValue())
+          && call.type().stringValue().contains("Ljava/")) {
         return true;
       }
     }
     return false;
   }
 
-  /** Arrays keep their identity in any job. */
+  /** Arrays, and objects of a job's classes that are no records, keep their identity in any job. */
   private static boolean mayBeCopied(ClassDesc type, JobClasses classes) {
-    return !(type.isArray()
-        || type.isPrimitive()
-        || type.equals(ConstantDescs.CD_Class)
-        || Conversions.isBox(type)
-        || classes.isEnum(type));
+    if (type.isArray() || type.isPrimitive()) {
+      return false;
+    }
+    JobClass own = classes.find(Platform.internalName(type));
+    return own != null
+        ? own.isRecord() || own.is(AccessFlag.INTERFACE)
+        : !(type.equals(ConstantDescs.CD_Class) || Conversions.isBox(type));
   }
 }

@@ -24,13 +24,21 @@ public final class Handover {
    *
    * @param arraysWritten the classes of primitive array that it may write to, other than arrays
    *     that it has just made. It needs no copy of the rest, and no guard.
-   * @param fieldsRead the components of the author's records that it reads by its own calls
+   * @param capturesRead for a continuation: the components that it reads of each record that it
+   *     captures. It may read all of one that is missing.
+   * @param inputsRead the same for its parameters
    */
-  public record Footprint(Set<Class<?>> arraysWritten, Set<String> fieldsRead) {}
+  public record Footprint(
+      Set<Class<?>> arraysWritten,
+      Map<Integer, Set<String>> capturesRead,
+      Map<Integer, Set<String>> inputsRead) {}
 
   private final List<@Nullable Object> lasting = new ArrayList<>();
   private final Map<String, Footprint> footprints = new HashMap<>();
   private final Map<String, String> lines = new HashMap<>();
+
+  /** The names of the classes with a field that is written after construction. */
+  private final Set<String> changing = new HashSet<>();
 
   private final boolean comparesObjects;
   private final Statics statics;
@@ -48,6 +56,10 @@ public final class Handover {
     for (JobClass type : reach.present()) {
       if (type.isRecord()) {
         footprints.put(type.displayName(), all.of(type));
+      }
+      if (type.instanceFields().stream()
+          .anyMatch(it -> reach.isWrittenAfterConstruction(it.id()))) {
+        changing.add(type.displayName());
       }
       type.methods.values().stream().filter(reach::isReached).forEach(this::read);
     }
@@ -106,7 +118,10 @@ public final class Handover {
     return lasting;
   }
 
-  /** Whether a task that is given this object of a static field can do it no harm. */
+  /**
+   * Whether a task that is given this object of a static field can do it no harm. That says nothing
+   * of what the object holds.
+   */
   public boolean isKeptSafe(Object object) {
     Class<?> element = object.getClass().getComponentType();
     return isCopied(object)
@@ -114,6 +129,11 @@ public final class Handover {
             && (element == null
                 || guarded.contains(
                     element == boolean.class ? TypeKind.BYTE : TypeKind.from(element))));
+  }
+
+  /** Whether the job's code may write to a field that this class declares, once it is made. */
+  public boolean changesFieldsOf(Class<?> type) {
+    return changing.contains(type.getName());
   }
 
   public boolean isCopied(Object original) {

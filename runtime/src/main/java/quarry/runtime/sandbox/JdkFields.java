@@ -11,18 +11,17 @@ import java.lang.reflect.Field;
 public final class JdkFields {
   private JdkFields() {}
 
-  /** From {@code Object} to {@code Object}. */
+  /** From {@code Object} to {@code Object}. It boxes a primitive. */
   public static MethodHandle getter(Field field) {
-    return access(field, "getObject", methodType(Object.class, Object.class, long.class));
+    Class<?> type = field.getType().isPrimitive() ? field.getType() : Object.class;
+    String name = type.getSimpleName();
+    String method = "get" + Character.toUpperCase(name.charAt(0)) + name.substring(1);
+    return access(field, method, methodType(type, Object.class, long.class))
+        .asType(methodType(Object.class, Object.class));
   }
 
-  /** The same, for a field that holds an object or a boolean. */
   public static MethodHandle getter(Class<?> owner, String name) {
-    Field field = find(owner, name);
-    return field.getType() != boolean.class
-        ? getter(field)
-        : access(field, "getBoolean", methodType(boolean.class, Object.class, long.class))
-            .asType(methodType(Object.class, Object.class));
+    return getter(find(owner, name));
   }
 
   public static Object read(MethodHandle getter, Object object) {

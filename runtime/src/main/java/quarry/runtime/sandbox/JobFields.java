@@ -41,24 +41,41 @@ public final class JobFields {
     return INSTANCE_FIELDS.get(object.getClass());
   }
 
+  /** Whether {@link #objectOf} can make objects of this class. */
+  public static boolean canMake(Class<?> type) {
+    return JobClassLoader.defined(type)
+        && Arrays.stream(type.getDeclaredConstructors())
+            .anyMatch(it -> Arrays.equals(it.getParameterTypes(), new Class<?>[] {Shape.class}));
+  }
+
   /**
-   * An object of a job's comparator class with these fields, made without its author's code.
+   * An object of a job's comparator or collection class with these fields, made without its
+   * author's code.
    *
    * @throws IllegalArgumentException if it is no such class, or they do not fit
    */
-  public static Object comparatorOf(Class<?> type, List<@Nullable Object> values) {
+  public static Object objectOf(Class<?> type, List<@Nullable Object> values) {
     try {
       Constructor<?> blank = type.getDeclaredConstructor(Shape.class);
       blank.setAccessible(true);
-      Object comparator = blank.newInstance((Object) null);
-      List<Field> fields = instanceFields(comparator);
+      Object object = blank.newInstance((Object) null);
+      List<Field> fields = instanceFields(object);
       for (int i = 0; i < fields.size(); i++) {
-        fields.get(i).set(comparator, values.get(i));
+        fields.get(i).set(object, values.get(i));
       }
-      return comparator;
+      return object;
     } catch (ReflectiveOperationException e) {
-      throw new IllegalArgumentException(type.getName() + " is not a job's comparator", e);
+      throw new IllegalArgumentException(type.getName() + " cannot be made from its fields", e);
     }
+  }
+
+  /** The values of the fields that its author wrote. */
+  public static List<@Nullable Object> stateOf(Object object) {
+    List<@Nullable Object> values = new ArrayList<>();
+    instanceFields(object).stream()
+        .filter(field -> !field.getName().equals(AddedMembers.HASH_FIELD))
+        .forEach(field -> values.add(read(field, object)));
+    return values;
   }
 
   public static List<@Nullable Object> fieldValues(Object object) {
@@ -71,7 +88,8 @@ public final class JobFields {
     return field.getDeclaringClass().getName() + "." + field.getName();
   }
 
-  static void settleHash(Object object) {
+  /** Gives it the hash code that it would get on first use. */
+  public static void settleHash(Object object) {
     for (Field field : instanceFields(object)) {
       if (field.getName().equals(AddedMembers.HASH_FIELD)
           && Integer.valueOf(0).equals(read(field, object))) {

@@ -30,12 +30,14 @@ public final class SearchStep {
   long setupNanos;
 
   private long setupFuel;
+  private final Codec codec;
   private final ByteString problemName;
 
   /** Equal problems have one {@code problemName}, and no others do. */
   public SearchStep(
       Engine engine, Codec codec, Memory memory, SearchTask task, ByteString problemName) {
     this.engine = engine;
+    this.codec = codec;
     this.memory = memory;
     this.task = task;
     this.problemName = problemName;
@@ -110,7 +112,7 @@ public final class SearchStep {
     if (!type.isInstance(problem)) {
       throw new Malformed("a search has no problem");
     }
-    Meter.current().freeze(ReadOnly.arraysOf(problem));
+    Meter.current().freeze(ReadOnly.arraysOf(problem, codec));
     setupFuel = Meter.current().used();
     boolean isTrifle = setupFuel + engine.problemBytes() < TRIFLING_FUEL;
     setupNanos = isTrifle ? 0 : engine.nanos() - startNanos;

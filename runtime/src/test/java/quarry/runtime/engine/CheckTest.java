@@ -61,7 +61,8 @@ class CheckTest {
   void theSolversValueIsVouchedForAsItWasBeforeTheCheck() throws Exception {
     assertThat(graph.getVerticesList())
         .extracting(Vertex::getKind)
-        .containsExactly(Vertex.Kind.SPAWN, Vertex.Kind.CHECK);
+        .containsExactly(Vertex.Kind.SPAWN, Vertex.Kind.CHECK, Vertex.Kind.THEN);
+    assertThat(graph.getVertices(2).getProofreads()).isTrue();
     StepReport solved = step(graph.getVertices(0).getTask());
     assertThat(solved.getVouched()).isFalse();
     StepReport checked = check(solved.getOutcome().getValue());

@@ -73,7 +73,7 @@ class TravelTest {
           task passed on | changes .* .in Fill.out at Travel.java:\\d+.* return the data
           changed between two tasks | was changed after one task was made .* a copy
           waiters of one slot | changes .* continuation at Travel.java:\\d+.* change a copy
-          view that came back | changes .*Travel.java:\\d+.* make the view in the task that uses it
+          keys that came back first | changes .*Travel.java:\\d+.* make the view in the task that uses it
           static array  | Travel.java:\\d+. writes to an array that a static field holds.* clone
           static list   | Travel.java:\\d+. changes Travel.GROUPS.* Pass the data
           late maker    | changes what it captures.* make the tasks in a loop
@@ -88,11 +88,11 @@ class TravelTest {
   }
 
   @Test
-  void aViewThatNoLongerFollowsItsOriginalFailsTheTaskThatCouldTell() throws Exception {
+  void aViewFollowsTheOriginalThatItTravelsWith() throws Exception {
     for (int view = 0; view < 14; view++) {
-      assertThat(run("" + view).getFailure().getMessage())
+      assertThat(answerOf(run("" + view)))
           .as("view %d", view)
-          .contains("make the view in the task that uses it");
+          .isEqualTo(PlainRun.of(job, List.of("" + view)).run());
     }
   }
 

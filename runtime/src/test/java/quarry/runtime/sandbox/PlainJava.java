@@ -19,16 +19,19 @@ final class PlainJava {
   private PlainJava() {}
 
   /**
-   * Why the job failed or was refused. If it has a value, asserts that this is the plain one, both
-   * with its tasks inlined and with each a step of its own.
+   * Why the job failed or was refused. If it has a value, asserts that this is the plain one, with
+   * its tasks inlined, with each a step of its own, and with cuts between those.
    */
   static Optional<String> complaintAbout(Path jar, String title) throws IOException {
     try {
       JobPackage job = TestJobs.prepare(jar);
       Outcome outcome = SequentialRun.run(job, TestJobs.SILENT).outcome();
-      assertThat(SequentialRun.run(job, Limits.NO_INLINING, TestJobs.SILENT).outcome())
-          .as("%s", title)
-          .isEqualTo(outcome);
+      for (int calls : new int[] {1, 3}) {
+        Limits cut = new Limits(calls, Limits.STANDARD.taskFuel());
+        assertThat(SequentialRun.run(job, cut, TestJobs.SILENT).outcome())
+            .as("%s", title)
+            .isEqualTo(outcome);
+      }
       if (!outcome.hasValue()) {
         return Optional.of(outcome.getFailure().getMessage());
       }

@@ -63,4 +63,9 @@ class PlainJavaTest {
           assertThat(complaint).as(title).containsPattern("Job\\.java:\\d+");
         });
   }
+
+  @TestFactory
+  List<DynamicTest> sharedObjects() {
+    return testsOf(new SharingPrograms());
+  }
 }
