@@ -18,6 +18,16 @@ import org.jspecify.annotations.Nullable;
  * that may run, and the likely order. It never enters an initialiser unasked.
  */
 final class CodeWalk {
+  /** How far a walk goes. */
+  enum Scope {
+    /** Into the author's methods, and into lambdas that go straight to the JDK. */
+    AUTHORS,
+    /** Into libraries too. */
+    CALLS,
+    /** Also into all that the JDK or the engine may later call on a new object. */
+    ALL
+  }
+
   /** A use that makes the JVM initialise a class. It is {@code certain} if no branch skips it. */
   record Touch(Site site, int order, boolean certain) {}
 
@@ -29,25 +39,21 @@ final class CodeWalk {
 
   private final Reach reach;
   private final Callees callees;
-  private final boolean wide;
+  private final Scope scope;
   private final Map<JobClass.Method, int[]> orders = new HashMap<>();
   private final Map<JobClass.Method, List<Site>> callers = new HashMap<>();
   private int count;
   private int constructed;
 
-  /**
-   * @param wide whether to enter libraries, and all that the JDK or the engine may later call on a
-   *     new object. A narrow walk enters only the lambdas that go straight to the JDK.
-   */
-  CodeWalk(Reach reach, Callees callees, boolean wide) {
+  CodeWalk(Reach reach, Callees callees, Scope scope) {
     this.reach = reach;
     this.callees = callees;
-    this.wide = wide;
+    this.scope = scope;
   }
 
   /** The main class's constructors, and then all that its tasks may run. */
   static CodeWalk ofTasks(Reach reach, Callees callees) {
-    var walk = new CodeWalk(reach, callees, true);
+    var walk = new CodeWalk(reach, callees, Scope.ALL);
     JobClass main = reach.main();
     List<JobClass.Method> constructors =
         main.methods.values().stream().filter(method -> method.name.equals("<init>")).toList();
@@ -77,9 +83,18 @@ final class CodeWalk {
     return orderOf(site) < constructed;
   }
 
+  /** How many instructions it has taken in. */
+  int length() {
+    return count;
+  }
+
   int orderOf(Site site) {
     int[] order = orders.get(site.method());
     return order == null ? Integer.MAX_VALUE : order[site.at()];
+  }
+
+  List<JobClass.Method> targetsOf(InvokeInstruction call) {
+    return callees.possible(call);
   }
 
   List<Site> callersOf(JobClass.Method method) {
@@ -115,7 +130,7 @@ final class CodeWalk {
     if (instruction instanceof NewObjectInstruction creation) {
       JobClass type = reach.classes.find(creation.className().asInternalName());
       touch(type, site, certain);
-      if (type != null && wide) {
+      if (type != null && scope == Scope.ALL) {
         entriesOf(type).forEach(entry -> enter(entry, false));
       }
     } else if (instruction instanceof FieldInstruction
@@ -131,10 +146,12 @@ final class CodeWalk {
     List<JobClass.Method> targets = callees.possible(call);
     for (JobClass.Method target : targets) {
       touch(call.opcode() == Opcode.INVOKESTATIC ? target.owner : null, site, certain);
-      if (wide || reach.classes.isAuthors(target.owner.name)) {
+      if (scope != Scope.AUTHORS || reach.classes.isAuthors(target.owner.name)) {
         callers.computeIfAbsent(target, _ -> new ArrayList<>()).add(site);
         enter(target, certain && targets.size() == 1);
-        if (!wide && target.owner.name.contains(Lambdas.NAME_PART) && goesToTheJdk(site, true)) {
+        if (scope != Scope.ALL
+            && target.owner.name.contains(Lambdas.NAME_PART)
+            && goesToTheJdk(site, true)) {
           entriesOf(target.owner).forEach(entry -> enter(entry, false));
         }
       }

@@ -12,16 +12,19 @@ import java.lang.classfile.instruction.OperatorInstruction;
 import java.lang.constant.ClassDesc;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import quarry.runtime.sandbox.DataFlow.Operand;
 
 /**
  * What some code does with one field and with what it holds, followed through variables, arguments
- * and results. It loses sight of what is stored in another object, so purity must not rest on it.
+ * and results. Where it loses sight of the value, or does not know a call, the use may both read
+ * and write. {@link #writes} has only the known writes, so it is a hint and proves nothing.
  */
 final class FieldUses {
   /** What one instruction does. */
@@ -38,6 +41,7 @@ final class FieldUses {
     /** Makes the old contents irrelevant. */
     RESET,
     UPDATE,
+    /** Reads it, and may change it too unless it is an array. */
     READ,
     /** Goes where this class cannot follow. */
     ESCAPE;
@@ -52,6 +56,11 @@ final class FieldUses {
     String called() {
       return site.instruction() instanceof InvokeInstruction call ? call.name().stringValue() : "";
     }
+
+    /** How many the instruction takes, counting a receiver. */
+    int operands() {
+      return site.method().values().operandsOf(site.at()).size();
+    }
   }
 
   /** {@code dimensions} are those left of the field's array type; -1 stands for an element. */
@@ -63,7 +72,22 @@ final class FieldUses {
               + "|merge|push|pop|compareAndSet|insert|reverse|sort|update|digest|flip|clear|reset"
               + "|and|andNot|or|xor|retainAll");
 
+  /**
+   * The methods, with their numbers of arguments, that show what their object holds only by their
+   * results and by what they pass to a function.
+   */
+  private static final Pattern BLIND =
+      Pattern.compile(
+          "(add|addAll|addFirst|addLast|offer|push|append|addAndGet|getAndAdd|updateAndGet)1"
+              + "|(clear|(in|de)crementAndGet|getAnd(In|De)crement)0|accumulateAndGet2|merge3");
+
+  /** Its classes' {@code clear} and {@code setSeed} leave nothing of the old state. */
+  private static final String COMMONS_MATH = "org/apache/commons/math3/";
+
   final JobClass.Field field;
+
+  /** How many levels of its array stay in place. Rows that are replaced count as elements. */
+  int dimensions;
 
   /** In the order of the walk. */
   final List<Use> all = new ArrayList<>();
@@ -72,6 +96,9 @@ final class FieldUses {
   private final Callees callees;
   private final CodeWalk walk;
   private final Set<Value> followed = new HashSet<>();
+
+  /** Of the largest rows that are replaced. */
+  private int replacedDimensions;
 
   FieldUses(JobClass.Field field, Reach reach, Callees callees, CodeWalk walk) {
     this.field = field;
@@ -83,15 +110,24 @@ final class FieldUses {
             .filter(site -> field.isStatic() || !site.method().name.equals("<init>"))
             .toList();
     boolean assigned = sites.stream().anyMatch(FieldUses::assigns);
-    for (Site site : sites) {
-      if (assigned) {
-        all.add(new Use(site, 0, assigns(site) ? Kind.ASSIGN : Kind.GET, true));
-      }
-      if (!assigns(site) && mayChange(field.type())) {
-        follow(new Value(site.method(), site.at(), dimensionsOf(field.type())));
-      }
-    }
+    dimensions = dimensionsOf(field.type());
+    do {
+      dimensions -= replacedDimensions;
+      replacedDimensions = 0;
+      all.clear();
+      followed.clear();
+      sites.forEach(site -> addAccess(site, assigned));
+    } while (replacedDimensions > 0);
     all.sort(Comparator.comparingInt(use -> walk.orderOf(use.site())));
+  }
+
+  private void addAccess(Site site, boolean assigned) {
+    if (assigned) {
+      all.add(new Use(site, 0, assigns(site) ? Kind.ASSIGN : Kind.GET, true));
+    }
+    if (!assigns(site) && mayChange(field.type())) {
+      follow(new Value(site.method(), site.at(), dimensions));
+    }
   }
 
   boolean has(Kind kind) {
@@ -105,10 +141,61 @@ final class FieldUses {
   /** Whether nothing that is written ever gets out again, as with a forgotten counter. */
   boolean isNeverRead() {
     return all.stream()
-        .allMatch(use ->
-            use.kind() != Kind.ESCAPE
-                && use.kind() != Kind.READ
-                && (use.called().equals("append") || onlyFeedsItself(use.site())));
+        .allMatch(
+            use -> isBlind(use) && (use.called().equals("append") || onlyFeedsItself(use.site())));
+  }
+
+  /** Whether it is known to show the old contents by its result alone. */
+  private boolean isBlind(Use use) {
+    if (use.kind() == Kind.ESCAPE || use.kind() == Kind.READ) {
+      return false;
+    }
+    if (!(use.site().instruction() instanceof InvokeInstruction call)) {
+      return true;
+    }
+    if (call.opcode() == Opcode.INVOKESTATIC || use.operand() != 0) {
+      return use.kind() == Kind.STORE && !use.called().contains("etAll");
+    }
+    boolean isKnown =
+        switch (use.kind()) {
+          case UPDATE -> BLIND.matcher(use.called() + (use.operands() - 1)).matches();
+          case LOOKUP -> call.owner().asInternalName().endsWith("Map");
+          default -> true;
+        };
+    return isKnown
+        && !call.owner().asInternalName().startsWith("java/nio/")
+        && keepsContracts(call)
+        && takesNoWitness(use.site(), call);
+  }
+
+  /** Whether a function that it takes has nowhere to keep what it is shown. */
+  private boolean takesNoWitness(Site site, InvokeInstruction call) {
+    List<ClassDesc> types = call.typeSymbol().parameterList();
+    if (types.isEmpty() || !types.getLast().descriptorString().contains("/function/")) {
+      return true;
+    }
+    DataFlow values = site.method().values();
+    var inside = new CodeWalk(reach, callees, CodeWalk.Scope.ALL);
+    for (int origin : values.operandsOf(site.at()).getLast()) {
+      if (origin < 0
+          || !(values.instruction(origin) instanceof InvokeInstruction maker)
+          || !maker.name().equalsString(Lambdas.FACTORY)
+          || !maker.typeSymbol().parameterList().stream().allMatch(ClassDesc::isPrimitive)) {
+        return false;
+      }
+      inside.visit(new Site(site.method(), origin), false);
+    }
+    return inside.accesses.keySet().stream().noneMatch(JobClass.Field::isStatic);
+  }
+
+  /** Whether the method's name says what it does, as in the JDK and in a library's collections. */
+  private boolean keepsContracts(InvokeInstruction call) {
+    JobClass own = reach.classes.find(call.owner().asInternalName());
+    return own == null
+        || own.name.startsWith(COMMONS_MATH)
+        || reach.classes.ancestry(own).platform().stream()
+            .anyMatch(type ->
+                Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type));
   }
 
   private boolean onlyFeedsItself(Site site) {
@@ -116,7 +203,8 @@ final class FieldUses {
     for (Operand user : values.usersOf(site.at())) {
       var next = new Site(site.method(), user.at());
       boolean computes =
-          next.instruction() instanceof OperatorInstruction
+          (next.instruction() instanceof OperatorInstruction operator
+                  && !(operator.opcode().name().matches("[IL](DIV|REM)") && user.index() == 1))
               || next.instruction() instanceof ConvertInstruction;
       if (computes
           ? user.at() <= site.at() || !onlyFeedsItself(next)
@@ -147,11 +235,7 @@ final class FieldUses {
         follow(new Value(site.method(), site.at(), dimensions > 1 ? dimensions - 1 : -1));
       }
     } else if (instruction instanceof ArrayStoreInstruction && operand != 1) {
-      add(
-          site,
-          operand,
-          operand == 2 ? Kind.ESCAPE : dimensions > 1 ? Kind.UPDATE : Kind.STORE,
-          dimensions);
+      add(site, operand, operand == 2 ? Kind.ESCAPE : Kind.STORE, dimensions);
     } else if (instruction instanceof FieldInstruction access) {
       boolean reads = access.opcode() == Opcode.GETFIELD;
       boolean writes = access.opcode() == Opcode.PUTFIELD && operand == 0;
@@ -179,7 +263,8 @@ final class FieldUses {
         }
       }
     } else if (isReceiver && mayChange(call.owner().asSymbol())) {
-      add(site, 0, kindOfMethod(call, site), dimensions);
+      Kind kind = kindOfMethod(call, site);
+      add(site, 0, kind == Kind.RESET && !keepsContracts(call) ? Kind.UPDATE : kind, dimensions);
       // A builder hands itself back, and a clone of an array is another array.
       if (mayChange(call.typeSymbol().returnType()) && !call.name().equalsString("clone")) {
         follow(
@@ -201,14 +286,15 @@ final class FieldUses {
       case "get1", "getOrDefault2", "containsKey1" -> Kind.LOOKUP;
       case "put2", "putIfAbsent2" -> Kind.STORE;
       case "computeIfAbsent2" -> Kind.FILL;
-      case "clear0", "reset0", "setSeed1" -> Kind.RESET;
+      case "clear0", "setSeed1" -> Kind.RESET;
+      case "reset0" -> call.owner().asInternalName().contains("/nio/") ? Kind.UPDATE : Kind.RESET;
       case "set1" -> call.owner().asInternalName().contains("/atomic/") ? Kind.RESET : Kind.UPDATE;
       case "setLength1" -> isZero(site, 1) ? Kind.RESET : Kind.UPDATE;
       default -> UPDATES.matcher(call.name().stringValue()).matches() ? Kind.UPDATE : Kind.READ;
     };
   }
 
-  private static Kind kindOfArgument(InvokeInstruction call, Checker.Call jdk, int operand) {
+  static Kind kindOfArgument(InvokeInstruction call, Checker.Call jdk, int operand) {
     int argument = operand - (call.opcode() == Opcode.INVOKESTATIC ? 0 : 1);
     String name = call.name().stringValue();
     if (jdk.rule().has("writes") && jdk.rule().number("writes") == argument) {
@@ -237,6 +323,9 @@ final class FieldUses {
 
   private void add(Site site, int operand, Kind kind, int dimensions) {
     all.add(new Use(site, operand, kind, dimensions >= 0));
+    if (kind == Kind.STORE) {
+      replacedDimensions = Math.max(replacedDimensions, dimensions - 1);
+    }
   }
 
   private boolean mayChange(ClassDesc type) {

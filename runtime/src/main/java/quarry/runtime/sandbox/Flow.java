@@ -11,6 +11,7 @@ import java.lang.classfile.instruction.LookupSwitchInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.SwitchCase;
 import java.lang.classfile.instruction.TableSwitchInstruction;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -85,6 +86,20 @@ final class Flow {
       next.add(following(at));
     }
     return next;
+  }
+
+  /** What can run from {@code start} on, before {@code stop} does. */
+  BitSet reachable(int start, int stop) {
+    var seen = new BitSet();
+    var open = new ArrayDeque<>(List.of(start));
+    while (!open.isEmpty()) {
+      int at = open.pop();
+      if (at != stop && at < code.size() && !seen.get(at)) {
+        seen.set(at);
+        open.addAll(successors(at));
+      }
+    }
+    return seen;
   }
 
   boolean isGoto(int at) {

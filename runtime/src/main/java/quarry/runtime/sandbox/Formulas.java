@@ -76,7 +76,7 @@ final class Formulas {
     return numbers.computeIfAbsent(formula, _ -> numbers.size());
   }
 
-  private static String describe(Instruction instruction) {
+  static String describe(Instruction instruction) {
     return switch (instruction) {
       case ConstantInstruction constant -> constant.typeKind() + " " + constant.constantValue();
       case FieldInstruction field ->

@@ -20,8 +20,12 @@ public final class Guards {
 
   /** Like {@link #forbidden}, for a sentence that begins with the place that the job has got to. */
   static StepStopped forbiddenHere(String what) {
-    return forbidden(
-        StackWalker.getInstance(RETAIN_CLASS_REFERENCE).walk(Guards::place) + " " + what);
+    return forbidden(here() + " " + what);
+  }
+
+  /** The place that the job has got to. */
+  static String here() {
+    return StackWalker.getInstance(RETAIN_CLASS_REFERENCE).walk(Guards::place);
   }
 
   /** The innermost of the job's frames that has a line. What the sandbox adds has none. */

@@ -7,8 +7,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import quarry.runtime.sandbox.CodeWalk.Scope;
 
 /**
  * Plain Java initialises a class at its first use, and a job initialises all before its first task.
@@ -16,13 +19,21 @@ import org.jspecify.annotations.Nullable;
  * order that only running it would show.
  */
 final class InitialiserOrder {
+  private static final String INITIALISER = "<clinit>()V";
+
   private final Reach reach;
   private final Callees callees;
   private final StaticPlan plan;
   private final CodeWalk tasks;
 
-  /** What each of the author's initialisers runs. */
+  /** What each initialiser runs: an author's of the author's code, and a library's of any. */
   private final Map<JobClass, CodeWalk> initialisers = new LinkedHashMap<>();
+
+  /** The fields that an initialiser uses which plain Java may run in the midst of a task. */
+  final Set<String> lateFields = new HashSet<>();
+
+  /** The libraries' classes that an author's would be refused for. They must be left out. */
+  final Set<String> spoilt = new TreeSet<>();
 
   InitialiserOrder(Reach reach, Callees callees, StaticPlan plan) {
     this.reach = reach;
@@ -30,11 +41,8 @@ final class InitialiserOrder {
     this.plan = plan;
     tasks = plan.tasks;
     for (JobClass type : reach.present()) {
-      JobClass.Method initialiser = type.methods.get("<clinit>()V");
-      if (initialiser != null && reach.classes.isAuthors(type.name)) {
-        var walk = new CodeWalk(reach, callees, false);
-        walk.enter(initialiser, true);
-        initialisers.put(type, walk);
+      if (type.methods.containsKey(INITIALISER)) {
+        initialisers.put(type, walkOf(type, isAuthors(type) ? Scope.AUTHORS : Scope.CALLS));
       }
     }
   }
@@ -43,12 +51,11 @@ final class InitialiserOrder {
     Set<JobClass> early = startedBy(reach.main());
     for (Map.Entry<JobClass, CodeWalk> initialiser : initialisers.entrySet()) {
       JobClass type = initialiser.getKey();
-      boolean beforeTasks = type == reach.main() || isCertain(initialisers.get(reach.main()), type);
       for (JobClass.Field field : initialiser.getValue().accesses.keySet()) {
-        if (field.isStatic()
+        if ((field.isStatic() || reach.classes.isEnum(field.owner()))
             && field.owner() != type
-            && reach.classes.isAuthors(field.owner().name)) {
-          check(type, initialiser.getValue(), field, beforeTasks, early.contains(type));
+            && (field.isStatic() || !reach.classes.isSubtype(field.owner(), type))) {
+          check(type, initialiser.getValue(), field, early.contains(type));
         }
       }
     }
@@ -58,49 +65,97 @@ final class InitialiserOrder {
     return new ArrayList<>(order);
   }
 
-  private void check(
-      JobClass type, CodeWalk walk, JobClass.Field field, boolean beforeTasks, boolean early)
+  /** The fields of other classes that the initialiser of this one may get at. */
+  List<JobClass.Field> fieldsNear(String className) {
+    JobClass type = Objects.requireNonNull(reach.classes.find(className));
+    if (isBeforeTasks(type)) {
+      return List.of();
+    }
+    CodeWalk walk = walkOf(type, Scope.CALLS);
+    Set<JobClass> near = new LinkedHashSet<>(walk.touched.keySet());
+    walk.accesses.keySet().forEach(field -> near.add(field.owner()));
+    near.remove(type);
+    // A function or an object may lead to its class's other fields, but an array cannot.
+    return near.stream()
+        .flatMap(other -> other.fields.values().stream())
+        .filter(field -> field.isStatic() || reach.classes.isEnum(field.owner()))
+        .filter(field -> !plan.memos.isMemo(field))
+        .filter(field -> !field.type().isArray() || walk.accesses.containsKey(field))
+        .toList();
+  }
+
+  /** The initialiser of that class has been seen to change what the field holds. */
+  void checkChange(String className, JobClass.Field field) throws Refusal {
+    JobClass type = Objects.requireNonNull(reach.classes.find(className));
+    CodeWalk walk = walkOf(type, Scope.CALLS);
+    Site first =
+        walk.accessesOf(field).stream()
+            .findFirst()
+            .orElseGet(() -> {
+              JobClass.Method initialiser = Objects.requireNonNull(type.methods.get(INITIALISER));
+              return new Site(initialiser, initialiser.values().flow.first());
+            });
+    StaticPlan.Slot slot = plan.slotOf(field.id());
+    if (!setsFirst(slot, new FieldUses(field, reach, callees, walk))
+        && !(slot != null && slot.isKnownCache())) {
+      checkChange(type, first, field);
+    }
+  }
+
+  private void check(JobClass type, CodeWalk walk, JobClass.Field field, boolean early)
       throws Refusal {
     JobClass other = field.owner();
     StaticPlan.Slot slot = plan.slotOf(field.id());
-    String start =
-        walk.accessesOf(field).getFirst().place() + ", in the initialiser of " + type.displayName();
-    List<FieldUses.Use> writes = new FieldUses(field, reach, callees, walk).writes();
-    if (slot != null && plan.isMemo(field)) {
-      return;
+    List<Site> sites = walk.accessesOf(field);
+    var uses = new FieldUses(field, reach, callees, walk);
+    boolean isLate = !isBeforeTasks(type) && !setsFirst(slot, uses);
+    if (isLate) {
+      lateFields.add(field.id());
     }
     if (slot != null
-        && (slot.isAssigned() || slot.isWritten())
-        && !beforeTasks
-        && !setsFirst(slot, writes)) {
-      throw new Refusal(
-          start
-              + ", uses "
+        && (slot.isKnownCache()
+            || (slot.discipline().isRemembered() && tasks.accessesOf(field).containsAll(sites)))) {
+      return;
+    }
+    if (slot != null && plan.isChangedByTasks(slot) && isLate) {
+      refuse(
+          type,
+          sites.getFirst(),
+          "uses "
               + field.id()
               + ", which "
               + slot.changedAt()
               + " changes: a job runs its initialisers before its tasks; pass the value as an argument instead");
     }
     if (!early
+        && field.isStatic()
+        && isAuthors(type)
+        && isAuthors(other)
         && startedBy(other).contains(type)
         && !comesFirst(type, other)
         && !comesFirst(other, type)) {
-      throw new Refusal(
-          start
-              + ", uses "
+      refuse(
+          type,
+          sites.getFirst(),
+          "uses "
               + field.id()
               + ", whose initialiser needs that class in turn: their values"
               + " depend on which is used first; move the fields into one class");
     }
-    if (!writes.isEmpty()
-        && !beforeTasks
-        && !setsFirst(slot, writes)
-        && !comesFirst(type, other)
+    if (isLate && isAuthors(other) && field.isStatic() && !uses.writes().isEmpty()) {
+      checkChange(type, sites.getFirst(), field);
+    }
+  }
+
+  private void checkChange(JobClass type, Site site, JobClass.Field field) throws Refusal {
+    JobClass other = field.owner();
+    if (!comesFirst(type, other)
         && !isCertain(initialisers.get(other), type)
         && !isChangedInOrder(field, type)) {
-      throw new Refusal(
-          start
-              + ", changes "
+      refuse(
+          type,
+          site,
+          "changes "
               + field.id()
               + ": its value depends on when that class is first used;"
               + " make the change in the initialiser of "
@@ -108,9 +163,41 @@ final class InitialiserOrder {
     }
   }
 
-  /** A scratch buffer, which an initialiser uses as tasks do. */
-  private static boolean setsFirst(StaticPlan.@Nullable Slot slot, List<FieldUses.Use> writes) {
-    return slot != null && slot.discipline() != StaticPlan.Discipline.RESTORE && !writes.isEmpty();
+  private void refuse(JobClass type, Site site, String why) throws Refusal {
+    if (isAuthors(type)) {
+      throw new Refusal(
+          site.place() + ", in the initialiser of " + type.displayName() + ", " + why);
+    }
+    spoilt.add(type.name);
+  }
+
+  private boolean isBeforeTasks(JobClass type) {
+    return type == reach.main() || isCertain(initialisers.get(reach.main()), type);
+  }
+
+  private boolean isAuthors(JobClass type) {
+    return reach.classes.isAuthors(type.name);
+  }
+
+  private CodeWalk walkOf(JobClass type, Scope scope) {
+    var walk = new CodeWalk(reach, callees, scope);
+    walk.enter(Objects.requireNonNull(type.methods.get(INITIALISER)), true);
+    return walk;
+  }
+
+  /** Scratch space, or a field that is never read, which an initialiser uses as tasks do. */
+  private static boolean setsFirst(StaticPlan.@Nullable Slot slot, FieldUses uses) {
+    if (slot == null || uses.all.isEmpty()) {
+      return false;
+    }
+    FieldUses.Kind first = uses.all.getFirst().kind();
+    return switch (slot.discipline()) {
+      case FREE -> uses.isNeverRead();
+      case ASSIGN_FIRST -> first == FieldUses.Kind.ASSIGN;
+      case RESET_FIRST, WRITE_FIRST ->
+          first == FieldUses.Kind.RESET || first == FieldUses.Kind.STORE;
+      default -> false;
+    };
   }
 
   /** Whether plain Java begins to initialise {@code first} before {@code second}, in every run. */
@@ -140,7 +227,9 @@ final class InitialiserOrder {
     return use != null
         && tasks.accessesOf(field).stream().allMatch(site -> tasks.orderOf(site) > use.order())
         && initialisers.entrySet().stream()
-            .filter(e -> e.getKey() != field.owner() && e.getValue().accesses.containsKey(field))
+            .filter(e ->
+                e.getKey() != field.owner()
+                    && (e.getKey() == writer || e.getValue().accesses.containsKey(field)))
             .allMatch(e -> isCertain(tasks, e.getKey()));
   }
 

@@ -1,9 +1,15 @@
 package quarry.runtime.sandbox;
 
+import java.lang.reflect.Field;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** What is noted while a job's initialisers run. */
@@ -18,13 +24,38 @@ public final class Initialising {
   /** What the JDK's comparators, views and the like were made from, which they do not tell. */
   final IdentityHashMap<Object, Object[]> parts = new IdentityHashMap<>();
 
-  Initialising() {}
+  /** The fields of a job's objects that are memos, each with its {@link Memos#depthOf depth}. */
+  final Map<Field, Integer> memoFields = new HashMap<>();
+
+  final InitialiserWrites writes;
+
+  Initialising(StaticPlan plan, InitialiserOrder order, List<Class<?>> classes, JobClasses models) {
+    for (Class<?> type : classes) {
+      JobClass model = Objects.requireNonNull(models.find(type.getName().replace('.', '/')));
+      for (JobClass.Field field : model.instanceFields()) {
+        if (plan.memos.isMemo(field)) {
+          JobFields.declaredFields(type).stream()
+              .filter(real -> JobFields.idOf(real).equals(field.id()))
+              .forEach(real -> memoFields.put(real, plan.memos.depthOf(field)));
+        }
+      }
+    }
+    writes =
+        new InitialiserWrites(
+            order, classes, () -> new Snapshot(Set.of(), memoFields, parts, new Comparands()));
+  }
 
   /** For rewritten code: a JDK method made {@code result}, which holds on to {@code parts}. */
   public static void composed(Object result, Object[] parts) {
-    Initialising notes = Meter.current().statics.initialising;
+    Meter meter = Meter.current();
+    Initialising notes = meter.statics.initialising;
     if (notes != null && isCompositeOf(result, parts)) {
       notes.parts.putIfAbsent(result, parts);
+    } else if (meter.own != null
+        && meter.own.misses.depth > 0
+        && result != null
+        && !ObjectState.canBeRead(result)) {
+      meter.own.misses.composed(result, parts);
     }
   }
 
@@ -43,6 +74,7 @@ public final class Initialising {
     Initialising notes = Meter.current().statics.initialising;
     if (notes != null) {
       notes.running.push(className);
+      notes.writes.begins(className);
     }
   }
 
@@ -50,7 +82,7 @@ public final class Initialising {
   public static void ends() {
     Initialising notes = Meter.current().statics.initialising;
     if (notes != null) {
-      notes.running.pop();
+      notes.writes.ends(notes.running.pop());
     }
   }
 }

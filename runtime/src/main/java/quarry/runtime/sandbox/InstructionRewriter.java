@@ -60,12 +60,20 @@ final class InstructionRewriter {
     isInitialiser = method.name.equals("<clinit>");
   }
 
+  /**
+   * Writes an instruction, which {@code itself} does, within the checks that static fields need.
+   */
+  void watch(int at, int line, Runnable itself) {
+    var site = new Site(method, at);
+    staticPlan.memoSites.write(
+        site,
+        () -> method.owner.place(method, line),
+        code,
+        firstFreeSlot,
+        () -> staticPlan.scratchSites.write(site, code, firstFreeSlot, itself));
+  }
+
   void write(Instruction instruction, int at, int line) {
-    staticAccess.watchElements(new Site(method, at));
-    MemoKey.Check check = staticPlan.keyCheck(new Site(method, at));
-    if (check != null) {
-      check.writeBefore(code, firstFreeSlot, method.owner.place(method, line));
-    }
     switch (reach.checker.check(instruction)) {
       case Checker.Forbidden(String why) -> trap(line, why);
       case Checker.Call use -> writeCall((InvokeInstruction) instruction, use, at);
@@ -113,7 +121,9 @@ final class InstructionRewriter {
     if (slot != null && !writes) {
       staticAccess.read(new Site(method, at), slot);
       return;
-    } else if (slot != null && slot.isAssigned()) {
+    } else if (slot != null
+        && slot.isAssigned()
+        && (field.isStatic() || !method.name.equals(INIT_NAME))) {
       staticAccess.assign(access, slot);
       return;
     } else if (writes && shared && !isInitialiser) {

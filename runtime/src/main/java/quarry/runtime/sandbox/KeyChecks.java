@@ -45,11 +45,12 @@ public final class KeyChecks {
 
   private static void check(boolean holds, String place) {
     if (!holds && !Statics.isInitialising()) {
-      Statics.own(Meter.current()).lostKey =
-          place
-              + " makes the key of a static memo table from parts that do not fit, so two keys"
-              + " could be equal, and no task sees what another leaves in the table. Use a record"
-              + " of the parts as the key, or clear the table at the start of each task";
+      Statics.own(Meter.current())
+          .blame(
+              place
+                  + " makes the key of a static memo table from parts that do not fit, so two keys"
+                  + " could be equal, and no task sees what another leaves in the table. Use a record"
+                  + " of the parts as the key, or clear the table at the start of each task");
     }
   }
 }

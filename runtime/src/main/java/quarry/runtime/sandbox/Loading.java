@@ -23,6 +23,9 @@ final class Loading {
   /** Library classes whose initialisers failed. They are left out, and the load starts again. */
   private final Set<String> uninitialised = new TreeSet<>();
 
+  /** Fields whose objects turn out to be in reach by another way too. The load starts again. */
+  private final Set<String> aliased = new TreeSet<>();
+
   private long fuelLeft = INITIALISER_FUEL;
 
   Loading(UnpackedJar jar, Runnable checkpoint) {
@@ -72,8 +75,12 @@ final class Loading {
   private @Nullable JobCode attempt() throws Refusal, ClassNotFoundException {
     var reach = new Reach(classes, new Checker(classes, Set.copyOf(uninitialised)));
     var callees = new Callees(reach);
-    var plan = new StaticPlan(reach, callees);
-    List<JobClass> order = new InitialiserOrder(reach, callees, plan).classes();
+    var plan = new StaticPlan(reach, callees, aliased);
+    var initialisers = new InitialiserOrder(reach, callees, plan);
+    List<JobClass> order = initialisers.classes();
+    if (uninitialised.addAll(initialisers.spoilt)) {
+      return null;
+    }
     var rewriter = new ClassRewriter(reach, callees, plan);
     Map<String, byte[]> classFiles = new HashMap<>();
     for (JobClass type : reach.present()) {
@@ -84,16 +91,24 @@ final class Loading {
     for (JobClass type : order) {
       loaded.add(Class.forName(type.displayName(), false, loader));
     }
-    var notes = new Initialising();
-    Meter meter = Meter.install(new Statics(notes, plan.slots), this::allowanceSpent, _ -> {});
+    var notes = new Initialising(plan, initialisers, loaded, classes);
+    long fuelBefore = fuelLeft;
+    Meter meter = Meter.install(new Statics(notes, plan), this::allowanceSpent, _ -> {});
     checkpoint.run();
     if (!initialise(loaded, notes, meter)) {
       return null;
     }
     meter.begin(Math.min(fuelLeft, CHECKPOINT_FUEL));
     loaded.sort(Comparator.comparing(Class::getName));
-    Statics statics = new StaticSurvey(notes.parts, reach, plan).survey(loaded);
+    notes.writes.check();
+    var survey = new StaticSurvey(notes, reach, plan, initialisers.lateFields);
+    Statics statics = survey.survey(loaded);
     meter.throwIfStopped();
+    boolean isAliased = aliased.addAll(survey.aliased);
+    if (uninitialised.addAll(initialisers.spoilt) || isAliased) {
+      fuelLeft = fuelBefore;
+      return null;
+    }
     return new JobCode(
         loader.loadClass(classes.mainClass().replace('/', '.')),
         loaded,

@@ -5,11 +5,11 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.BranchInstruction;
-import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
-import java.lang.reflect.AccessFlag;
-import java.util.ArrayDeque;
+import java.lang.classfile.instruction.StoreInstruction;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.FieldUses.Kind;
 import quarry.runtime.sandbox.FieldUses.Use;
@@ -29,31 +30,37 @@ import quarry.runtime.sandbox.FieldUses.Use;
  * no key, and nor has a list that grows on demand.
  */
 final class Memo {
-  /** What runs only on a miss or only on a hit. */
-  final BitSet region = new BitSet();
+  /** What runs only on a miss. */
+  final BitSet miss = new BitSet();
 
   final JobClass.Method method;
+  final Use store;
 
-  /** All that the region may run. */
+  /** All that a miss or a hit may run. */
   final CodeWalk reached;
-
-  private final DataFlow values;
-  private final Formulas formulas;
-  private final Use store;
-  private final boolean ofInstance;
 
   final MemoKey key;
 
-  private final Set<Integer> judged = new HashSet<>();
+  /** What runs only on a miss or only on a hit. */
+  private final BitSet region = new BitSet();
 
-  private Memo(Use store, JobClass.Field field, CodeWalk reached, Reach reach, boolean checked) {
+  private final Reach reach;
+  private final DataFlow values;
+  private final Formulas formulas;
+  private final MemoInputs inputs;
+
+  /** The branch between hit and miss, or the call of {@code computeIfAbsent}. */
+  private int test;
+
+  private Memo(Use store, CodeWalk reached, Reach reach, CodeWalk tasks, boolean checked) {
     this.store = store;
     this.reached = reached;
+    this.reach = reach;
     method = store.site().method();
     values = method.values();
     formulas = new Formulas(values, Set.of());
-    ofInstance = !field.isStatic();
     key = new MemoKey(method, formulas, reach, checked);
+    inputs = new MemoInputs(method, region, key, reach, tasks);
   }
 
   /**
@@ -63,33 +70,162 @@ final class Memo {
    * @param walks makes new walks, for what the region runs
    */
   static @Nullable Memo match(
-      Use store, List<Use> lookups, JobClass.Field field, Reach reach, Supplier<CodeWalk> walks) {
-    Memo plain = match(new Memo(store, field, walks.get(), reach, false), lookups, walks);
-    return plain != null
-        ? plain
-        : match(new Memo(store, field, walks.get(), reach, true), lookups, walks);
-  }
-
-  private static @Nullable Memo match(Memo memo, List<Use> lookups, Supplier<CodeWalk> walks) {
-    Use store = memo.store;
-    memo.keyOperands(store.site()).forEach(memo.key::add);
-    if (store.kind() == Kind.FILL) {
-      memo.region.set(store.site().at());
-      memo.values.operandsOf(store.site().at()).getLast().stream()
-          .filter(made -> made >= 0)
-          .forEach(memo.region::set);
-    } else if (!memo.findRegion(lookups)) {
-      return null;
+      Use store,
+      List<Use> lookups,
+      JobClass.Field field,
+      Reach reach,
+      CodeWalk tasks,
+      Supplier<CodeWalk> walks) {
+    for (boolean checked : List.of(false, true)) {
+      var memo = new Memo(store, walks.get(), reach, tasks, checked);
+      if (memo.matches(field, lookups) && !memo.key.ignoresFieldOf(memo.reached, walks)) {
+        return memo;
+      }
     }
-    memo.region.stream().forEach(at -> memo.reached.visit(new Site(memo.method, at), false));
-    return memo.region.stream().allMatch(memo::needsOnlyTheKey)
-            && !memo.key.ignoresFieldOf(memo.reached, walks)
-        ? memo
-        : null;
+    return null;
   }
 
-  boolean covers(Site site) {
-    return site.method() == method && region.get(site.at());
+  private boolean matches(JobClass.Field field, List<Use> lookups) {
+    keyOperands(store.site()).forEach(key::add);
+    if (!field.isStatic()) {
+      key.addHolder(holderOf(store.site().at()));
+    }
+    if (store.kind() == Kind.FILL) {
+      test = store.site().at();
+      miss.set(test);
+      values.operandsOf(test).getLast().stream().filter(made -> made >= 0).forEach(miss::set);
+      region.or(miss);
+    } else if (!findRegion(lookups)) {
+      return false;
+    }
+    if (!inputs.followFromKey(test)) {
+      return false;
+    }
+    Stream.concat(sitesIn(region), sitesIn(inputs.early))
+        .forEach(site -> reached.visit(site, false));
+    return true;
+  }
+
+  /** The object in whose field that instruction finds its table. It is a part of the key. */
+  private Set<Integer> holderOf(int at) {
+    List<Set<Integer>> operands = values.operandsOf(at);
+    Opcode opcode = values.instruction(at).opcode();
+    if (opcode == Opcode.GETFIELD || opcode == Opcode.PUTFIELD) {
+      return operands.getFirst();
+    }
+    int table =
+        operands.isEmpty() || operands.getFirst().size() != 1
+            ? -1
+            : operands.getFirst().iterator().next();
+    return table >= 0 && table < at ? holderOf(table) : Set.of();
+  }
+
+  boolean isInMiss(Site site) {
+    return site.method() == method && miss.get(site.at());
+  }
+
+  /** The instructions that work the value out. */
+  Stream<Site> work() {
+    return Stream.concat(sitesIn(miss), sitesIn(inputs.early));
+  }
+
+  void visitMiss(CodeWalk walk) {
+    work().forEach(site -> walk.visit(site, false));
+  }
+
+  boolean callsOnHit() {
+    return sitesIn(region)
+        .anyMatch(site ->
+            !isInMiss(site) && reach.checker.check(site.instruction()) instanceof Checker.OwnCall);
+  }
+
+  /** Whether the two give one key the same value, so that it does not matter which comes first. */
+  boolean worksLike(Memo other) {
+    return (method == other.method && test == other.test) || recipe().equals(other.recipe());
+  }
+
+  private List<String> recipe() {
+    List<String> steps = new ArrayList<>();
+    work().forEach(site -> addSteps(site.instruction(), steps, new HashSet<>()));
+    return steps;
+  }
+
+  /** Two lambdas are alike if their code is. */
+  private void addSteps(Object element, List<String> steps, Set<JobClass.Method> entered) {
+    if (!(element instanceof Instruction instruction)
+        || instruction instanceof LoadInstruction
+        || instruction instanceof StoreInstruction) {
+      return;
+    }
+    if (!(reach.checker.check(instruction) instanceof Checker.OwnCall(JobClass.Method callee)
+        && callee.name.matches("(lambda|desugared)\\$.*"))) {
+      boolean isCapture =
+          instruction instanceof FieldInstruction field
+              && field.owner().asInternalName().contains(Lambdas.NAME_PART);
+      steps.add(
+          isCapture
+              ? ((FieldInstruction) instruction).name().stringValue()
+              : Formulas.describe(instruction));
+      return;
+    }
+    Stream<JobClass.Method> bodies =
+        callee.name.equals(Lambdas.FACTORY)
+            ? callee.owner.methods.values().stream()
+                .filter(each -> each.isVirtual() && !Checker.isHashOrText(each.name, each.type))
+            : Stream.of(callee);
+    bodies
+        .filter(entered::add)
+        .toList()
+        .forEach(body -> body.code().forEach(each -> addSteps(each, steps, entered)));
+  }
+
+  /** Whether this lookup of the memo's key gives nothing away about whether the key was there. */
+  boolean hides(Site lookup) {
+    int at = lookup.at();
+    if (lookup.method() != method || region.get(at)) {
+      return lookup.method() == method;
+    }
+    return at > test ? followsTest(at) : onlyLeadsToTest(at);
+  }
+
+  /** Whether just one side of that branch can lead to the store. */
+  boolean decidesOnMiss(int branch) {
+    return values.flow.successors(branch).stream()
+            .filter(side -> after(side, branch).get(store.site().at()))
+            .count()
+        == 1;
+  }
+
+  /** Any way to it that goes round the test must be chosen by the key alone. */
+  private boolean followsTest(int lookup) {
+    Flow flow = values.flow;
+    BitSet untested = after(flow.first(), test);
+    return !untested.get(lookup)
+        || untested.stream()
+            .filter(at -> flow.successors(at).size() > 1 && after(at, lookup).get(test))
+            .filter(at ->
+                flow.successors(at).stream()
+                    .anyMatch(side -> after(side, test).get(lookup) && !after(side, at).get(test)))
+            .allMatch(at ->
+                values.operandsOf(at).stream().allMatch(o -> key.determines(o) || key.isFixed(o)));
+  }
+
+  /** Code after a miss may take the value only from a variable that the miss sets anew. */
+  private boolean onlyLeadsToTest(int origin) {
+    Set<Integer> stored = values.operandsOf(store.site().at()).getLast();
+    return values.usersOf(origin).stream()
+        .allMatch(user ->
+            user.at() == test
+                || region.get(user.at())
+                || ((user.at() > origin && user.at() < test)
+                    ? (!values.usersOf(user.at()).isEmpty() && onlyLeadsToTest(user.at()))
+                    : values.operandsOf(user.at()).get(user.index()).stream()
+                        .anyMatch(
+                            o -> o != origin && (stored.contains(o) || (o >= 0 && miss.get(o))))));
+  }
+
+  private Stream<Site> sitesIn(BitSet instructions) {
+    return instructions.stream().mapToObj(at -> new Site(method, at));
   }
 
   boolean hasKey() {
@@ -133,14 +269,20 @@ final class Memo {
             .map(use -> use.site().at())
             .collect(Collectors.toSet());
     Set<Integer> stored = values.operandsOf(store.site().at()).getLast();
-    if (!grows() && dependsOn(stored, found, new HashSet<>())) {
+    int at = store.site().at();
+    // A list that gains one element a call would show how many calls there were.
+    if (grows()
+        ? !after(values.flow.following(at), -1).get(at)
+        : dependsOn(stored, found, new HashSet<>())) {
       return false;
     }
-    for (int test = store.site().at(); test >= 0; test--) {
+    // A list's own loop is the nearest test. Any other memo may make its test twice.
+    for (int i = 0; i < at; i++) {
+      test = grows() ? at - 1 - i : i;
       if (values.flow.code.get(test) instanceof BranchInstruction
           && values.operandsOf(test).stream().anyMatch(o -> dependsOn(o, found, new HashSet<>()))
           && (grows() || comparesWithConstants(test, found))
-          && splitsAt(test, found, stored)) {
+          && splitsAt(found, stored)) {
         return true;
       }
     }
@@ -155,10 +297,11 @@ final class Memo {
                 || (origin >= 0 && origin < at && comparesWithConstants(origin, found)));
   }
 
-  private boolean splitsAt(int test, Set<Integer> found, Set<Integer> stored) {
+  private boolean splitsAt(Set<Integer> found, Set<Integer> stored) {
     List<BitSet> sides = values.flow.successors(test).stream().map(s -> after(s, test)).toList();
     int missSide = sides.getFirst().get(store.site().at()) ? 0 : 1;
-    BitSet miss = (BitSet) sides.get(missSide).clone();
+    miss.clear();
+    miss.or(sides.get(missSide));
     BitSet hit = (BitSet) sides.get(1 - missSide).clone();
     miss.andNot(hit);
     hit.andNot(sides.get(missSide));
@@ -185,8 +328,9 @@ final class Memo {
     Set<Integer> onHit = new HashSet<>(remembered);
     onHit.removeIf(origin ->
         origin < 0 || miss.get(origin) || (stored.contains(origin) && !found.contains(origin)));
-    miss.and(after(store.site().at(), test));
-    return results(hit, results).equals(results(miss, results))
+    BitSet afterStore = after(store.site().at(), test);
+    afterStore.and(miss);
+    return results(hit, results).equals(results(afterStore, results))
         && region.stream()
             .allMatch(at -> leavesOnlyAs(at, remembered.contains(at) ? onHit : Set.of()));
   }
@@ -208,18 +352,9 @@ final class Memo {
                 || !Collections.disjoint(values.operandsOf(user.at()).get(user.index()), others));
   }
 
-  /** What can run from {@code start} on, until the test is made again. */
-  private BitSet after(int start, int test) {
-    var seen = new BitSet();
-    var open = new ArrayDeque<>(List.of(start));
-    while (!open.isEmpty()) {
-      int at = open.pop();
-      if (at != test && at < values.flow.code.size() && !seen.get(at)) {
-        seen.set(at);
-        open.addAll(values.flow.successors(at));
-      }
-    }
-    return seen;
+  /** What can run from {@code start} on, until {@code stop} does. */
+  private BitSet after(int start, int stop) {
+    return values.flow.reachable(start, stop);
   }
 
   private boolean dependsOn(Set<Integer> origins, Set<Integer> sought, Set<Integer> seen) {
@@ -229,38 +364,5 @@ final class Memo {
                 || (seen.add(origin)
                     && values.operandsOf(origin).stream()
                         .anyMatch(o -> dependsOn(o, sought, seen))));
-  }
-
-  private boolean needsOnlyTheKey(int at) {
-    return key.determines(at)
-        || values.operandsOf(at).stream().flatMap(Set::stream).allMatch(o -> followsFromKey(o, at));
-  }
-
-  private boolean followsFromKey(int origin, int user) {
-    if (key.determines(origin)) {
-      return true;
-    } else if (origin < 0) {
-      return origin == DataFlow.parameter(0)
-          && !method.is(AccessFlag.STATIC)
-          && (ofInstance
-              || (values.instruction(user) instanceof InvokeInstruction && !readsOwnFields()));
-    }
-    Instruction maker = values.instruction(origin);
-    return region.get(origin)
-        || maker instanceof ConstantInstruction
-        || !judged.add(origin)
-        || switch (maker.opcode()) {
-          case NEW, NEWARRAY, ANEWARRAY, MULTIANEWARRAY, IINC -> false;
-          default -> needsOnlyTheKey(origin);
-        };
-  }
-
-  /** Whether the region may read a field of the method's object that is no part of the key. */
-  private boolean readsOwnFields() {
-    return method.owner.instanceFields().stream()
-        .map(reached::accessesOf)
-        .anyMatch(sites ->
-            !sites.isEmpty()
-                && sites.stream().noneMatch(s -> s.method() == method && key.determines(s.at())));
   }
 }

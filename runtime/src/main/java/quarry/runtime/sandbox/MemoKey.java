@@ -73,18 +73,27 @@ final class MemoKey {
     return determined.contains(formulas.of(origin));
   }
 
+  /** Whether it determines the value that may have any of these origins. */
+  boolean determines(Set<Integer> origins) {
+    return determined.contains(formulas.of(origins));
+  }
+
   /** Takes in a key, or a part of one. */
   void add(Set<Integer> origins) {
-    for (int origin : origins) {
-      types.add(method.typeOf(origin));
-      // Of a value that may have been made in several ways, it is not known how it was.
-      if (determined.add(formulas.of(origin)) && origin >= 0 && origins.size() == 1) {
-        partsDeterminedBy(origin).forEach(this::add);
-      }
+    origins.forEach(origin -> types.add(method.typeOf(origin)));
+    // Of a value that may have been made in several ways, it is not known how it was.
+    int origin = origins.size() == 1 ? origins.iterator().next() : -1;
+    if (determined.add(formulas.of(origins)) && origin >= 0) {
+      partsDeterminedBy(origin).forEach(this::add);
     }
     if (origins.size() == 2) {
       addFlag(Collections.min(origins), Collections.max(origins));
     }
+  }
+
+  /** Takes in the object that holds the table, whatever its {@code equals} says. */
+  void addHolder(Set<Integer> origins) {
+    determined.add(formulas.of(origins));
   }
 
   /** Whether that code reads a field of a key which the key's {@code equals} leaves out. */
@@ -194,6 +203,10 @@ final class MemoKey {
     }
     all.add(last);
     return isFixed ? all : null;
+  }
+
+  boolean isFixed(Set<Integer> origins) {
+    return fixed(origins) != null;
   }
 
   /** The fixed factor of a product, if that is not a constant. */

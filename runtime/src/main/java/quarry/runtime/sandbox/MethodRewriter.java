@@ -83,21 +83,7 @@ final class MethodRewriter {
       switch (element) {
         case Instruction instruction -> {
           tab.payBefore(at);
-          if (instruction instanceof ReturnInstruction) {
-            writeExit();
-          }
-          if (instruction instanceof InvokeInstruction call && plan.callsTwin(at)) {
-            code.invoke(
-                call.opcode(),
-                call.owner().asSymbol(),
-                method.name + JobClass.RESERVED,
-                method.type,
-                call.isInterface());
-          } else {
-            overflows.before(at);
-            instructions.write(tab.redirect(instruction, at), at, line);
-            overflows.after(at);
-          }
+          writeInstruction(instruction, at, line, overflows);
         }
         case LineNumber number -> {
           line = number.line();
@@ -113,6 +99,30 @@ final class MethodRewriter {
     writeGates();
     overflows.close();
     tab.close();
+  }
+
+  private void writeInstruction(
+      Instruction instruction, int at, int line, OverflowLines overflows) {
+    instructions.watch(
+        at,
+        line,
+        () -> {
+          if (instruction instanceof ReturnInstruction) {
+            writeExit();
+          }
+          if (instruction instanceof InvokeInstruction call && plan.callsTwin(at)) {
+            code.invoke(
+                call.opcode(),
+                call.owner().asSymbol(),
+                method.name + JobClass.RESERVED,
+                method.type,
+                call.isInterface());
+          } else {
+            overflows.before(at);
+            instructions.write(tab.redirect(instruction, at), at, line);
+            overflows.after(at);
+          }
+        });
   }
 
   private void writeEntry() {

@@ -1,18 +1,27 @@
 package quarry.runtime.sandbox;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.StaticPlan.Discipline;
 import quarry.runtime.sandbox.StaticPlan.Slot;
+import quarry.runtime.sandbox.Statics.Scratch;
 
 /** One task's versions of the static fields, by slot. They are made when it first needs one. */
 final class OwnStatics {
   static final String ADVICE =
       ": no task sees what another leaves in a static field. Pass the data as arguments and results,"
           + " make it a local variable, or set all of it at the start of each task that uses it";
+
+  /** A comparison that costs no more than this is made for every miss. */
+  private static final int CHEAP_FUEL = 2_000;
+
+  /** A costlier one waits until the task has done this many times as much other work. */
+  private static final int WORK_PER_COMPARISON = 8;
 
   /** What a real field holds, which the task has copied or replaced. */
   private record Original(Slot slot, @Nullable Object value, boolean replaced) {}
@@ -21,9 +30,7 @@ final class OwnStatics {
   final long[] numbers;
   final @Nullable Object[] objects;
   final WrittenElements elements = new WrittenElements();
-
-  /** Set once a memo's key has lost something that its value depends on. */
-  @Nullable String lostKey;
+  final Misses misses;
 
   private final Meter meter;
   private final Statics statics;
@@ -32,6 +39,17 @@ final class OwnStatics {
   private final IdentityHashMap<Object, Slot> taken = new IdentityHashMap<>();
   private final IdentityHashMap<Object, Object> byCopy = new IdentityHashMap<>();
   private final List<Original> originals = new ArrayList<>();
+
+  /** The real scratch objects whose copies the task has cleared or filled. */
+  private final Set<Object> reset = Collections.newSetFromMap(new IdentityHashMap<>(0));
+
+  /** By slot, the last miss that found it unchanged, and the fuel from which to look again. */
+  private final long[] comparedIn;
+
+  private final long[] compareFrom;
+
+  /** What the task has done that is wrong, unless no other task follows. */
+  private @Nullable String fault;
 
   OwnStatics(Meter meter) {
     this.meter = meter;
@@ -42,6 +60,9 @@ final class OwnStatics {
     isAssigned = new boolean[slots];
     numbers = new long[slots];
     objects = new Object[slots];
+    comparedIn = new long[statics.memos.isEmpty() ? 0 : slots];
+    compareFrom = new long[comparedIn.length];
+    misses = new Misses(this, statics);
   }
 
   @Nullable Object copyIfAny(@Nullable Object real) {
@@ -56,11 +77,10 @@ final class OwnStatics {
   }
 
   List<@Nullable Object> memoTables() {
-    List<@Nullable Object> tables = new ArrayList<>();
+    List<@Nullable Object> tables = new ArrayList<>(misses.values);
     for (Original original : originals) {
-      if (original.slot().isMemo()) {
-        tables.add(
-            original.replaced() ? objects[original.slot().index()] : copyIfAny(original.value()));
+      if (original.slot().discipline().isRemembered()) {
+        tables.add(versionOf(original));
       }
     }
     return tables;
@@ -69,8 +89,7 @@ final class OwnStatics {
   /** {@code settles} if later reads of the field need no check. */
   @Nullable Object take(@Nullable Object real, Slot slot, boolean settles) {
     Object own = real != null && statics.survey.copied().contains(real) ? copy(real, slot) : real;
-    // The field of an enum has a value for each constant.
-    if (settles && slot.field().isStatic()) {
+    if (settles) {
       isSet[slot.index()] = true;
       objects[slot.index()] = own;
     }
@@ -78,34 +97,85 @@ final class OwnStatics {
   }
 
   void assign(int slot, @Nullable Object value, @Nullable Object real) {
-    if (!isAssigned[slot]) {
-      replace(slot, real);
-    }
+    replace(slot, real);
     objects[slot] = value;
   }
 
   void assign(int slot, long value, long real) {
-    if (!isAssigned[slot]) {
-      replace(slot, real);
-    }
+    replace(slot, real);
     numbers[slot] = value;
+  }
+
+  void wasReset(Object copy) {
+    for (Original original : originals) {
+      if (statics.survey.overwritten().contains(original.value())
+          && Identity.same(copies.get(original.value()), copy)) {
+        reset.add(original.value());
+      }
+    }
+    if (copy.getClass().isArray()) {
+      WrittenElements.writingRange(copy, 0, Integer.MAX_VALUE);
+    }
+  }
+
+  boolean hasReset(@Nullable Object real) {
+    return reset.contains(real);
+  }
+
+  /** Fails the task if the value is a way round the checks of scratch space that is not yet set. */
+  void requireScratchSet(@Nullable Object real, Slot slot) {
+    for (Scratch scratch : statics.survey.scratchIn(real)) {
+      boolean isChecked =
+          scratch.slot().index() == slot.index()
+              || (scratch.isByElement()
+                  && statics.watchesBytes
+                  && scratch.object() instanceof byte[]);
+      if (!isChecked
+          && !statics.isFirstUser(meter, scratch.slot().index())
+          && !reset.contains(scratch.object())
+          && !elements.isAllWritten(copies.get(scratch.object()))) {
+        throw Guards.forbiddenHere(
+            "reads "
+                + slot.field().id()
+                + ", which shows what "
+                + scratch.slot().field().id()
+                + " holds, before this task has set all of that"
+                + ADVICE);
+      }
+    }
+  }
+
+  /** A memo's miss uses a field, which must be the same for whichever task misses first. */
+  void usedByMiss(Slot slot, @Nullable Object real) {
+    if (fault == null && (statics.varies[slot.index()] || isChangedNow(slot, real))) {
+      blame(
+          Guards.here()
+              + " uses "
+              + slot.field().id()
+              + ", which tasks change, for a value that a static memo table or a field that is set"
+              + " on first use keeps for later tasks. Make it a part of the key, or work the value"
+              + " out in each task");
+    }
+  }
+
+  /** Fails the task at its end, unless it is the job's only one. */
+  void blame(String why) {
+    fault = fault == null ? why : fault;
   }
 
   /** Fails the task if it has left a change that another task would see in plain Java. */
   void end(boolean isOnlyTask) {
-    if (lostKey != null && !isOnlyTask) {
-      throw Guards.forbidden(lostKey);
+    if (fault != null && !isOnlyTask) {
+      throw Guards.forbidden(fault);
     }
     for (Original original : List.copyOf(originals)) {
       Slot slot = original.slot();
-      boolean checked =
-          slot.discipline() == Discipline.RESTORE
-              || (slot.isMemo() && mergesKeys(original.value()))
-              || statics.survey.entangled().get(slot.index());
-      // A lookup that was given the real collection may have missed the task's own change.
-      if (checked
-          && (!isOnlyTask || statics.survey.flat().get(slot.index()))
-          && differs(original)) {
+      // A lookup in the real collection, or an initialiser, may have missed the task's own change.
+      boolean counts =
+          !isOnlyTask
+              || statics.survey.flat().get(slot.index())
+              || statics.survey.lateFields().contains(slot.field().id());
+      if (counts && mustStay(original) && differs(original)) {
         throw Guards.forbidden(
             slot.changedAt()
                 + " changes "
@@ -114,11 +184,35 @@ final class OwnStatics {
                 + ADVICE);
       }
     }
+    misses.end(isOnlyTask);
   }
 
-  /** Its comparator may take two keys for one. */
-  private static boolean mergesKeys(@Nullable Object table) {
-    return table instanceof SortedMap<?, ?> map && map.comparator() != null;
+  /** But for those of its parts that are scratch space or memo tables. */
+  private boolean mustStay(Original original) {
+    Discipline discipline = original.slot().discipline();
+    return discipline == Discipline.RESTORE
+        || (!original.replaced()
+            && (discipline == Discipline.MEMO
+                || discipline == Discipline.LAZY
+                || original.value() instanceof ByteBuffer
+                || statics.survey.entangled().get(original.slot().index())));
+  }
+
+  /** A task may change a constant by a way that the plan did not see, and later put it back. */
+  private boolean isChangedNow(Slot slot, @Nullable Object real) {
+    int index = slot.index();
+    if (comparedIn[index] == misses.begun
+        || meter.used() < compareFrom[index]
+        || slot.discipline() != Discipline.RESTORE
+        || !copies.containsKey(real)) {
+      return false;
+    }
+    comparedIn[index] = misses.begun;
+    long before = meter.used();
+    boolean isChanged = differs(new Original(slot, real, false));
+    long cost = meter.used() - before;
+    compareFrom[index] = cost <= CHEAP_FUEL ? 0 : meter.used() + WORK_PER_COMPARISON * cost;
+    return isChanged;
   }
 
   private boolean differs(Original original) {
@@ -126,8 +220,12 @@ final class OwnStatics {
     if (slot.field().type().isPrimitive()) {
       return !Long.valueOf(numbers[slot.index()]).equals(original.value());
     }
-    Object now = original.replaced() ? objects[slot.index()] : copyIfAny(original.value());
-    return statics.changes.differ(original.value(), now, copies, !slot.isKnownCache());
+    return new StaticChanges(statics.survey, copies, !statics.isCache[slot.index()])
+        .differ(original.value(), versionOf(original));
+  }
+
+  private @Nullable Object versionOf(Original original) {
+    return original.replaced() ? objects[original.slot().index()] : copyIfAny(original.value());
   }
 
   private @Nullable Object copy(Object real, Slot slot) {
@@ -143,17 +241,35 @@ final class OwnStatics {
     Object copy = statics.copier.copy(real, copies);
     if (taken.put(real, slot) == null) {
       originals.add(new Original(slot, real, false));
-      if (slot.discipline() == Discipline.WRITE_FIRST
-          && !statics.isFirstUser(meter, slot.index())) {
-        elements.watch(copy, slot);
+      for (Scratch scratch : statics.survey.scratchIn(real)) {
+        if (scratch.isByElement() && !statics.isFirstUser(meter, scratch.slot().index())) {
+          elements.watch(copies.get(scratch.object()), scratch.slot());
+        }
       }
     }
     return copy;
   }
 
-  private void replace(int slot, @Nullable Object real) {
-    isAssigned[slot] = true;
-    isSet[slot] = true;
-    originals.add(new Original(statics.slots.get(slot), real, true));
+  private void replace(int index, @Nullable Object real) {
+    Slot slot = statics.slots.get(index);
+    if (misses.depth > 0) {
+      usedByMiss(slot, null);
+    }
+    if (slot.filledBy() >= 0 && !misses.isRunning(slot.filledBy())) {
+      Memos.Table table = statics.memos.get(slot.filledBy());
+      blame(
+          Guards.here()
+              + " changes "
+              + slot.field().id()
+              + ", which "
+              + table.place()
+              + " sets on first use"
+              + ADVICE);
+    }
+    if (!isAssigned[index]) {
+      isAssigned[index] = true;
+      isSet[index] = true;
+      originals.add(new Original(slot, real, true));
+    }
   }
 }

@@ -3,18 +3,12 @@ package quarry.runtime.sandbox;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
-import java.lang.classfile.instruction.ArrayLoadInstruction;
-import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
+import java.lang.constant.MethodTypeDesc;
 import java.util.Set;
-import quarry.runtime.sandbox.FieldUses.Kind;
-import quarry.runtime.sandbox.FieldUses.Use;
 import quarry.runtime.sandbox.StaticPlan.Slot;
 
 /** Writes a task's reads and writes of static fields, as the {@link StaticPlan} has them. */
@@ -55,9 +49,13 @@ final class StaticAccess {
   void read(Site site, Slot slot) {
     var access = (FieldInstruction) site.instruction();
     ClassDesc type = access.typeSymbol();
+    if (!slot.field().isStatic()) {
+      code.dup().astore(firstFreeSlot);
+    }
     code.with(access);
     if (type.isPrimitive()) {
-      toBits(type).loadConstant(slot.index()).loadConstant(plan.readMode(site));
+      toBits(type);
+      loadIndex(slot).loadConstant(plan.readMode(site));
       Support.call(code, Statics.class, "number");
       fromBits(type);
     } else {
@@ -66,7 +64,7 @@ final class StaticAccess {
               && !slot.isWritten()
               && !type.isArray()
               && onlyLooks(site.method().values(), site.at(), Level.COLLECTION);
-      code.loadConstant(slot.index()).loadConstant(looks ? Statics.LOOKS_UP : plan.readMode(site));
+      loadIndex(slot).loadConstant(looks ? Statics.LOOKS_UP : plan.readMode(site));
       Support.call(code, Statics.class, "object").checkcast(type);
     }
   }
@@ -78,68 +76,33 @@ final class StaticAccess {
             real -> real.with(access),
             own -> {
               var inner = new StaticAccess(plan, checker, own, firstFreeSlot);
-              inner.toBits(type).getstatic(access.field());
-              inner.toBits(type).loadConstant(slot.index());
+              inner.toBits(type);
+              inner.loadReal(access, slot);
+              inner.toBits(type);
+              inner.loadIndex(slot);
               Support.call(own, Statics.class, type.isPrimitive() ? "setNumber" : "setObject");
             });
   }
 
-  /** Writes what must precede an instruction that may use a static buffer. */
-  void watchElements(Site site) {
-    List<Use> uses = plan.elementUses(site);
-    if (uses.isEmpty()) {
-      return;
-    }
-    switch (site.instruction()) {
-      case ArrayLoadInstruction _ -> Support.call(code.dup2(), WrittenElements.class, "reading");
-      case ArrayStoreInstruction store -> {
-        code.storeLocal(store.typeKind(), firstFreeSlot).dup2();
-        Support.call(code, WrittenElements.class, "writing")
-            .loadLocal(store.typeKind(), firstFreeSlot);
-      }
-      case InvokeInstruction call -> watchCall(call, uses);
-      default -> {}
-    }
-  }
-
-  private void watchCall(InvokeInstruction call, List<Use> uses) {
-    List<ClassDesc> operands = new ArrayList<>(call.typeSymbol().parameterList());
-    if (call.opcode() != Opcode.INVOKESTATIC) {
-      operands.addFirst(ConstantDescs.CD_Object);
-    }
-    for (int i = operands.size() - 1; i >= 0; i--) {
-      code.storeLocal(TypeKind.from(operands.get(i)), local(i));
-    }
-    for (Kind kind : List.of(Kind.READ, Kind.UPDATE, Kind.STORE)) {
-      for (Use use : uses.stream().filter(each -> each.kind() == kind).toList()) {
-        loadRange(call, operands, use.operand());
-        Support.call(
-            code, WrittenElements.class, kind == Kind.STORE ? "writingRange" : "readingRange");
-      }
-    }
-    for (int i = 0; i < operands.size(); i++) {
-      code.loadLocal(TypeKind.from(operands.get(i)), local(i));
-    }
-  }
-
-  /** Pushes an array, and from where to where the call uses it. */
-  private void loadRange(InvokeInstruction call, List<ClassDesc> operands, int array) {
-    code.aload(local(array));
-    if (call.name().equalsString("arraycopy")) {
-      code.iload(local(array + 1)).dup().iload(local(4)).iadd();
-    } else if (call.name().equalsString("copyOf") && operands.size() > 1) {
-      code.iconst_0().iload(local(1));
-    } else if (!PlatformCall.picksPart(operands, array)) {
-      code.iconst_0().loadConstant(Integer.MAX_VALUE);
-    } else if (call.owner().asSymbol().equals(Platform.describe(Arrays.class))) {
-      code.iload(local(array + 1)).iload(local(array + 2));
+  /** Pushes what the real field holds. An enum's constant, below the new value, goes to a local. */
+  private void loadReal(FieldInstruction access, Slot slot) {
+    if (slot.field().isStatic()) {
+      code.getstatic(access.field());
     } else {
-      code.iload(local(array + 1)).dup().iload(local(array + 2)).iadd();
+      TypeKind value = access.typeSymbol().isPrimitive() ? TypeKind.LONG : TypeKind.REFERENCE;
+      code.storeLocal(value, firstFreeSlot + 1).astore(firstFreeSlot);
+      code.loadLocal(value, firstFreeSlot + 1).aload(firstFreeSlot).getfield(access.field());
     }
   }
 
-  private int local(int operand) {
-    return firstFreeSlot + 2 * operand;
+  private CodeBuilder loadIndex(Slot first) {
+    code.loadConstant(first.index());
+    return first.field().isStatic()
+        ? code
+        : code.aload(firstFreeSlot)
+            .invokevirtual(
+                ConstantDescs.CD_Enum, "ordinal", MethodTypeDesc.of(ConstantDescs.CD_int))
+            .iadd();
   }
 
   /** What a value is, on the way from a collection to its elements. */

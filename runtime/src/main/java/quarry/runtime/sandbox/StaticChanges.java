@@ -1,74 +1,142 @@
 package quarry.runtime.sandbox;
 
 import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Tells whether a task has changed its copy of what a static field holds. */
+@SuppressWarnings("ReferenceEquality")
 final class StaticChanges {
   private static final int VISIT_FUEL = 50;
 
-  private final Set<Field> memos;
-  private final Map<Object, Object[]> composedParts;
+  private final Statics.Survey survey;
+  private final IdentityHashMap<Object, Object> copies;
+  private final boolean mapsCount;
+  private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  /** Changes to the {@code memos} do not count. */
-  StaticChanges(Set<Field> memos, Map<Object, Object[]> composedParts) {
-    this.memos = memos;
-    this.composedParts = composedParts;
-  }
+  /** What has yet to be compared: originals, and what stands in their places. */
+  private final List<@Nullable Object> olds = new ArrayList<>();
+
+  private final List<@Nullable Object> news = new ArrayList<>();
 
   /**
+   * For one comparison.
+   *
    * @param copies the task's, by their originals
    * @param mapsCount false if the maps are known to be caches
    */
-  @SuppressWarnings("ReferenceEquality")
-  boolean differ(
-      @Nullable Object original,
-      @Nullable Object now,
-      IdentityHashMap<Object, Object> copies,
-      boolean mapsCount) {
-    Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-    List<@Nullable Object> olds = new ArrayList<>(Collections.singletonList(original));
-    List<@Nullable Object> news = new ArrayList<>(Collections.singletonList(now));
+  StaticChanges(Statics.Survey survey, IdentityHashMap<Object, Object> copies, boolean mapsCount) {
+    this.survey = survey;
+    this.copies = copies;
+    this.mapsCount = mapsCount;
+  }
+
+  boolean differ(@Nullable Object original, @Nullable Object now) {
+    olds.add(original);
+    news.add(now);
     while (!olds.isEmpty()) {
       Object old = olds.removeLast();
       Object copy = news.removeLast();
       Meter.current().tick(VISIT_FUEL);
-      if (old == copy || (old != null && Identity.isPlainValue(old) && old.equals(copy))) {
-        continue;
-      } else if (old == null || copy == null || copies.get(old) != copy) {
+      if (!ObjectState.isSame(old, copy) && (old == null || copy == null || !takeIn(old, copy))) {
         return true;
-      } else if (!seen.add(old) || (!mapsCount && old instanceof Map)) {
-        continue;
-      }
-      Object[] viewed = composedParts.get(old);
-      if (viewed != null) {
-        olds.add(viewed[0]);
-        news.add(copies.getOrDefault(viewed[0], viewed[0]));
-      } else {
-        olds.addAll(partsOf(old));
-        news.addAll(partsOf(copy));
-        if (olds.size() != news.size() || !Objects.deepEquals(stateOf(old), stateOf(copy))) {
-          return true;
-        }
       }
     }
     return false;
   }
 
+  /** False if the two differ, whatever their parts do. */
+  private boolean takeIn(Object old, Object copy) {
+    if (copies.get(old) != copy && !standsFor(old, copy)) {
+      return false;
+    } else if ((copies.get(old) == copy && !seen.add(old)) || (!mapsCount && old instanceof Map)) {
+      return true;
+    }
+    Object[] viewed = survey.composedParts().get(old);
+    if (viewed != null) {
+      addWithCopy(viewed[0]);
+      return true;
+    } else if (survey.overwritten().contains(old)) {
+      partsOf(old).stream().filter(copies::containsKey).forEach(this::addWithCopy);
+      return !(old instanceof ByteBuffer buffer) || buffer.order() == ((ByteBuffer) copy).order();
+    }
+    for (Field field : JobFields.instanceFields(old)) {
+      if (survey.memoFields().containsKey(field) && !field.getType().isPrimitive()) {
+        addWithCopy(JobFields.read(field, old));
+      }
+    }
+    olds.addAll(partsOf(old));
+    news.addAll(hasNoOrder(old) ? partsInOrderOf(old, copy) : partsOf(copy));
+    return olds.size() == news.size() && Objects.deepEquals(stateOf(old), stateOf(copy));
+  }
+
+  /** A record that is put back may be an equal one, if no code can tell. */
+  private boolean standsFor(Object old, Object copy) {
+    return old instanceof JobRecord
+        && old.getClass() == copy.getClass()
+        && !Shape.isLambda(old.getClass())
+        && !survey.comparands().mayCompare(old.getClass());
+  }
+
+  private void addWithCopy(@Nullable Object old) {
+    olds.add(old);
+    news.add(copies.getOrDefault(old, old));
+  }
+
+  /** Java does not say in what order these keep their elements. */
+  private static boolean hasNoOrder(Object object) {
+    return object.getClass() == HashTables.OfKeys.class
+        || object.getClass() == HashTables.OfElements.class
+        || object.getClass() == PriorityQueue.class;
+  }
+
+  /** The parts of the copy, each in the place where the original has an equal one. */
+  private List<@Nullable Object> partsInOrderOf(Object old, Object copy) {
+    List<@Nullable Object> parts = StaticCopier.contents(copy);
+    List<@Nullable Object> wanted = StaticCopier.contents(old);
+    wanted.replaceAll(part -> copies.getOrDefault(part, part));
+    if (wanted.size() != parts.size()
+        || new ObjectState(wanted, null).matches(new ObjectState(parts, null))) {
+      return parts;
+    }
+    // The comparator comes first, and a map's values follow all of its keys.
+    int size = old instanceof Map<?, ?> map ? map.size() : ((Collection<?>) old).size();
+    Map<@Nullable Object, Deque<Integer>> places = new HashMap<>();
+    for (int i = 1; i <= size; i++) {
+      Meter.current().tick(VISIT_FUEL);
+      places.computeIfAbsent(parts.get(i), _ -> new ArrayDeque<>()).add(i);
+    }
+    List<@Nullable Object> ordered = new ArrayList<>(parts);
+    for (int i = 1; i <= size; i++) {
+      Integer place = places.getOrDefault(wanted.get(i), new ArrayDeque<>()).poll();
+      if (place == null) {
+        return parts;
+      }
+      for (int offset = 0; i + offset < parts.size(); offset += size) {
+        ordered.set(i + offset, parts.get(place + offset));
+      }
+    }
+    return ordered;
+  }
+
   private Collection<? extends @Nullable Object> partsOf(Object object) {
     if (JobClassLoader.defined(object.getClass())) {
       return JobFields.instanceFields(object).stream()
-          .filter(field -> !memos.contains(field))
+          .filter(field -> !survey.memoFields().containsKey(field))
           .map(field -> JobFields.read(field, object))
           .toList();
     }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.PrintStream;
+import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.math.MathContext;
@@ -24,6 +25,7 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.LinkedList;
@@ -58,6 +60,8 @@ final class StaticCopier {
   private static final Class<?> ARRAY_AS_LIST = Arrays.asList().getClass();
   private static final Class<?> READ_ONLY_BUFFER =
       ByteBuffer.allocate(0).asReadOnlyBuffer().getClass();
+  private static final MethodHandle LISTED_ARRAY = JdkFields.getter(ARRAY_AS_LIST, "a");
+  private static final MethodHandle BUFFERED_ARRAY = JdkFields.getter(ByteBuffer.class, "hb");
   private static final Set<Class<?>> IMMUTABLE_LISTS =
       Set.of(
           List.of().getClass(),
@@ -81,7 +85,6 @@ final class StaticCopier {
           blank(TreeMap.class, _ -> new TreeMap<>()),
           blank(PriorityQueue.class, _ -> new PriorityQueue<>()),
           blank(EnumMap.class, map -> ((EnumMap<?, ?>) map).clone()),
-          blank(ARRAY_AS_LIST, list -> Arrays.asList(new Object[((List<?>) list).size()])),
           blank(BitSet.class, bits -> ((BitSet) bits).clone()),
           blank(StringBuilder.class, text -> new StringBuilder((StringBuilder) text)),
           blank(AtomicBoolean.class, flag -> new AtomicBoolean(((AtomicBoolean) flag).get())),
@@ -103,95 +106,145 @@ final class StaticCopier {
   }
 
   @Nullable Object copy(@Nullable Object original, IdentityHashMap<Object, Object> copies) {
-    if (original == null || isImmutableLeaf(original) || shared.contains(original)) {
-      return original;
-    }
-    Object copy = copies.get(original);
-    if (copy == null) {
-      Meter.current()
-          .charge(COPY_FUEL + (original instanceof ByteBuffer ? 0 : Costs.bytes(original)));
-      copy = copyAnew(original, copies);
-      copies.put(original, copy);
-    }
+    var copying = new Copying(copies);
+    Object copy = copying.copy(original);
+    copying.fillings.forEach(Runnable::run);
     return copy;
   }
 
-  private Object copyAnew(Object original, IdentityHashMap<Object, Object> copies) {
-    if (original.getClass().isArray()) {
-      int length = Array.getLength(original);
-      Object copy = Array.newInstance(original.getClass().componentType(), length);
-      copies.put(original, copy);
-      System.arraycopy(original, 0, copy, 0, length);
-      if (copy instanceof Object[] elements) {
-        Arrays.setAll(elements, i -> copy(elements[i], copies));
+  /** Makes one deep copy. */
+  private final class Copying {
+    /**
+     * Hashing or comparing a key needs all of it, and a cycle may lead back to what is half made.
+     */
+    final List<Runnable> fillings = new ArrayList<>();
+
+    private final IdentityHashMap<Object, Object> copies;
+
+    Copying(IdentityHashMap<Object, Object> copies) {
+      this.copies = copies;
+    }
+
+    @Nullable Object copy(@Nullable Object original) {
+      if (original == null || isImmutableLeaf(original) || shared.contains(original)) {
+        return original;
       }
-      return copy;
+      if (!copies.containsKey(original)) {
+        Meter.current()
+            .charge(COPY_FUEL + (original instanceof ByteBuffer ? 0 : Costs.bytes(original)));
+        // What is made from its parts may be among them, and then has its copy by now.
+        copies.putIfAbsent(original, copyAnew(original));
+      }
+      return copies.get(original);
     }
-    if (original instanceof JobRecord record) {
-      @Nullable Object[] fields = record.quarry$fields();
-      Arrays.setAll(fields, i -> copy(fields[i], copies));
-      return Shape.of(original.getClass()).build(fields);
-    }
-    if (original instanceof JobObject object) {
-      Object copy = object.quarry$copy();
-      copies.put(original, copy);
-      for (Field field : JobFields.instanceFields(original)) {
-        if (!field.getType().isPrimitive()) {
-          JobFields.write(field, copy, copy(JobFields.read(field, original), copies));
+
+    private Object copyAnew(Object original) {
+      if (original.getClass().isArray()) {
+        int length = Array.getLength(original);
+        Object copy = Array.newInstance(original.getClass().componentType(), length);
+        copies.put(original, copy);
+        System.arraycopy(original, 0, copy, 0, length);
+        if (copy instanceof Object[] elements) {
+          Arrays.setAll(elements, i -> copy(elements[i]));
         }
+        return copy;
+      }
+      if (original instanceof JobRecord record) {
+        @Nullable Object[] fields = record.quarry$fields();
+        Arrays.setAll(fields, i -> copy(fields[i]));
+        return Shape.of(original.getClass()).build(fields);
+      }
+      if (original instanceof JobObject object) {
+        Object copy = object.quarry$copy();
+        copies.put(original, copy);
+        for (Field field : JobFields.instanceFields(original)) {
+          if (!field.getType().isPrimitive()) {
+            JobFields.write(field, copy, copy(JobFields.read(field, original)));
+          }
+        }
+        return copy;
+      }
+      if (original instanceof Optional<?> optional) {
+        return optional.map(this::copy);
+      }
+      if (isImmutableList(original)) {
+        return ((List<?>) original).stream().map(this::copy).toList();
+      }
+      Object[] viewed = composedParts.get(original);
+      return viewed == null ? copyMutableJdk(original) : viewLike(original, copy(viewed[0]));
+    }
+
+    private Object copyMutableJdk(Object original) {
+      Object array = copy(writableArrayOf(original));
+      if (original instanceof EnumSet<?> set) {
+        return set.clone();
+      } else if (original instanceof MessageDigest digest) {
+        return twin(digest);
+      } else if (array instanceof Object[] elements) {
+        return Arrays.asList(elements);
+      } else if (array instanceof byte[] bytes && original instanceof ByteBuffer from) {
+        return ByteBuffer.wrap(bytes)
+            .slice(from.arrayOffset(), from.capacity())
+            .limit(from.limit())
+            .position(from.position())
+            .order(from.order());
+      }
+      var order = (Comparator<Object>) copy(comparatorOf(original));
+      Object copy =
+          switch (original) {
+            case TreeSet<?> _ -> new TreeSet<>(order);
+            case TreeMap<?, ?> _ -> new TreeMap<>(order);
+            case PriorityQueue<?> _ -> new PriorityQueue<>(order);
+            default -> BLANKS.getOrDefault(original.getClass(), o -> o).apply(original);
+          };
+      if (copies.putIfAbsent(original, copy) == null) {
+        fill(copy, original);
       }
       return copy;
     }
-    if (original instanceof Optional<?> optional) {
-      return optional.map(value -> copy(value, copies));
+
+    private void fill(Object copy, Object original) {
+      switch (original) {
+        case Collection<?> from -> {
+          List<@Nullable Object> elements = copyAll(from);
+          var into = (Collection<@Nullable Object>) copy;
+          if (copy instanceof List) {
+            into.addAll(elements);
+          } else {
+            fillings.add(() -> elements.forEach(into::add));
+          }
+        }
+        case Map<?, ?> from -> {
+          List<@Nullable Object> keys = copyAll(from.keySet());
+          Iterator<@Nullable Object> values = copyAll(from.values()).iterator();
+          var into = (Map<@Nullable Object, @Nullable Object>) copy;
+          fillings.add(() -> keys.forEach(key -> into.put(key, values.next())));
+        }
+        case AtomicReference<?> from ->
+            ((AtomicReference<@Nullable Object>) copy).set(copy(from.get()));
+        default -> {}
+      }
     }
-    if (isImmutableList(original)) {
-      return ((List<?>) original).stream().map(element -> copy(element, copies)).toList();
+
+    private List<@Nullable Object> copyAll(Collection<?> originals) {
+      List<@Nullable Object> all = new ArrayList<>(originals);
+      all.replaceAll(this::copy);
+      return all;
     }
-    Object[] viewed = composedParts.get(original);
-    return viewed == null
-        ? copyMutableJdk(original, copies)
-        : viewLike(original, copy(viewed[0], copies));
   }
 
-  private Object copyMutableJdk(Object original, IdentityHashMap<Object, Object> copies) {
-    if (original instanceof EnumSet<?> set) {
-      return set.clone();
-    } else if (original instanceof MessageDigest digest) {
-      return twin(digest);
-    } else if (original instanceof ByteBuffer from && from.hasArray()) {
-      return ByteBuffer.wrap((byte[]) copy(from.array(), copies))
-          .slice(from.arrayOffset(), from.capacity())
-          .limit(from.limit())
-          .position(from.position())
-          .order(from.order());
+  /** The array that a buffer or a list reads and writes, and that the job may hold too. */
+  @SuppressWarnings("ByteBufferBackingArray") // The whole array is meant.
+  static @Nullable Object writableArrayOf(Object object) {
+    if (object instanceof ByteBuffer buffer) {
+      return buffer.hasArray() ? buffer.array() : null;
     }
-    var order = (Comparator<Object>) copy(comparatorOf(original), copies);
-    Object copy =
-        switch (original) {
-          case TreeSet<?> _ -> new TreeSet<>(order);
-          case TreeMap<?, ?> _ -> new TreeMap<>(order);
-          case PriorityQueue<?> _ -> new PriorityQueue<>(order);
-          default -> BLANKS.getOrDefault(original.getClass(), o -> o).apply(original);
-        };
-    copies.put(original, copy);
-    switch (original) {
-      case List<?> list when list.getClass() == ARRAY_AS_LIST -> {
-        for (int i = 0; i < list.size(); i++) {
-          ((List<@Nullable Object>) copy).set(i, copy(list.get(i), copies));
-        }
-      }
-      case Collection<?> from ->
-          from.forEach(e -> ((Collection<@Nullable Object>) copy).add(copy(e, copies)));
-      case Map<?, ?> from ->
-          from.forEach((k, v) ->
-              ((Map<@Nullable Object, @Nullable Object>) copy)
-                  .put(copy(k, copies), copy(v, copies)));
-      case AtomicReference<?> from ->
-          ((AtomicReference<@Nullable Object>) copy).set(copy(from.get(), copies));
-      default -> {}
-    }
-    return copy;
+    return object.getClass() == ARRAY_AS_LIST ? JdkFields.read(LISTED_ARRAY, object) : null;
+  }
+
+  /** The array behind a read-only buffer, which its copies share. */
+  static @Nullable Object hiddenArrayOf(Object object) {
+    return object.getClass() == READ_ONLY_BUFFER ? JdkFields.read(BUFFERED_ARRAY, object) : null;
   }
 
   static boolean isImmutableLeaf(Object object) {
@@ -217,7 +270,7 @@ final class StaticCopier {
   static boolean isMutableJdk(Object object) {
     return object instanceof EnumSet
         || object instanceof MessageDigest
-        || (object instanceof ByteBuffer buffer && buffer.hasArray())
+        || writableArrayOf(object) != null
         || BLANKS.containsKey(object.getClass());
   }
 
@@ -228,18 +281,17 @@ final class StaticCopier {
   }
 
   /** The references that an {@link #isMutableJdk} object holds. */
-  @SuppressWarnings("ByteBufferBackingArray") // The whole array is meant.
   static List<@Nullable Object> contents(Object object) {
     List<@Nullable Object> contents = new ArrayList<>();
-    contents.add(comparatorOf(object));
+    Object array = writableArrayOf(object);
+    contents.add(array != null ? array : comparatorOf(object));
     switch (object) {
-      case Collection<?> collection -> contents.addAll(collection);
+      case Collection<?> collection when array == null -> contents.addAll(collection);
       case Map<?, ?> map -> {
         contents.addAll(map.keySet());
         contents.addAll(map.values());
       }
       case AtomicReference<?> reference -> contents.add(reference.get());
-      case ByteBuffer buffer when buffer.hasArray() -> contents.add(buffer.array());
       default -> {}
     }
     return contents;

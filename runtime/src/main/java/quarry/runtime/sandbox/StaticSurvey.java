@@ -1,7 +1,9 @@
 package quarry.runtime.sandbox;
 
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.nio.ByteBuffer;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,48 +11,50 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeSet;
+import java.util.Vector;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quarry.runtime.sandbox.StaticPlan.Discipline;
 import quarry.runtime.sandbox.StaticPlan.Slot;
+import quarry.runtime.sandbox.Statics.Scratch;
 
 /** Walks what the initialisers left in static fields, and sorts it into shared and per-step. */
 final class StaticSurvey {
   private static final int VISIT_FUEL = 150;
 
   /** What a static field, or a field of an enum constant, holds. */
-  private record Root(Object value, @Nullable Slot slot) {
+  private record Root(Object value, String id, @Nullable Slot slot) {
     boolean isWritten() {
       return slot != null && slot.isWritten();
     }
   }
 
-  private final Map<Object, Object[]> composedParts;
+  /** The fields that need a slot and have none, or that are read through another after all. */
+  final Set<String> aliased = new TreeSet<>();
+
   private final Reach reach;
   private final StaticPlan plan;
+  private final Statics.Survey survey;
+  private final Set<Object> shared;
   private final List<Root> roots = new ArrayList<>();
   private final Set<Object> enumsSeen = identitySet();
-  private final Set<Object> shared = identitySet();
   private final List<Object> tables = new ArrayList<>();
 
   /** The mutable objects that a task can get hold of, each with the first root that leads to it. */
   private final IdentityHashMap<Object, Root> exposed = new IdentityHashMap<>();
 
-  private final Set<Field> changeable = new LinkedHashSet<>();
-  private final Statics.Survey survey =
-      new Statics.Survey(
-          identitySet(),
-          new IdentityHashMap<>(),
-          new BitSet(),
-          new BitSet(),
-          new BitSet(),
-          shared,
-          new IdentityHashMap<>());
+  /** The arrays that must not be frozen: tasks write to them, or a buffer or a list can. */
+  private final Set<Object> writable = identitySet();
+
+  private final IdentityHashMap<Object, List<Scratch>> scratch = new IdentityHashMap<>();
   private final BitSet deep = new BitSet();
 
   /** What one walk found below its root. */
@@ -62,10 +66,11 @@ final class StaticSurvey {
     @Nullable Class<?> unknown;
   }
 
-  StaticSurvey(Map<Object, Object[]> composedParts, Reach reach, StaticPlan plan) {
-    this.composedParts = composedParts;
+  StaticSurvey(Initialising notes, Reach reach, StaticPlan plan, Set<String> lateFields) {
     this.reach = reach;
     this.plan = plan;
+    survey = new Statics.Survey(notes.memoFields, lateFields, notes.parts, plan.comparands);
+    shared = survey.shared();
   }
 
   Statics survey(List<Class<?>> classes) {
@@ -82,33 +87,88 @@ final class StaticSurvey {
       }
     }
     // A walk may add roots. One view that turns out to be live may expose what is behind another.
-    for (int known = -1; known < exposed.size(); ) {
-      known = exposed.size();
+    for (int known = -1; known < exposed.size() + writable.size(); ) {
+      known = exposed.size() + writable.size();
       for (int i = 0; i < roots.size(); i++) {
         Root root = roots.get(i);
         walk(List.of(root.value())).mutable.forEach(object -> exposed.putIfAbsent(object, root));
       }
     }
-    // An array that a constant field holds is frozen, whatever else holds it.
+    // Any other array that a constant field holds is frozen, whatever else holds it.
     List<Root> rest = roots.stream().filter(root -> !shareAll(root)).toList();
-    rest.forEach(this::classify);
+    rest.stream().filter(root -> root.slot() == null).forEach(root -> aliased.add(root.id()));
+    if (aliased.isEmpty()) {
+      rest.forEach(root -> findScratch(root.value(), Objects.requireNonNull(root.slot())));
+      rest.forEach(root -> classify(root, Objects.requireNonNull(root.slot())));
+      rest.forEach(root -> review(root.value(), Objects.requireNonNull(root.slot())));
+    }
     survey.flat().andNot(deep);
     survey.flat().andNot(survey.entangled());
-    changeable.removeIf(field -> !isMemo(field));
-    return new Statics(
-        null,
-        plan.slots,
-        new FrozenArrays(tables),
-        survey,
-        new StaticCopier(shared, composedParts),
-        new StaticChanges(Set.copyOf(changeable), composedParts));
+    return new Statics(null, plan, new FrozenArrays(tables), survey);
   }
 
-  private void addRoot(Field field, @Nullable Object constant) {
+  @SuppressWarnings("EnumOrdinal") // It picks the slot in rewritten code too.
+  private void addRoot(Field field, @Nullable Enum<?> constant) {
     Object value = field.getType().isPrimitive() ? null : JobFields.read(field, constant);
+    String id = JobFields.idOf(field);
+    List<Slot> slots = plan.slotsOf(id);
+    // This also refuses a hand-made constant whose ordinal would lead to another field's slot.
+    Slot slot = slots.isEmpty() ? null : slots.get(constant == null ? 0 : constant.ordinal());
     if (value != null) {
-      roots.add(new Root(value, plan.slotOf(JobFields.idOf(field))));
+      roots.add(new Root(value, id, slot));
+      if (slot != null && slot.isWritten() && !slot.isAssigned()) {
+        levelsOf(value, slot.dimensions()).forEach(writable::addAll);
+      }
     }
+  }
+
+  /** An array, then its rows, and so on, for so many levels. */
+  private static List<List<Object>> levelsOf(Object array, int levels) {
+    List<List<Object>> all = new ArrayList<>();
+    for (List<Object> level = List.of(array); all.size() < levels; ) {
+      all.add(level);
+      level =
+          level.stream()
+              .flatMap(each ->
+                  all.size() < levels && each instanceof Object[] rows
+                      ? Arrays.stream(rows)
+                      : Stream.empty())
+              .filter(Objects::nonNull)
+              .toList();
+    }
+    return all;
+  }
+
+  private void findScratch(Object value, Slot slot) {
+    if (slot.discipline() == Discipline.WRITE_FIRST) {
+      levelsOf(value, slot.dimensions()).getLast().forEach(row -> addScratch(row, slot, true));
+    } else if (slot.discipline() == Discipline.RESET_FIRST && !isAuthors(value)) {
+      addScratch(value, slot, false);
+      if (value instanceof ByteBuffer
+          && StaticCopier.writableArrayOf(value) instanceof byte[] bytes) {
+        addScratch(bytes, slot, true);
+      }
+    } else if (slot.discipline() == Discipline.FREE
+        && isAuthors(value)
+        && reach.classes.find(Platform.internalName(slot.field().type())) == null) {
+      aliased.add(slot.field().id());
+    }
+  }
+
+  /** Behind one of the JDK's types, its methods may do more or less than their names say. */
+  private boolean isAuthors(Object object) {
+    Class<?> type = object.getClass();
+    return JobClassLoader.defined(type)
+        && !type.isArray()
+        && reach.classes.isAuthors(type.getName().replace('.', '/'));
+  }
+
+  private void addScratch(Object object, Slot slot, boolean isByElement) {
+    scratch
+        .computeIfAbsent(object, _ -> new ArrayList<>())
+        .add(new Scratch(object, slot, isByElement));
+    survey.overwritten().add(object);
+    survey.rootsOwn().set(slot.index(), plan.isRootsOwn(slot.field()));
   }
 
   private boolean shareAll(Root root) {
@@ -116,10 +176,9 @@ final class StaticSurvey {
     return (!root.isWritten() || found.arrays.isEmpty()) && share(found);
   }
 
-  private void classify(Root root) {
+  private void classify(Root root, Slot own) {
     Object value = root.value();
-    // A field has no slot only if its type leaves nothing to copy.
-    int slot = Objects.requireNonNull(root.slot()).index();
+    int slot = own.index();
     Findings found = walk(List.of(value));
     survey.copied().add(value);
     survey.holdsCopied().set(slot);
@@ -136,12 +195,21 @@ final class StaticSurvey {
     boolean flat =
         !root.isWritten()
             && (value instanceof Collection || value instanceof Map)
-            && StaticCopier.isMutableJdk(value)
-            && share(walk(StaticCopier.contents(value)));
+            && isQuiet(value)
+            && share(
+                walk(
+                    value instanceof List<?> list
+                        ? new ArrayList<>(list)
+                        : StaticCopier.contents(value)));
     (flat ? survey.flat() : deep).set(slot);
     found.arrays.removeIf(shared::contains);
-    if (culprit == null && root.slot().isConstant()) {
-      var home = new Statics.Home(root.slot(), value);
+    List<Scratch> held =
+        found.objects.stream().flatMap(o -> scratch.getOrDefault(o, List.of()).stream()).toList();
+    held.forEach(each ->
+        survey.scratch().put(each.object(), scratch.getOrDefault(each.object(), List.of())));
+    survey.scratch().put(value, held);
+    if (culprit == null && own.isConstant() && held.isEmpty()) {
+      var home = new Statics.Home(own, value);
       found.objects.stream()
           .filter(object -> !shared.contains(object))
           .forEach(object -> survey.homes().putIfAbsent(object, home));
@@ -153,19 +221,46 @@ final class StaticSurvey {
         survey.entangled().set(other.index());
       }
     }
-    found.objects.stream()
-        .filter(JobObject.class::isInstance)
-        .map(JobFields::instanceFields)
-        .forEach(changeable::addAll);
   }
 
-  private boolean isMemo(Field field) {
-    JobClass owner = reach.classes.find(field.getDeclaringClass().getName().replace('.', '/'));
-    JobClass.Field own =
-        owner == null
-            ? null
-            : owner.fields.get(field.getName() + ":" + field.getType().descriptorString());
-    return own != null && plan.isMemo(own);
+  /** Settles what depends on all the other fields. */
+  private void review(Object value, Slot slot) {
+    if (slot.discipline() == Discipline.FREE && survey.entangled().get(slot.index())) {
+      aliased.add(slot.field().id());
+    }
+    if (slot.discipline() == Discipline.MEMO && !survey.entangled().get(slot.index())) {
+      addMemoTable(value, Math.max(1, slot.dimensions()));
+    }
+    for (Object object : walk(List.of(value)).objects) {
+      if (exposed.containsKey(StaticCopier.hiddenArrayOf(object))) {
+        survey.unusable().put(value, "read-only ByteBuffer over an array");
+      }
+      for (Field field : JobFields.instanceFields(object)) {
+        int depth = survey.memoFields().getOrDefault(field, 0);
+        Object table = depth > 0 ? JobFields.read(field, object) : null;
+        if (table != null) {
+          addMemoTable(table, depth);
+        }
+      }
+    }
+  }
+
+  /** A comparator may take two keys for one. A library's table has parts of its own. */
+  private void addMemoTable(Object table, int depth) {
+    if (!(table instanceof SortedMap<?, ?> map && !isAuthors(map) && map.comparator() != null)
+        && !isAuthors(table)) {
+      levelsOf(table, depth).forEach(survey.overwritten()::addAll);
+      if (table instanceof JobObject) {
+        JobFields.fieldValues(table).stream()
+            .filter(part -> part != null && !survey.homes().containsKey(part))
+            .forEach(survey.overwritten()::add);
+      }
+    }
+  }
+
+  /** Whether tasks can read this JDK collection at once. A vector would lock the others out. */
+  private static boolean isQuiet(Object collection) {
+    return StaticCopier.isMutableJdk(collection) && !(collection instanceof Vector);
   }
 
   private boolean share(Findings found) {
@@ -175,9 +270,24 @@ final class StaticSurvey {
     for (Object object : found.objects) {
       if (shared.add(object) && object.getClass().isArray()) {
         tables.add(object);
+      } else if (object instanceof Map<?, ?> map) {
+        settleViews(map);
       }
     }
     return true;
+  }
+
+  /** The JDK's maps keep each view that they make, so no step must be the first to ask for one. */
+  private static void settleViews(Map<?, ?> map) {
+    Map<String, Supplier<?>> views =
+        Map.of("keySet", map::keySet, "values", map::values, "entrySet", map::entrySet);
+    for (Method method : map.getClass().getMethods()) {
+      if (method.getParameterCount() == 0
+          && !Modifier.isAbstract(method.getModifiers())
+          && !JobClassLoader.defined(method.getDeclaringClass())) {
+        var _ = views.getOrDefault(method.getName(), () -> map).get();
+      }
+    }
   }
 
   private Findings walk(List<@Nullable Object> starts) {
@@ -206,6 +316,9 @@ final class StaticSurvey {
   private Collection<? extends @Nullable Object> partsOf(Object object, Findings found) {
     if (object.getClass().isArray()) {
       found.arrays.add(object);
+      if (writable.contains(object) && Costs.arrayLength(object) > 0) {
+        found.mutable.add(object);
+      }
       return object instanceof Object[] elements ? Arrays.asList(elements) : List.of();
     }
     if (object instanceof JobObject || object instanceof JobRecord) {
@@ -227,24 +340,29 @@ final class StaticSurvey {
     }
     if (StaticCopier.isMutableJdk(object)) {
       found.mutable.add(object);
+      Optional.ofNullable(StaticCopier.writableArrayOf(object)).ifPresent(writable::add);
       return StaticCopier.contents(object);
     }
-    Object[] parts = composedParts.get(object);
+    Object[] parts = survey.composedParts().get(object);
     if (parts == null) {
       found.unknown = object.getClass();
       return List.of();
     }
     found.opaque.add(object);
+    if (object instanceof Map && JobClassLoader.defined(parts[0].getClass())) {
+      // It keeps the first key set and entry set that the job's map gives it.
+      found.mutable.add(object);
+    }
     // What is behind a read-only view never changes, unless a task can reach it some other way.
     boolean hidesCollection =
         (object instanceof Collection || object instanceof Map)
             && parts.length == 1
-            && StaticCopier.isMutableJdk(parts[0])
+            && isQuiet(parts[0])
             && !exposed.containsKey(parts[0]);
     return hidesCollection ? StaticCopier.contents(parts[0]) : Arrays.asList(parts);
   }
 
-  private static Set<Object> identitySet() {
+  static Set<Object> identitySet() {
     return Collections.newSetFromMap(new IdentityHashMap<>());
   }
 }

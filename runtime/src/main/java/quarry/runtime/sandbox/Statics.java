@@ -1,6 +1,8 @@
 package quarry.runtime.sandbox;
 
+import java.lang.reflect.Field;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,20 +24,25 @@ public final class Statics {
   static final int LOOKS_UP = 1;
 
   /** To clear or fill what it holds. */
-  static final int SETS = 2;
+  static final int RESETS = 2;
 
   /** To see whether it has been set. */
   static final int TESTS = 3;
 
   /**
-   * What the survey found, by slot.
+   * What the survey found. The bits are by slot.
    *
    * @param copied the values of slots that are not shared, by identity
    * @param unusable the class that keeps such a value from being copied
    * @param flat collections of shared things, in which lookups need no copy
    * @param entangled those that hold something mutable which another holds too
+   * @param rootsOwn those that only the job's first task can read
    * @param shared what all tasks share, since nothing can change it
    * @param homes for the objects that tasks copy and only read: where each is
+   * @param scratch for the values of slots: the scratch space that each is or holds
+   * @param overwritten scratch space and memo tables, which tasks may leave changed
+   * @param memoFields those of static objects, each with its {@link Memos#depthOf depth}
+   * @param lateFields what an initialiser reads that plain Java may run in the midst of a task
    */
   record Survey(
       Set<Object> copied,
@@ -43,56 +50,99 @@ public final class Statics {
       BitSet holdsCopied,
       BitSet flat,
       BitSet entangled,
+      BitSet rootsOwn,
       Set<Object> shared,
-      Map<Object, Home> homes) {}
+      Map<Object, Home> homes,
+      Map<Object, List<Scratch>> scratch,
+      Set<Object> overwritten,
+      Map<Field, Integer> memoFields,
+      Set<String> lateFields,
+      Map<Object, Object[]> composedParts,
+      Comparands comparands) {
+    /** With nothing found yet. */
+    Survey(
+        Map<Field, Integer> memoFields,
+        Set<String> lateFields,
+        Map<Object, Object[]> composedParts,
+        Comparands comparands) {
+      this(
+          StaticSurvey.identitySet(),
+          new IdentityHashMap<>(),
+          new BitSet(),
+          new BitSet(),
+          new BitSet(),
+          new BitSet(),
+          StaticSurvey.identitySet(),
+          new IdentityHashMap<>(),
+          new IdentityHashMap<>(),
+          StaticSurvey.identitySet(),
+          memoFields,
+          lateFields,
+          composedParts,
+          comparands);
+    }
+
+    List<Scratch> scratchIn(@Nullable Object value) {
+      return scratch.getOrDefault(value, List.of());
+    }
+  }
 
   /** A field, and what it holds. */
   record Home(Slot slot, Object value) {}
 
+  /** An object that each task must set before it reads it: at once, or element by element. */
+  record Scratch(Object object, Slot slot, boolean isByElement) {}
+
   final @Nullable Initialising initialising;
   final FrozenArrays tables;
   final List<Slot> slots;
+  final List<Memos.Table> memos;
   final Survey survey;
   final StaticCopier copier;
-  final StaticChanges changes;
+  final boolean watchesBytes;
+
+  /** By slot, whether what a memo works out from it may differ from one task to the next. */
+  final boolean[] varies;
+
+  final boolean[] isCache;
 
   private final boolean[] shared;
   private final boolean[] flat;
   private final boolean[] mustBeSet;
 
   /** For the initialisers, which may write anything. */
-  Statics(Initialising initialising, List<Slot> slots) {
+  Statics(Initialising initialising, StaticPlan plan) {
     this(
         initialising,
-        slots,
+        plan,
         new FrozenArrays(List.of()),
-        new Survey(
-            Set.of(), Map.of(), new BitSet(), new BitSet(), new BitSet(), Set.of(), Map.of()),
-        new StaticCopier(Set.of(), Map.of()),
-        new StaticChanges(Set.of(), Map.of()));
+        new Survey(Map.of(), Set.of(), Map.of(), new Comparands()));
   }
 
   Statics(
-      @Nullable Initialising initialising,
-      List<Slot> slots,
-      FrozenArrays tables,
-      Survey survey,
-      StaticCopier copier,
-      StaticChanges changes) {
+      @Nullable Initialising initialising, StaticPlan plan, FrozenArrays tables, Survey survey) {
     this.initialising = initialising;
-    this.slots = slots;
     this.tables = tables;
     this.survey = survey;
-    this.copier = copier;
-    this.changes = changes;
+    slots = plan.slots;
+    memos = plan.tables;
+    watchesBytes = plan.scratchSites.watchesBytes;
+    copier = new StaticCopier(survey.shared(), survey.composedParts());
     shared = new boolean[slots.size()];
     flat = new boolean[slots.size()];
     mustBeSet = new boolean[slots.size()];
+    varies = new boolean[slots.size()];
+    isCache = new boolean[slots.size()];
     for (Slot slot : slots) {
       int i = slot.index();
       shared[i] = initialising != null || !(slot.isAssigned() || survey.holdsCopied().get(i));
       flat[i] = survey.flat().get(i);
-      mustBeSet[i] = initialising == null && slot.discipline() == Discipline.SET_FIRST;
+      mustBeSet[i] = initialising == null && slot.discipline().mustBeSet();
+      varies[i] =
+          plan.isChangedByTasks(slot)
+              && slot.discipline() != Discipline.FREE
+              && !slot.discipline().isRemembered();
+      isCache[i] = slot.isKnownCache();
     }
   }
 
@@ -104,13 +154,18 @@ public final class Statics {
       return real;
     }
     OwnStatics own = meter.own;
+    if (own != null && own.misses.depth > 0) {
+      own.usedByMiss(statics.slots.get(slot), real);
+    }
     if (own != null && own.isSet[slot]) {
       return own.objects[slot];
     } else if (mode == LOOKS_UP && statics.flat[slot]) {
       return own == null ? real : own.copyIfAny(real);
     }
-    statics.readingUnset(meter, slot, mode);
-    boolean settles = !statics.mustBeSet[slot] || mode == SETS || statics.isFirstUser(meter, slot);
+    boolean settles = statics.readingUnset(meter, slot, mode, real);
+    if (mode != RESETS) {
+      own(meter).requireScratchSet(real, statics.slots.get(slot));
+    }
     return own(meter).take(real, statics.slots.get(slot), settles);
   }
 
@@ -118,11 +173,22 @@ public final class Statics {
   public static long number(long real, int slot, int mode) {
     Meter meter = Meter.current();
     OwnStatics own = meter.own;
+    if (own != null && own.misses.depth > 0) {
+      own.usedByMiss(meter.statics.slots.get(slot), null);
+    }
     if (own != null && own.isSet[slot]) {
       return own.numbers[slot];
     }
-    meter.statics.readingUnset(meter, slot, mode);
+    meter.statics.readingUnset(meter, slot, mode, null);
     return real;
+  }
+
+  /** For rewritten code: a call that clears or fills the object has returned. */
+  public static void wasReset(Object object) {
+    OwnStatics own = Meter.current().own;
+    if (own != null) {
+      own.wasReset(object);
+    }
   }
 
   /** For rewritten code: a task assigns to a static field. */
@@ -163,14 +229,45 @@ public final class Statics {
     return meter == null || meter.own == null ? List.of() : meter.own.memoTables();
   }
 
-  /** The first task is spared: what it fills and hands out is mostly its own. */
+  /** The first task fails for passing such a thing on only if another task follows it. */
   boolean isScratch(Object object) {
     Meter meter = meterHere();
-    Object original =
-        meter == null || meter.own == null || meter.isFirstTask
-            ? null
-            : meter.own.originalOf(object);
-    return original != null && !survey.homes().containsKey(original);
+    OwnStatics own = meter == null ? null : meter.own;
+    Object original = own == null ? null : own.originalOf(object);
+    if (meter == null || own == null || original == null || survey.homes().containsKey(original)) {
+      return false;
+    }
+    for (Scratch scratch : survey.scratchIn(original)) {
+      if (!survey.rootsOwn().get(scratch.slot().index())) {
+        own.blame(
+            scratch.slot().changedAt()
+                + " overwrites "
+                + scratch.slot().field().id()
+                + ", which the root passes on to other tasks: pass on a copy");
+      }
+    }
+    return !meter.isFirstTask;
+  }
+
+  /**
+   * An object leaves the running task. If a memo gave it, the same memo gives another task an
+   * object of its own, which {@code ==} could tell from this one.
+   */
+  void leaves(Object object) {
+    Meter meter = memos.isEmpty() ? null : meterHere();
+    OwnStatics own = meter == null ? null : meter.own;
+    String comparison = own == null ? null : survey.comparands().placeOf(object.getClass());
+    Memos.Table table = own == null || comparison == null ? null : own.misses.tableOf(object);
+    if (own != null && table != null && !survey.homes().containsKey(originalOf(object))) {
+      own.blame(
+          table.place()
+              + " keeps a value in "
+              + table.id()
+              + " that the task passes on, and "
+              + comparison
+              + " may compare it with ==: each task fills that field anew, with objects of its"
+              + " own. Compare with equals, or make the objects in a static initialiser");
+    }
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -193,16 +290,28 @@ public final class Statics {
     return meter.isFirstTask && !slots.get(slot).precedesRoot();
   }
 
-  private void readingUnset(Meter meter, int slot, int mode) {
-    if (mustBeSet[slot] && mode < SETS && !isFirstUser(meter, slot)) {
+  /** Fails a task that must not read the field yet. Gives whether later reads need no check. */
+  private boolean readingUnset(Meter meter, int index, int mode, @Nullable Object real) {
+    if (!mustBeSet[index] || isFirstUser(meter, index)) {
+      return true;
+    }
+    Slot slot = slots.get(index);
+    OwnStatics own = meter.own;
+    boolean isSet =
+        own != null
+            && (slot.filledBy() >= 0
+                ? own.misses.isRunning(slot.filledBy())
+                : slot.discipline() == Discipline.RESET_FIRST && own.hasReset(real));
+    if (!isSet && mode < RESETS) {
       throw Guards.forbiddenHere(
           "reads "
-              + slots.get(slot).field().id()
+              + slot.field().id()
               + " before this task has set it, as "
-              + slots.get(slot).changedAt()
+              + slot.changedAt()
               + " does"
               + OwnStatics.ADVICE);
     }
+    return isSet;
   }
 
   static OwnStatics own(Meter meter) {

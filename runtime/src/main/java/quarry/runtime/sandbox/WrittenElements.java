@@ -21,13 +21,14 @@ public final class WrittenElements {
   WrittenElements() {}
 
   void watch(@Nullable Object array, Slot slot) {
-    if (array instanceof Object[] rows && hasRows(rows)) {
-      for (Object row : rows) {
-        watch(row, slot);
-      }
-    } else if (array != null && !Statics.isFrozen(array)) {
-      all.put(array, new Watched(array, slot, new BitSet()));
+    if (array != null) {
+      all.putIfAbsent(array, new Watched(array, slot, new BitSet()));
     }
+  }
+
+  boolean isAllWritten(@Nullable Object array) {
+    Watched watched = all.get(array);
+    return watched != null && watched.written().nextClearBit(0) >= Costs.arrayLength(array);
   }
 
   /** For rewritten code: precedes a store. */
@@ -46,7 +47,7 @@ public final class WrittenElements {
     }
   }
 
-  /** For rewritten code: precedes a JDK call that fills this part, as far as it exists. */
+  /** For rewritten code: follows a JDK call that has filled this part, as far as it exists. */
   public static void writingRange(@Nullable Object array, int from, int to) {
     Watched watched = find(array);
     int end = Math.min(to, Costs.arrayLength(array));

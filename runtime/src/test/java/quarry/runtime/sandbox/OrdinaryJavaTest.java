@@ -53,7 +53,17 @@ class OrdinaryJavaTest {
     for (Class<?> library : List.of(ImmutableList.class, IntArrayList.class, CollectionsKt.class)) {
       classes.putAll(Jobs.libraryOf(library));
     }
-    return compare(source, Jobs.plain(classes), Jobs.load(Jobs.jar(classes)));
+    JobCode code = Jobs.load(Jobs.jar(classes));
+    List<DynamicTest> tests = compare(source, Jobs.plain(classes), code);
+    for (String name : Jobs.cases(source)) {
+      tests.add(
+          dynamicTest(
+              name + ", among other tasks",
+              () ->
+                  assertThat(Jobs.runAmongOthers(code, name, Jobs.FUEL).text())
+                      .isEqualTo(Jobs.run(code, name).text())));
+    }
+    return tests;
   }
 
   private static List<DynamicTest> compare(

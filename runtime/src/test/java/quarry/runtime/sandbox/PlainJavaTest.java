@@ -22,22 +22,33 @@ import quarry.runtime.sandbox.Programs.Sample;
 class PlainJavaTest {
   private static final int PROGRAMS = Integer.getInteger("plain.programs", 150);
   private static final long FIRST_SEED = Long.getLong("plain.seed", 0);
+
+  /** So many share a source file, and each of them loads a class that lists all the others. */
+  private static final int BATCH = 25;
+
   private static final String IMPORTS =
       "import java.math.*; import java.nio.*; import java.util.*; import java.util.function.*;"
           + " import java.util.concurrent.atomic.*; import java.util.stream.*; import quarry.api.*;";
 
   @TempDir static Path jars;
 
-  @org.junit.jupiter.api.Disabled("the handling of static fields does not pass it yet")
   @TestFactory
   List<DynamicTest> staticState() {
     return testsOf(new StaticPrograms());
   }
 
   private static List<DynamicTest> testsOf(Programs programs) {
+    List<DynamicTest> tests = new ArrayList<>();
+    for (int done = 0; done < PROGRAMS; done += BATCH) {
+      tests.addAll(testsOf(programs, FIRST_SEED + done, Math.min(BATCH, PROGRAMS - done)));
+    }
+    return tests;
+  }
+
+  private static List<DynamicTest> testsOf(Programs programs, long first, int count) {
     Map<String, Sample> samples = new TreeMap<>();
     var source = new StringBuilder(IMPORTS + " public class Job {\n");
-    for (long seed = FIRST_SEED; seed < FIRST_SEED + PROGRAMS; seed++) {
+    for (long seed = first; seed < first + count; seed++) {
       Sample sample = programs.next(new SplittableRandom(seed));
       samples.put("Seed" + seed, sample);
       source.append(

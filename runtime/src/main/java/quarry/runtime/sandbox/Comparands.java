@@ -1,0 +1,133 @@
+package quarry.runtime.sandbox;
+
+import static java.lang.constant.ConstantDescs.CD_Object;
+
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.reflect.AccessFlag;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Where a job's {@code ==} may be given two objects of a class that tasks have made. */
+final class Comparands {
+  /** The declared types that each side may have. */
+  private record Comparison(String place, List<Set<ClassDesc>> sides) {}
+
+  private final List<Comparison> all = new ArrayList<>();
+  private final Map<Class<?>, Optional<String>> places = new ConcurrentHashMap<>();
+
+  /** For initialisers. */
+  Comparands() {}
+
+  Comparands(Reach reach, CodeWalk tasks) {
+    for (JobClass type : reach.present()) {
+      for (JobClass.Method method : type.methods.values()) {
+        for (int at = 0; tasks.covers(method) && at < method.code().size(); at++) {
+          if (method.code().get(at) instanceof Instruction test
+              && (test.opcode() == Opcode.IF_ACMPEQ || test.opcode() == Opcode.IF_ACMPNE)
+              && !type.name.contains(Lambdas.NAME_PART)) {
+            add(new Site(method, at), reach);
+          }
+        }
+      }
+    }
+  }
+
+  boolean isEmpty() {
+    return all.isEmpty();
+  }
+
+  /** Whether {@code ==} may tell this string or big number from an equal one. */
+  boolean mayTellApart(Object value) {
+    return !isEmpty()
+        && (value instanceof String || value instanceof BigInteger || value instanceof BigDecimal)
+        && mayCompare(value.getClass());
+  }
+
+  boolean mayCompare(Class<?> type) {
+    return placeOf(type) != null;
+  }
+
+  @Nullable String placeOf(Class<?> type) {
+    return places
+        .computeIfAbsent(
+            type,
+            _ ->
+                all.stream()
+                    .filter(test -> test.sides().stream().allMatch(side -> mayBe(side, type)))
+                    .map(Comparison::place)
+                    .findFirst())
+        .orElse(null);
+  }
+
+  private void add(Site test, Reach reach) {
+    JobClass.Method method = test.method();
+    List<Set<Integer>> operands = method.values().operandsOf(test.at());
+    List<Set<ClassDesc>> sides =
+        operands.stream()
+            .map(side ->
+                side.stream()
+                    .filter(origin -> !isConstant(method, origin, reach))
+                    .map(method::typeOf)
+                    .collect(Collectors.toSet()))
+            .toList();
+    // A library's containers compare what they know nothing about, and only to spare work.
+    boolean isContainers =
+        !reach.classes.isAuthors(method.owner.name)
+            && sides.stream().allMatch(side -> side.contains(CD_Object));
+    if (!sides.isEmpty() && !isContainers && !isShortCut(method, operands)) {
+      all.add(new Comparison(test.place(), sides));
+    }
+  }
+
+  private static boolean isConstant(JobClass.Method method, int origin, Reach reach) {
+    Instruction maker = origin < 0 ? null : method.values().instruction(origin);
+    return maker instanceof ConstantInstruction
+        || (maker != null
+            && maker.opcode() == Opcode.GETSTATIC
+            && !(reach.checker.check(maker) instanceof Checker.OwnField(JobClass.Field field)
+                && !field.is(AccessFlag.FINAL)));
+  }
+
+  /** Whether the method also compares the two by their contents. */
+  private static boolean isShortCut(JobClass.Method method, List<Set<Integer>> sides) {
+    DataFlow values = method.values();
+    boolean isComparison = method.name.matches("equals|compare|compareTo");
+    return sides.stream()
+        .flatMap(Set::stream)
+        .allMatch(origin ->
+            values.usersOf(origin).stream()
+                .map(user -> values.instruction(user.at()))
+                .anyMatch(user ->
+                    user instanceof InvokeInstruction call
+                        ? isComparison || call.name().equalsString("equals")
+                        : isComparison && user.opcode() == Opcode.GETFIELD));
+  }
+
+  private static boolean mayBe(Set<ClassDesc> declared, Class<?> type) {
+    return declared.stream().anyMatch(each -> each.equals(CD_Object) || isSubtype(type, each));
+  }
+
+  private static boolean isSubtype(@Nullable Class<?> type, ClassDesc of) {
+    if (type == null) {
+      return false;
+    } else if (type.isArray() && of.isArray()) {
+      return mayBe(Set.of(of.componentType()), type.componentType());
+    }
+    return type.descriptorString().equals(of.descriptorString())
+        || isSubtype(type.getSuperclass(), of)
+        || Arrays.stream(type.getInterfaces()).anyMatch(face -> isSubtype(face, of));
+  }
+}

@@ -1,0 +1,91 @@
+package quarry.runtime.sandbox;
+
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Sees which fields of other classes each initialiser changes, by whatever calls it does so. */
+final class InitialiserWrites {
+  private record Change(String className, JobClass.Field field) {}
+
+  /** What a field held: one value, or one for each of an enum's constants. */
+  private record Before(ObjectState values, Snapshot snapshot) {}
+
+  /** A running initialiser. A field has no entry until its own class is initialised. */
+  private record Watch(List<JobClass.Field> near, Map<JobClass.Field, Before> before) {}
+
+  private final InitialiserOrder order;
+  private final Supplier<Snapshot> snapshots;
+  private final Map<String, Class<?>> classes = new HashMap<>();
+  private final Set<String> initialised = new HashSet<>();
+  private final Map<String, Watch> running = new LinkedHashMap<>();
+  private final List<Change> changes = new ArrayList<>();
+
+  InitialiserWrites(InitialiserOrder order, List<Class<?>> loaded, Supplier<Snapshot> snapshots) {
+    this.order = order;
+    this.snapshots = snapshots;
+    loaded.forEach(type -> classes.put(type.getName().replace('.', '/'), type));
+  }
+
+  void begins(String className) {
+    var watch = new Watch(order.fieldsNear(className), new LinkedHashMap<>());
+    running.put(className, watch);
+    noteInitialised(watch);
+  }
+
+  void ends(String className) {
+    initialised.add(className);
+    Watch watch = running.remove(className);
+    if (watch != null) {
+      watch
+          .before()
+          .forEach((field, before) -> {
+            if (!before.values().matches(valuesOf(field)) || before.snapshot().hasChanged()) {
+              changes.add(new Change(className, field));
+              // The initialisers that set this one off are not to blame.
+              running.values().forEach(outer -> outer.before().remove(field));
+            }
+          });
+    }
+    running.values().forEach(this::noteInitialised);
+  }
+
+  /** Refuses a change whose time in plain Java is not certain. */
+  void check() throws Refusal {
+    for (Change change : changes) {
+      order.checkChange(change.className(), change.field());
+    }
+  }
+
+  private void noteInitialised(Watch watch) {
+    for (JobClass.Field field : watch.near()) {
+      if (initialised.contains(field.owner().name) && !watch.before().containsKey(field)) {
+        var before = new Before(valuesOf(field), snapshots.get());
+        before.values().parts().forEach(before.snapshot()::add);
+        watch.before().put(field, before);
+      }
+    }
+  }
+
+  private ObjectState valuesOf(JobClass.Field field) {
+    Class<?> owner = classes.get(field.owner().name);
+    List<@Nullable Object> values = new ArrayList<>();
+    for (Field real : owner == null ? List.<Field>of() : JobFields.declaredFields(owner)) {
+      if (owner != null && JobFields.idOf(real).equals(field.id())) {
+        Object[] holders = field.isStatic() ? new Object[1] : owner.getEnumConstants();
+        if (holders != null) {
+          Arrays.stream(holders).forEach(holder -> values.add(JobFields.read(real, holder)));
+        }
+      }
+    }
+    return new ObjectState(values, null);
+  }
+}

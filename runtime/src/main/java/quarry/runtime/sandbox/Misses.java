@@ -1,0 +1,207 @@
+package quarry.runtime.sandbox;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches one task's memos as they work values out. A memo gives what it gives in plain Java only
+ * if the work reads nothing that tasks vary, and no task changes what it has remembered. Each memo
+ * has the number that its {@link Memos.Table} has.
+ */
+public final class Misses {
+  /** A value that is stored, and that the miss may yet fill in. */
+  private record Unfinished(int table, int depth, @Nullable Object value) {}
+
+  /** What one table has remembered, and the variables that were set along with it. */
+  private static final class Remembered {
+    final Snapshot snapshot;
+    final List<Variable> variables = new ArrayList<>();
+    final Set<@Nullable Object> holders = Collections.newSetFromMap(new IdentityHashMap<>(0));
+
+    Remembered(Snapshot snapshot) {
+      this.snapshot = snapshot;
+    }
+  }
+
+  private record Variable(int slot, long number, @Nullable Object object) {}
+
+  /** What the misses have stored that has an identity. */
+  final List<@Nullable Object> values = new ArrayList<>();
+
+  /** How many calls from a miss are running. */
+  int depth;
+
+  /** Counts the calls from an outermost miss. */
+  long begun;
+
+  private final OwnStatics own;
+  private final Statics statics;
+  private final int[] running;
+  private final @Nullable Remembered[] remembered;
+  private final List<Unfinished> unfinished = new ArrayList<>();
+  private final IdentityHashMap<Object, Object[]> composedParts = new IdentityHashMap<>(0);
+
+  Misses(OwnStatics own, Statics statics) {
+    this.own = own;
+    this.statics = statics;
+    running = new int[statics.memos.size()];
+    remembered = new Remembered[running.length];
+  }
+
+  /** For rewritten code: precedes a miss's call, or its use of a static field. */
+  public static void enter(int table) {
+    Misses misses = here();
+    if (misses != null) {
+      misses.running[table]++;
+      misses.begun += misses.depth++ == 0 ? 1 : 0;
+    }
+  }
+
+  /** For rewritten code: follows it. After a throw the miss goes on counting as running. */
+  public static void leave(int table) {
+    Misses misses = here();
+    if (misses != null) {
+      misses.running[table]--;
+      misses.depth--;
+    }
+  }
+
+  /**
+   * For rewritten code: a miss stores a value.
+   *
+   * @param holder the object or table that it goes to; null if that is a static field's or an
+   *     enum's
+   */
+  public static void stored(@Nullable Object value, @Nullable Object holder, int table) {
+    Misses misses = here();
+    if (misses != null && (holder == null || misses.outlastsTheTask(holder))) {
+      misses.unfinished.add(new Unfinished(table, misses.depth, value));
+      misses.rememberedBy(table).holders.add(holder);
+    }
+  }
+
+  /** For rewritten code: precedes a read of an object's field, apart from the memo that sets it. */
+  public static void peeks(@Nullable Object holder, int table) {
+    OwnStatics own = Meter.current().own;
+    if (own != null
+        && holder != null
+        && own.misses.outlastsTheTask(holder)
+        && !own.misses.rememberedBy(table).holders.contains(holder)) {
+      Memos.Table memo = own.misses.statics.memos.get(table);
+      own.blame(
+          Guards.here()
+              + " reads "
+              + memo.id()
+              + " before this task has set it, as "
+              + memo.place()
+              + " does"
+              + OwnStatics.ADVICE);
+    }
+  }
+
+  /** For rewritten code: where a miss ends, though other ways may lead there too. */
+  public static void ends(int table) {
+    OwnStatics own = Meter.current().own;
+    if (own != null) {
+      own.misses.finish(table);
+    }
+  }
+
+  boolean isRunning(int table) {
+    return running[table] > 0;
+  }
+
+  /** The JDK has made a comparator or the like, which does not tell what it holds. */
+  void composed(Object result, Object[] parts) {
+    composedParts.putIfAbsent(result, parts);
+  }
+
+  /** The memo that holds the object, if any. */
+  Memos.@Nullable Table tableOf(Object object) {
+    for (int number = 0; number < remembered.length; number++) {
+      Remembered table = remembered[number];
+      if (table != null && table.snapshot.contains(object)) {
+        return statics.memos.get(number);
+      }
+    }
+    return null;
+  }
+
+  /** Fails the task if it has changed what a memo holds, and so what a later hit would give. */
+  void end(boolean isOnlyTask) {
+    for (int number = 0; number < remembered.length; number++) {
+      Memos.Table table = statics.memos.get(number);
+      if ((!isOnlyTask || statics.survey.lateFields().contains(table.id())) && isChanged(number)) {
+        throw Guards.forbidden(
+            table.place()
+                + " keeps a value in "
+                + table.id()
+                + " for later use, and the task then changes that value"
+                + OwnStatics.ADVICE);
+      }
+    }
+  }
+
+  private boolean isChanged(int number) {
+    Remembered table = remembered[number];
+    return unfinished.stream().anyMatch(value -> value.table() == number)
+        || (table != null
+            && (table.snapshot.hasChanged() || table.variables.stream().anyMatch(this::differs)));
+  }
+
+  private boolean differs(Variable was) {
+    return own.numbers[was.slot()] != was.number()
+        || !ObjectState.isSame(was.object(), own.objects[was.slot()]);
+  }
+
+  private boolean outlastsTheTask(Object holder) {
+    return own.originalOf(holder) != null || tableOf(holder) != null;
+  }
+
+  private void finish(int number) {
+    while (!unfinished.isEmpty()
+        && unfinished.getLast().table() == number
+        && unfinished.getLast().depth() >= depth) {
+      Object value = unfinished.removeLast().value();
+      Remembered table = rememberedBy(number);
+      add(value, table);
+      statics.memos.get(number).variables().forEach(slot -> addVariable(slot, table));
+    }
+  }
+
+  private void add(@Nullable Object value, Remembered table) {
+    if (value != null && !StaticCopier.isImmutableLeaf(value) && !table.snapshot.contains(value)) {
+      values.add(value);
+    }
+    table.snapshot.add(value);
+  }
+
+  private void addVariable(int slot, Remembered table) {
+    if (own.isSet[slot] && table.variables.stream().noneMatch(known -> known.slot() == slot)) {
+      table.variables.add(new Variable(slot, own.numbers[slot], own.objects[slot]));
+      add(own.objects[slot], table);
+    }
+  }
+
+  private Remembered rememberedBy(int number) {
+    Remembered table = remembered[number];
+    if (table == null) {
+      Statics.Survey survey = statics.survey;
+      table =
+          new Remembered(
+              new Snapshot(
+                  survey.shared(), survey.memoFields(), composedParts, survey.comparands()));
+      remembered[number] = table;
+    }
+    return table;
+  }
+
+  private static @Nullable Misses here() {
+    Meter meter = Meter.current();
+    return meter.statics.initialising == null ? Statics.own(meter).misses : null;
+  }
+}
