@@ -158,7 +158,8 @@ public final class Join {
     return inputs;
   }
 
-  private boolean isOpen(int v) {
+  /** Whether the vertex has no outcome yet, and the result may need it. */
+public boolean isOpen(int v) {
     return outcomes[v] == null && demand[v] > 0;
   }
 

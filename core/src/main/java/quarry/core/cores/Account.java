@@ -13,7 +13,7 @@ public final class Account {
   final TreeSet<Turn> queue = new TreeSet<>(Turn.IN_ORDER);
   private final Leads leads = new Leads();
   int users;
-  int fetching;
+  int fetching; long crampedUntilMs = Long.MIN_VALUE;
   private final long sinceMs;
   private long attainedMicros;
 

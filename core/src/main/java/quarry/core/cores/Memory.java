@@ -1,4 +1,5 @@
 package quarry.core.cores;
+import quarry.core.kernel.Clock;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,7 +17,9 @@ import quarry.model.Hash;
  * it as other steps end, or smaller ones would take each piece as it came free.
  */
 final class Memory {
-  private final Workers workers;
+  private static final long CRAMPED_MS = 5_000;
+
+private final Workers workers; private final Clock clock;
   private final Slots slots;
 
   /** Jobs that have left for want of room, and would otherwise be asked for again at once. */
@@ -24,7 +27,7 @@ final class Memory {
 
   private @Nullable Account awaited;
 
-  Memory(Workers workers, Slots slots) {
+  Memory(Workers workers, Clock clock, Slots slots) { this.clock = clock;
     this.workers = workers;
     this.slots = slots;
   }
@@ -82,17 +85,22 @@ final class Memory {
     return workers.hasRoom(account.job) && !isKeptFrom(account);
   }
 
-  void closed(Account account) {
-    if (!admits(account)) {
+  /** The disk had no room for a task's data, so for a while the job's tasks are left to others. */
+void cramp(Account account) { account.crampedUntilMs = clock.nowMs() + CRAMPED_MS; }
+
+boolean isCramped(Account account) { return clock.nowMs() < account.crampedUntilMs; }
+
+private boolean wantsMore(Account account) { return admits(account) && !isCramped(account); }
+
+void closed(Account account) { if (!wantsMore(account)) {
       turnedAway.put(account.job.id(), account);
     }
   }
 
   List<Job> withoutRoom(Collection<Account> accounts) {
-    turnedAway.values().removeIf(this::admits);
+    turnedAway.values().removeIf(this::wantsMore);
     List<Job> jobs = new ArrayList<>(0);
-    for (Account account : accounts) {
-      if (!admits(account)) {
+    for (Account account : accounts) { if (!wantsMore(account)) {
         jobs.add(account.job);
       }
     }

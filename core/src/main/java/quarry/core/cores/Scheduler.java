@@ -43,7 +43,7 @@ public final class Scheduler {
     this.payloads = payloads;
     this.settle = settle;
     slots = new Slots(env.clock(), env.workers());
-    memory = new Memory(env.workers(), slots);
+    memory = new Memory(env.workers(), env.clock(), slots);
     obstacles = new Obstacles(slots, memory, env.workers(), account -> isThrottled.test(account));
   }
 
@@ -192,7 +192,8 @@ public final class Scheduler {
                       || (turn.kind == Turn.Kind.CHECK && slots.yieldsToCheck(turn.expectedMicros)))
                   && turn.errand.mayDisplace());
       // Or one idle core would draw all of a job's tasks, and their payloads, to this peer.
-      if (hasCore && (account.fetching < slots.count() || !lacksPayloads(turn))) {
+      boolean mayFetch = account.fetching < slots.count() && !memory.isCramped(account);
+if (hasCore && (mayFetch || !lacksPayloads(turn))) {
         return turn;
       }
     }
@@ -233,10 +234,7 @@ public final class Scheduler {
             fetched -> {
               setFetching(turn, false);
               if (fetched.missing().isEmpty()) {
-                turn.account.queue.add(turn);
-              } else {
-                end(turn);
-              }
+                turn.account.queue.add(turn); } else { end(turn); if (payloads.lackedRoomFor(fetched.missing())) { memory.cramp(turn.account); } }
               turn.errand.fetched(fetched);
               settle.run();
             });
@@ -264,14 +262,12 @@ public final class Scheduler {
   private void stepped(Turn turn, StepOrder order, StepReport report) {
     turn.account.leads().stepped(order, report);
     List<Payload> made = Facts.payloads(report.getOutcome(), report.getGraph());
-    if (!made.isEmpty()) {
-      // The cache then knows whose they are, and serves them until it needs the room.
-      payloads.hold(turn.account.job, made).release();
-    }
+    // Until those who need them have said so.
+Payloads.Hold hold = payloads.hold(turn.account.job, made);
     end(turn);
     slots.charge(turn.account, report.getCpuMicros());
-    turn.errand.done(report);
-    settle.run();
+    try { turn.errand.done(report);
+    settle.run(); } finally { hold.release(); }
   }
 
   private void end(Turn turn) {

@@ -22,6 +22,9 @@ public final class Folding {
   private final Own.Parts parts = new Own.Parts();
   private long ownWeight;
 
+/** What the first spawn takes, which only the runtime limits. The cap is on all the rest. */
+private long spawnBytes = -1;
+
   private Folding(Predicate<Node> isAsked) {
     this.isAsked = isAsked;
   }
@@ -69,7 +72,7 @@ public final class Folding {
       }
     }
     long bytes = Math.max(MIN_COMPACTED_BYTES, 2L * last.graph().getSerializedSize());
-    if (links < MIN_COMPACTED_LINKS && folding.parts.bytes() < Math.min(bytes, MAX_BYTES)) {
+    if (links < MIN_COMPACTED_LINKS && folding.parts.bytes() < bytes && !folding.isFull()) {
       return null;
     }
     Own own = folding.parts.derive(job, top.task);
@@ -96,7 +99,9 @@ public final class Folding {
     return follows ? tail.child.branches : null;
   }
 
-  private boolean isSettled(Edge edge) {
+  private boolean isFull() { return parts.bytes() - spawnBytes > MAX_BYTES; }
+
+private boolean isSettled(Edge edge) {
     Node child = edge.child;
     return (child.evidence instanceof Certified
             || (child.evidence instanceof Own && child.isFoldable() && !isAsked.test(child)))
@@ -108,10 +113,10 @@ public final class Folding {
     if (!(branches.spawn instanceof Evidence.Sound spawn)) {
       return false;
     }
-    parts.add(spawn);
+    parts.add(spawn); spawnBytes = spawnBytes < 0 ? parts.bytes() : spawnBytes;
     ownWeight += spawn instanceof Own own ? own.weight() : 0;
     for (Edge edge : branches.edges()) {
-      if (ownWeight > Timings.BATCH_MICROS || parts.bytes() > MAX_BYTES) {
+      if (ownWeight > Timings.BATCH_MICROS || isFull()) {
         return false;
       } else if (edge.child.evidence instanceof Own check && edge.child.isVouched()) {
         parts.addWitness(branches.node.id, edge.vertex, check);

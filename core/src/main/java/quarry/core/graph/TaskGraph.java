@@ -1,4 +1,9 @@
 package quarry.core.graph;
+import quarry.core.facts.Facts;
+import quarry.wire.Payload;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -31,14 +36,14 @@ public final class TaskGraph {
   private final Clock clock;
 
   private final Search search = new Search();
-  private final Map<Hash, Node> nodes = new HashMap<>();
+  private final Map<Hash, Node> nodes = new LinkedHashMap<>();
 
   /** Changes go through a queue, since a graph may be far deeper than the stack. */
   private final ArrayDeque<Runnable> agenda = new ArrayDeque<>();
 
   private @Nullable Placer placer;
   private @Nullable Prover prover;
-  private boolean draining;
+  private boolean draining; private long namedBytes;
 
   public TaskGraph(Job job, Clock clock) {
     this.job = job;
@@ -54,7 +59,19 @@ public final class TaskGraph {
     return search;
   }
 
-  public @Nullable Node find(Hash taskId) {
+  public int size() { return nodes.size(); }
+
+/** The sizes of all the payloads that its tasks and outcomes have named so far. */
+public long namedBytes() { return namedBytes; }
+
+/** The payloads that are still to be read. */
+public Set<Payload> awaited() {
+Set<Payload> payloads = new LinkedHashSet<>();
+nodes.values().forEach(node -> Awaited.addTo(payloads, node));
+return payloads;
+}
+
+public @Nullable Node find(Hash taskId) {
     return nodes.get(taskId);
   }
 
@@ -226,7 +243,7 @@ public final class TaskGraph {
 
   private Node add(Hash id, Task task, Vertex.Kind kind, Function<Node, Root> root) {
     Node node = new Node(id, task, kind, root, clock.nowMs());
-    nodes.put(id, node);
+    nodes.put(id, node); name(task.getPayloadsList());
     return node;
   }
 
@@ -247,7 +264,7 @@ public final class TaskGraph {
       placer().withdraw(node, false);
     }
     prover().withdraw(node);
-    node.branches = branches;
+    node.branches = branches; name(Facts.payloads(spawn.fact()));
     node.outcome = null;
     node.evidence = null;
     offerProof(node);
@@ -350,7 +367,7 @@ public final class TaskGraph {
   }
 
   private void finish(Node node, Outcome outcome, Evidence evidence) {
-    node.outcome = outcome;
+    node.outcome = outcome; name(outcome.getPayloadsList());
     node.evidence = evidence;
     if (evidence instanceof Own) {
       offerProof(node);
@@ -393,7 +410,9 @@ public final class TaskGraph {
     }
   }
 
-  private void observe(Node node) {
+  private void name(List<Payload> payloads) { payloads.forEach(payload -> namedBytes += Math.clamp(payload.getSize(), 1, Integer.MAX_VALUE)); }
+
+private void observe(Node node) {
     if (node.isRoot()) {
       on(node, node.root.observer);
     }

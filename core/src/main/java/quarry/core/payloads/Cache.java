@@ -1,4 +1,5 @@
 package quarry.core.payloads;
+import java.util.IdentityHashMap;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,7 +34,10 @@ final class Cache implements PayloadDisk.Listener {
   /** Of payloads that nothing holds: the files, and those only heard of. It bounds the memory. */
   private static final int MAX_UNHELD = 32_768;
 
-  private record Fresh(Entry entry, long dueMs) {}
+  /** What is needed may take so many times the room of the rest, where new values first land. */
+private static final int NEEDED_PER_SPARE = 7;
+
+private record Fresh(Entry entry, long dueMs) {}
 
   private final Env env;
   private final PayloadDisk disk;
@@ -42,10 +46,11 @@ final class Cache implements PayloadDisk.Listener {
 
   // The entries that nothing holds, the least recently used first.
   private final SequencedSet<Entry> spare = new LinkedHashSet<>();
-  private final SequencedSet<Entry> heardOf = new LinkedHashSet<>();
+  private final SequencedSet<Entry> needed = new LinkedHashSet<>();
+private final SequencedSet<Entry> heardOf = new LinkedHashSet<>();
 
   private final Queue<Fresh> unsynced = new ArrayDeque<>();
-  private long diskBytes;
+  private long diskBytes; private long spareBytes; private long neededBytes;
 
   /** The whole sizes of what is held, and is here or on its way. */
   private long claimedBytes;
@@ -96,17 +101,23 @@ final class Cache implements PayloadDisk.Listener {
     change(entry, () -> {});
   }
 
-  /** Makes a change to whether an entry is held, here or on its way, and keeps the books. */
+  /** Counts one more who needs it, or one less. */
+void need(Entry entry, int change) {
+if (entry.needs == 0 || entry.needs + change == 0) { change(entry, () -> entry.needs += change); } else { entry.needs += change; }
+}
+
+/** Makes a change to whether an entry is held, here or on its way, and keeps the books. */
   void change(Entry entry, Runnable change) {
     claimedBytes -= claimOf(entry);
-    spare.remove(entry);
-    heardOf.remove(entry);
-    change.run();
+    spareBytes -= spare.remove(entry) ? entry.payload.getSize() : 0;
+neededBytes -= needed.remove(entry) ? entry.payload.getSize() : 0;
+heardOf.remove(entry); change.run();
     claimedBytes += claimOf(entry);
     entry.usedMs = env.clock().nowMs();
-    if (entry.holds == 0) {
-      (entry.here ? spare : heardOf).add(entry);
-    }
+    if (entry.holds > 0) { return; }
+else if (entry.here && entry.needs > 0) { needed.add(entry); neededBytes += entry.payload.getSize(); }
+else if (entry.here) { spare.add(entry); spareBytes += entry.payload.getSize(); }
+else if (entry.needs == 0) { heardOf.add(entry); }
   }
 
   boolean hasRoomFor(Payload payload) {
@@ -169,13 +180,25 @@ final class Cache implements PayloadDisk.Listener {
   }
 
   private void trimAllBut(@Nullable Entry newest) {
-    while (!spare.isEmpty()
-        && !spare.getFirst().equals(newest)
-        && (diskBytes > disk.roomBytes() || spare.size() > MAX_UNHELD)) {
-      env.monitor().count("payloads_evicted", 1);
-      discard(spare.getFirst());
-    }
-  }
+    while (diskBytes > disk.roomBytes() || spare.size() > MAX_UNHELD) {
+boolean hasSpare = !spare.isEmpty() && !spare.getFirst().equals(newest);
+boolean takesNeeded = spare.size() <= MAX_UNHELD && (!hasSpare || neededBytes > NEEDED_PER_SPARE * spareBytes);
+Entry next = takesNeeded ? oldestOfLargestJob(newest) : null;
+if (next != null) { env.monitor().count("payloads_evicted_though_needed", 1); }
+else if (hasSpare) { next = spare.getFirst(); }
+else { return; }
+env.monitor().count("payloads_evicted", 1);
+discard(next);
+}
+}
+
+/** Of what is needed, so that a job that overfills the cache loses only its own values. */
+private @Nullable Entry oldestOfLargestJob(@Nullable Entry except) {
+Map<@Nullable Interest, Long> bytes = new IdentityHashMap<>();
+needed.forEach(entry -> bytes.merge(entry.interest, entry.payload.getSize(), Long::sum));
+long most = bytes.values().stream().max(Long::compare).orElse(0L);
+return needed.stream().filter(entry -> bytes.getOrDefault(entry.interest, 0L) == most && !entry.equals(except)).findFirst().orElse(null);
+}
 
   private Entry entry(Payload payload) {
     sweepLater();

@@ -52,6 +52,9 @@ final class Place implements Turn.Errand {
   /** Another peer could not get its payloads, so this one must look for them itself. */
   boolean staysHere;
 
+/** How often nobody served its payloads. */
+int losses;
+
   private final Placement placement;
   private final Site site;
   private final Progress.Waits.Builder waits = Progress.Waits.newBuilder();

@@ -36,6 +36,8 @@ final class Recovery {
 
   private static final int MAX_READY = 64;
 
+private static final int MAX_DOUBLINGS = 4;
+
   private final Placement placement;
   private final Site site;
   private final Set<Place> unread = new LinkedHashSet<>();
@@ -150,8 +152,13 @@ final class Recovery {
   /** Nobody serves these payloads, so whatever made them runs again, here or further up. */
   void lacks(Place place, List<Payload> missing) {
     Root root = place.node.root();
-    site.env().monitor().event("work_payloads_lost", "task " + place.node.id());
     place.staysHere = false;
+if (site.services().payloads().lackedRoomFor(missing)) {
+place.troubled("a peer had no room on its disk for the task's %d MB of data".formatted(Stalls.megabytes(place.node)));
+return;
+}
+int losses = place.losses++;
+if (losses == 0) { site.env().monitor().event("work_payloads_lost", "task " + place.node.id()); }
     if (!Collections.disjoint(root.node().task().getPayloadsList(), missing)
         && root.node().parent() == null) {
       place.become(Place.State.NOWHERE);
@@ -160,7 +167,7 @@ final class Recovery {
     }
     site.store().markLost(missing);
     place.retries.note("its data is at no peer that answers, and is being made again");
-    place.setAside(Timings.PAYLOAD_RETRY_MS);
+    place.setAside(Timings.PAYLOAD_RETRY_MS << Math.min(losses / 4, MAX_DOUBLINGS));
     redo(
         root,
         node -> {

@@ -46,7 +46,7 @@ public final class Stalls {
     return loan.isSilent() ? "a peer that holds part of it has stopped answering" : "";
   }
 
-  private static long megabytes(Node node) {
+  static long megabytes(Node node) {
     long bytes = node.task().getPayloadsList().stream().mapToLong(Payload::getSize).sum();
     return Math.ceilDiv(bytes, 1_000_000);
   }

@@ -74,7 +74,7 @@ public final class Transfers {
               from.peer(), answer, answer.getOthersList().stream().map(PeerId::from).toList());
         }
       }
-      case KIND_NOT_SET -> env.monitor().count(terms.name() + "_messages_unknown", 1);
+      case NEED, KIND_NOT_SET -> env.monitor().count(terms.name() + "_messages_unknown", 1);
     }
   }
 
