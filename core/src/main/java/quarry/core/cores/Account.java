@@ -1,6 +1,7 @@
 package quarry.core.cores;
 
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import quarry.core.job.Job;
 import quarry.core.kernel.Timings;
 
@@ -13,7 +14,9 @@ public final class Account {
   final TreeSet<Turn> queue = new TreeSet<>(Turn.IN_ORDER);
   private final Leads leads = new Leads();
   int users;
-  int fetching; long crampedUntilMs = Long.MIN_VALUE;
+  int fetching;
+  LongSupplier graphBytes = () -> 0;
+  long crampedUntilMs = Long.MIN_VALUE;
   private final long sinceMs;
   private long attainedMicros;
 
@@ -32,6 +35,11 @@ public final class Account {
 
   public Job job() {
     return job;
+  }
+
+  /** Says what the job's open graphs take of this peer's own heap. */
+  public void weighBy(LongSupplier graphBytes) {
+    this.graphBytes = graphBytes;
   }
 
   public Leads leads() {

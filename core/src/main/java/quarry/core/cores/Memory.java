@@ -1,5 +1,4 @@
 package quarry.core.cores;
-import quarry.core.kernel.Clock;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -9,6 +8,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.job.Job;
+import quarry.core.kernel.Clock;
 import quarry.core.kernel.Workers;
 import quarry.model.Hash;
 
@@ -19,7 +19,8 @@ import quarry.model.Hash;
 final class Memory {
   private static final long CRAMPED_MS = 5_000;
 
-private final Workers workers; private final Clock clock;
+  private final Workers workers;
+  private final Clock clock;
   private final Slots slots;
 
   /** Jobs that have left for want of room, and would otherwise be asked for again at once. */
@@ -27,7 +28,8 @@ private final Workers workers; private final Clock clock;
 
   private @Nullable Account awaited;
 
-  Memory(Workers workers, Clock clock, Slots slots) { this.clock = clock;
+  Memory(Workers workers, Clock clock, Slots slots) {
+    this.clock = clock;
     this.workers = workers;
     this.slots = slots;
   }
@@ -86,13 +88,20 @@ private final Workers workers; private final Clock clock;
   }
 
   /** The disk had no room for a task's data, so for a while the job's tasks are left to others. */
-void cramp(Account account) { account.crampedUntilMs = clock.nowMs() + CRAMPED_MS; }
+  void cramp(Account account) {
+    account.crampedUntilMs = clock.nowMs() + CRAMPED_MS;
+  }
 
-boolean isCramped(Account account) { return clock.nowMs() < account.crampedUntilMs; }
+  boolean isCramped(Account account) {
+    return clock.nowMs() < account.crampedUntilMs;
+  }
 
-private boolean wantsMore(Account account) { return admits(account) && !isCramped(account); }
+  private boolean wantsMore(Account account) {
+    return admits(account) && !isCramped(account);
+  }
 
-void closed(Account account) { if (!wantsMore(account)) {
+  void closed(Account account) {
+    if (!wantsMore(account)) {
       turnedAway.put(account.job.id(), account);
     }
   }
@@ -100,7 +109,8 @@ void closed(Account account) { if (!wantsMore(account)) {
   List<Job> withoutRoom(Collection<Account> accounts) {
     turnedAway.values().removeIf(this::wantsMore);
     List<Job> jobs = new ArrayList<>(0);
-    for (Account account : accounts) { if (!wantsMore(account)) {
+    for (Account account : accounts) {
+      if (!wantsMore(account)) {
         jobs.add(account.job);
       }
     }

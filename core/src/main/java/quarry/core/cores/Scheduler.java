@@ -90,6 +90,11 @@ public final class Scheduler {
     return memory.freeMib();
   }
 
+  /** Whether the job may open a graph that takes so much of this peer's own heap. */
+  public boolean hasRoomForGraph(Account account, long bytes) {
+    return GraphRoom.fits(accounts.values(), account, bytes);
+  }
+
   /** Those of the jobs here that have no room for another step. */
   public List<Job> withoutRoom() {
     return memory.withoutRoom(accounts.values());
@@ -193,7 +198,7 @@ public final class Scheduler {
                   && turn.errand.mayDisplace());
       // Or one idle core would draw all of a job's tasks, and their payloads, to this peer.
       boolean mayFetch = account.fetching < slots.count() && !memory.isCramped(account);
-if (hasCore && (mayFetch || !lacksPayloads(turn))) {
+      if (hasCore && (mayFetch || !lacksPayloads(turn))) {
         return turn;
       }
     }
@@ -234,7 +239,13 @@ if (hasCore && (mayFetch || !lacksPayloads(turn))) {
             fetched -> {
               setFetching(turn, false);
               if (fetched.missing().isEmpty()) {
-                turn.account.queue.add(turn); } else { end(turn); if (payloads.lackedRoomFor(fetched.missing())) { memory.cramp(turn.account); } }
+                turn.account.queue.add(turn);
+              } else {
+                end(turn);
+                if (payloads.lackedRoomFor(fetched.missing())) {
+                  memory.cramp(turn.account);
+                }
+              }
               turn.errand.fetched(fetched);
               settle.run();
             });
@@ -263,11 +274,15 @@ if (hasCore && (mayFetch || !lacksPayloads(turn))) {
     turn.account.leads().stepped(order, report);
     List<Payload> made = Facts.payloads(report.getOutcome(), report.getGraph());
     // Until those who need them have said so.
-Payloads.Hold hold = payloads.hold(turn.account.job, made);
+    Payloads.Hold hold = payloads.hold(turn.account.job, made);
     end(turn);
     slots.charge(turn.account, report.getCpuMicros());
-    try { turn.errand.done(report);
-    settle.run(); } finally { hold.release(); }
+    try {
+      turn.errand.done(report);
+      settle.run();
+    } finally {
+      hold.release();
+    }
   }
 
   private void end(Turn turn) {

@@ -23,6 +23,9 @@ import quarry.wire.Vertex;
 final class Branches implements Join.Listener {
   private static final int FIRST_INPUTS_AT_ONCE = 3;
 
+  /** What a vertex takes on the heap, beside its bytes. */
+  private static final int VERTEX_BYTES = 300;
+
   final Node node;
   final Join join;
   final boolean hasAny;
@@ -51,6 +54,10 @@ final class Branches implements Join.Listener {
 
   private final BitSet ofResultAny = new BitSet();
   private final LinkedHashMap<Integer, Task> readied = new LinkedHashMap<>();
+
+  /** Ready tasks that get their nodes later, so that a huge graph costs little at any one time. */
+  private final BitSet deferred = new BitSet();
+
   private final List<Edge> needless = new ArrayList<>();
 
   /** Throws {@link Malformed} if the graph is not one, or could lead back to the node. */
@@ -86,6 +93,11 @@ final class Branches implements Join.Listener {
     return graph;
   }
 
+  /** About what such a graph takes on the heap while it is open. */
+  static long heapBytes(Graph graph) {
+    return 2L * graph.getSerializedSize() + (long) VERTEX_BYTES * graph.getVerticesCount();
+  }
+
   int last() {
     return edges.length - 1;
   }
@@ -111,6 +123,35 @@ final class Branches implements Join.Listener {
   /** The next task that has become ready and has no edge yet. */
   Map.@Nullable Entry<Integer, Task> takeReadied() {
     return readied.pollFirstEntry();
+  }
+
+  int readied() {
+    return readied.size();
+  }
+
+  void defer(int vertex) {
+    deferred.set(vertex);
+  }
+
+  int deferred() {
+    return deferred.cardinality();
+  }
+
+  void forgetDeferred() {
+    deferred.clear();
+  }
+
+  /** Takes the leftmost so many deferred tasks, the promising ones before any others. */
+  List<Integer> takeDeferred(int count, boolean orSpeculative) {
+    BitSet choice = (BitSet) deferred.clone();
+    if (hasAny || hasFirst) {
+      choice.and(promising());
+    }
+    List<Integer> taken =
+        (choice.isEmpty() && orSpeculative && !isInTurn ? deferred : choice)
+            .stream().limit(count).boxed().toList();
+    taken.forEach(deferred::clear);
+    return taken;
   }
 
   @Nullable Edge takeNeedless() {
@@ -200,6 +241,7 @@ final class Branches implements Join.Listener {
   @Override
   public void needless(int vertex) {
     readied.remove(vertex);
+    deferred.clear(vertex);
     Edge edge = edges[vertex];
     if (edge != null) {
       needless.add(edge);

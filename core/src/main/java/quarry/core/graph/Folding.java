@@ -22,8 +22,11 @@ public final class Folding {
   private final Own.Parts parts = new Own.Parts();
   private long ownWeight;
 
-/** What the first spawn takes, which only the runtime limits. The cap is on all the rest. */
-private long spawnBytes = -1;
+  /** What the settled tasks take in their graphs. */
+  private long freedBytes;
+
+  /** What the first spawn takes, which only the runtime limits. The cap is on all the rest. */
+  private long spawnBytes = -1;
 
   private Folding(Predicate<Node> isAsked) {
     this.isAsked = isAsked;
@@ -71,8 +74,13 @@ private long spawnBytes = -1;
         break;
       }
     }
-    long bytes = Math.max(MIN_COMPACTED_BYTES, 2L * last.graph().getSerializedSize());
-    if (links < MIN_COMPACTED_LINKS && folding.parts.bytes() < bytes && !folding.isFull()) {
+    long graphBytes = last.graph().getSerializedSize();
+    boolean pays =
+        links >= MIN_COMPACTED_LINKS
+            || folding.isFull()
+            || folding.parts.bytes() >= Math.max(MIN_COMPACTED_BYTES, 2 * graphBytes)
+            || folding.freedBytes >= Math.max(MIN_COMPACTED_BYTES, graphBytes / 2);
+    if (!pays) {
       return null;
     }
     Own own = folding.parts.derive(job, top.task);
@@ -99,9 +107,11 @@ private long spawnBytes = -1;
     return follows ? tail.child.branches : null;
   }
 
-  private boolean isFull() { return parts.bytes() - spawnBytes > MAX_BYTES; }
+  private boolean isFull() {
+    return parts.bytes() - spawnBytes > MAX_BYTES;
+  }
 
-private boolean isSettled(Edge edge) {
+  private boolean isSettled(Edge edge) {
     Node child = edge.child;
     return (child.evidence instanceof Certified
             || (child.evidence instanceof Own && child.isFoldable() && !isAsked.test(child)))
@@ -113,7 +123,8 @@ private boolean isSettled(Edge edge) {
     if (!(branches.spawn instanceof Evidence.Sound spawn)) {
       return false;
     }
-    parts.add(spawn); spawnBytes = spawnBytes < 0 ? parts.bytes() : spawnBytes;
+    parts.add(spawn);
+    spawnBytes = spawnBytes < 0 ? parts.bytes() : spawnBytes;
     ownWeight += spawn instanceof Own own ? own.weight() : 0;
     for (Edge edge : branches.edges()) {
       if (ownWeight > Timings.BATCH_MICROS || isFull()) {
@@ -122,6 +133,7 @@ private boolean isSettled(Edge edge) {
         parts.addWitness(branches.node.id, edge.vertex, check);
       } else if (edge.child.evidence instanceof Evidence.Sound sound && isSettled(edge)) {
         parts.add(sound);
+        freedBytes += edge.child.task.getBody().size();
         ownWeight += sound instanceof Own own ? own.weight() : 0;
       }
     }

@@ -158,6 +158,11 @@ public final class Node {
     return parents.isEmpty() ? null : parents.getFirst().parent();
   }
 
+  /** How many of its ready tasks have no node yet. */
+  public int deferred() {
+    return branches == null ? 0 : branches.deferred();
+  }
+
   public @Nullable Node child(int vertex) {
     Edge edge = branches == null ? null : branches.edge(vertex);
     return edge == null ? null : edge.child;

@@ -36,9 +36,9 @@ public final class Search {
   /** Decides again which of these siblings wait for their elders, and names those that changed. */
   void sortOut(Branches siblings, Consumer<Node> changed) {
     leftToRight |= siblings.hasFirst;
-    BitSet promising = siblings.promising();
+    BitSet promising = siblings.isInTurn || !isExhaustive() ? siblings.promising() : null;
     for (Edge edge : siblings.edges()) {
-      boolean speculative = !promising.get(edge.vertex) && (siblings.isInTurn || !isExhaustive());
+      boolean speculative = promising != null && !promising.get(edge.vertex);
       if (edge.speculative != speculative) {
         edge.speculative = speculative;
         changed.accept(edge.child);

@@ -28,6 +28,15 @@ public final class Tally {
     }
   }
 
+  /** The work that a later account has beyond an earlier one. */
+  public static Progress.Builder beyond(Progress later, Progress earlier) {
+    return Progress.newBuilder()
+        .setTasksDone(Math.max(0, later.getTasksDone() - earlier.getTasksDone()))
+        .setCpuMicros(Math.max(0, later.getCpuMicros() - earlier.getCpuMicros()))
+        .setCheckCpuMicros(Math.max(0, later.getCheckCpuMicros() - earlier.getCheckCpuMicros()))
+        .setWorkDone(Math.max(0, later.getWorkDone() - earlier.getWorkDone()));
+  }
+
   /** The first, unless the second has got further in the same search. */
   public static Lead better(Lead first, Lead second) {
     return first.getSearch() == second.getSearch() && second.getRank() < first.getRank()

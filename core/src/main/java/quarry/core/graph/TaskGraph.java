@@ -1,27 +1,30 @@
 package quarry.core.graph;
-import quarry.core.facts.Facts;
-import quarry.wire.Payload;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.Set;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Evidence;
+import quarry.core.facts.Facts;
 import quarry.core.facts.Own;
 import quarry.core.job.Job;
 import quarry.core.kernel.Clock;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.Fact;
+import quarry.wire.Graph;
 import quarry.wire.Outcome;
+import quarry.wire.Payload;
 import quarry.wire.Progress;
 import quarry.wire.Task;
 import quarry.wire.Vertex;
@@ -32,6 +35,11 @@ import quarry.wire.Vertex;
  * sound evidence is folded upwards behind it.
  */
 public final class TaskGraph {
+  /** Past so many nodes, only the first few tasks that a step spawns get theirs at once. */
+  private static final int MANY_NODES = 2048;
+
+  private static final int FEW_NODES = 4;
+
   private final Job job;
   private final Clock clock;
 
@@ -41,9 +49,14 @@ public final class TaskGraph {
   /** Changes go through a queue, since a graph may be far deeper than the stack. */
   private final ArrayDeque<Runnable> agenda = new ArrayDeque<>();
 
+  /** The graphs that have deferred tasks, the latest last. */
+  private final SequencedSet<Branches> backlog = new LinkedHashSet<>();
+
   private @Nullable Placer placer;
+  private long openBytes;
   private @Nullable Prover prover;
-  private boolean draining; private long namedBytes;
+  private boolean draining;
+  private long namedBytes;
 
   public TaskGraph(Job job, Clock clock) {
     this.job = job;
@@ -59,19 +72,55 @@ public final class TaskGraph {
     return search;
   }
 
-  public int size() { return nodes.size(); }
+  /** About what its open graphs take on the heap. */
+  public long openBytes() {
+    return openBytes;
+  }
 
-/** The sizes of all the payloads that its tasks and outcomes have named so far. */
-public long namedBytes() { return namedBytes; }
+  /** What opening this one would add. */
+  public static long bytesToOpen(Graph graph) {
+    return Branches.heapBytes(graph);
+  }
 
-/** The payloads that are still to be read. */
-public Set<Payload> awaited() {
-Set<Payload> payloads = new LinkedHashSet<>();
-nodes.values().forEach(node -> Awaited.addTo(payloads, node));
-return payloads;
-}
+  /** Places up to so many of the tasks that were deferred, and says whether there were any. */
+  public boolean widen(int count, boolean orSpeculative) {
+    for (Branches branches : backlog.reversed()) {
+      Node node = branches.node;
+      List<Integer> vertices =
+          node.root.resting ? List.of() : branches.takeDeferred(count, orSpeculative);
+      if (!vertices.isEmpty() || branches.deferred() == 0) {
+        if (branches.deferred() == 0) {
+          backlog.remove(branches);
+        }
+        together(() -> {
+          vertices.forEach(v -> link(branches, v, branches.graph().getVertices(v).getTask()));
+          if (!vertices.isEmpty()) {
+            grow(branches);
+          }
+        });
+        return true;
+      }
+    }
+    return false;
+  }
 
-public @Nullable Node find(Hash taskId) {
+  public int size() {
+    return nodes.size();
+  }
+
+  /** The sizes of all the payloads that its tasks and outcomes have named so far. */
+  public long namedBytes() {
+    return namedBytes;
+  }
+
+  /** The payloads that are still to be read. */
+  public Set<Payload> awaited() {
+    Set<Payload> payloads = new LinkedHashSet<>();
+    nodes.values().forEach(node -> Awaited.addTo(payloads, node));
+    return payloads;
+  }
+
+  public @Nullable Node find(Hash taskId) {
     return nodes.get(taskId);
   }
 
@@ -159,6 +208,9 @@ public @Nullable Node find(Hash taskId) {
               drop(edge.child, true);
             }
           }
+          if (node.branches != null) {
+            node.branches.forgetDeferred();
+          }
           node.outcome = null;
           node.evidence = null;
         });
@@ -243,7 +295,8 @@ public @Nullable Node find(Hash taskId) {
 
   private Node add(Hash id, Task task, Vertex.Kind kind, Function<Node, Root> root) {
     Node node = new Node(id, task, kind, root, clock.nowMs());
-    nodes.put(id, node); name(task.getPayloadsList());
+    nodes.put(id, node);
+    name(task.getPayloadsList());
     return node;
   }
 
@@ -264,10 +317,12 @@ public @Nullable Node find(Hash taskId) {
       placer().withdraw(node, false);
     }
     prover().withdraw(node);
-    node.branches = branches; name(Facts.payloads(spawn.fact()));
+    setBranches(node, branches);
+    name(Facts.payloads(spawn.fact()));
     node.outcome = null;
     node.evidence = null;
     offerProof(node);
+    deferMost(branches, old);
     grow(branches);
     if (old != null) {
       for (Edge edge : old.edges()) {
@@ -275,6 +330,40 @@ public @Nullable Node find(Hash taskId) {
         unlink(edge);
       }
     }
+  }
+
+  /**
+   * Links the first of a new graph's tasks and those that the old one had, if there are too many.
+   */
+  private void deferMost(Branches branches, @Nullable Branches old) {
+    if (nodes.size() + branches.readied() <= MANY_NODES) {
+      return;
+    }
+    Set<ByteString> had = new HashSet<>();
+    for (Edge edge : old == null ? List.<Edge>of() : old.edges()) {
+      had.add(edge.child.task.getBody());
+    }
+    int linked = 0;
+    for (var next = branches.takeReadied(); next != null; next = branches.takeReadied()) {
+      boolean isSpawn = branches.graph().getVertices(next.getKey()).getKind() == Vertex.Kind.SPAWN;
+      if (!isSpawn
+          || linked++ < FEW_NODES
+          || (old != null && had.contains(next.getValue().getBody()))) {
+        link(branches, next.getKey(), next.getValue());
+      } else {
+        branches.defer(next.getKey());
+        backlog.add(branches);
+      }
+    }
+  }
+
+  private void setBranches(Node node, @Nullable Branches branches) {
+    if (node.branches != null) {
+      openBytes -= Branches.heapBytes(node.branches.graph());
+      backlog.remove(node.branches);
+    }
+    openBytes += branches == null ? 0 : Branches.heapBytes(branches.graph());
+    node.branches = branches;
   }
 
   private void grow(Branches branches) {
@@ -367,7 +456,8 @@ public @Nullable Node find(Hash taskId) {
   }
 
   private void finish(Node node, Outcome outcome, Evidence evidence) {
-    node.outcome = outcome; name(outcome.getPayloadsList());
+    node.outcome = outcome;
+    name(outcome.getPayloadsList());
     node.evidence = evidence;
     if (evidence instanceof Own) {
       offerProof(node);
@@ -410,9 +500,11 @@ public @Nullable Node find(Hash taskId) {
     }
   }
 
-  private void name(List<Payload> payloads) { payloads.forEach(payload -> namedBytes += Math.clamp(payload.getSize(), 1, Integer.MAX_VALUE)); }
+  private void name(List<Payload> payloads) {
+    payloads.forEach(payload -> namedBytes += Math.clamp(payload.getSize(), 1, Integer.MAX_VALUE));
+  }
 
-private void observe(Node node) {
+  private void observe(Node node) {
     if (node.isRoot()) {
       on(node, node.root.observer);
     }
@@ -420,7 +512,7 @@ private void observe(Node node) {
 
   private void close(Node node) {
     Branches branches = node.branches;
-    node.branches = null;
+    setBranches(node, null);
     for (Edge edge : branches == null ? List.<Edge>of() : branches.edges()) {
       node.spentMicros += edge.child.spentMicros;
       unlink(edge);
@@ -462,7 +554,7 @@ private void observe(Node node) {
           open.push(edge.child);
         }
       }
-      node.branches = null;
+      setBranches(node, null);
     }
   }
 

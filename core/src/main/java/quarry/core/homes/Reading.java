@@ -1,6 +1,7 @@
 package quarry.core.homes;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +18,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.Network;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.members.Members;
@@ -28,6 +30,7 @@ import quarry.wire.Ledger;
 import quarry.wire.LoanMessage;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;
+import quarry.wire.Progress;
 
 /**
  * One look for what is known of a task, at its homes and its earlier holders. Facts are taken from
@@ -37,8 +40,16 @@ import quarry.wire.Payload;
 public final class Reading {
   private static final int MAX_SIGHTINGS = 200_000;
 
+  /** Of one peer's that wait to be read. */
+  private static final int MAX_ANSWERS = 16;
+
   /** Above any that a home's copy can have. */
   private static final int HOLDER_RANK = 8;
+
+  /** One event takes in so many entries, or bytes. A fact's signatures may take a millisecond. */
+  private static final int SLICE_ENTRIES = 128;
+
+  private static final int SLICE_BYTES = 2 << 20;
 
   /** Hears what has been put in the store. */
   public interface Listener {
@@ -47,6 +58,9 @@ public final class Reading {
 
     /** More has come since. */
     void heardLate();
+
+    /** Once at most, before either: a holder has sent more than its homes can have kept. */
+    default void heardLarge(Progress finished) {}
   }
 
   /** One entry of one writer's. */
@@ -54,7 +68,25 @@ public final class Reading {
 
   private record Note(Ledger ledger, Ledger.Entry entry, boolean fromHolder) {}
 
+  /** An answer that has not been taken in whole yet. */
+  private static final class Answer {
+    final PeerId from;
+    final HomeMessage.Found found;
+    int ledger;
+    int entry;
+
+    Answer(PeerId from, HomeMessage.Found found) {
+      this.from = from;
+      this.found = found;
+    }
+  }
+
   private final Env env;
+  private final ArrayDeque<Answer> backlog = new ArrayDeque<>(0);
+
+  /** Each home has most of them. */
+  private final Map<Long, Certified> verified = new HashMap<>();
+
   private final Payloads payloads;
   private final Job job;
   private final FactStore store;
@@ -80,6 +112,10 @@ public final class Reading {
   private @Nullable Ledger last;
   private boolean lastIsFromHolder;
   private boolean over;
+  private boolean hasHeardLarge;
+
+  /** Once the time is up, how many of the answers that came before are still to be read. */
+  private int dueAnswers = -1;
 
   /** {@code ageMs} is how long the task has been worked on, which no note's times can pass. */
   public Reading(
@@ -107,7 +143,13 @@ public final class Reading {
     homes.forEach(
         home -> WorkMessages.send(env, home, HomeMessage.newBuilder().setLookup(taskId.bytes())));
     takeOver(earlier);
-    env.clock().after(Timings.READ_MS, this::end);
+    env.clock()
+        .after(
+            Timings.READ_MS,
+            () -> {
+              dueAnswers = backlog.size();
+              endIfAnswered();
+            });
   }
 
   boolean isOpenFor(FactStore other) {
@@ -133,17 +175,69 @@ public final class Reading {
     if (!(fromHolder ? holders.containsKey(from) : homes.contains(from))) {
       return;
     }
-    (fromHolder ? awaitedHolders : awaitedHomes).remove(from);
-    for (Ledger ledger : found.getLedgersList()) {
+    long queuedBytes = found.getSerializedSize();
+    for (Answer answer : backlog) {
+      queuedBytes += answer.from.equals(from) ? answer.found.getSerializedSize() : 0;
+    }
+    if (queuedBytes <= Network.MAX_MESSAGE_BYTES
+        && backlog.stream().filter(it -> it.from.equals(from)).count() < MAX_ANSWERS) {
+      backlog.add(new Answer(from, found));
+      if (backlog.size() == 1) {
+        readOn();
+      }
+    }
+  }
+
+  /** Takes in a part of the first answer, and leaves the rest to later events. */
+  private void readOn() {
+    Answer answer = backlog.getFirst();
+    boolean fromHolder = answer.found.getFromHolder();
+    long cost = 0;
+    while (answer.ledger < answer.found.getLedgersCount() && cost < SLICE_BYTES) {
+      Ledger ledger = answer.found.getLedgers(answer.ledger);
+      Ledger header =
+          ledger.toBuilder()
+              .clearEntries()
+              .setWriter(fromHolder ? answer.from.bytes() : ledger.getWriter())
+              .build();
       try {
-        learn(
-            from,
-            fromHolder,
-            fromHolder ? ledger.toBuilder().setWriter(from.bytes()).build() : ledger);
+        for (; answer.entry < ledger.getEntriesCount() && cost < SLICE_BYTES; answer.entry++) {
+          Ledger.Entry entry = ledger.getEntries(answer.entry);
+          cost += Math.max(entry.getSerializedSize(), SLICE_BYTES / SLICE_ENTRIES);
+          learn(answer.from, fromHolder, header, entry);
+        }
+        if (answer.entry < ledger.getEntriesCount()) {
+          break;
+        }
+        finish(fromHolder, header);
       } catch (Malformed e) {
         // Anyone can write to a home, so this says nothing of the home or of the other ledgers.
         env.monitor().count("homes_false_ledgers", 1);
       }
+      answer.ledger++;
+      answer.entry = 0;
+    }
+    boolean isRead = answer.ledger == answer.found.getLedgersCount();
+    if (isRead) {
+      backlog.removeFirst();
+    }
+    if (!backlog.isEmpty()) {
+      env.clock().after(1, this::readOn);
+    }
+    if (isRead) {
+      answered(answer.from, answer.found);
+    }
+  }
+
+  private void answered(PeerId from, HomeMessage.Found found) {
+    (found.getFromHolder() ? awaitedHolders : awaitedHomes).remove(from);
+    dueAnswers -= dueAnswers > 0 ? 1 : 0;
+    if (found.getFromHolder()
+        && found.getSerializedSize() > Home.MAX_LEDGER_BYTES
+        && last != null
+        && !hasHeardLarge) {
+      hasHeardLarge = true;
+      listener.heardLarge(last.getFinished());
     }
     if (over) {
       takeNotes();
@@ -162,7 +256,7 @@ public final class Reading {
   private void endIfAnswered() {
     // What the homes add to a holder's own ledger can come as late news.
     boolean isHandedOver = lastIsFromHolder && store.peek(taskId) != null;
-    if (awaitedHolders.isEmpty() && (awaitedHomes.isEmpty() || isHandedOver)) {
+    if (dueAnswers == 0 || (awaitedHolders.isEmpty() && (awaitedHomes.isEmpty() || isHandedOver))) {
       end();
     }
   }
@@ -177,27 +271,41 @@ public final class Reading {
     }
   }
 
-  private void learn(PeerId from, boolean fromHolder, Ledger ledger) {
+  private void learn(PeerId from, boolean fromHolder, Ledger ledger, Ledger.Entry entry) {
     boolean isNamed = holders.containsKey(PeerId.from(ledger.getWriter()));
-    for (Ledger.Entry entry : ledger.getEntriesList()) {
-      int homesAgreeing = fromHolder ? 0 : sight(from, new Said(ledger.getWriter(), entry));
-      boolean credible = fromHolder || homesAgreeing >= Math.min(2, homes.size() - 1);
-      int rank = fromHolder ? HOLDER_RANK : (credible ? 4 : 1) + (isNamed ? 2 : 0);
-      if (entry.hasFact()) {
-        Certified fact = Certified.verify(job, entry.getFact(), env.trust().signatures());
-        store.add(fact, rank);
-        locate(fact, ledger);
-      } else if (entry.hasCut()) {
-        store.addCut(entry.getTask(), entry.getCut(), rank);
-      }
-      Malformed.unless(
-          !entry.hasHolder() || entry.getHolder().size() == Hash.BYTES, "a holder is no key");
-      if (credible && entry.getTask() != taskId.a()) {
-        notes.add(new Note(ledger, entry, fromHolder));
-      } else if (entry.hasHolder() && !over && rumours.size() < MAX_SIGHTINGS) {
-        rumours.put(entry.getTask(), PeerId.from(entry.getHolder()));
+
+    int homesAgreeing = fromHolder ? 0 : sight(from, new Said(ledger.getWriter(), entry));
+    boolean credible = fromHolder || homesAgreeing >= Math.min(2, homes.size() - 1);
+    int rank = fromHolder ? HOLDER_RANK : (credible ? 4 : 1) + (isNamed ? 2 : 0);
+    if (entry.hasFact()) {
+      Certified fact = verify(entry);
+      store.add(fact, rank);
+      locate(fact, ledger);
+    } else if (entry.hasCut()) {
+      store.addCut(entry.getTask(), entry.getCut(), rank);
+    }
+    Malformed.unless(
+        !entry.hasHolder() || entry.getHolder().size() == Hash.BYTES, "a holder is no key");
+    if (credible && entry.getTask() != taskId.a()) {
+      notes.add(new Note(ledger, entry, fromHolder));
+    } else if (entry.hasHolder() && !over && rumours.size() < MAX_SIGHTINGS) {
+      rumours.put(entry.getTask(), PeerId.from(entry.getHolder()));
+    }
+  }
+
+  private Certified verify(Ledger.Entry entry) {
+    Certified fact = verified.get(entry.getTask());
+    if (fact == null || !fact.fact().equals(entry.getFact())) {
+      fact = Certified.verify(job, entry.getFact(), env.trust().signatures());
+      if (fact.fact().hasOutcome() && verified.size() < MAX_SIGHTINGS) {
+        verified.put(fact.taskId().a(), fact);
       }
     }
+    return fact;
+  }
+
+  private void finish(boolean fromHolder, Ledger ledger) {
+    boolean isNamed = holders.containsKey(PeerId.from(ledger.getWriter()));
     boolean lastIsNamed = last != null && holders.containsKey(PeerId.from(last.getWriter()));
     if (ledger.getAgeMs() != 0
         && (fromHolder || (!lastIsFromHolder && (isNamed || !lastIsNamed)))) {

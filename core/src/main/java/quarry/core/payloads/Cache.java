@@ -1,10 +1,10 @@
 package quarry.core.payloads;
-import java.util.IdentityHashMap;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,9 +35,9 @@ final class Cache implements PayloadDisk.Listener {
   private static final int MAX_UNHELD = 32_768;
 
   /** What is needed may take so many times the room of the rest, where new values first land. */
-private static final int NEEDED_PER_SPARE = 7;
+  private static final int NEEDED_PER_SPARE = 7;
 
-private record Fresh(Entry entry, long dueMs) {}
+  private record Fresh(Entry entry, long dueMs) {}
 
   private final Env env;
   private final PayloadDisk disk;
@@ -47,10 +47,12 @@ private record Fresh(Entry entry, long dueMs) {}
   // The entries that nothing holds, the least recently used first.
   private final SequencedSet<Entry> spare = new LinkedHashSet<>();
   private final SequencedSet<Entry> needed = new LinkedHashSet<>();
-private final SequencedSet<Entry> heardOf = new LinkedHashSet<>();
+  private final SequencedSet<Entry> heardOf = new LinkedHashSet<>();
 
   private final Queue<Fresh> unsynced = new ArrayDeque<>();
-  private long diskBytes; private long spareBytes; private long neededBytes;
+  private long diskBytes;
+  private long spareBytes;
+  private long neededBytes;
 
   /** The whole sizes of what is held, and is here or on its way. */
   private long claimedBytes;
@@ -102,22 +104,34 @@ private final SequencedSet<Entry> heardOf = new LinkedHashSet<>();
   }
 
   /** Counts one more who needs it, or one less. */
-void need(Entry entry, int change) {
-if (entry.needs == 0 || entry.needs + change == 0) { change(entry, () -> entry.needs += change); } else { entry.needs += change; }
-}
+  void need(Entry entry, int change) {
+    if (entry.needs == 0 || entry.needs + change == 0) {
+      change(entry, () -> entry.needs += change);
+    } else {
+      entry.needs += change;
+    }
+  }
 
-/** Makes a change to whether an entry is held, here or on its way, and keeps the books. */
+  /** Makes a change to whether an entry is held, here or on its way, and keeps the books. */
   void change(Entry entry, Runnable change) {
     claimedBytes -= claimOf(entry);
     spareBytes -= spare.remove(entry) ? entry.payload.getSize() : 0;
-neededBytes -= needed.remove(entry) ? entry.payload.getSize() : 0;
-heardOf.remove(entry); change.run();
+    neededBytes -= needed.remove(entry) ? entry.payload.getSize() : 0;
+    heardOf.remove(entry);
+    change.run();
     claimedBytes += claimOf(entry);
     entry.usedMs = env.clock().nowMs();
-    if (entry.holds > 0) { return; }
-else if (entry.here && entry.needs > 0) { needed.add(entry); neededBytes += entry.payload.getSize(); }
-else if (entry.here) { spare.add(entry); spareBytes += entry.payload.getSize(); }
-else if (entry.needs == 0) { heardOf.add(entry); }
+    if (entry.holds > 0) {
+      return;
+    } else if (entry.here && entry.needs > 0) {
+      needed.add(entry);
+      neededBytes += entry.payload.getSize();
+    } else if (entry.here) {
+      spare.add(entry);
+      spareBytes += entry.payload.getSize();
+    } else if (entry.needs == 0) {
+      heardOf.add(entry);
+    }
   }
 
   boolean hasRoomFor(Payload payload) {
@@ -181,24 +195,32 @@ else if (entry.needs == 0) { heardOf.add(entry); }
 
   private void trimAllBut(@Nullable Entry newest) {
     while (diskBytes > disk.roomBytes() || spare.size() > MAX_UNHELD) {
-boolean hasSpare = !spare.isEmpty() && !spare.getFirst().equals(newest);
-boolean takesNeeded = spare.size() <= MAX_UNHELD && (!hasSpare || neededBytes > NEEDED_PER_SPARE * spareBytes);
-Entry next = takesNeeded ? oldestOfLargestJob(newest) : null;
-if (next != null) { env.monitor().count("payloads_evicted_though_needed", 1); }
-else if (hasSpare) { next = spare.getFirst(); }
-else { return; }
-env.monitor().count("payloads_evicted", 1);
-discard(next);
-}
-}
+      boolean hasSpare = !spare.isEmpty() && !spare.getFirst().equals(newest);
+      boolean takesNeeded =
+          spare.size() <= MAX_UNHELD && (!hasSpare || neededBytes > NEEDED_PER_SPARE * spareBytes);
+      Entry next = takesNeeded ? oldestOfLargestJob(newest) : null;
+      if (next != null) {
+        env.monitor().count("payloads_evicted_though_needed", 1);
+      } else if (hasSpare) {
+        next = spare.getFirst();
+      } else {
+        return;
+      }
+      env.monitor().count("payloads_evicted", 1);
+      discard(next);
+    }
+  }
 
-/** Of what is needed, so that a job that overfills the cache loses only its own values. */
-private @Nullable Entry oldestOfLargestJob(@Nullable Entry except) {
-Map<@Nullable Interest, Long> bytes = new IdentityHashMap<>();
-needed.forEach(entry -> bytes.merge(entry.interest, entry.payload.getSize(), Long::sum));
-long most = bytes.values().stream().max(Long::compare).orElse(0L);
-return needed.stream().filter(entry -> bytes.getOrDefault(entry.interest, 0L) == most && !entry.equals(except)).findFirst().orElse(null);
-}
+  /** Of what is needed, so that a job that overfills the cache loses only its own values. */
+  private @Nullable Entry oldestOfLargestJob(@Nullable Entry except) {
+    Map<@Nullable Interest, Long> bytes = new IdentityHashMap<>();
+    needed.forEach(entry -> bytes.merge(entry.interest, entry.payload.getSize(), Long::sum));
+    long most = bytes.values().stream().max(Long::compare).orElse(0L);
+    return needed.stream()
+        .filter(entry -> bytes.getOrDefault(entry.interest, 0L) == most && !entry.equals(except))
+        .findFirst()
+        .orElse(null);
+  }
 
   private Entry entry(Payload payload) {
     sweepLater();

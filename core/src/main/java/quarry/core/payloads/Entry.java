@@ -37,11 +37,11 @@ final class Entry {
   boolean here;
   int holds;
 
-/** How many peers say that a task waits for it, this one included. */
-int needs;
+  /** How many peers say that a task waits for it, this one included. */
+  int needs;
 
-/** Why its last fetch failed. */
-boolean lackedRoom;
+  /** Why its last fetch failed. */
+  boolean lackedRoom;
 
   /** What it takes on the disk so far. */
   long diskBytes;

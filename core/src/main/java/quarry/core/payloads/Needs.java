@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
@@ -64,7 +63,14 @@ final class Needs {
       }
     }
     Key key = new Key(env.self().peer(), job);
-    Clock.Timer lapse = env.clock().after(LAPSE_MS, () -> { drop(key); told.remove(job); });
+    Clock.Timer lapse =
+        env.clock()
+            .after(
+                LAPSE_MS,
+                () -> {
+                  drop(key);
+                  told.remove(job);
+                });
     drop(key);
     words.put(key, new Word(entries, lapse));
   }
@@ -74,13 +80,19 @@ final class Needs {
     Key key = new Key(from.peer(), Hash.from(need.getJobId()));
     OwnerId owner = from.owner();
     int before = words.containsKey(key) ? words.get(key).entries().size() : 0;
-    int room = before + Math.min(MAX_HEARD - heard, MAX_PER_OWNER - heardByOwner.getOrDefault(owner, 0));
-    List<Entry> entries = need.getPayloadsList().stream().limit(room).map(cache::find)
-        .filter(entry -> entry != null && entry.here).toList();
+    int room =
+        before + Math.min(MAX_HEARD - heard, MAX_PER_OWNER - heardByOwner.getOrDefault(owner, 0));
+    List<Entry> entries =
+        need.getPayloadsList().stream()
+            .limit(room)
+            .map(cache::find)
+            .filter(entry -> entry != null && entry.here)
+            .toList();
     entries.forEach(entry -> cache.need(entry, 1));
     count(owner, entries.size() - drop(key));
     if (!entries.isEmpty()) {
-      words.put(key, new Word(entries, env.clock().after(LAPSE_MS, () -> count(owner, -drop(key)))));
+      words.put(
+          key, new Word(entries, env.clock().after(LAPSE_MS, () -> count(owner, -drop(key)))));
     }
   }
 
@@ -93,7 +105,9 @@ final class Needs {
     Map<PeerId, TransferMessage.Need.Builder> byHolder = new LinkedHashMap<>();
     before.keySet().forEach(holder -> byHolder.put(holder, TransferMessage.Need.newBuilder()));
     for (Entry entry : word.entries()) {
-      entry.holders.stream().filter(members::isAlive).limit(entry.here ? 0 : HOLDERS_TOLD)
+      entry.holders.stream()
+          .filter(members::isAlive)
+          .limit(entry.here ? 0 : HOLDERS_TOLD)
           .map(holder -> byHolder.computeIfAbsent(holder, _ -> TransferMessage.Need.newBuilder()))
           .filter(need -> need.getPayloadsCount() < MAX_PER_OWNER)
           .forEach(need -> need.addPayloads(entry.payload));
@@ -105,7 +119,12 @@ final class Needs {
       Told last = before.get(holder);
       if (last == null || !last.need().equals(need) || nowMs - last.atMs() >= REPEAT_MS) {
         last = new Told(need, nowMs);
-        env.network().send(holder, Message.newBuilder().setPayloads(TransferMessage.newBuilder().setNeed(need)).build());
+        env.network()
+            .send(
+                holder,
+                Message.newBuilder()
+                    .setPayloads(TransferMessage.newBuilder().setNeed(need))
+                    .build());
       }
       if (need.getPayloadsCount() > 0) {
         now.put(holder, last);

@@ -1,7 +1,7 @@
 package quarry.core.payloads;
-import java.util.Collection;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -36,12 +36,14 @@ public final class PayloadStore implements Payloads {
   private final Members members;
   private final Cache cache;
   private final CachedParts parts;
-  private final Transfers transfers; private final Needs needs;
+  private final Transfers transfers;
+  private final Needs needs;
 
   public PayloadStore(Env env, Members members) {
     this.env = env;
     this.members = members;
-    cache = new Cache(env); needs = new Needs(env, members, cache);
+    cache = new Cache(env);
+    needs = new Needs(env, members, cache);
     parts = new CachedParts(cache, env.payloadDisk());
     transfers =
         new Transfers(
@@ -57,7 +59,11 @@ public final class PayloadStore implements Payloads {
   }
 
   public void receive(Identity from, TransferMessage message) {
-    if (!message.hasNeed()) { transfers.receive(from, message); } else if (env.trust().reliesOn(from) && !isSelf(from.peer())) { needs.hear(from, message.getNeed()); }
+    if (!message.hasNeed()) {
+      transfers.receive(from, message);
+    } else if (env.trust().reliesOn(from) && !isSelf(from.peer())) {
+      needs.hear(from, message.getNeed());
+    }
   }
 
   public void unreachable(PeerId peer) {
@@ -104,13 +110,24 @@ public final class PayloadStore implements Payloads {
     return new Claim(job, payloads);
   }
 
-  @Override public boolean lackedRoomFor(List<Payload> payloads) { return payloads.stream().map(cache::find).anyMatch(entry -> entry != null && !entry.here && entry.lackedRoom); }
+  @Override
+  public boolean lackedRoomFor(List<Payload> payloads) {
+    return payloads.stream()
+        .map(cache::find)
+        .anyMatch(entry -> entry != null && !entry.here && entry.lackedRoom);
+  }
 
-@Override public void need(Job job, Collection<Payload> payloads) { needs.own(job.id(), payloads); }
+  @Override
+  public void need(Job job, Collection<Payload> payloads) {
+    needs.own(job.id(), payloads);
+  }
 
-@Override public void tellNeeds(Job job) { needs.tell(job.id()); }
+  @Override
+  public void tellNeeds(Job job) {
+    needs.tell(job.id());
+  }
 
-@Override
+  @Override
   public void heard(Job job, List<Payload> payloads, PeerId teller, List<Stock> stock) {
     if (payloads.isEmpty()) {
       return;
@@ -219,7 +236,8 @@ public final class PayloadStore implements Payloads {
     if (entry.arrival != null) {
       entry.arrival.waiters.add(waiter);
     } else if (!cache.hasRoomFor(entry.payload)) {
-      env.monitor().count("payloads_without_room", 1); entry.lackedRoom = true;
+      env.monitor().count("payloads_without_room", 1);
+      entry.lackedRoom = true;
       waiter.run();
     } else {
       Entry.Arrival arrival = new Entry.Arrival();
@@ -229,7 +247,10 @@ public final class PayloadStore implements Payloads {
           transfers.download(
               entry.payload,
               Parts.of(entry.payload),
-              end -> { entry.lackedRoom = end == Download.End.FULL; settle(entry, arrival, end == Download.End.STORED); });
+              end -> {
+                entry.lackedRoom = end == Download.End.FULL;
+                settle(entry, arrival, end == Download.End.STORED);
+              });
       offerSources(entry);
     }
   }

@@ -1,6 +1,6 @@
 package quarry.core.payloads;
-import java.util.Collection;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import quarry.core.identity.PeerId;
@@ -37,18 +37,18 @@ public interface Payloads {
   Hold hold(Job job, List<Payload> payloads);
 
   /** Whether any of these is missing because this peer had no room for it. */
-boolean lackedRoomFor(List<Payload> payloads);
+  boolean lackedRoomFor(List<Payload> payloads);
 
-/**
- * Says which payloads the job's tasks here wait to use, in place of the last such word. For some
- * seconds, those that are here outlast all that nobody needs.
- */
-void need(Job job, Collection<Payload> payloads);
+  /**
+   * Says which payloads the job's tasks here wait to use, in place of the last such word. For some
+   * seconds, those that are here outlast all that nobody needs.
+   */
+  void need(Job job, Collection<Payload> payloads);
 
-/** Asks the same of those who hold the others. Call it each tick. */
-void tellNeeds(Job job);
+  /** Asks the same of those who hold the others. Call it each tick. */
+  void tellNeeds(Job job);
 
-/** Notes who may hold these. The stock is a peer's word, and may be anything. */
+  /** Notes who may hold these. The stock is a peer's word, and may be anything. */
   void heard(Job job, List<Payload> payloads, PeerId teller, List<Stock> stock);
 
   /** Notes a peer that should have these, as it has just run or checked a step on them. */

@@ -1,5 +1,6 @@
 package quarry.core.placement;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -9,6 +10,7 @@ import quarry.core.facts.Own;
 import quarry.core.graph.Node;
 import quarry.core.graph.Root;
 import quarry.core.identity.PeerId;
+import quarry.core.kernel.Network;
 import quarry.core.loans.Lending;
 import quarry.model.Hash;
 import quarry.wire.Ledger;
@@ -19,6 +21,12 @@ import quarry.wire.Vertex;
 
 /** Describes the work under a root, so that another peer can carry on from it. */
 public final class Ledgers {
+  /** A larger graph is sooner made again from its cut than sent, and would fit no home. */
+  private static final int LARGE_GRAPH_BYTES = 1 << 20;
+
+  /** So that a ledger fits one message. The facts that come after these are left out. */
+  private static final int MAX_FACT_BYTES = Network.MAX_MESSAGE_BYTES / 2;
+
   private final Placement placement;
   private final Root root;
   private final Set<Node> kept;
@@ -26,6 +34,7 @@ public final class Ledgers {
   private final Ledger.Builder ledger = Ledger.newBuilder();
   private final List<Payload> payloads = new ArrayList<>();
   private long unsavedMicros;
+  private long factBytes;
 
   private Ledgers(Placement placement, Root root, long ageMs, Set<Node> kept) {
     this.kept = kept;
@@ -89,7 +98,12 @@ public final class Ledgers {
     } else if (isHint(node)) {
       addHeld(node, self, node.bornMs(), node.bornMs());
     } else if (node.sound() instanceof Certified spawn) {
-      add(spawn);
+      ByteString cut = node.cut();
+      if (cut != null && spawn.fact().getSerializedSize() > LARGE_GRAPH_BYTES) {
+        ledger.addEntries(entry(node.id()).setCut(cut));
+      } else {
+        add(spawn);
+      }
     } else if (node.sound() instanceof Own own) {
       unsavedMicros += own.cpuMicros();
       // Its cuts matter only if they lead to something.
@@ -117,6 +131,10 @@ public final class Ledgers {
   }
 
   private void add(Certified fact) {
+    if (factBytes + fact.fact().getSerializedSize() > MAX_FACT_BYTES) {
+      return;
+    }
+    factBytes += fact.fact().getSerializedSize();
     ledger.addEntries(entry(fact.taskId()).setFact(fact.fact()));
     payloads.addAll(Facts.payloads(fact.fact()));
   }

@@ -52,8 +52,8 @@ final class Place implements Turn.Errand {
   /** Another peer could not get its payloads, so this one must look for them itself. */
   boolean staysHere;
 
-/** How often nobody served its payloads. */
-int losses;
+  /** How often nobody served its payloads. */
+  int losses;
 
   private final Placement placement;
   private final Site site;

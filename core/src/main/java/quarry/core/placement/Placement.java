@@ -32,6 +32,9 @@ public final class Placement implements Placer {
   /** Work may rest on a hint for this many times as long as the hint took to come. */
   private static final int ON_HINT_FACTOR = 4;
 
+  /** While fewer tasks are on offer, so many more that the graph has deferred get a place. */
+  private static final int WINDOW = 256;
+
   final Site site;
   final TaskGraph graph;
   final Shelf shelf;
@@ -40,6 +43,7 @@ public final class Placement implements Placer {
   private final Map<Node, Place> places = new LinkedHashMap<>();
   private final Set<Place> running = new LinkedHashSet<>();
   private long serial;
+  private boolean widening;
 
   /** {@code giveUp} hears of a root that this machine cannot finish. */
   public Placement(
@@ -209,6 +213,13 @@ public final class Placement implements Placer {
   /** Ends an event, before cores are filled. */
   public void settle() {
     recovery.settle();
+    if (!widening
+        && shelf.ready() < WINDOW
+        && graph.widen(WINDOW, shelf.speculativeCount() < WINDOW)) {
+      // They may all be settled at once, and the next lot is an event of its own.
+      widening = true;
+      site.env().clock().after(1, () -> widening = false);
+    }
     if (graph.search().isExhaustive()) {
       shelf.speculative().forEach(place -> graph.promote(place.node));
     }
@@ -299,6 +310,14 @@ public final class Placement implements Placer {
     }
     long micros = report.getCpuMicros();
     site.account().attained(site.account().attainedMicros() + micros);
+    long graphBytes = report.hasGraph() ? TaskGraph.bytesToOpen(report.getGraph()) : 0;
+    if (graphBytes > 0
+        && !site.services().scheduler().hasRoomForGraph(site.account(), graphBytes)) {
+      place.cut = null;
+      place.troubled(
+          "a peer had no memory for the tasks that it spawns, until others that wait there end");
+      return;
+    }
     site.times().ran(node, micros);
     if (report.hasOutcome() || (report.getTasks() > 1 && micros > Timings.EXPRESS_MICROS)) {
       site.times().sawOutcome();

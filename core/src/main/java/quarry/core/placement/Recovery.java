@@ -19,6 +19,7 @@ import quarry.core.facts.Facts;
 import quarry.core.facts.Own;
 import quarry.core.graph.Node;
 import quarry.core.graph.Root;
+import quarry.core.graph.Tally;
 import quarry.core.homes.Reading;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Timings;
@@ -36,7 +37,7 @@ final class Recovery {
 
   private static final int MAX_READY = 64;
 
-private static final int MAX_DOUBLINGS = 4;
+  private static final int MAX_DOUBLINGS = 4;
 
   private final Placement placement;
   private final Site site;
@@ -111,10 +112,22 @@ private static final int MAX_DOUBLINGS = 4;
     long startMs = site.nowMs();
     Reading.Listener listener =
         new Reading.Listener() {
+          private boolean isLarge;
+          private Progress late = Progress.getDefaultInstance();
+          private Progress counted = Progress.getDefaultInstance();
+
+          @Override
+          public void heardLarge(Progress finished) {
+            isLarge = true;
+            late = finished;
+          }
+
           @Override
           public void over(@Nullable Ledger last, List<PeerId> silentHolders) {
             readings--;
             if (isAwaited && place != null && place.state == Place.State.READING) {
+              isLarge = false;
+              counted = last == null ? counted : last.getFinished();
               resume(place, last, silentHolders);
             } else {
               heardLate();
@@ -123,10 +136,14 @@ private static final int MAX_DOUBLINGS = 4;
 
           @Override
           public void heardLate() {
+            if (isLarge && isAwaited && !node.isDropped()) {
+              node.count(Tally.beyond(late, counted), site.nowMs());
+            }
             if (!node.isDropped()) {
               node.subtree(each -> each.outcome() == null)
-                  .forEach(each -> applyLate(each, startMs));
+                  .forEach(each -> applyLate(each, startMs, isLarge));
             }
+            isLarge = false;
           }
         };
     Site.Services services = site.services();
@@ -153,12 +170,16 @@ private static final int MAX_DOUBLINGS = 4;
   void lacks(Place place, List<Payload> missing) {
     Root root = place.node.root();
     place.staysHere = false;
-if (site.services().payloads().lackedRoomFor(missing)) {
-place.troubled("a peer had no room on its disk for the task's %d MB of data".formatted(Stalls.megabytes(place.node)));
-return;
-}
-int losses = place.losses++;
-if (losses == 0) { site.env().monitor().event("work_payloads_lost", "task " + place.node.id()); }
+    if (site.services().payloads().lackedRoomFor(missing)) {
+      place.troubled(
+          "a peer had no room on its disk for the task's %d MB of data"
+              .formatted(Stalls.megabytes(place.node)));
+      return;
+    }
+    int losses = place.losses++;
+    if (losses == 0) {
+      site.env().monitor().event("work_payloads_lost", "task " + place.node.id());
+    }
     if (!Collections.disjoint(root.node().task().getPayloadsList(), missing)
         && root.node().parent() == null) {
       place.become(Place.State.NOWHERE);
@@ -205,7 +226,8 @@ if (losses == 0) { site.env().monitor().event("work_payloads_lost", "task " + pl
     place.find();
   }
 
-  private void applyLate(Node node, long readingStartMs) {
+  /** The graphs of a large ledger replace those here, since they hold what is in no other. */
+  private void applyLate(Node node, long readingStartMs, boolean isLarge) {
     FactStore.Known known =
         node.isDropped() || node.kind() == Vertex.Kind.CHECK ? null : site.store().peek(node.id());
     Place place = placement.placeOf(node);
@@ -233,7 +255,9 @@ if (losses == 0) { site.env().monitor().event("work_payloads_lost", "task " + pl
     known = Objects.requireNonNull(site.store().take(node.id()));
     Certified fact = known.fact();
     if (fact != null
-        && (known.hasOutcome() || (place != null && place.state == Place.State.RUNNING))) {
+        && (known.hasOutcome()
+            || (isLarge && node.isOpen())
+            || (place != null && place.state == Place.State.RUNNING))) {
       placement.graph.accept(node, fact);
     } else if (place != null && place.state == Place.State.LENT) {
       place.loans.adopt(known.holders());

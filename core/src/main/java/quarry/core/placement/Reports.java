@@ -28,6 +28,7 @@ public final class Reports {
     for (Node node : root.nodes()) {
       Place place = node.root() == root ? placement.placeOf(node) : null;
       if (place == null) {
+        sum.setReady(sum.getReady() + (node.root() == root ? node.deferred() : 0));
         sum.setWaiting(sum.getWaiting() + (node.outcome() == null ? 1 : 0));
         continue;
       } else if (place.state == Place.State.LENT && !place.loans.isEmpty()) {

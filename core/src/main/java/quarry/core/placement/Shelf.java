@@ -59,6 +59,10 @@ final class Shelf implements Offering {
     setDue(place, Deadline.Due.NOTHING);
   }
 
+  int speculativeCount() {
+    return speculative.size();
+  }
+
   int ready() {
     return ready.size();
   }

@@ -101,7 +101,8 @@ final class Handover {
   /** Makes holdings of what stays, for the successor to adopt, and ends the rest. */
   private void dissolve(Holding holding, Set<Node> kept) {
     Share share = holding.share;
-    share.wants.handOn(); List<Node> steps =
+    share.wants.handOn();
+    List<Node> steps =
         kept.stream().filter(node -> node.isOpen() && !Ledgers.isHint(node)).toList();
     share.graph.together(() -> {
       for (Node node : kept) {

@@ -28,7 +28,8 @@ final class Share {
   final Site site;
   final TaskGraph graph;
   final Placement placement;
-  final Batcher batcher; final Wants wants;
+  final Batcher batcher;
+  final Wants wants;
   final Map<Hash, Holding> holdings = new LinkedHashMap<>();
   private final Certifier certifier;
 
@@ -62,7 +63,9 @@ final class Share {
             certifier,
             (fact, own) -> Provenance.stamp(job, fact, own.facts()),
             placement::unproven);
-    graph.start(placement, batcher); wants = new Wants(job, graph, services.payloads());
+    graph.start(placement, batcher);
+    site.account().weighBy(graph::openBytes);
+    wants = new Wants(job, graph, services.payloads());
   }
 
   /** Ends an event, before cores are filled. */
@@ -70,7 +73,8 @@ final class Share {
     if (site.account().leads().takeNews()) {
       spreadLeads();
     }
-    placement.settle(); wants.settle();
+    placement.settle();
+    wants.settle();
     // A full grid leaves dozens of jobs here, and most events concern none of them.
     if (batcher.hasQueued()) {
       batcher.flush(placement.isBusy(), placement.isWaitedOn());
@@ -98,7 +102,8 @@ final class Share {
   void tick() {
     site.store().tick();
     batcher.tick();
-    placement.tick(); wants.tick();
+    placement.tick();
+    wants.tick();
     List.copyOf(holdings.values()).forEach(Holding::tick);
   }
 
