@@ -128,7 +128,9 @@ public final class Node {
     stored = true;
   }
 
-  public Path path() {
+  public long spentMicros() { return spentMicros; }
+
+public Path path() {
     return path;
   }
 

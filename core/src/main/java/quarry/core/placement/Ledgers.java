@@ -1,4 +1,6 @@
 package quarry.core.placement;
+import quarry.core.graph.TaskGraph;
+import quarry.wire.Fact;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -21,11 +23,11 @@ import quarry.wire.Vertex;
 
 /** Describes the work under a root, so that another peer can carry on from it. */
 public final class Ledgers {
-  /** A larger graph is sooner made again from its cut than sent, and would fit no home. */
-  private static final int LARGE_GRAPH_BYTES = 1 << 20;
+  /** A larger graph goes as its cut, if its step takes less than a microsecond for each byte. */
+private static final int LARGE_GRAPH_BYTES = 16 << 10;
 
-  /** So that a ledger fits one message. The facts that come after these are left out. */
-  private static final int MAX_FACT_BYTES = Network.MAX_MESSAGE_BYTES / 2;
+/** The heap that its facts may take, so that it fits one message. Later ones are left out. */
+private static final int MAX_FACT_BYTES = Network.MAX_MESSAGE_BYTES;
 
   private final Placement placement;
   private final Root root;
@@ -99,7 +101,7 @@ public final class Ledgers {
       addHeld(node, self, node.bornMs(), node.bornMs());
     } else if (node.sound() instanceof Certified spawn) {
       ByteString cut = node.cut();
-      if (cut != null && spawn.fact().getSerializedSize() > LARGE_GRAPH_BYTES) {
+      if (cut != null && spawn.fact().getSerializedSize() > Math.max(LARGE_GRAPH_BYTES, node.spentMicros())) {
         ledger.addEntries(entry(node.id()).setCut(cut));
       } else {
         add(spawn);
@@ -131,10 +133,10 @@ public final class Ledgers {
   }
 
   private void add(Certified fact) {
-    if (factBytes + fact.fact().getSerializedSize() > MAX_FACT_BYTES) {
-      return;
-    }
-    factBytes += fact.fact().getSerializedSize();
+    Fact wire = fact.fact();
+long bytes = wire.hasGraph() ? TaskGraph.bytesToOpen(wire.getGraph()) : 3L * wire.getSerializedSize();
+if (factBytes + bytes > MAX_FACT_BYTES) { return; }
+factBytes += bytes;
     ledger.addEntries(entry(fact.taskId()).setFact(fact.fact()));
     payloads.addAll(Facts.payloads(fact.fact()));
   }

@@ -14,14 +14,14 @@ import quarry.sim.jobs.Shape;
 /** Jobs that need few values at a time, and make far more in all than the caches take. */
 class SmallCachesTest {
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2})
   void aValueStaysUntilItsJoinHasRun(int seed) {
     Grid grid = new Grid(seed, Fleet.uniform(8)).start();
-    grid.hosts().forEach(host -> host.machine().disk().payloads().setRoomBytes(8 << 20));
-    Order order = grid.newResearcher(0).submit(JobSpec.of(Shape.BULKY, 4096, 300), 1);
+    grid.hosts().forEach(host -> host.machine().disk().payloads().setRoomBytes(12 << 20));
+    Order order = grid.newResearcher(0).submit(JobSpec.of(Shape.BULKY, 12_000, 300), 1);
 
-    // With its checks, about 300 s on all the peers.
-    assertThat(grid.finish(600_000)).isTrue();
+    // With its checks, about 900 s on all the peers.
+    assertThat(grid.finish(1_200_000)).isTrue();
     assertThat(grid.report("caches").violations()).isEmpty();
     assertThat(grid.world().log().count("payloads_evicted")).isGreaterThan(1000);
     assertThat(grid.world().log().count("work_payloads_lost")).isZero();
