@@ -159,7 +159,7 @@ public final class Join {
   }
 
   /** Whether the vertex has no outcome yet, and the result may need it. */
-public boolean isOpen(int v) {
+  public boolean isOpen(int v) {
     return outcomes[v] == null && demand[v] > 0;
   }
 

@@ -128,9 +128,11 @@ public final class Node {
     stored = true;
   }
 
-  public long spentMicros() { return spentMicros; }
+  public long spentMicros() {
+    return spentMicros;
+  }
 
-public Path path() {
+  public Path path() {
     return path;
   }
 

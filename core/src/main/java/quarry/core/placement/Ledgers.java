@@ -1,6 +1,4 @@
 package quarry.core.placement;
-import quarry.core.graph.TaskGraph;
-import quarry.wire.Fact;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -11,10 +9,12 @@ import quarry.core.facts.Facts;
 import quarry.core.facts.Own;
 import quarry.core.graph.Node;
 import quarry.core.graph.Root;
+import quarry.core.graph.TaskGraph;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Network;
 import quarry.core.loans.Lending;
 import quarry.model.Hash;
+import quarry.wire.Fact;
 import quarry.wire.Ledger;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;
@@ -24,10 +24,10 @@ import quarry.wire.Vertex;
 /** Describes the work under a root, so that another peer can carry on from it. */
 public final class Ledgers {
   /** A larger graph goes as its cut, if its step takes less than a microsecond for each byte. */
-private static final int LARGE_GRAPH_BYTES = 16 << 10;
+  private static final int LARGE_GRAPH_BYTES = 16 << 10;
 
-/** The heap that its facts may take, so that it fits one message. Later ones are left out. */
-private static final int MAX_FACT_BYTES = Network.MAX_MESSAGE_BYTES;
+  /** The heap that its facts may take, so that it fits one message. Later ones are left out. */
+  private static final int MAX_FACT_BYTES = Network.MAX_MESSAGE_BYTES;
 
   private final Placement placement;
   private final Root root;
@@ -101,7 +101,8 @@ private static final int MAX_FACT_BYTES = Network.MAX_MESSAGE_BYTES;
       addHeld(node, self, node.bornMs(), node.bornMs());
     } else if (node.sound() instanceof Certified spawn) {
       ByteString cut = node.cut();
-      if (cut != null && spawn.fact().getSerializedSize() > Math.max(LARGE_GRAPH_BYTES, node.spentMicros())) {
+      if (cut != null
+          && spawn.fact().getSerializedSize() > Math.max(LARGE_GRAPH_BYTES, node.spentMicros())) {
         ledger.addEntries(entry(node.id()).setCut(cut));
       } else {
         add(spawn);
@@ -134,9 +135,12 @@ private static final int MAX_FACT_BYTES = Network.MAX_MESSAGE_BYTES;
 
   private void add(Certified fact) {
     Fact wire = fact.fact();
-long bytes = wire.hasGraph() ? TaskGraph.bytesToOpen(wire.getGraph()) : 3L * wire.getSerializedSize();
-if (factBytes + bytes > MAX_FACT_BYTES) { return; }
-factBytes += bytes;
+    long bytes =
+        wire.hasGraph() ? TaskGraph.bytesToOpen(wire.getGraph()) : 3L * wire.getSerializedSize();
+    if (factBytes + bytes > MAX_FACT_BYTES) {
+      return;
+    }
+    factBytes += bytes;
     ledger.addEntries(entry(fact.taskId()).setFact(fact.fact()));
     payloads.addAll(Facts.payloads(fact.fact()));
   }

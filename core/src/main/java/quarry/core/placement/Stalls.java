@@ -26,10 +26,7 @@ public final class Stalls {
     long waitedMs = site.nowMs() - place.sinceMs;
     return switch (place.state) {
       case NOWHERE, ASIDE -> "";
-      case RUNNING ->
-          place.turn != null && place.turn.isDisplaced()
-              ? "a peer has paused one of its tasks, and is busy with other jobs or checks"
-              : "";
+      case RUNNING -> place.turn != null && place.turn.isDisplaced() ? paused(site) : "";
       case READY -> place.turn == null ? "" : forCore(site);
       case FETCHING ->
           "task %s has waited %d s for %d MB of data"
@@ -49,6 +46,12 @@ public final class Stalls {
   static long megabytes(Node node) {
     long bytes = node.task().getPayloadsList().stream().mapToLong(Payload::getSize).sum();
     return Math.ceilDiv(bytes, 1_000_000);
+  }
+
+  private static String paused(Site site) {
+    String obstacle = site.services().scheduler().obstacles().of(site.account());
+    return "a peer has paused one of its tasks"
+        + (obstacle.isEmpty() ? " for a check, or for another of them" : ", and " + obstacle);
   }
 
   private static String forCore(Site site) {
