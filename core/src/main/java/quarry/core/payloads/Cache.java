@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -213,7 +213,7 @@ final class Cache implements PayloadDisk.Listener {
 
   /** Of what is needed, so that a job that overfills the cache loses only its own values. */
   private @Nullable Entry oldestOfLargestJob(@Nullable Entry except) {
-    Map<@Nullable Interest, Long> bytes = new IdentityHashMap<>();
+    Map<@Nullable Interest, Long> bytes = new LinkedHashMap<>();
     needed.forEach(entry -> bytes.merge(entry.interest, entry.payload.getSize(), Long::sum));
     long most = bytes.values().stream().max(Long::compare).orElse(0L);
     return needed.stream()
