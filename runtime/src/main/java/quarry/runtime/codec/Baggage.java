@@ -83,10 +83,10 @@ public final class Baggage implements JobRecord.Copier {
     Object code = new Decoder(codec, Style.TASK, parcel, 0, this).readWhole();
     running = code == null ? null : code.getClass();
     originals.add(code);
-    return code;
+    return complete(code);
   }
 
-  /** Gives the input of the running continuation back, all of which has now been unpacked. */
+  /** Gives back the code or the input of the run, all of which has now been unpacked. */
   public @Nullable Object complete(@Nullable Object input) {
     if (families != null) {
       JobType code = codec.holderOf(running);
@@ -104,6 +104,21 @@ public final class Baggage implements JobRecord.Copier {
   /** The run has returned this step, whose parts are about to be packed. */
   public void gives(@Nullable Object step) {
     originals.step(step);
+  }
+
+  /**
+   * A join's function is about to be called. The tasks to its left may not change what it captures,
+   * nor it what they hold: which of them comes first is open.
+   */
+  public void makesTasks(Object maker) {
+    if (holders.count() > 0) {
+      Set<Object> hidden = Reading.hiddenFrom(maker, codec);
+      for (Object object : Reading.allIn(Collections.singletonList(maker))) {
+        if (!hidden.contains(object) && holders.shareIfHeld(object)) {
+          watch.handedOut(object, codec.holderOf(maker.getClass()));
+        }
+      }
+    }
   }
 
   /** Ends a run. Throws {@link TaskFailure} if another task would miss what it has written. */

@@ -25,11 +25,27 @@ final class Bounds {
 
   private Bounds() {}
 
-  static @Nullable Object of(Object sorted, @Nullable Comparator<?> order) {
+  private static @Nullable Object subMapOf(Object sorted) {
     Object view = sorted;
     while (view != null && !SUB_MAP.isInstance(view)) {
       view = Views.shownBy(view);
     }
+    return view;
+  }
+
+  /** Whether the job could see the call to its comparator that {@link #narrow} makes. */
+  static boolean disturbsItsOrder(Object sorted) {
+    if (!(subMapOf(sorted) instanceof NavigableMap<?, ?> view
+        && view.comparator() != null
+        && of(view, view.comparator()) instanceof Object[] ends)) {
+      return false;
+    }
+    Object key = ends[2] == null ? ends[3] : ends[1];
+    return Watch.isChangedBy(view.comparator(), () -> comparatorOf(ends).compare(key, key));
+  }
+
+  static @Nullable Object of(Object sorted, @Nullable Comparator<?> order) {
+    Object view = subMapOf(sorted);
     if (view == null || ((boolean) read(view, 0) && (boolean) read(view, 3))) {
       return order;
     }

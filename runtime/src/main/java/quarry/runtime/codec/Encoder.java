@@ -116,10 +116,10 @@ final class Encoder {
     return !overlapping.isEmpty() && !overlapping.getOrDefault(original, true);
   }
 
-  /** Whether its views are built on it. A constant costs nothing, and a job's class has no copy. */
+  /** Whether its views are built on it. Only the job knows what one of its own classes shows. */
   private boolean carriesViews(Object original) {
     return (!overlapping.isEmpty() && overlapping.getOrDefault(original, false))
-        || codec.constants.numberOf(original) >= 0
+        || original instanceof JobRecord
         || Kind.of(original) == Kind.OWN_COLLECTION;
   }
 
@@ -177,7 +177,13 @@ final class Encoder {
     Object original = constant >= 0 ? value : originalOf(value);
     String route = original == value ? null : Originals.routeOf(value, original);
     boolean isLinked = route != null && carriesViews(original);
-    if (original != value && !isLinked) {
+    if (original != value && Bounds.disturbsItsOrder(value)) {
+      throw TaskFailure.mistake(
+          "a range of a sorted set or map"
+              + place()
+              + " cannot travel, since its comparator changes something at each call: pass on the"
+              + " whole, and make the view in the task that uses it");
+    } else if (original != value && !isLinked) {
       views = views == null ? new IdentityHashMap<>() : views;
       views.computeIfAbsent(original, _ -> new ArrayList<>()).add(route);
     }
@@ -247,9 +253,7 @@ final class Encoder {
     byte lasting = arrivedWith == Tag.TIED || arrivedWith == Tag.KEPT ? arrivedWith : 0;
     if (isTied(original) || (route == null && original != value && carriesViews(original))) {
       lasting = Tag.TIED;
-    } else if (lasting == 0
-        && mayChange
-        && (Originals.isFlattened(Views.bottom(value)) || baggage.isRemembered(original))) {
+    } else if (lasting == 0 && mayChange && staysBehind(value, original)) {
       lasting = Tag.KEPT;
     }
     if (mayChange && codec.handover.isScratch(original) && !baggage.isRemembered(original)) {
@@ -298,6 +302,16 @@ final class Encoder {
     if (label != Labels.NONE || shown != null) {
       put(Labels.mark(label, shown, draft));
     }
+  }
+
+  /** Whether a change to its copy would miss something that no task is given. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean staysBehind(Object value, Object original) {
+    return Originals.isFlattened(Views.bottom(value))
+        || baggage.isRemembered(original)
+        || (original != value && codec.constants.numberOf(original) >= 0)
+        // An entry whose map the run neither was given nor gives may be a static map's.
+        || (Views.isLiveEntry(original) && codec.handover.copiesAny());
   }
 
   private void put(ByteString marks) {

@@ -176,10 +176,24 @@ public final class Holders {
     }
     Held held = known < 0 ? all.getLast() : all.get(known);
     held.shared |= held.firstHolder != draft || draft.use == Use.REPEATED;
+    widenScope(held);
+    return held;
+  }
+
+  /** Whether the run has given the object away, which is then read here too. */
+  boolean shareIfHeld(Object object) {
+    int known = index.find(object);
+    if (known >= 0) {
+      all.get(known).shared = true;
+      widenScope(all.get(known));
+    }
+    return known >= 0;
+  }
+
+  private static void widenScope(Held held) {
     while (held.scope != null && held.scope.ended) {
       held.scope = held.scope.outer;
     }
-    return held;
   }
 
   private ByteString marksOf(Held held, Place place) {

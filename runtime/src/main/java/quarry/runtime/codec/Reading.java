@@ -18,8 +18,8 @@ final class Reading {
   private Reading() {}
 
   /**
-   * What a continuation captures and cannot read. A lambda often captures the whole task that made
-   * it, for the sake of one component.
+   * What a continuation or a maker captures and cannot read. A lambda often captures the whole task
+   * that made it, for the sake of one component.
    */
   static Set<Object> hiddenFrom(Object continuation, Codec codec) {
     Map<Integer, Set<String>> partly =

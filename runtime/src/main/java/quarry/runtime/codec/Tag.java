@@ -117,7 +117,10 @@ final class Tag {
    */
   static final byte FACED = 40;
 
-  /** Precedes a copy whose original stays behind: a memo's value, or a job's own collection. */
+  /**
+   * Precedes a copy whose original stays behind: a memo's value, a view of a constant, or a job's
+   * own collection.
+   */
   static final byte KEPT = 41;
 
   /** Precedes a task or a continuation whose value is the job's. */

@@ -61,10 +61,14 @@ final class Views {
 
   /** A read-only wrapper is none: it travels around what it wraps. */
   static boolean isView(Object object) {
-    return isLiveEntry(object)
-        || (shownBy(object) != null
-            && Kind.of(object) != Kind.WRAPPER
-            && Watch.canChange(bottom(object)));
+    if (shownBy(object) == null) {
+      return isLiveEntry(object);
+    }
+    Kind kind = Kind.of(object);
+    Object bottom = bottom(object);
+    return kind != null
+        && kind != Kind.WRAPPER
+        && (bottom instanceof Record || Watch.canChange(bottom));
   }
 
   /** Whether it is an entry that is part of a map, as against one that holds a key and a value. */

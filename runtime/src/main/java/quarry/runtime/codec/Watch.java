@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandle;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -123,12 +124,32 @@ final class Watch {
           " that travelled with a view of the same elements: change a copy of it, or make the view"
               + " in the task that uses it";
       case Tag.KEPT ->
-          " that a static memo table holds too, or that stands for a collection of the job's own"
-              + " class: change a copy of it";
+          " that a static memo table holds too, or that stands for part of a static collection or"
+              + " for one of the job's own class: change a copy of it";
       default ->
           " that another task holds too, and that task would not see the change: change a copy of"
               + " it, and return the data as the task's value";
     };
+  }
+
+  /** Whether the action changes anything that the object holds. */
+  static boolean isChangedBy(Object holder, Runnable action) {
+    IdentityHashMap<Object, Object> states = new IdentityHashMap<>();
+    Reading.allIn(Collections.singletonList(holder)).stream()
+        .filter(object -> canChange(object) && !Views.isView(object))
+        .forEach(object -> states.put(object, stateOf(object)));
+    action.run();
+    return states.entrySet().stream()
+            .filter(it -> !matches(it.getValue(), it.getKey(), new Likeness(false)))
+            .count()
+        > 0;
+  }
+
+  /** Other tasks have the object as it is now, though it has no mark. */
+  void handedOut(Object object, @Nullable JobType holder) {
+    if (canChange(object) && !Views.isView(object)) {
+      given.add(new Given(Tag.WATCHED, object, stateOf(object), 0, holder, 0));
+    }
   }
 
   /** Two copies of one object differ only if it was changed between the making of two tasks. */

@@ -72,6 +72,7 @@ final class Making {
       Body body = planner.encode(maker, Body.RUN, Holders.Use.REPEATED);
       return planner.gate(new Range.Indexed(gate, body, 0, count, Cuts.FAN_OUT));
     }
+    planner.baggage.makesTasks(maker);
     Body packed = packIfItCanTravel(maker, planner);
     // What it captures stays in memory, and is not counted again for the tasks that share it.
     planner.add(packed == null ? 0 : packed.size() - planner.baggage.repeatedBytes(), 0);

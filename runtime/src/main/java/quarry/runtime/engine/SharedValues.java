@@ -1,6 +1,7 @@
 package quarry.runtime.engine;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,7 +34,14 @@ final class SharedValues {
     findUses(root);
     uses.forEach((value, all) -> {
       int slot = planner.baggage.holders.addSlot(scopes.get(value));
-      Parcel mark = SlotMark.of(depth, slot, all.stream().map(Use::reader).toList());
+      // Any number may wait for a gate.
+      List<Integer> readers =
+          all.stream()
+              .flatMap(use ->
+                  Collections.nCopies(use.reader == SlotMark.ANY_READER ? 2 : 1, use.reader)
+                      .stream())
+              .toList();
+      Parcel mark = SlotMark.of(depth, slot, readers);
       planner.add(mark.size() + 2L * Planner.VERTEX_BYTES);
       Node marked =
           new Node(Vertex.Kind.ALL, new Object[] {Node.done(mark, mark.size()), value}, depth);

@@ -24,8 +24,8 @@ public final class Handover {
    *
    * @param arraysWritten the classes of primitive array that it may write to, other than arrays
    *     that it has just made. It needs no copy of the rest, and no guard.
-   * @param capturesRead for a continuation: the components that it reads of each record that it
-   *     captures. It may read all of one that is missing.
+   * @param capturesRead for a continuation or a maker: the components that it reads of each record
+   *     that it captures. It may read all of one that is missing.
    * @param inputsRead the same for its parameters
    */
   public record Footprint(
@@ -134,6 +134,11 @@ public final class Handover {
   /** Whether the job's code may write to a field that this class declares, once it is made. */
   public boolean changesFieldsOf(Class<?> type) {
     return changing.contains(type.getName());
+  }
+
+  /** Whether any static field holds something that tasks could change, and so copy. */
+  public boolean copiesAny() {
+    return !statics.survey.holdsCopied().isEmpty();
   }
 
   public boolean isCopied(Object original) {

@@ -33,11 +33,15 @@ final class PartsRead {
     this.reach = reach;
   }
 
-  /** By the index of each capture that a continuation does not read whole. */
+  /** By the index of each capture that a continuation or a maker of tasks does not read whole. */
   static Map<Integer, Set<String>> ofCaptures(JobClass type, Reach reach) {
     Map<Integer, Set<String>> all = new HashMap<>();
     List<JobClass.Field> captures = type.instanceFields();
-    for (int i = 0; isLambda(type) && resumeOf(type) != null && i < captures.size(); i++) {
+    boolean isForTheEngine =
+        isLambda(type)
+            && (resumeOf(type) != null
+                || type.interfaceNames.contains("java/util/function/IntFunction"));
+    for (int i = 0; isForTheEngine && i < captures.size(); i++) {
       PartsRead read = new PartsRead(reach);
       if (!captures.get(i).type().isPrimitive() && read.addCapture(type, i) && read.follow()) {
         all.put(i, Set.copyOf(read.components));
