@@ -7,9 +7,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.checks.Certifier;
 import quarry.core.checks.Question;
@@ -26,7 +27,6 @@ import quarry.wire.Progress;
 
 /** Decides what of one job's own evidence gets a certificate, and gathers that into batches. */
 public final class Batcher implements Prover {
-  private static final int BATCH_ITEMS = 256;
 
   /** Small results under one parent, which wait to be checked as a part of it. */
   private static final class Crumbs {
@@ -39,7 +39,7 @@ public final class Batcher implements Prover {
   private final TaskGraph graph;
   private final Certifier certifier;
   private final BiFunction<Certified, Own, Certified> stamp;
-  private final Consumer<Node> unproven;
+  private final BiConsumer<Node, String> unproven;
 
   /** In the order in which they finished. */
   private final LinkedHashMap<Node, Own> queue = new LinkedHashMap<>();
@@ -53,7 +53,7 @@ public final class Batcher implements Prover {
 
   /**
    * @param stamp adds to a new certificate whose word it rests on
-   * @param unproven hears of a node whose evidence no checker could repeat
+   * @param unproven hears of a node whose evidence no checker could repeat, and why
    */
   public Batcher(
       Env env,
@@ -61,7 +61,7 @@ public final class Batcher implements Prover {
       TaskGraph graph,
       Certifier certifier,
       BiFunction<Certified, Own, Certified> stamp,
-      Consumer<Node> unproven) {
+      BiConsumer<Node, String> unproven) {
     this.env = env;
     this.account = account;
     this.graph = graph;
@@ -192,7 +192,7 @@ public final class Batcher implements Prover {
   private List<Question> cut(long fullMicros) {
     List<Question> questions = new ArrayList<>();
     long weight = 0;
-    while (!queue.isEmpty() && weight < fullMicros && questions.size() < BATCH_ITEMS) {
+    while (!queue.isEmpty() && weight < fullMicros && questions.size() < Certifier.MAX_ITEMS) {
       Map.Entry<Node, Own> next = queue.pollFirstEntry();
       Node node = next.getKey();
       Own own = next.getValue();
@@ -214,7 +214,7 @@ public final class Batcher implements Prover {
 
   private void settled(
       Node node, Own own, @Nullable Certified fact, Progress.Builder cost, long askedMs) {
-    asked.remove(node);
+    Question question = Objects.requireNonNull(asked.remove(node));
     if (node.isRoot() && own.fact().hasOutcome()) {
       cost.getWaitsBuilder()
           .setCheckMs(env.clock().nowMs() - Math.min(askedMs, node.path().endMs()));
@@ -223,7 +223,7 @@ public final class Batcher implements Prover {
       node.root().add(cost, env.clock().nowMs());
     }
     if (fact == null) {
-      unproven.accept(node);
+      unproven.accept(node, question.whyUnproven());
     } else {
       graph.accept(node, stamp.apply(fact, own));
     }

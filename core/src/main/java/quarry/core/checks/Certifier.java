@@ -28,6 +28,9 @@ import quarry.wire.Vote;
 
 /** Turns this peer's own answers into certified facts, a batch at a time. */
 public final class Certifier {
+  /** In one batch. */
+  public static final int MAX_ITEMS = 256;
+
   private static final int MAX_DISPUTES = 8;
 
   /** A host runs no further ahead of its checks than this, for each slot. */
@@ -106,6 +109,9 @@ public final class Certifier {
       if (inquiry.account == account
           && inquiry.purpose != Inquiry.Purpose.DISPUTE
           && waitedMs > Timings.EXPLAIN_MS + (inquiry.hasChecker() ? inquiry.micros / 1000 : 0)) {
+        if (inquiry.isUnfetched()) {
+          return "finished work waits for checkers that can fetch its data, and have room for it";
+        }
         return inquiry.hasChecker()
             ? "finished work has waited %d s for its check".formatted(waitedMs / 1000)
             : "finished work needs checks by %d other %s, and too few have a core to give"

@@ -36,12 +36,8 @@ import quarry.wire.Vote;
 
 /** Runs other peers' work again, and votes on what it finds. It never waits for anyone or lends. */
 public final class Checker {
-  private static final int MAX_BATCHES_PER_OWNER = 24;
-  private static final int MAX_BATCHES_PER_SLOT = 48;
-  private static final long MAX_QUEUED_BYTES = 128 << 20;
-  private static final int MAX_ITEMS = 4096;
+
   private static final int ASKS_PER_DOUBT = 5;
-  private static final int BACKLOG_PER_SLOT = 3;
 
   /** An honest batch is at most one long step and a little more, so it is never stopped halfway. */
   private static final long GRACE_MICROS = 10 * Timings.BATCH_MICROS;
@@ -54,7 +50,7 @@ public final class Checker {
     void agreed(Job job, PeerId host, CheckItem item, Fact fact);
   }
 
-  private record Key(PeerId requester, long inquiry) {}
+  private record Key(PeerId requester, long inquiry, boolean isAudit) {}
 
   private final Env env;
   private final Scheduler scheduler;
@@ -62,6 +58,7 @@ public final class Checker {
   private final Library library;
   private final Certifier certifier;
   private final Rations rations;
+  private final Backlog<Batch> backlog;
   private final Listener listener;
   private final Consumer<Job> forsaken;
   private final Map<Key, Batch> batches = new LinkedHashMap<>();
@@ -69,7 +66,10 @@ public final class Checker {
   /** What long items came to, by basis. A liar may put one to all, who then all call panels. */
   private final Lru<Hash, Fact> longAnswers = new Lru<>(8);
 
-  /** {@code forsaken} hears now and then of a job with a check here whose host has gone. */
+  /**
+   * {@code forsaken} hears now and then of a job with a check here whose host has gone, or with an
+   * audit, which no host withdraws.
+   */
   public Checker(
       Env env,
       Scheduler scheduler,
@@ -84,20 +84,15 @@ public final class Checker {
     this.library = library;
     this.certifier = certifier;
     slots = scheduler.slots();
+    backlog = new Backlog<>(slots, batches.values());
     rations = new Rations(env.clock(), certifier.standing.members(), slots);
   }
 
   public void receive(Identity from, CheckMessage message) {
-    Key key = new Key(from.peer(), message.getInquiry());
+    Key key = new Key(from.peer(), message.getInquiry(), false);
     switch (message.getKindCase()) {
       case ASK -> bid(from, key, message.getAsk());
-      case REQUEST -> {
-        Batch batch = accept(from, key, message.getRequest());
-        // One with no steps is over already.
-        if (batch != null && batch.isOpen()) {
-          batch.askLater();
-        }
-      }
+      case REQUEST -> accept(from, key, message.getRequest());
       case WITHDRAW -> Optional.ofNullable(batches.get(key)).ifPresent(Batch::close);
       default -> throw new Malformed("not a message for a checker");
     }
@@ -112,52 +107,34 @@ public final class Checker {
     }
   }
 
-  /** Drops the checks of a job that has ended. */
-  public void drop(Job job) {
+  /** Drops the checks of a job that has ended. An audit may yet show that its result is false. */
+  public void drop(Job job, boolean hasResult) {
     List.copyOf(batches.values()).stream()
-        .filter(batch -> batch.job.id().equals(job.id()))
+        .filter(batch -> batch.job.id().equals(job.id()) && !(hasResult && batch.isAudit()))
         .forEach(Batch::close);
   }
 
-  /** The host does not learn this check's number before the verdict, so it cannot withdraw it. */
+  /** The host cannot withdraw it, and hears nothing of it. */
   void audit(Identity host, CheckMessage.Request request) {
-    accept(host, new Key(host.peer(), env.random().nextLong()), request);
+    accept(host, new Key(host.peer(), env.random().nextLong(), true), request);
   }
 
-  boolean hasRoomFor(Identity from, long bytes) {
-    int owned = 0;
-    int active = 0;
-    long queuedBytes = bytes;
-    for (Batch batch : batches.values()) {
-      owned += batch.owner.equals(from.owner()) ? 1 : 0;
-      active += batch.delayMs() > 0 ? 0 : 1;
-      queuedBytes += batch.request.getSerializedSize();
-    }
+  boolean hasRoomFor(Identity from, int collusion, long bytes) {
     return env.trust().reliesOn(from)
-        && owned < MAX_BATCHES_PER_OWNER
         && rations.delayMs(from.owner()) == 0
-        && active < MAX_BATCHES_PER_SLOT * slots.count()
-        && queuedBytes <= MAX_QUEUED_BYTES;
+        && backlog.hasRoomFor(from.owner(), collusion, bytes);
   }
 
   private void bid(Identity from, Key key, CheckMessage.Ask ask) {
-    if (!hasRoomFor(from, 0) || isBacklogged()) {
+    Job.checkCollusion(ask.getCollusion());
+    if (!hasRoomFor(from, ask.getCollusion(), 0)
+        || backlog.isLong(from.owner(), ask.getCollusion())) {
       reply(key, CheckMessage.newBuilder().setRefuse(true));
       return;
     }
     long waitMs =
         waitMs(OwnerId.from(ask.getResearcher()), ask.getAttainedMicros(), ask.getMicros());
     reply(key, CheckMessage.newBuilder().setWaitMs((int) waitMs));
-  }
-
-  /**
-   * Draws fall on slow and fast machines alike, so a slow one must turn some away. Otherwise its
-   * queue grows to minutes, and all that waits there is lost if its host goes.
-   */
-  private boolean isBacklogged() {
-    long micros = batches.values().stream().mapToLong(batch -> batch.microsLeft).sum();
-    return batches.size() >= BACKLOG_PER_SLOT * slots.count()
-        && micros > Timings.BACKLOG_MICROS * slots.count();
   }
 
   /** Not 0 unless a core is idle: a check that takes one from a step delays that. */
@@ -172,34 +149,37 @@ public final class Checker {
     return Math.min(waitMs, jumps ? 1 : Integer.MAX_VALUE);
   }
 
-  /** Gives the new batch, if there is one. */
-  private @Nullable Batch accept(Identity from, Key key, CheckMessage.Request request) {
+  private void accept(Identity from, Key key, CheckMessage.Request request) {
     if (batches.containsKey(key)) {
-      return null;
+      return;
     }
     int count = request.getEntriesCount();
-    Malformed.unless(count > 0 && count <= MAX_ITEMS, "a check has no items, or too many");
+    Malformed.unless(
+        count > 0 && count <= Certifier.MAX_ITEMS, "a check has no items, or too many");
     Job job = library.admit(request.getSubmission());
     if (job == null
         || !job.reliesOn(from, env.trust())
-        || !hasRoomFor(from, request.getSerializedSize())
-        || isBacklogged()) {
+        || !hasRoomFor(from, job.collusion(), request.getSerializedSize())
+        || (!key.isAudit() && backlog.isLong(from.owner(), job.collusion()))) {
       reply(key, CheckMessage.newBuilder().setRefuse(true));
-      return null;
+      return;
     }
     long micros = request.getEntriesList().stream().mapToLong(Checker::microsOf).sum();
     long waitMs = waitMs(job.owner(), request.getAttainedMicros(), micros);
     if (request.hasMaxWaitMs() && waitMs > request.getMaxWaitMs()) {
       reply(key, CheckMessage.newBuilder().setOutbid(true));
-      return null;
+      return;
     }
     Batch batch = new Batch(key, from, job, request);
     if (waitMs > Timings.CHECK_SLACK_MS / 2) {
       reply(key, CheckMessage.newBuilder().setWaitMs((int) waitMs));
     }
     batches.put(key, batch);
+    batch.askLater();
     library.open(job, from.peer(), batch::begin);
-    return batch;
+    for (Batch excess = backlog.excess(); excess != null; excess = backlog.excess()) {
+      excess.refuse();
+    }
   }
 
   private static long microsOf(CheckMessage.Request.Entry entry) {
@@ -207,11 +187,13 @@ public final class Checker {
   }
 
   private void reply(Key key, CheckMessage.Builder message) {
-    WorkMessages.send(env, key.requester(), message.setInquiry(key.inquiry()));
+    if (!key.isAudit()) {
+      WorkMessages.send(env, key.requester(), message.setInquiry(key.inquiry()));
+    }
   }
 
   /** One request. */
-  private final class Batch implements Evaluation.Within {
+  private final class Batch implements Evaluation.Within, Backlog.Batch {
     final Key key;
     final OwnerId owner;
     final Job job;
@@ -250,6 +232,31 @@ public final class Checker {
       account.attained(request.getAttainedMicros());
     }
 
+    @Override
+    public OwnerId owner() {
+      return owner;
+    }
+
+    @Override
+    public long bytes() {
+      return request.getSerializedSize();
+    }
+
+    @Override
+    public long microsLeft() {
+      return microsLeft;
+    }
+
+    @Override
+    public boolean isHeldBack() {
+      return delayMs() > 0;
+    }
+
+    @Override
+    public boolean isAudit() {
+      return key.isAudit();
+    }
+
     /** A withdrawal may be lost, or never sent to a peer that slept, and a check can be long. */
     void askLater() {
       asking =
@@ -258,7 +265,7 @@ public final class Checker {
                   Timings.STILL_WANTED_MS,
                   () -> {
                     reply(key, CheckMessage.newBuilder().setStillWanted(true));
-                    if (!certifier.standing.members().isAlive(key.requester())
+                    if ((isAudit() || !certifier.standing.members().isAlive(key.requester()))
                         && askedInVain++ % ASKS_PER_DOUBT == 0) {
                       forsaken.accept(job);
                     }
@@ -392,6 +399,8 @@ public final class Checker {
         var entry = verdict.addEntriesBuilder().setCpuMicros(evaluation.cpuMicros);
         Fact fact = facts.get(i).orElse(null);
         if (fact == null) {
+          Optional.ofNullable(evaluation.lacks).ifPresent(entry::setLacks);
+          entry.setTrouble(evaluation.trouble);
           continue;
         }
         entry.setVote(votes.removeFirst());

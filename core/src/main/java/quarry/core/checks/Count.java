@@ -78,7 +78,7 @@ final class Count {
         && (votes.size() > 1 || standing.isAlone())) {
       return new Carried(leader, votes);
     }
-    return question.unproven >= (nobodyLeft ? 1 : MAX_UNPROVEN)
+    return question.unproven() >= (nobodyLeft ? 1 : Math.max(MAX_UNPROVEN, job.collusion() + 1))
         ? new Unproven()
         : new Lacking(needed - votes.size());
   }

@@ -36,6 +36,13 @@ final class Evaluation implements Turn.Errand {
   long cpuMicros;
   long bytesFetched;
   @Nullable Turn turn;
+
+  /** What this machine could not get, if that is why nothing was found. */
+  @Nullable Payload lacks;
+
+  /** Why its worker could not finish a step, if it could not. */
+  String trouble = "";
+
   private final Within batch;
   private final Derivation derivation;
   private StepOrder order = StepOrder.getDefaultInstance();
@@ -95,6 +102,7 @@ final class Evaluation implements Turn.Errand {
   public void fetched(Payloads.Fetched fetched) {
     bytesFetched += fetched.bytes();
     if (!fetched.missing().isEmpty()) {
+      lacks = fetched.missing().getFirst();
       turn = null;
       batch.found(this, null);
     }
@@ -110,6 +118,7 @@ final class Evaluation implements Turn.Errand {
     turn = null;
     cpuMicros += report.getCpuMicros();
     fuelLeft -= report.getFuel();
+    trouble = report.getTrouble();
     batch.ran(report.getCpuMicros());
     if (fuelLeft < 0 || !(report.hasOutcome() || report.hasGraph())) {
       batch.found(this, null);

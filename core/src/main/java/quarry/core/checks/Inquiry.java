@@ -1,12 +1,10 @@
 package quarry.core.checks;
 
 import com.google.protobuf.ByteString;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cores.Account;
@@ -39,17 +37,22 @@ final class Inquiry {
     DISPUTE
   }
 
+  /** After so many checkers beyond f have failed to fetch, the next ones are not asked at once. */
+  private static final int QUICK_FETCHES = 3;
+
   /** A checker that is alive gets so many times its patience, if this peer has no core to spare. */
   private static final int FULL_GRID_PATIENCE = 8;
 
   private static final class Engagement {
     final List<Question> questions;
     final long lastMs;
+    final boolean isFirstRound;
     long dueMs;
     long heardMs;
     boolean excused;
 
-    Engagement(List<Question> questions, long nowMs, long patienceMs) {
+    Engagement(List<Question> questions, long nowMs, long patienceMs, boolean isFirstRound) {
+      this.isFirstRound = isFirstRound;
       this.questions = questions;
       dueMs = nowMs + patienceMs;
       heardMs = nowMs;
@@ -68,20 +71,19 @@ final class Inquiry {
   private final List<Question> questions;
   private final Count count;
   private final Canvass canvass;
+  private final Turnout turnout;
 
   /** Whether the other vote is only a {@link Witness}'s. */
   private final boolean witnessed;
-
-  /** People who have voted, or are a party to the dispute. */
-  private final Set<Person> heard = new HashSet<>();
-
-  /** People who were engaged, refused or stayed silent. They are tried again when none is left. */
-  private final Set<Person> tried = new HashSet<>();
 
   private final Map<PeerId, Engagement> engaged = new LinkedHashMap<>();
   private Clock.@Nullable Timer timer;
   private List<Identity> parties = List.of();
   private int engagements;
+
+  /** How many verdicts have lacked a vote for want of data that this peer has. */
+  private int unfetched;
+
   private boolean closed;
 
   Inquiry(Certifier certifier, Account account, List<Question> questions, Purpose purpose) {
@@ -96,6 +98,7 @@ final class Inquiry {
     micros = micros(questions);
     count = new Count(job, env.trust(), certifier.standing, certifier.scrutiny);
     canvass = new Canvass(env, certifier.deck);
+    turnout = new Turnout(env.clock());
     witnessed =
         purpose != Purpose.DISPUTE
             && questions.stream().noneMatch(question -> question.own.getOutcome().hasFailure())
@@ -105,7 +108,7 @@ final class Inquiry {
   /** This peer signs first, and only then learns who will check it. */
   void start(List<Identity> parties) {
     this.parties = parties;
-    parties.forEach(party -> heard.add(party.person()));
+    parties.forEach(party -> turnout.heard(party.person()));
     PeerId self = env.self().peer();
     List<Facts.Claim> claims =
         questions.stream()
@@ -121,6 +124,10 @@ final class Inquiry {
 
   boolean hasChecker() {
     return !engaged.isEmpty();
+  }
+
+  boolean isUnfetched() {
+    return unfetched > job.collusion();
   }
 
   void receive(Identity from, CheckMessage message) {
@@ -161,9 +168,11 @@ final class Inquiry {
   private boolean forget(PeerId peer) {
     Person asked = canvass.drop(peer);
     if (asked != null) {
-      tried.add(asked);
+      turnout.tried(asked);
     }
-    boolean involved = engaged.remove(peer) != null || asked != null;
+    boolean wasEngaged = engaged.remove(peer) != null;
+    engagements -= wasEngaged ? 1 : 0;
+    boolean involved = wasEngaged || asked != null;
     if (involved) {
       certifier.deck.bench(peer);
     }
@@ -177,7 +186,7 @@ final class Inquiry {
     }
     List<Question> sent = engagement.questions;
     Malformed.unless(verdict.getEntriesCount() == sent.size(), "a verdict has the wrong length");
-    heard.add(from.person());
+    boolean isWhole = true;
     Progress.Builder first = sent.getFirst().cost;
     first.setBytesMoved(first.getBytesMoved() + Math.clamp(verdict.getBytesFetched(), 0, 1L << 32));
     for (int i = 0; i < sent.size(); i++) {
@@ -188,10 +197,22 @@ final class Inquiry {
               + Math.clamp(entry.getCpuMicros(), 0, Integer.MAX_VALUE));
       if (entry.hasVote()) {
         record(from, question, entry);
-      } else {
-        question.unproven++;
-        certifier.deck.bench(from.peer());
+        continue;
       }
+      certifier.deck.bench(from.peer());
+      if (!entry.hasLacks()) {
+        question.unproven(from.person(), entry.getTrouble());
+      } else if (question.payloads.contains(entry.getLacks())
+          && certifier.payloads.missingBytes(List.of(entry.getLacks())) > 0) {
+        question.unproven(from.person(), "its data is at no peer that answers");
+      } else {
+        isWhole = false;
+      }
+    }
+    if (isWhole) {
+      turnout.heard(from.person());
+    } else if (++unfetched > job.collusion() + QUICK_FETCHES) {
+      turnout.pause();
     }
   }
 
@@ -236,7 +257,10 @@ final class Inquiry {
     if (missing <= 0 || nowMs >= canvass.dueMs()) {
       endCanvass();
     }
-    while (missing > 0 && !canvass.isUnderWay()) {
+    turnout.advance();
+    // Everyone would refuse a peer that is shunned, which says nothing of who is left.
+    boolean mayAsk = count.counts(env.self()) && !turnout.isPaused();
+    while (mayAsk && missing > 0 && !canvass.isUnderWay()) {
       if (!startCanvass(missing)) {
         ranOut(nowMs);
         break;
@@ -260,7 +284,7 @@ final class Inquiry {
       if (!question.isOpen()) {
         continue;
       }
-      switch (count.of(question, nobodyLeft)) {
+      switch (verdictOn(question, nobodyLeft)) {
         case Count.Carried(Hash answer, List<Vote> votes) ->
             certifier.carried(job, question, answer, votes);
         case Count.Lacking(int votes) when !isMoot && !(nobodyLeft && purpose == Purpose.DISPUTE) ->
@@ -278,13 +302,26 @@ final class Inquiry {
     return missing;
   }
 
+  /**
+   * Those who have refused may only be busy, so their absence fails nothing until it has lasted.
+   */
+  private Count.Verdict verdictOn(Question question, boolean nobodyLeft) {
+    Count.Verdict verdict = count.of(question, nobodyLeft);
+    boolean isHasty =
+        nobodyLeft
+            && (verdict instanceof Count.Split
+                || (verdict instanceof Count.Unproven && question.unproven() <= job.collusion()))
+            && !turnout.ranOutFor(Timings.ABSENT_MS + 4 * micros / 1000)
+            && !certifier
+                .standing
+                .members()
+                .sample(1, it -> !turnout.hasHeard(it.person()) && count.counts(it.identity()))
+                .isEmpty();
+    return isHasty ? count.of(question, false) : verdict;
+  }
+
   private boolean startCanvass(int missing) {
-    if (!count.counts(env.self())) {
-      // Everyone would refuse, as fast as this peer could ask.
-      return false;
-    }
-    Predicate<Identity> wanted =
-        it -> !heard.contains(it.person()) && !tried.contains(it.person()) && count.counts(it);
+    Predicate<Identity> wanted = it -> turnout.mayAsk(it.person()) && count.counts(it);
     long openMicros = micros(open());
     // A witness signs at once, however busy it is, and a short check runs beside the slots.
     long worthMicros =
@@ -293,20 +330,19 @@ final class Inquiry {
     ask.getAskBuilder()
         .setMicros(openMicros)
         .setResearcher(job.owner().bytes())
+        .setCollusion(job.collusion())
         .setAttainedMicros(account.attainedMicros());
     return canvass.start(missing, wanted, witnessed || openMicros < worthMicros ? null : ask);
   }
 
   private void endCanvass() {
-    canvass.end().forEach(silent -> tried.add(silent.person()));
+    canvass.end().forEach(silent -> turnout.tried(silent.person()));
   }
 
-  /** A request or its verdict may have been lost, and asking again costs a checker nothing. */
+  /** Only those of the first round are waited for, or liars could take turns at being awaited. */
   private void ranOut(long nowMs) {
-    tried.clear();
-    boolean waiting = !engaged.isEmpty();
-    engaged.values().removeIf(engagement -> engagement.dueMs <= nowMs);
-    if (!waiting) {
+    turnout.ranOut();
+    if (engaged.values().stream().noneMatch(it -> it.isFirstRound && it.dueMs > nowMs)) {
       decide(true);
     }
   }
@@ -318,19 +354,20 @@ final class Inquiry {
       if (bid == null) {
         break;
       }
-      tried.add(bid.card().member().person());
-      if (!engaged.containsKey(bid.card().member().peer())) {
-        engage(bid);
+      turnout.tried(bid.card().member().person());
+      Engagement earlier = engaged.get(bid.card().member().peer());
+      // A request or its verdict may have been lost, and the same again costs a checker nothing.
+      if (earlier == null || earlier.dueMs <= env.clock().nowMs()) {
+        engage(bid, earlier == null ? open() : earlier.questions);
         taken++;
       }
     }
     return taken;
   }
 
-  private void engage(Canvass.Bid bid) {
+  private void engage(Canvass.Bid bid, List<Question> open) {
     PeerId checker = bid.card().member().peer();
     long waitMs = bid.waitMs();
-    List<Question> open = open();
     var request =
         CheckMessage.Request.newBuilder()
             .setSubmission(job.submission())
@@ -355,7 +392,8 @@ final class Inquiry {
     long expectedMs = Math.min(waitMs, Timings.LONGEST_STEP_MS / 2) + micros(open) / 1000;
     long patienceMs =
         (Timings.CHECK_SLACK_MS + 2 * expectedMs) * (1 + engagements++ / count.votesNeeded());
-    engaged.put(checker, new Engagement(open, env.clock().nowMs(), patienceMs));
+    engaged.put(
+        checker, new Engagement(open, env.clock().nowMs(), patienceMs, turnout.isFirstRound()));
     CheckMessage.Builder message = CheckMessage.newBuilder().setInquiry(id);
     WorkMessages.send(
         env, checker, witnessed ? message.setShow(request) : message.setRequest(request));

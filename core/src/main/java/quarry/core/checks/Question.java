@@ -1,10 +1,12 @@
 package quarry.core.checks;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Certified;
@@ -13,6 +15,7 @@ import quarry.core.facts.Own;
 import quarry.core.identity.Identity;
 import quarry.core.identity.Person;
 import quarry.core.job.Job;
+import quarry.core.kernel.Reasons;
 import quarry.core.kernel.Timings;
 import quarry.model.Hash;
 import quarry.wire.CheckItem;
@@ -52,7 +55,6 @@ public final class Question {
   final Hash ownAnswer;
   final List<Payload> payloads;
   final Progress.Builder cost = Progress.newBuilder();
-  int unproven;
 
   /** Every machine with the same bug asks about it, so some panel will split by chance. */
   boolean isSpecimen;
@@ -60,6 +62,8 @@ public final class Question {
   private final Listener listener;
   private final Map<Hash, Fact> answers = new LinkedHashMap<>();
   private final Map<Person, Ballot> ballots = new LinkedHashMap<>();
+  private final Set<Person> unproven = new HashSet<>();
+  private String trouble = "";
   private Runnable withdrawn = () -> {};
   private boolean open = true;
 
@@ -90,6 +94,23 @@ public final class Question {
       open = false;
       withdrawn.run();
     }
+  }
+
+  /** Why it was settled with no certificate. */
+  public String whyUnproven() {
+    return trouble.isEmpty()
+        ? "checkers could not repeat its result"
+        : "checkers could not run it: " + trouble;
+  }
+
+  /** A checker has reached no answer. With no {@code why}, the steps did not lead to one. */
+  void unproven(Person checker, String why) {
+    unproven.add(checker);
+    trouble = Reasons.clipped(why);
+  }
+
+  int unproven() {
+    return unproven.size();
   }
 
   void whenWithdrawn(Runnable action) {

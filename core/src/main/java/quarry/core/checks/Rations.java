@@ -14,6 +14,8 @@ final class Rations {
   /** In a small grid each owner needs a larger part. */
   private static final int MAX_PARTS = 8;
 
+  private static final double SPARE_PARTS = 0.25;
+
   private static final long BURST_MS = 20_000;
 
   /** One long step may run a debt up, but no further than this. */
@@ -35,7 +37,15 @@ final class Rations {
   void charge(OwnerId owner, long micros) {
     long nowMs = clock.nowMs();
     int parts = Math.clamp(members.size() / 4, 1, MAX_PARTS);
-    long costMs = micros * parts / 1000 / Math.max(1, slots.count());
+    // However many owners ask for all that they can get, some time is left for other work.
+    long rivals =
+        paidOffMs.entrySet().stream()
+            .filter(it -> !it.getKey().equals(owner) && it.getValue() > nowMs + BURST_MS / 2)
+            .count();
+    long costMs =
+        (long) ((double) micros * Math.max(parts, rivals + 1 + SPARE_PARTS))
+            / 1000
+            / Math.max(1, slots.count());
     long untilMs = Math.max(nowMs, paidOffMs.getOrDefault(owner, nowMs)) + costMs;
     paidOffMs.put(owner, Math.min(untilMs, nowMs + MAX_DEBT_MS));
   }

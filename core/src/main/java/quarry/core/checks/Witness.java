@@ -2,7 +2,10 @@ package quarry.core.checks;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.cores.Library;
 import quarry.core.facts.Facts;
@@ -29,7 +32,6 @@ public final class Witness {
   /** Several seconds. A liar who claims too little fuel is still found out. */
   private static final long SPARE_FUEL = 30_000_000_000L;
 
-  private static final int MAX_ITEMS = 256;
   private static final long MAX_WAITING_BYTES = 64 << 20;
 
   private final Env env;
@@ -42,6 +44,8 @@ public final class Witness {
   /** Of requests that wait for their job's code. */
   private long waitingBytes;
 
+  private final Map<OwnerId, Integer> waiting = new HashMap<>();
+
   public Witness(Env env, Library library, Checker checker) {
     this.env = env;
     this.library = library;
@@ -51,14 +55,15 @@ public final class Witness {
   public void receive(Identity from, CheckMessage message) {
     CheckMessage.Request request = message.getShow();
     int count = request.getEntriesCount();
-    Malformed.unless(count > 0 && count <= MAX_ITEMS, "a batch has no items, or too many");
+    Malformed.unless(
+        count > 0 && count <= Certifier.MAX_ITEMS, "a batch has no items, or too many");
     Job job = library.admit(request.getSubmission());
     int bytes = request.getSerializedSize();
     if (job == null
         || !job.reliesOn(from, env.trust())
-        || waitingBytes + bytes > MAX_WAITING_BYTES
-        || !checker.hasRoomFor(from, 0)) {
-      reply(from, message, CheckMessage.newBuilder().setRefuse(true));
+        || waiting.getOrDefault(from.owner(), 0) >= Backlog.MAX_BATCHES_PER_OWNER
+        || !checker.hasRoomFor(from, 0, 0)) {
+      reply(from, message.getInquiry(), CheckMessage.newBuilder().setRefuse(true));
       return;
     }
     Malformed.unless(job.collusion() == 0, "a witness is no check");
@@ -70,20 +75,12 @@ public final class Witness {
       Items.verify(job, entry.getItem(), env.trust().signatures());
     }
     // With the code at hand first, a host cannot stop an audit by withholding it.
-    waitingBytes += bytes;
-    library.open(
-        job,
-        from.peer(),
-        ready -> {
-          waitingBytes -= bytes;
-          reply(
-              from,
-              message,
-              ready && checker.hasRoomFor(from, bytes)
-                  ? CheckMessage.newBuilder().setVerdict(countersign(from, job, request))
-                  : CheckMessage.newBuilder().setRefuse(true));
-          library.close(job);
-        });
+    Waiting waiter = new Waiting(from, message.getInquiry(), job, request, bytes);
+    library.open(job, from.peer(), waiter::answer);
+    // The code comes all the same, so the host's next request need not wait.
+    if (waitingBytes > MAX_WAITING_BYTES) {
+      waiter.takeRequest();
+    }
   }
 
   private CheckMessage.Verdict countersign(Identity host, Job job, CheckMessage.Request request) {
@@ -141,7 +138,45 @@ public final class Witness {
     return item.getFactsList().stream().allMatch(fact -> Facts.isSeconded(job, fact));
   }
 
-  private void reply(Identity to, CheckMessage asked, CheckMessage.Builder answer) {
-    WorkMessages.send(env, to.peer(), answer.setInquiry(asked.getInquiry()));
+  private void reply(Identity to, long inquiry, CheckMessage.Builder answer) {
+    WorkMessages.send(env, to.peer(), answer.setInquiry(inquiry));
+  }
+
+  /** A request that waits for its job's code. */
+  private final class Waiting {
+    final Identity host;
+    final long inquiry;
+    final Job job;
+    final long bytes;
+    CheckMessage.@Nullable Request request;
+
+    Waiting(Identity host, long inquiry, Job job, CheckMessage.Request request, long bytes) {
+      this.host = host;
+      this.inquiry = inquiry;
+      this.job = job;
+      this.request = request;
+      this.bytes = bytes;
+      waitingBytes += bytes;
+      waiting.merge(host.owner(), 1, Integer::sum);
+    }
+
+    CheckMessage.@Nullable Request takeRequest() {
+      CheckMessage.Request taken = request;
+      waitingBytes -= taken == null ? 0 : bytes;
+      request = null;
+      return taken;
+    }
+
+    void answer(boolean hasCode) {
+      waiting.computeIfPresent(host.owner(), (_, left) -> left == 1 ? null : left - 1);
+      CheckMessage.Request shown = takeRequest();
+      reply(
+          host,
+          inquiry,
+          shown != null && hasCode && checker.hasRoomFor(host, 0, bytes)
+              ? CheckMessage.newBuilder().setVerdict(countersign(host, job, shown))
+              : CheckMessage.newBuilder().setRefuse(true));
+      library.close(job);
+    }
   }
 }

@@ -23,8 +23,9 @@ public final class Provenance {
   }
 
   /** The fact with the {@link Sources} of those that it was built on, in place of any it had. */
-  public static Certified stamp(Job job, Certified fact, Collection<Certified> builtOn) {
-    return fact.withSources(Sources.above(job, builtOn));
+  public Certified stamp(Job job, Certified fact, Collection<Certified> builtOn) {
+    return fact.withSources(
+        Sources.above(job, builtOn, lies.caught(), it -> lies.shuns(it, job.researcher())));
   }
 
   /**

@@ -17,6 +17,7 @@ import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
 import quarry.wire.JobRecord;
 import quarry.wire.KeepersMessage;
+import quarry.wire.Motion;
 import quarry.wire.Stand;
 
 /** Saves jobs, decides their ends, keeps the results, and serves clients. */
@@ -107,7 +108,7 @@ public final class Keepers {
   }
 
   /** Runs the action if the job turns out to have ended. A keeper of it then knows that too. */
-  public void ifEnded(Hash id, Runnable action) {
+  public void ifEnded(Hash id, Consumer<Motion> action) {
     var find = ClientRequest.Find.newBuilder().setJobId(id.bytes());
     Identity self = context.env().self();
     serve(
@@ -119,7 +120,7 @@ public final class Keepers {
             if (custody.isRunning(id)) {
               custody.learn(record, self.peer(), context.wallMs());
             }
-            context.env().clock().after(0, action);
+            context.env().clock().after(0, () -> action.accept(record.getEnd().getMotion()));
           }
         });
   }

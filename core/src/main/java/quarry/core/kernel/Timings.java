@@ -203,6 +203,12 @@ public final class Timings {
   /** A checker asks this often whether a long check is still wanted. Most end sooner. */
   public static final long STILL_WANTED_MS = 2_000;
 
+  /** A host that has found too few checkers asks again at least this often. */
+  public static final long LONGEST_REST_MS = 10_000;
+
+  /** Members who refuse to check may only be busy. After this long a dispute ends without them. */
+  public static final long ABSENT_MS = 60_000;
+
   /** One of the peers that a host draws its checkers from is replaced this often. */
   public static final long POOL_MS = 3_000;
 

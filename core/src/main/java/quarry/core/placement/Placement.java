@@ -137,9 +137,9 @@ public final class Placement implements Placer {
   }
 
   /** Checkers could not repeat what was found here, so the node is done again. */
-  public void unproven(Node node) {
+  public void unproven(Node node, String why) {
     graph.retract(node);
-    open(node).troubled("checkers could not repeat its result");
+    open(node).troubled(why);
   }
 
   /** Does again whatever under the root rests on proven liars alone, or names lost bytes. */

@@ -1,9 +1,11 @@
 package quarry.core.work;
 
+import java.util.function.Consumer;
 import quarry.model.Hash;
+import quarry.wire.Motion;
 
 /** How a peer that may have missed a job's end finds out. */
 public interface Ends {
-  /** Asks the job's keepers, and runs the action later if they show that it has ended. */
-  void ifEnded(Hash jobId, Runnable action);
+  /** Asks the job's keepers, and gives the action its end later, if they show that it has ended. */
+  void ifEnded(Hash jobId, Consumer<Motion> action);
 }

@@ -351,7 +351,7 @@ final class KeptRoot implements Lent, Offering {
   private void fetched(Certified fact, Payloads.Fetched fetched) {
     if (fetched.missing().isEmpty()) {
       // Stamping it anew cuts padded sources down.
-      outcome = Provenance.stamp(job(), fact, List.of(fact)).fact();
+      outcome = provenance.stamp(job(), fact, List.of(fact)).fact();
       tellKeeper();
     } else {
       // A fact whose bytes nobody serves counts as absent. The next holder is told, or it would

@@ -61,7 +61,7 @@ final class Share {
             site.account(),
             graph,
             certifier,
-            (fact, own) -> Provenance.stamp(job, fact, own.facts()),
+            (fact, own) -> provenance.stamp(job, fact, own.facts()),
             placement::unproven);
     graph.start(placement, batcher);
     site.account().weighBy(graph::openBytes);

@@ -273,12 +273,12 @@ public final class Work {
   private void stopIfEnded(Job job) {
     ends.ifEnded(
         job.id(),
-        () -> {
+        end -> {
           Share share = holdings.shareOf(job);
           if (share != null) {
             List.copyOf(share.holdings.values()).forEach(holding -> holding.end(false));
           }
-          checker.drop(job);
+          checker.drop(job, end.hasOutcome());
           wake();
         });
   }

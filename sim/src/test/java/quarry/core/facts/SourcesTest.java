@@ -50,13 +50,34 @@ class SourcesTest {
     assertThat(liarsBehind(top, 3)).isEmpty();
   }
 
+  @Test
+  void aFactThatIsMadeAgainFromSoundPartsIsSound() {
+    Set<Long> liars = Set.of(name(3), name(4));
+    Certified outvoted = fact(3, 4, 5);
+    Fact.Source.Builder source =
+        Fact.Source.newBuilder().setHost(name(3)).setCheckers(ByteString.copyFrom(new byte[9000]));
+    Certified busy = fact(5, 6).withSources(List.of(source.build()));
+    for (Certified part : List.of(outvoted, busy)) {
+      assertThat(liarsBehind(part, 3, 4)).isEmpty();
+      assertThat(liarsBehind(above(part), 3, 4)).isNotEmpty();
+      assertThat(liarsBehind(above(liars, above(liars, part, part), busy), 3, 4)).isEmpty();
+    }
+    assertThat(liarsBehind(above(liars, outvoted), 3, 4, 5)).isNotEmpty();
+    assertThat(liarsBehind(above(liars, outvoted, fact(3, 4)), 3, 4)).isNotEmpty();
+  }
+
   private Certified fact(int... voters) {
     Fact fact = script.fact(Script.task("any", 1), Script.value("x"), voters);
     return Certified.verify(script.job, fact, script.env.trust().signatures());
   }
 
   private Certified above(Certified... parts) {
-    return Provenance.stamp(script.job, fact(1, 2), List.of(parts));
+    return above(Set.of(), parts);
+  }
+
+  private Certified above(Set<Long> liars, Certified... parts) {
+    return fact(1, 2)
+        .withSources(Sources.above(script.job, List.of(parts), liars, liars::contains));
   }
 
   private List<Long> liarsBehind(Certified fact, Integer... hosts) {
