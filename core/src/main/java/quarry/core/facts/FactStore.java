@@ -79,10 +79,11 @@ public final class FactStore {
   private final Provenance provenance;
   private final Map<Long, Known> known = new HashMap<>();
 
-  /** Payloads that nobody served. */
+  /** Payloads that nobody served to this peer. */
   private final Set<ByteString> lost = new HashSet<>();
 
   private int ticks;
+  private int disbeliefTicks;
 
   public FactStore(Job job, Provenance provenance) {
     this.job = job;
@@ -114,12 +115,23 @@ public final class FactStore {
     List<Holder> holders = open(taskId).holders;
     holders.removeIf(other -> other.peer().equals(holder.peer()));
     if (holders.size() < MAX_HOLDERS) {
-      holders.add(holder);
+      holders.add(disbeliefTicks > 0 ? rumourOf(holder) : holder);
     }
   }
 
   public void addTrouble(long taskId, Trouble trouble) {
-    open(taskId).trouble = trouble;
+    if (disbeliefTicks == 0) {
+      open(taskId).trouble = trouble;
+    }
+  }
+
+  /** For a while, no task is left to a peer or set aside on anyone's word. Facts and cuts stay. */
+  public void disbelieveNotes() {
+    disbeliefTicks = Timings.DISBELIEF_TICKS;
+    for (Known task : known.values()) {
+      task.holders.replaceAll(FactStore::rumourOf);
+      task.trouble = null;
+    }
   }
 
   public @Nullable Known peek(Hash taskId) {
@@ -157,10 +169,15 @@ public final class FactStore {
   }
 
   public void tick() {
+    disbeliefTicks = Math.max(0, disbeliefTicks - 1);
     if (++ticks == Timings.KNOWN_TICKS) {
       known.clear();
       lost.clear();
     }
+  }
+
+  private static Holder rumourOf(Holder holder) {
+    return new Holder(holder.peer(), null, holder.sinceMs(), holder.placedMs(), Title.SPENT);
   }
 
   /** When the store is full, what is added goes nowhere. */

@@ -14,6 +14,7 @@ public final class Root {
   boolean resting;
   boolean oneStep;
   long progressedMs;
+  private long certificates;
   private long depositedMs = Long.MIN_VALUE;
   Path longest = Path.NONE;
 
@@ -54,6 +55,15 @@ public final class Root {
   /** Says that its lender will want a certificate if the outcome is true. */
   public void setDecisive(boolean decisive) {
     this.decisive = decisive;
+  }
+
+  /** How many outcomes have been certified under it. */
+  public long certificates() {
+    return certificates;
+  }
+
+  public void countCertificate() {
+    certificates++;
   }
 
   public void deposited(long nowMs) {

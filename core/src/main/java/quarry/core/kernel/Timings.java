@@ -82,6 +82,15 @@ public final class Timings {
   /** A keeper runs a root itself if a core is free this soon. */
   public static final long ROOT_WAIT_MS = 150;
 
+  /**
+   * A holder with no new certificate for so many ticks, and a few steps, drops what it was only
+   * told. Backups see to nearly every lie well before.
+   */
+  public static final int STANDSTILL_TICKS = 120;
+
+  /** It then believes no notes in ledgers for so many, which outlasts their late news. */
+  public static final int DISBELIEF_TICKS = 30;
+
   /** How long a suspect stays one in a job. An honest one was unlucky, and is wanted back. */
   public static final int SUSPECT_S = 120;
 

@@ -3,13 +3,16 @@ package quarry.core.loans;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
+import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Timings;
 import quarry.wire.LoanMessage;
@@ -17,7 +20,9 @@ import quarry.wire.LoanMessage;
 /** The loans of one task as its holder sees them: who waits for it, and who no longer seems to. */
 public final class Claims {
   private static final int MAX_CLAIMS = 64;
+  private static final int MAX_CLAIMS_PER_OWNER = 10;
   private static final int MAX_LAPSED = 8;
+  private static final int MAX_JUNIOR_MERGES = 6;
 
   /** Ticks and renewals come at the same rate, so one silent tick is usual. */
   private static final int MISSED_RENEWAL_TICKS = 2;
@@ -67,6 +72,7 @@ public final class Claims {
   /** Those that ran out. Their lenders may only have been asleep. */
   private final ArrayDeque<Claim> lapsed = new ArrayDeque<>(0);
 
+  private final Map<OwnerId, Integer> merges = new HashMap<>(0);
   private final LongConsumer forgotten;
 
   /** The peer that the most senior lender has handed on to, until it claims or is given up. */
@@ -105,7 +111,7 @@ public final class Claims {
   /** Opens or renews a claim. Null if there are too many. */
   public @Nullable Claim renew(Identity lender, long ticket, LoanMessage.Terms terms) {
     Claim claim = claims.get(ticket);
-    if (claim == null && claims.size() < MAX_CLAIMS) {
+    if (claim == null && hasRoomFor(lender.owner())) {
       lapsed.removeIf(old -> old.ticket == ticket);
       claim = new Claim(lender, ticket);
       claims.put(ticket, claim);
@@ -195,6 +201,21 @@ public final class Claims {
     return live.isEmpty()
         || live.getFirst() == shown
         || (isJobRoot && agreed.map(claim -> claim.lender.person()).distinct().count() > 1);
+  }
+
+  /**
+   * Whether to take over the holders that this lender names, and believe their ledgers. Anyone can
+   * pose as a lender, so all but the oldest get a few turns.
+   */
+  public boolean mayMerge(OwnerId lender, long ticket) {
+    return claims.firstEntry().getKey() == ticket
+        || merges.merge(lender, 1, Integer::sum) <= MAX_JUNIOR_MERGES;
+  }
+
+  private boolean hasRoomFor(OwnerId owner) {
+    return claims.size() < MAX_CLAIMS
+        && claims.values().stream().filter(it -> it.lender.owner().equals(owner)).count()
+            < MAX_CLAIMS_PER_OWNER;
   }
 
   private boolean isSilent() {

@@ -10,14 +10,17 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.facts.Certified;
+import quarry.core.facts.Hints;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.Reasons;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.members.Standing;
 import quarry.model.Malformed;
 import quarry.wire.LoanMessage;
+import quarry.wire.Outcome;
 import quarry.wire.Progress;
 
 /** This peer as a lender: it renews all its loans, and passes their holders' answers on. */
@@ -79,7 +82,9 @@ public final class Lender {
     if (result.hasCertified()) {
       judge(from, loan, result);
     } else if (result.hasHint()) {
-      loan.hint = result.getHint().hasOutcome() ? result.getHint().getOutcome() : null;
+
+      Outcome hint = result.getHint().getOutcome();
+      loan.hint = result.getHint().hasOutcome() && Hints.isSafe(hint) ? hint : null;
       if (result.getChecking()) {
         loan.lending.reported(loan, LoanMessage.Stage.CHECKING);
       }
@@ -230,14 +235,25 @@ public final class Lender {
   }
 
   private static void heard(Loan loan, Progress progress) {
-    Malformed.unless(progress.getSerializedSize() <= MAX_PROGRESS_BYTES, "progress is too long");
+
     loan.unanswered = 0;
     loan.doubtsLeft = 0;
     loan.confirmed = true;
     // A holder that has just taken over knows of no progress until it has read the old ledger.
     if (progress.getTasksDone() > 0 || loan.progress.getTasksDone() == 0) {
-      loan.progress = progress;
+      loan.progress = cutDown(progress);
     }
+  }
+
+  /** An honest holder passes on what those below it say, so too much is no fault of its own. */
+  private static Progress cutDown(Progress progress) {
+    Progress.Builder kept =
+        progress.toBuilder()
+            .setWaitReason(Reasons.clipped(progress.getWaitReason()))
+            .setStall(Reasons.clipped(progress.getStall()));
+    return progress.getSerializedSize() <= MAX_PROGRESS_BYTES
+        ? kept.build()
+        : kept.clearParts().clearBest().build();
   }
 
   private void judge(Identity from, Loan loan, LoanMessage.Result result) {

@@ -16,7 +16,8 @@ import quarry.wire.LoanMessage;
  */
 public final class Lending {
   private static final int MAX_LOANS = 3;
-  private static final int MAX_TRIED = 4;
+  private static final int MIN_TRIED = 4;
+  private static final int MAX_REVIVALS = 4;
   private static final int MERGES_UNTIL_MISLED = 3;
 
   final Lent lent;
@@ -40,6 +41,7 @@ public final class Lending {
   private long checkMs = -1;
 
   private long checkedByMs = Long.MIN_VALUE;
+  private long nextForgettingMs = Long.MIN_VALUE;
   private boolean hasHistory;
 
   /** The peer that is about to adopt these loans. */
@@ -77,17 +79,26 @@ public final class Lending {
     return loans.stream().anyMatch(loan -> loan.holder.equals(peer));
   }
 
+  /** Whether one more loan would push another out. */
+  public boolean isFull() {
+    return loans.size() == MAX_LOANS;
+  }
+
   public boolean hasTried(PeerId peer) {
     return tried.contains(lender.standing.ownerOf(peer));
   }
 
   /**
    * Whether a task that has given trouble, or is late, should go to someone else. On a small grid
-   * every owner may have had a turn, so each refusal forgets the oldest.
+   * every owner may have had a turn, so a refusal forgets the oldest: once a tick, or a liar could
+   * ask until it is forgotten.
    */
   public boolean refuses(PeerId peer) {
     boolean refused = hasTried(peer);
-    if (refused && tried.size() > 1) {
+    long nowMs = lender.nowMs();
+    boolean isUnwanted = loans.isEmpty() && nowMs - placedMs >= Timings.LASTING_MS;
+    if (refused && (tried.size() > 1 || isUnwanted) && nowMs >= nextForgettingMs) {
+      nextForgettingMs = nowMs + Timings.TICK_MS;
       tried.removeFirst();
     }
     return refused || isHeldBy(peer);
@@ -125,7 +136,7 @@ public final class Lending {
   /** Gives a new holder a deadline of its own. */
   public void restartFor(PeerId holder) {
     placedMs = lender.nowMs();
-    if (tried.size() == MAX_TRIED) {
+    if (tried.size() >= Math.max(MIN_TRIED, lent.job().collusion() + 1)) {
       tried.removeFirst();
     }
     tried.add(lender.standing.ownerOf(holder));
@@ -230,7 +241,8 @@ public final class Lending {
   /** A holder that was given up for lost is still at work. It is older than any other. */
   void revive(Loan loan) {
     lost.remove(loan);
-    if (loans.size() < MAX_LOANS && !isHeldBy(loan.holder)) {
+    // Each loss starts the task anew, which a holder could otherwise bring about at will.
+    if (!isFull() && !isHeldBy(loan.holder) && loan.revivals++ < MAX_REVIVALS) {
       loans.addFirst(loan);
       lender.add(loan);
       lender.count("loans_revived");
@@ -316,7 +328,7 @@ public final class Lending {
   }
 
   private Loan open(PeerId holder) {
-    if (loans.size() == MAX_LOANS) {
+    if (isFull()) {
       // The oldest is the nearest to its end if the step is just long.
       Loan displaced = loans.get(1);
       remove(displaced);

@@ -24,6 +24,9 @@ public final class Loan {
   /** How often its holder has been told to take the others over. */
   int merges;
 
+  /** How often it has been given up for lost, and then taken up again. */
+  int revivals;
+
   /** Whether the holder has ever said that it holds the task. */
   boolean confirmed;
 
@@ -36,7 +39,9 @@ public final class Loan {
   /** Whether its holder kept it at a hand-over, and so has been late once already. */
   boolean kept;
 
-  /** The last outcome that the holder has given without a certificate. */
+  /**
+   * The last outcome that the holder has given without a certificate, unless that was too large.
+   */
   @Nullable Outcome hint;
 
   Loan(long ticket, Lending lending, PeerId holder, long sinceMs) {

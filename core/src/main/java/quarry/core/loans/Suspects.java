@@ -69,6 +69,10 @@ public final class Suspects {
     }
   }
 
+  public void forgetHeard() {
+    names.values().removeIf(Name::heard);
+  }
+
   /** Those that this peer has seen for itself come first. */
   public List<LoanMessage.Suspect> toTell() {
     List<LoanMessage.Suspect> told = new ArrayList<>();

@@ -8,6 +8,7 @@ import quarry.core.facts.Certified;
 import quarry.core.facts.Evidence;
 import quarry.core.facts.FactStore;
 import quarry.core.facts.Facts;
+import quarry.core.facts.Hints;
 import quarry.core.graph.Node;
 import quarry.core.graph.Tally;
 import quarry.core.identity.PeerId;
@@ -27,6 +28,7 @@ import quarry.wire.Progress;
 /** One place's loans, and what their holders' answers mean for its node. */
 final class Loans implements Lent {
   private static final int MAX_TRAIL = 48;
+  private static final int MAX_CUT_BYTES = 64 << 10;
 
   private final Placement placement;
   private final Place place;
@@ -191,8 +193,12 @@ final class Loans implements Lent {
   @Override
   public void hinted(Loan loan, LoanMessage.Result result) {
     Fact hint = result.getHint();
-    hear(loan, result, Facts.payloads(hint));
-    if (hint.hasGraph() || node.isWanted()) {
+    boolean isSafe = Hints.isSafe(hint) && result.getCut().size() <= MAX_CUT_BYTES;
+    hear(loan, result, isSafe ? Facts.payloads(hint) : List.of());
+    if (!isSafe) {
+      site.env().monitor().count("work_hints_refused", 1);
+      placement.graph.want(node);
+    } else if (hint.hasGraph() || node.isWanted()) {
       // Work goes on while the holder is being checked. A failure would cancel work, so it waits.
       boolean leads = hint.hasGraph() ? loan.isKept() : hint.getOutcome().hasValue();
       if (leads && !site.suspects().doubts(loan.holder())) {
@@ -272,6 +278,7 @@ final class Loans implements Lent {
 
   private void believe(PeerId hinter, Outcome hint) {
     if (site.suspects().doubts(hinter)
+        || !Hints.isSafe(hint)
         || (hint.getValue().equals(Values.TRUE) && node.isDecisive())) {
       placement.graph.want(node);
     } else {

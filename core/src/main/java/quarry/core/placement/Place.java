@@ -49,7 +49,7 @@ final class Place implements Turn.Errand {
   /** Its loans that were lost. While there are any, its homes have not been read. */
   List<LoanMessage.Ticket> unread = List.of();
 
-  /** Another peer could not get its payloads, so this one must look for them itself. */
+  /** Other peers could not get its payloads, or have got nowhere with it. */
   boolean staysHere;
 
   /** How often nobody served its payloads. */
@@ -87,7 +87,7 @@ final class Place implements Turn.Errand {
     } else if (fact != null) {
       placement.graph.accept(node, fact);
       return true;
-    } else if (trouble != null && !node.isRoot()) {
+    } else if (trouble != null && !node.isRoot() && !retries.any()) {
       // The time already waited counts, because hand-overs can come more often than tries.
       setAside(retries.failedBefore(trouble.reason()) - (site.nowMs() - trouble.sinceMs()));
       sinceMs = trouble.sinceMs();
@@ -152,6 +152,16 @@ final class Place implements Turn.Errand {
     unread = List.of();
   }
 
+  /** Gives up its holders, or its wait after their trouble, and runs it here. */
+  void takeBack() {
+    staysHere = true;
+    if (state == State.ASIDE) {
+      makeReady();
+    } else {
+      loans.lending().takeBack();
+    }
+  }
+
   boolean isLentAhead() {
     return state == State.LENT && node.outcome() == null && node.isSpeculative();
   }
@@ -159,6 +169,12 @@ final class Place implements Turn.Errand {
   /** Holds a task that this machine or a holder could not finish. */
   void troubled(String reason) {
     long delayMs = retries.failed(reason);
+    // The fault may lie with this machine, or with a hint or a cut that it was only told.
+    staysHere = false;
+    if (delayMs > 0) {
+      cut = null;
+      placement.graph.wantInputs(node);
+    }
     site.env().monitor().event("work_troubles", "task " + node.id() + ": " + retries.reason());
     if (node.isRoot() && node.parent() == null) {
       become(State.NOWHERE);

@@ -124,6 +124,7 @@ public final class Placement implements Placer {
 
   @Override
   public void certified(Node node, Certified outcome) {
+    node.root().countCertificate();
     if (node.isStored()) {
       new Deposits(site.env(), site.services().standing().members(), site.job(), node.id())
           .end(outcome);
@@ -196,8 +197,7 @@ public final class Placement implements Placer {
     Place place = shelf.firstOverdue();
     if (place != null && place.state == Place.State.LENT) {
       site.env().monitor().count("loans_taken_back", 1);
-      place.staysHere = true;
-      place.loans.lending().takeBack();
+      place.takeBack();
     }
   }
 
@@ -257,8 +257,7 @@ public final class Placement implements Placer {
     for (Node node : nodes) {
       Node parent = node.parent();
       if (parent != null
-          && node.kind() == Vertex.Kind.THEN
-          && !node.isWanted()
+          && node.kind() != Vertex.Kind.SPAWN
           && node.outcome() == null
           && site.nowMs() - node.bornMs()
               > Timings.ON_HINT_MS + ON_HINT_FACTOR * (node.bornMs() - parent.bornMs())) {

@@ -47,8 +47,7 @@ final class Handover {
       return;
     }
     Node node = holding.node();
-    boolean obeys =
-        holding.claims.obeys(ticket, successor, node.id().equals(holding.share.job.rootId()));
+    boolean obeys = holding.claims.obeys(ticket, successor, holding.isJobRoot());
     // Once the outcome is known, the guesses that led to it are gone, and a successor would need
     // them.
     boolean handsOver =

@@ -21,6 +21,7 @@ import quarry.core.loans.Claims;
 import quarry.core.members.Standing;
 import quarry.core.placement.Ledgers;
 import quarry.core.placement.Reports;
+import quarry.core.placement.Standstill;
 import quarry.wire.Fact;
 import quarry.wire.Lead;
 import quarry.wire.LoanMessage;
@@ -34,10 +35,14 @@ import quarry.wire.Task;
  */
 final class Holding {
 
+  private static final int MAX_REPORTS_IN_TICK = 32;
+
   final Share share;
   final Root root;
   final Claims claims;
   final Depositor depositor;
+  final Delivery delivery;
+  private final Standstill standstill;
   private final Holdings holdings;
   private final Env env;
 
@@ -47,6 +52,8 @@ final class Holding {
   private LoanMessage.@Nullable Result lastResult;
   private Lead toldBest = Lead.getDefaultInstance();
 
+  private Progress reported = Progress.getDefaultInstance();
+  private int reportsInTick;
   private int orphanTicks;
   private int restingTicks;
   private int forsakenTicks;
@@ -61,10 +68,16 @@ final class Holding {
     claims = new Claims(holdings::forget);
     root = share.graph.hold(task, oneStep, this::changed);
     depositor = new Depositor(share, root, inheritedMs);
+    delivery = new Delivery(share, root, this::sendAgain);
+    standstill = new Standstill(share.placement, root);
   }
 
   Node node() {
     return root.node();
+  }
+
+  boolean isJobRoot() {
+    return node().id().equals(share.job.rootId());
   }
 
   boolean isEnded() {
@@ -113,8 +126,10 @@ final class Holding {
         node().outcome() != null || (node().isOpen() && root.isOneStep())
             ? LoanMessage.Stage.CHECKING
             : node().isOpen() ? LoanMessage.Stage.SPAWNED : LoanMessage.Stage.FIRST_STEP;
-    Progress.Builder progress = progress();
-    if (depositor.origin().isEmpty() && !progress.getBest().equals(toldBest)) {
+    // Adding it up takes time in step with the graph, and anyone can ask.
+    reported = reportsInTick++ < MAX_REPORTS_IN_TICK ? progress().build() : reported;
+    Progress progress = reported;
+    if (isJobRoot() && !progress.getBest().equals(toldBest)) {
       // Any keeper's account may be the one that a cancelled search keeps, and most ask seldom.
       toldBest = progress.getBest();
       reportToAll();
@@ -178,6 +193,7 @@ final class Holding {
     ended = true;
 
     claims.clear();
+    delivery.close();
     share.graph.release(root, handedOn);
     holdings.ended(this);
   }
@@ -193,6 +209,7 @@ final class Holding {
     if (ended) {
       return;
     }
+    reportsInTick = 0;
     Standing standing = share.site.services().standing();
     boolean fellSilent = claims.tick(lender -> standing.isGone(share.job, lender));
     orphanTicks = claims.isEmpty() ? orphanTicks + 1 : 0;
@@ -231,6 +248,7 @@ final class Holding {
   private void tend() {
     List<Node> nodes = root.nodes();
     share.placement.reviewHints(nodes);
+    standstill.tick(nodes);
     share.batcher.review(nodes);
     long doneMicros = progress().getCpuMicros();
     share.site.account().attained(doneMicros);
@@ -272,6 +290,7 @@ final class Holding {
       // Its last parts, from which a large value is made again if its bytes are lost.
       depositor.update();
     }
+    delivery.review();
     LoanMessage.Result.Builder result = result();
     if (result == null
         && node().outcome() != null
@@ -287,13 +306,18 @@ final class Holding {
     }
   }
 
+  private void sendAgain() {
+    lastResult = null;
+    changed();
+  }
+
   /** An outcome goes up at once, and its certificate after it. */
   private LoanMessage.Result.@Nullable Builder result() {
     Outcome outcome = node().outcome();
     Evidence.Sound sound = node().sound();
     var result = LoanMessage.Result.newBuilder();
     if (sound instanceof Certified && (sound.fact().hasOutcome() || root.isOneStep())) {
-      return result.setCertified(sound.fact());
+      return delivery.isHeldUp() ? null : result.setCertified(sound.fact());
     } else if (sound != null && sound.fact().hasGraph() && root.isOneStep()) {
       return result
           .setHint(sound.fact())
@@ -301,7 +325,7 @@ final class Holding {
           .setChecking(true);
     }
     // Keepers have no use for a hint.
-    return outcome == null || depositor.origin().isEmpty()
+    return outcome == null || isJobRoot()
         ? null
         : result.setHint(Fact.newBuilder().setOutcome(outcome)).setChecking(node().isWanted());
   }

@@ -46,6 +46,7 @@ final class Holdings {
   /** Loans that have not had their first step started. */
   private final Set<Holding> arriving = new LinkedHashSet<>();
 
+  private final Borrowed borrowed = new Borrowed();
   private int count;
 
   Holdings(Site.Services services, Library library, Function<Job, Share> newShare) {
@@ -94,13 +95,11 @@ final class Holdings {
     Holding held =
         job == null || share == null ? null : share.holdings.get(job.taskId(lend.getTask()));
     if (held != null) {
-      if (!lend.getUnservedList().isEmpty() && env.trust().reliesOn(lender)) {
-        held.share.site.store().markLost(lend.getUnservedList());
-        held.share.placement.doubt(held.root);
-      }
+      heedUnserved(held, lend);
       if (claim(held, lender, lend.getTicket(), lend.getTerms())
           && lend.getEarlierCount() > 0
-          && !loading.contains(held)) {
+          && !loading.contains(held)
+          && held.claims.mayMerge(lender.owner(), lend.getTicket())) {
         held.share.placement.merge(held.node(), lend.getEarlierList(), held.depositor.ageMs());
       }
       return;
@@ -108,7 +107,10 @@ final class Holdings {
     // Without its member list a newcomer finds neither homes nor holders, and would start afresh.
     boolean blind = lend.getAgeMs() != 0 && !services.standing().members().settled();
     // Nothing shows that a job needs a task, so a lender could otherwise keep every peer from it.
-    boolean welcome = lender.peer().equals(env.self().peer()) || finder.claimAsked(lender.peer());
+    boolean welcome =
+        lender.peer().equals(env.self().peer())
+            || (finder.claimAsked(lender.peer())
+                && borrowed.hasRoomFor(lender.owner(), MAX_HOLDINGS - count));
     if (job == null
         || !welcome
         || blind
@@ -124,6 +126,7 @@ final class Holdings {
   }
 
   void renew(Identity lender, LoanMessage.Renew renew) {
+    Malformed.unless(renew.getEntriesCount() <= 4 * MAX_HOLDINGS, "too many loans are renewed");
     var report = LoanMessage.Report.newBuilder();
     for (LoanMessage.Renew.Entry entry : renew.getEntriesList()) {
       checkTerms(entry.getTerms());
@@ -170,6 +173,7 @@ final class Holdings {
     share.holdings.remove(holding.node().id());
     loading.remove(holding);
     arriving.remove(holding);
+    borrowed.remove(holding);
     count--;
     if (share.holdings.isEmpty()) {
       shares.remove(share.job.id().a());
@@ -193,7 +197,7 @@ final class Holdings {
     Site site = share.site;
     site.times().heard(Integer.toUnsignedLong(lend.getLongestStepMs()));
     site.suspects().hear(lend.getSuspectsList());
-    site.store().markLost(lend.getUnservedList());
+
     site.account().leads().hear(lender.peer(), lend.getLeadsList());
     if (lend.getExhaustive()) {
       share.graph.search().assumeExhaustive();
@@ -205,6 +209,8 @@ final class Holdings {
     Holding holding =
         open(share, lend.getTask(), false, Math.clamp(lend.getAgeMs(), 0, Integer.MAX_VALUE));
     holding.root.setDecisive(lend.getDecisive());
+    borrowed.add(holding, lender.owner(), lend);
+    heedUnserved(holding, lend);
     claim(holding, lender, lend.getTicket(), lend.getTerms());
     holding.depositor.setOrigin(lend.getTerms().getLenderTaskId(), lend.getTrailList());
     finder.borrowed(lender, share.job);
@@ -239,6 +245,12 @@ final class Holdings {
       finder.gather(new Demand(share.job, share.site.account().attainedMicros()));
     }
     holding.watchStart();
+  }
+
+  private static void heedUnserved(Holding holding, LoanMessage.Lend lend) {
+    if (lend.getUnservedCount() > 0 && holding.isJobRoot()) {
+      holding.delivery.ask();
+    }
   }
 
   private static void checkTerms(LoanMessage.Terms terms) {

@@ -51,6 +51,7 @@ final class KeptRoot implements Lent, Offering {
   private final Provenance provenance;
   private final BooleanSupplier isAccepting;
   private final Lending lending;
+  private final RootHolders holders;
   private final Retries retries = new Retries();
   private final DiscordTally discords;
   private final RootStatus status;
@@ -89,6 +90,7 @@ final class KeptRoot implements Lent, Offering {
     rootId = job.rootId();
     status = new RootStatus(env.clock());
     lending = services.lender().lending(this);
+    holders = new RootHolders(env.clock(), services.standing(), lending, job.collusion());
     retryAtMs = env.clock().nowMs();
   }
 
@@ -157,7 +159,7 @@ final class KeptRoot implements Lent, Offering {
       return;
     }
     PeerId holder = PeerId.from(message.getHolder());
-    boolean isNew = !lending.hasTried(holder);
+
     if (services.standing().isGone(job(), holder)) {
       // Honest keepers name a dead holder for a while. That must not use up the false leads.
       return;
@@ -168,23 +170,23 @@ final class KeptRoot implements Lent, Offering {
       }
       adopt(holder);
     } else if (!lending.isHeldBy(holder)) {
-      // A backup, or the other side of a split. A lying keeper gets one turn for each accomplice.
+      // A backup, or the other side of a split.
       boolean isSenior = committee.indexOf(from.peer()) < committee.indexOf(env.self().peer());
-      if (!(isSenior && isNew) && !lending.isLate(pace(0))) {
+      if (lending.isFull()
+          || !((isSenior && holders.mayReplace(holder)) || lending.isLate(pace(0)))) {
         return;
       }
       adopt(holder);
       lending.merge();
     }
-    if (isNew) {
-      lending.restartFor(holder);
-    }
+    holders.named(holder);
+    due(due);
   }
 
   void hear(Discord discord) {
     Certified failure = discords.hear(discord, committee);
     if (failure != null && payloads == null) {
-      end(failure);
+      end(failure, env.self().peer());
     }
   }
 
@@ -231,11 +233,13 @@ final class KeptRoot implements Lent, Offering {
   @Override
   public boolean lend(Identity thief, boolean orBackup) {
     if (tasks() + (orBackup ? backups() : 0) == 0
+        || holders.isResting(thief.peer())
         || ((!onOffer || retries.any()) && lending.refuses(thief.peer()))) {
       return false;
     }
     onOffer = false;
     vacantTicks = 0;
+    holders.lent();
     lending.lend(thief.peer(), lost);
     lost = List.of();
     tellOthers(thief.peer().bytes());
@@ -263,11 +267,7 @@ final class KeptRoot implements Lent, Offering {
 
   @Override
   public LoanMessage.Lend.Builder offer() {
-    var lend =
-        LoanMessage.Lend.newBuilder().setTask(job().body().getRoot()).addAllUnserved(unserved);
-    // Said once, since they may have been made again by the next backup.
-    unserved = List.of();
-    return lend;
+    return LoanMessage.Lend.newBuilder().setTask(job().body().getRoot()).addAllUnserved(unserved);
   }
 
   @Override
@@ -293,7 +293,7 @@ final class KeptRoot implements Lent, Offering {
         now == Deadline.Due.AN_IDLE_CORE
             && 1000 * pace(0).stepMs() >= Timings.LONG_CHECK_MICROS
             && rank() > 0;
-    due = leavesIt ? Deadline.Due.NOTHING : now;
+    due = holders.review() || leavesIt ? Deadline.Due.NOTHING : now;
   }
 
   @Override
@@ -308,7 +308,7 @@ final class KeptRoot implements Lent, Offering {
     List<Payload> named = fact.fact().getOutcome().getPayloadsList();
     fact.voters().forEach(voter -> services.payloads().heldBy(job(), named, voter.peer()));
     services.payloads().heard(job(), named, loan.holder(), result.getStockList());
-    end(fact);
+    end(fact, loan.holder());
     return true;
   }
 
@@ -320,7 +320,7 @@ final class KeptRoot implements Lent, Offering {
     lending.setHasHistory(true);
     lost = back == null || back.getDeposited() ? List.of(loan.asTicket()) : List.of();
     if (back != null && !back.getTrouble().isEmpty()) {
-      retryAtMs = nowMs + retries.failed(back.getTrouble());
+      failed(loan.holder(), back.getTrouble());
     }
     // A holder that another keeper named, and that did not last, soon earns that keeper no more
     // time.
@@ -340,15 +340,23 @@ final class KeptRoot implements Lent, Offering {
   @Override
   public void misled(PeerId holder) {}
 
-  private void end(Certified fact) {
+  private void failed(PeerId holder, String why) {
+    if (holders.failed(holder, why)) {
+      retryAtMs = env.clock().nowMs() + retries.failed(why);
+    } else {
+      retries.note(why);
+    }
+  }
+
+  private void end(Certified fact, PeerId holder) {
     due = Deadline.Due.NOTHING;
     onOffer = false;
     lending.close(false);
     List<Payload> named = fact.fact().getOutcome().getPayloadsList();
-    payloads = services.payloads().fetch(job(), named, fetched -> fetched(fact, fetched));
+    payloads = services.payloads().fetch(job(), named, fetched -> fetched(fact, holder, fetched));
   }
 
-  private void fetched(Certified fact, Payloads.Fetched fetched) {
+  private void fetched(Certified fact, PeerId holder, Payloads.Fetched fetched) {
     if (fetched.missing().isEmpty()) {
       // Stamping it anew cuts padded sources down.
       outcome = provenance.stamp(job(), fact, List.of(fact)).fact();
@@ -360,7 +368,8 @@ final class KeptRoot implements Lent, Offering {
       Objects.requireNonNull(payloads).release();
       payloads = null;
       lending.setHasHistory(true);
-      retries.note(
+      failed(
+          holder,
           "the result's data was at no peer that answered, or there is no room for it here");
     }
   }

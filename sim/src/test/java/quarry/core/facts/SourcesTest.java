@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import quarry.core.Script;
+import quarry.core.job.Job;
 import quarry.wire.Fact;
 
 class SourcesTest {
@@ -64,6 +65,22 @@ class SourcesTest {
     }
     assertThat(liarsBehind(above(liars, outvoted), 3, 4, 5)).isNotEmpty();
     assertThat(liarsBehind(above(liars, outvoted, fact(3, 4)), 3, 4)).isNotEmpty();
+  }
+
+  @Test
+  void withNoCollusionAllowedForACheckedPartOutlivesItsHost() {
+    Job job = script.job(0, 0, 0);
+    Set<Long> liars = Set.of(name(3));
+    for (int[] voters : new int[][] {{3, 4}, {3}}) {
+
+      Fact signed = script.fact(Script.task("any", 1), Script.value("x"), voters);
+      Certified part = Certified.verify(job, signed, script.env.trust().signatures());
+      Fact top =
+          fact(1, 2).withSources(Sources.above(job, List.of(part), Set.of(), _ -> false)).fact();
+      assertThat(Sources.liarsBehind(job, top, liars, liars::contains))
+          .hasSize(2 - voters.length)
+          .isEqualTo(Sources.liarsBehind(job, signed, liars, liars::contains));
+    }
   }
 
   private Certified fact(int... voters) {

@@ -1,0 +1,42 @@
+package quarry.core.work;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import quarry.core.identity.OwnerId;
+import quarry.wire.LoanMessage;
+
+/** What each member's loans take of this peer's room. A lender can keep a loan open for ever. */
+final class Borrowed {
+  private static final long MAX_BYTES_PER_OWNER = 64 << 20;
+
+  private record Loan(OwnerId owner, long bytes) {}
+
+  private record Sum(int loans, long bytes) {
+    @Nullable Sum plus(Sum more) {
+      return loans + more.loans == 0 ? null : new Sum(loans + more.loans, bytes + more.bytes);
+    }
+  }
+
+  private final Map<Holding, Loan> loans = new HashMap<>();
+  private final Map<OwnerId, Sum> sums = new HashMap<>();
+
+  /** One member gets no more holdings than the {@code spare} ones that it leaves to others. */
+  boolean hasRoomFor(OwnerId owner, int spare) {
+    Sum sum = sums.get(owner);
+    return sum == null || (sum.loans() < spare && sum.bytes() < MAX_BYTES_PER_OWNER);
+  }
+
+  void add(Holding holding, OwnerId owner, LoanMessage.Lend lend) {
+    long bytes = lend.toBuilder().clearSubmission().build().getSerializedSize();
+    loans.put(holding, new Loan(owner, bytes));
+    sums.merge(owner, new Sum(1, bytes), Sum::plus);
+  }
+
+  void remove(Holding holding) {
+    Loan loan = loans.remove(holding);
+    if (loan != null) {
+      sums.merge(loan.owner(), new Sum(-1, -loan.bytes()), Sum::plus);
+    }
+  }
+}
