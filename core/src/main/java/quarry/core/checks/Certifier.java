@@ -182,7 +182,7 @@ public final class Certifier {
     scheduler.close(inquiry.account);
   }
 
-  private void start(Job job, List<Question> questions, Inquiry.Purpose purpose, Identity party) {
+  void start(Job job, List<Question> questions, Inquiry.Purpose purpose, Identity party) {
     Inquiry inquiry = new Inquiry(this, scheduler.open(job), questions, purpose);
     // Checkers fetch the job's blobs from this peer.
     library.open(job, env.self().peer(), _ -> {});

@@ -28,6 +28,7 @@ import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.model.Hash;
 import quarry.model.Malformed;
+import quarry.model.Weight;
 import quarry.wire.CheckItem;
 import quarry.wire.CheckMessage;
 import quarry.wire.Fact;
@@ -38,6 +39,7 @@ import quarry.wire.Vote;
 public final class Checker {
 
   private static final int ASKS_PER_DOUBT = 5;
+  private static final int BYTES_PER_MICRO = 10;
 
   /** An honest batch is at most one long step and a little more, so it is never stopped halfway. */
   private static final long GRACE_MICROS = 10 * Timings.BATCH_MICROS;
@@ -157,11 +159,17 @@ public final class Checker {
     Malformed.unless(
         count > 0 && count <= Certifier.MAX_ITEMS, "a check has no items, or too many");
     Job job = library.admit(request.getSubmission());
+    long bytes = Weight.of(request);
     if (job == null
         || !job.reliesOn(from, env.trust())
-        || !hasRoomFor(from, job.collusion(), request.getSerializedSize())
+        || !hasRoomFor(from, job.collusion(), bytes)
         || (!key.isAudit() && backlog.isLong(from.owner(), job.collusion()))) {
       reply(key, CheckMessage.newBuilder().setRefuse(true));
+      return;
+    }
+    // A panel and an audit come after the first check, which the item was fresh enough for.
+    if (!request.getDispute() && !key.isAudit() && Items.isTooOld(request, env)) {
+      reply(key, CheckMessage.newBuilder().setTooOld(env.clock().wallMs()));
       return;
     }
     long micros = request.getEntriesList().stream().mapToLong(Checker::microsOf).sum();
@@ -170,7 +178,9 @@ public final class Checker {
       reply(key, CheckMessage.newBuilder().setOutbid(true));
       return;
     }
-    Batch batch = new Batch(key, from, job, request);
+    // Its signatures are verified on the peer's own thread, whatever becomes of it.
+    rations.charge(from.owner(), bytes / BYTES_PER_MICRO);
+    Batch batch = new Batch(key, from, job, request, bytes);
     if (waitMs > Timings.CHECK_SLACK_MS / 2) {
       reply(key, CheckMessage.newBuilder().setWaitMs((int) waitMs));
     }
@@ -202,6 +212,7 @@ public final class Checker {
     final List<Evaluation> evaluations = new ArrayList<>();
     final Map<Evaluation, Optional<Fact>> found = new HashMap<>();
     final Account account;
+    final long bytes;
 
     /**
      * Whichever would end first had it started on arrival: short ones overtake, and none starves.
@@ -215,7 +226,8 @@ public final class Checker {
     int askedInVain;
     Clock.Timer asking = () -> {};
 
-    Batch(Key key, Identity from, Job job, CheckMessage.Request request) {
+    Batch(Key key, Identity from, Job job, CheckMessage.Request request, long bytes) {
+      this.bytes = bytes;
       this.key = key;
       this.job = job;
       this.request = request;
@@ -239,7 +251,7 @@ public final class Checker {
 
     @Override
     public long bytes() {
-      return request.getSerializedSize();
+      return bytes;
     }
 
     @Override

@@ -1,6 +1,8 @@
 package quarry.core.checks;
 
 import com.google.protobuf.ByteString;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,6 +79,10 @@ final class Inquiry {
   private final boolean witnessed;
 
   private final Map<PeerId, Engagement> engaged = new LinkedHashMap<>();
+
+  /** The time by the clock of each checker that has found the items too old. */
+  private final Map<Person, Long> laterClocks = new HashMap<>(0);
+
   private Clock.@Nullable Timer timer;
   private List<Identity> parties = List.of();
   private int engagements;
@@ -134,6 +140,7 @@ final class Inquiry {
     switch (message.getKindCase()) {
       case WAIT_MS -> waits(from.peer(), Integer.toUnsignedLong(message.getWaitMs()));
       case OUTBID -> outbid(from);
+      case TOO_OLD -> tooOld(from, message.getTooOld());
       case STILL_WANTED ->
           Optional.ofNullable(engaged.get(from.peer()))
               .ifPresent(it -> it.heardMs = env.clock().nowMs());
@@ -163,6 +170,23 @@ final class Inquiry {
     if (engaged.remove(from.peer()) != null) {
       engagements--;
     }
+  }
+
+  private void tooOld(Identity from, long wallMs) {
+    if (engaged.remove(from.peer()) != null) {
+      engagements--;
+      if (purpose != Purpose.DISPUTE) {
+        laterClocks.put(from.person(), wallMs);
+      }
+    }
+  }
+
+  /** This peer's clock is behind its checkers', or the batch has waited for days. */
+  private void askAgainWithTheirDate() {
+    List<Question> open = open();
+    open.forEach(question -> question.redate(job, Collections.max(laterClocks.values())));
+    certifier.start(job, open, purpose, env.self());
+    close();
   }
 
   private boolean forget(PeerId peer) {
@@ -238,6 +262,9 @@ final class Inquiry {
   void advance() {
     int missing = decide(false);
     if (closeIfOver()) {
+      return;
+    } else if (laterClocks.size() > job.collusion()) {
+      askAgainWithTheirDate();
       return;
     }
     long nowMs = env.clock().nowMs();
@@ -344,6 +371,9 @@ final class Inquiry {
     turnout.ranOut();
     if (engaged.values().stream().noneMatch(it -> it.isFirstRound && it.dueMs > nowMs)) {
       decide(true);
+      if (!laterClocks.isEmpty() && !closeIfOver()) {
+        askAgainWithTheirDate();
+      }
     }
   }
 
@@ -412,20 +442,24 @@ final class Inquiry {
 
   private boolean closeIfOver() {
     if (!closed && questions.stream().noneMatch(Question::isOpen)) {
-      closed = true;
-      if (timer != null) {
-        timer.cancel();
-      }
-      endCanvass();
-      engaged.forEach((peer, engagement) -> {
-        WorkMessages.send(env, peer, CheckMessage.newBuilder().setInquiry(id).setWithdraw(true));
-        if (engagement.dueMs <= env.clock().nowMs()) {
-          certifier.deck.bench(peer);
-        }
-      });
-      certifier.closed(this);
+      close();
     }
     return closed;
+  }
+
+  private void close() {
+    closed = true;
+    if (timer != null) {
+      timer.cancel();
+    }
+    endCanvass();
+    engaged.forEach((peer, engagement) -> {
+      WorkMessages.send(env, peer, CheckMessage.newBuilder().setInquiry(id).setWithdraw(true));
+      if (engagement.dueMs <= env.clock().nowMs()) {
+        certifier.deck.bench(peer);
+      }
+    });
+    certifier.closed(this);
   }
 
   private List<Question> open() {

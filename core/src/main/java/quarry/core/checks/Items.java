@@ -6,12 +6,16 @@ import quarry.core.facts.Certified;
 import quarry.core.facts.Facts;
 import quarry.core.identity.Signatures;
 import quarry.core.job.Job;
+import quarry.core.kernel.Env;
 import quarry.model.Malformed;
 import quarry.wire.CheckItem;
+import quarry.wire.CheckMessage;
 import quarry.wire.Payload;
 
 /** Reads the items that another peer asks about. */
 final class Items {
+  private static final int SHUNNING_PER_AGE = 7;
+
   private Items() {}
 
   /** The item's facts. Throws {@link Malformed} if it is not sound. */
@@ -23,6 +27,13 @@ final class Items {
     return item.getFactsList().stream()
         .map(fact -> Certified.verify(job, fact, signatures))
         .toList();
+  }
+
+  /** Whether a lie in the request would be shunned for much less than the charter's time. */
+  static boolean isTooOld(CheckMessage.Request request, Env env) {
+    long oldestMs =
+        env.clock().wallMs() - env.trust().charter().getBody().getShunMs() / SHUNNING_PER_AGE;
+    return request.getEntriesList().stream().anyMatch(it -> it.getItem().getDatedMs() < oldestMs);
   }
 
   /** All that its steps may need, but for what they make themselves. */

@@ -48,10 +48,10 @@ public final class Question {
     }
   }
 
-  final CheckItem item;
+  CheckItem item;
   final Fact own;
   final Hash taskId;
-  final Hash basis;
+  Hash basis;
   final Hash ownAnswer;
   final List<Payload> payloads;
   final Progress.Builder cost = Progress.newBuilder();
@@ -111,6 +111,13 @@ public final class Question {
 
   int unproven() {
     return unproven.size();
+  }
+
+  /** A later date makes another basis, so the votes so far are void. */
+  void redate(Job job, long wallMs) {
+    item = Facts.dated(item, job, Math.max(wallMs, item.getDatedMs()));
+    basis = Facts.hash(Facts.basis(job, item));
+    ballots.clear();
   }
 
   void whenWithdrawn(Runnable action) {

@@ -17,6 +17,7 @@ import quarry.core.kernel.Env;
 import quarry.core.kernel.WorkMessages;
 import quarry.model.Hash;
 import quarry.model.Malformed;
+import quarry.model.Weight;
 import quarry.wire.CheckItem;
 import quarry.wire.CheckMessage;
 import quarry.wire.Vote;
@@ -58,12 +59,16 @@ public final class Witness {
     Malformed.unless(
         count > 0 && count <= Certifier.MAX_ITEMS, "a batch has no items, or too many");
     Job job = library.admit(request.getSubmission());
-    int bytes = request.getSerializedSize();
+    long bytes = Weight.of(request);
     if (job == null
         || !job.reliesOn(from, env.trust())
         || waiting.getOrDefault(from.owner(), 0) >= Backlog.MAX_BATCHES_PER_OWNER
         || !checker.hasRoomFor(from, 0, 0)) {
       reply(from, message.getInquiry(), CheckMessage.newBuilder().setRefuse(true));
+      return;
+    }
+    if (Items.isTooOld(request, env)) {
+      reply(from, message.getInquiry(), CheckMessage.newBuilder().setTooOld(env.clock().wallMs()));
       return;
     }
     Malformed.unless(job.collusion() == 0, "a witness is no check");

@@ -2,6 +2,8 @@ package quarry.core.facts;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,8 +12,10 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
+import quarry.core.kernel.Reasons;
 import quarry.core.kernel.Timings;
 import quarry.model.Hash;
+import quarry.model.Weight;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;
 
@@ -22,6 +26,12 @@ import quarry.wire.Payload;
 public final class FactStore {
   private static final int MAX_TASKS = 200_000;
   private static final int MAX_HOLDERS = 3;
+
+  /** In the stores of all jobs together. */
+  private static final long MAX_BYTES = 128 << 20;
+
+  /** What an entry takes beside the messages in it. */
+  private static final int ENTRY_BYTES = 200;
 
   /**
    * A peer that is said to hold a task. The times are on this peer's clock.
@@ -54,6 +64,15 @@ public final class FactStore {
     /** How credible the fact's graph or the cut is. Two hosts may have cut one task differently. */
     private int rank;
 
+    /** What the fact or cut takes. */
+    private long factBytes;
+
+    /** What the notes take, with those that have been replaced. */
+    private long noteBytes;
+
+    /** Whether the store had room for it. */
+    private boolean isKept;
+
     public List<Holder> holders() {
       return holders;
     }
@@ -82,6 +101,7 @@ public final class FactStore {
   /** Payloads that nobody served to this peer. */
   private final Set<ByteString> lost = new HashSet<>();
 
+  private long bytes;
   private int ticks;
   private int disbeliefTicks;
 
@@ -96,6 +116,7 @@ public final class FactStore {
   public void add(Certified fact, int rank) {
     Known task = open(fact.taskId().a());
     if (isUsable(fact) && !task.hasOutcome() && (fact.fact().hasOutcome() || rank >= task.rank)) {
+      task.factBytes = recount(task, task.factBytes, Weight.of(fact.fact()));
       task.fact = fact;
       task.cut = null;
       task.rank = rank;
@@ -105,6 +126,7 @@ public final class FactStore {
   public void addCut(long taskId, ByteString cut, int rank) {
     Known task = open(taskId);
     if (task.fact == null ? rank >= task.rank : !task.hasOutcome() && rank > task.rank) {
+      task.factBytes = recount(task, task.factBytes, cut.size());
       task.fact = null;
       task.cut = cut;
       task.rank = rank;
@@ -112,16 +134,21 @@ public final class FactStore {
   }
 
   public void addHolder(long taskId, Holder holder) {
-    List<Holder> holders = open(taskId).holders;
+    Known task = open(taskId);
+    List<Holder> holders = task.holders;
     holders.removeIf(other -> other.peer().equals(holder.peer()));
     if (holders.size() < MAX_HOLDERS) {
+      Outcome hint = holder.hint();
+      addNote(task, hint == null ? 0 : Weight.of(hint));
       holders.add(disbeliefTicks > 0 ? rumourOf(holder) : holder);
     }
   }
 
   public void addTrouble(long taskId, Trouble trouble) {
     if (disbeliefTicks == 0) {
-      open(taskId).trouble = trouble;
+      Known task = open(taskId);
+      task.trouble = new Trouble(Reasons.clipped(trouble.reason()), trouble.sinceMs());
+      addNote(task, 2L * task.trouble.reason().length());
     }
   }
 
@@ -141,6 +168,7 @@ public final class FactStore {
   /** Gives what is known of the task, and forgets it. */
   public @Nullable Known take(Hash taskId) {
     Known task = known.isEmpty() ? null : known.remove(taskId.a());
+    bytes -= task == null ? 0 : ENTRY_BYTES + task.factBytes + task.noteBytes;
     if (task != null
         && task.fact != null
         && !(task.fact.taskId().equals(taskId) && isUsable(task.fact))) {
@@ -171,9 +199,30 @@ public final class FactStore {
   public void tick() {
     disbeliefTicks = Math.max(0, disbeliefTicks - 1);
     if (++ticks == Timings.KNOWN_TICKS) {
-      known.clear();
+      forgetAll();
       lost.clear();
     }
+  }
+
+  /** Empties the largest of a peer's stores until the rest fit. That costs only work. */
+  public static void trim(List<FactStore> stores) {
+    while (stores.stream().mapToLong(store -> store.bytes).sum() > MAX_BYTES) {
+      Collections.max(stores, Comparator.comparingLong(store -> store.bytes)).forgetAll();
+    }
+  }
+
+  private void forgetAll() {
+    known.clear();
+    bytes = 0;
+  }
+
+  private void addNote(Known task, long more) {
+    task.noteBytes = recount(task, task.noteBytes, task.noteBytes + more);
+  }
+
+  private long recount(Known task, long before, long now) {
+    bytes += task.isKept ? now - before : 0;
+    return now;
   }
 
   private static Holder rumourOf(Holder holder) {
@@ -183,8 +232,12 @@ public final class FactStore {
   /** When the store is full, what is added goes nowhere. */
   private Known open(long taskId) {
     ticks = 0;
-    return known.size() < MAX_TASKS
-        ? known.computeIfAbsent(taskId, _ -> new Known())
-        : known.getOrDefault(taskId, new Known());
+    Known task = known.getOrDefault(taskId, new Known());
+    if (!task.isKept && known.size() < MAX_TASKS) {
+      task.isKept = true;
+      known.put(taskId, task);
+      bytes += ENTRY_BYTES;
+    }
+    return task;
   }
 }

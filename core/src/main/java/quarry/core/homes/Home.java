@@ -10,11 +10,13 @@ import quarry.core.facts.Provenance;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
+import quarry.core.kernel.Allowance;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.model.Hash;
 import quarry.model.Malformed;
+import quarry.model.Weight;
 import quarry.wire.HomeMessage;
 import quarry.wire.Ledger;
 import quarry.wire.StoredLedger;
@@ -25,20 +27,26 @@ import quarry.wire.StoredLedger;
  */
 public final class Home {
   static final int MAX_LEDGER_BYTES = 2 << 20;
-  private static final int MAX_ANSWER_BYTES = 16 << 20;
+  private static final long MAX_LEDGER_WEIGHT = 16L * MAX_LEDGER_BYTES;
+  private static final int MAX_ANSWER_WEIGHT = 32 << 20;
   private static final int MAX_READERS = 256;
+
+  /** Of ledgers that one member's messages make this peer read, in a second. */
+  private static final long MAX_BYTES_PER_OWNER = 32 << 20;
 
   private record Reader(PeerId peer, long sinceMs) {}
 
   private final Env env;
   private final Provenance provenance;
   private final Rows rows;
+  private final Allowance allowance;
   private final Lru<Hash, Reader> readers = new Lru<>(MAX_READERS);
 
   public Home(Env env, Provenance provenance) {
     this.env = env;
     this.provenance = provenance;
     rows = new Rows(env);
+    allowance = new Allowance(env.clock(), MAX_BYTES_PER_OWNER, Timings.TICK_MS);
   }
 
   public void start() {
@@ -51,20 +59,28 @@ public final class Home {
   }
 
   public void deposit(Identity from, HomeMessage.Deposit deposit) {
+    if (allowance.isSpent(from.owner())) {
+      return;
+    }
     Rows.Key key = new Rows.Key(Hash.from(deposit.getTaskId()), from.peer());
     Ledger changes = deposit.getChanges().toBuilder().setWriter(from.peer().bytes()).build();
     StoredLedger old = rows.get(key);
     Ledger ledger =
         old == null ? changes : merged(old.getLedger(), changes, deposit.getDroppedList());
-    if (ledger.getSerializedSize() <= MAX_LEDGER_BYTES) {
-      // A backup's ledger may cross the outcome, and nobody would clear it again.
-      Rows.Key ending = new Rows.Key(key.taskId(), PeerId.from(deposit.getJobId()));
-      long keepMs =
-          old == null && rows.keysOf(key.taskId()).contains(ending)
-              ? Timings.ENDING_MS
-              : rows.retentionMs();
-      store(key, from, Hash.from(deposit.getJobId()), ledger, keepMs);
+    long weight = Weight.of(ledger);
+    allowance.charge(from.owner(), weight);
+    if (ledger.getSerializedSize() > MAX_LEDGER_BYTES
+        || changes.getSerializedSize() > MAX_LEDGER_BYTES
+        || weight > MAX_LEDGER_WEIGHT) {
+      return;
     }
+    // A backup's ledger may cross the outcome, and nobody would clear it again.
+    Rows.Key ending = new Rows.Key(key.taskId(), PeerId.from(deposit.getJobId()));
+    long keepMs =
+        old == null && rows.keysOf(key.taskId()).contains(ending)
+            ? Timings.ENDING_MS
+            : rows.retentionMs();
+    store(key, from, Hash.from(deposit.getJobId()), ledger, keepMs);
     Reader reader = readers.get(key.taskId());
     boolean isFactsAlone =
         changes.getAgeMs() == 0
@@ -94,7 +110,8 @@ public final class Home {
     }
     Ledger.Builder outcome = Ledger.newBuilder().setWriter(from.peer().bytes());
     outcome.addEntriesBuilder().setTask(fact.taskId().a()).setFact(fact.fact());
-    if (fact.fact().getSerializedSize() <= MAX_LEDGER_BYTES) {
+    if (fact.fact().getSerializedSize() <= MAX_LEDGER_BYTES
+        && Weight.of(fact.fact()) <= MAX_LEDGER_WEIGHT) {
       Rows.Key key = new Rows.Key(fact.taskId(), PeerId.from(job.id().bytes()));
       store(key, from, job.id(), outcome.build(), Timings.ENDING_MS);
     }
@@ -103,14 +120,16 @@ public final class Home {
   public void lookup(Identity from, Hash taskId) {
     readers.put(taskId, new Reader(from.peer(), env.clock().nowMs()));
     List<Ledger> ledgers = new ArrayList<>();
-    long bytes = 0;
+    long weight = 0;
+    long mostWeight = allowance.isSpent(from.owner()) ? 0 : MAX_ANSWER_WEIGHT;
     for (Rows.Key key : rows.keysOf(taskId).reversed()) {
-      StoredLedger stored = bytes < MAX_ANSWER_BYTES ? rows.get(key) : null;
+      StoredLedger stored = weight < mostWeight ? rows.get(key) : null;
       if (stored != null) {
         ledgers.add(stored.getLedger());
-        bytes += stored.getSerializedSize();
+        weight += Weight.of(stored);
       }
     }
+    allowance.charge(from.owner(), weight);
     answer(from.peer(), taskId, ledgers.reversed());
   }
 

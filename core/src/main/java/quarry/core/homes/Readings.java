@@ -6,21 +6,28 @@ import java.util.Map;
 import quarry.core.facts.FactStore;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
+import quarry.core.kernel.Allowance;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.members.Members;
 import quarry.model.Hash;
+import quarry.model.Weight;
 import quarry.wire.HomeMessage;
 import quarry.wire.LoanMessage;
 
 /** The looks that this peer has under way, or that may still get late news. */
 public final class Readings {
+  /** A reading keeps all that it is told while it is open. */
+  private static final long MAX_BYTES_PER_OWNER = 48 << 20;
+
   private final Env env;
+  private final Allowance allowance;
   private final Members members;
   private final Map<Hash, Reading> readings = new LinkedHashMap<>();
 
   public Readings(Env env, Members members) {
     this.env = env;
+    allowance = new Allowance(env.clock(), MAX_BYTES_PER_OWNER, Timings.LATE_FACTS_MS);
     this.members = members;
   }
 
@@ -43,7 +50,11 @@ public final class Readings {
 
   public void found(Identity from, HomeMessage.Found found) {
     Reading reading = readings.get(Hash.from(found.getTaskId()));
-    if (reading != null) {
+    if (reading != null && allowance.isSpent(from.owner())) {
+      env.monitor().count("homes_answers_dropped", 1);
+      reading.found(from.peer(), found.toBuilder().clearLedgers().build());
+    } else if (reading != null) {
+      allowance.charge(from.owner(), Weight.of(found));
       reading.found(from.peer(), found);
     }
   }

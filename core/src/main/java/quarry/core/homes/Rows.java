@@ -43,7 +43,10 @@ final class Rows {
     final ByteString jobId;
     final int bytes;
     final long untilMs;
-    @Nullable StoredLedger unwritten;
+
+    /** Encoded, since parsed it may take many times its length. */
+    @Nullable ByteString unwritten;
+
     boolean onDisk;
 
     Row(StoredLedger stored, long untilMs) {
@@ -99,7 +102,7 @@ final class Rows {
 
   @Nullable StoredLedger get(Key key) {
     Row row = rows.get(key);
-    return row == null ? null : row.unwritten != null ? row.unwritten : read(key);
+    return row == null ? null : row.unwritten != null ? parse(row.unwritten) : read(key);
   }
 
   boolean isOfJob(Key key, ByteString jobId) {
@@ -110,7 +113,7 @@ final class Rows {
   void put(Key key, StoredLedger stored, long keepMs) {
     remove(key);
     Row row = add(key, stored, keepMs);
-    row.unwritten = stored;
+    row.unwritten = stored.toByteString();
     row.onDisk = toDelete.remove(key) != null;
     while (bytesByOwner.getOrDefault(row.ownerKey, 0L) > MAX_BYTES_PER_OWNER) {
       remove(
@@ -171,13 +174,13 @@ final class Rows {
     long nowMs = env.clock().nowMs();
     boolean hasRoom = env.disk().hasRoom();
     List<Disk.Change> changes = new ArrayList<>();
-    Map<Row, StoredLedger> written = new LinkedHashMap<>();
+    Map<Row, ByteString> written = new LinkedHashMap<>();
     for (Map.Entry<Key, Row> entry : new ArrayList<>(rows.entrySet())) {
       Row row = entry.getValue();
       if (row.untilMs <= nowMs || (!hasRoom && row.unwritten == null)) {
         remove(entry.getKey());
       } else if (hasRoom && row.unwritten != null && row.untilMs > nowMs + Timings.ENDING_MS) {
-        changes.add(new Disk.Change(TABLE, entry.getKey().bytes(), row.unwritten.toByteString()));
+        changes.add(new Disk.Change(TABLE, entry.getKey().bytes(), row.unwritten));
         written.put(row, row.unwritten);
         row.onDisk = true;
       }
@@ -203,8 +206,12 @@ final class Rows {
 
   private @Nullable StoredLedger read(Key key) {
     ByteString stored = env.disk().get(TABLE, key.bytes());
+    return stored == null ? null : parse(stored);
+  }
+
+  private static @Nullable StoredLedger parse(ByteString stored) {
     try {
-      return stored == null ? null : Incoming.parse(StoredLedger.parser(), stored);
+      return Incoming.parse(StoredLedger.parser(), stored);
     } catch (InvalidProtocolBufferException e) {
       return null;
     }

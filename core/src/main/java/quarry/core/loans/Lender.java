@@ -26,6 +26,7 @@ import quarry.wire.Progress;
 /** This peer as a lender: it renews all its loans, and passes their holders' answers on. */
 public final class Lender {
   private static final int MAX_PROGRESS_BYTES = 16 << 10;
+  private static final int MAX_PARTS = 64;
 
   final Standing standing;
   private final Env env;
@@ -251,9 +252,17 @@ public final class Lender {
         progress.toBuilder()
             .setWaitReason(Reasons.clipped(progress.getWaitReason()))
             .setStall(Reasons.clipped(progress.getStall()));
-    return progress.getSerializedSize() <= MAX_PROGRESS_BYTES
+    return progress.getSerializedSize() <= MAX_PROGRESS_BYTES && countParts(progress) <= MAX_PARTS
         ? kept.build()
         : kept.clearParts().clearBest().build();
+  }
+
+  private static int countParts(Progress progress) {
+    int count = progress.getPartsCount();
+    for (Progress.Part part : progress.getPartsList()) {
+      count += countParts(part.getProgress());
+    }
+    return count;
   }
 
   private void judge(Identity from, Loan loan, LoanMessage.Result result) {

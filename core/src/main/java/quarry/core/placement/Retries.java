@@ -1,5 +1,6 @@
 package quarry.core.placement;
 
+import quarry.core.kernel.Reasons;
 import quarry.core.kernel.Timings;
 import quarry.model.Hash;
 import quarry.wire.Task;
@@ -7,7 +8,6 @@ import quarry.wire.Task;
 /** When to try again a task that no machine could finish. That is never the task's outcome. */
 public final class Retries {
   private static final int QUICK_TRIES = 3;
-  private static final int MAX_REASON_CHARS = 300;
 
   private int tries;
   private String reason = "";
@@ -23,7 +23,7 @@ public final class Retries {
 
   /** Notes why it waits, where no machine is to blame. */
   public void note(String why) {
-    reason = why.substring(0, Math.min(why.length(), MAX_REASON_CHARS));
+    reason = Reasons.clipped(why);
   }
 
   /** Carries on an earlier host's count from its first slow try, since that host may lie. */

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.OwnerId;
+import quarry.model.Weight;
 import quarry.wire.LoanMessage;
 
 /** What each member's loans take of this peer's room. A lender can keep a loan open for ever. */
@@ -28,7 +29,7 @@ final class Borrowed {
   }
 
   void add(Holding holding, OwnerId owner, LoanMessage.Lend lend) {
-    long bytes = lend.toBuilder().clearSubmission().build().getSerializedSize();
+    long bytes = Weight.of(lend.toBuilder().clearSubmission().build());
     loans.put(holding, new Loan(owner, bytes));
     sums.merge(owner, new Sum(1, bytes), Sum::plus);
   }

@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Set;
 import quarry.core.facts.Own;
 import quarry.core.graph.Node;
+import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
+import quarry.core.kernel.Allowance;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
@@ -17,11 +19,16 @@ import quarry.wire.Vertex;
 
 /** Passes a holding on, to a backup or back to its lenders, without losing its work. */
 final class Handover {
+  /** Of the ledgers that one member can make this peer draw up, in a second. */
+  private static final long MAX_BYTES_PER_OWNER = 16 << 20;
+
   private final Env env;
+  private final Allowance allowance;
   private final Holdings holdings;
 
   Handover(Env env, Holdings holdings) {
     this.env = env;
+    allowance = new Allowance(env.clock(), MAX_BYTES_PER_OWNER, Timings.TICK_MS);
     this.holdings = holdings;
   }
 
@@ -41,9 +48,10 @@ final class Handover {
   }
 
   /** Knowing the ticket shows that its lender has sent the successor. */
-  void takeOver(PeerId successor, long ticket) {
+  void takeOver(Identity from, long ticket) {
+    PeerId successor = from.peer();
     Holding holding = holdings.byTicket(ticket);
-    if (holding == null) {
+    if (holding == null || allowance.isSpent(from.owner())) {
       return;
     }
     Node node = holding.node();
@@ -63,6 +71,7 @@ final class Handover {
     }
     Set<Node> kept = handsOver ? cannotMove(holding, true) : Set.of();
     Ledger ledger = holding.depositor.ledger(kept);
+    allowance.charge(from.owner(), ledger.getSerializedSize());
     var found = HomeMessage.Found.newBuilder().setTaskId(node.id().bytes()).setFromHolder(true);
     WorkMessages.send(env, successor, HomeMessage.newBuilder().setFound(found.addLedgers(ledger)));
     if (handsOver) {

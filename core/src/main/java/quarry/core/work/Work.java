@@ -15,6 +15,7 @@ import quarry.core.cores.Library;
 import quarry.core.cores.Obstacles;
 import quarry.core.cores.Scheduler;
 import quarry.core.facts.Defences;
+import quarry.core.facts.FactStore;
 import quarry.core.facts.LieProofs;
 import quarry.core.facts.Provenance;
 import quarry.core.homes.Home;
@@ -195,7 +196,7 @@ public final class Work {
       case RENEW -> holdings.renew(from, message.getRenew());
       case RELEASE -> holdings.release(message.getRelease());
       case LEADS -> holdings.hear(from, message.getLeads());
-      case TAKE_OVER -> handover.takeOver(from.peer(), message.getTakeOver().getTicket());
+      case TAKE_OVER -> handover.takeOver(from, message.getTakeOver().getTicket());
       case REPORT -> lender.reported(from, message.getReport());
       case RESULT -> lender.returned(from, message.getResult());
       case GIVE_BACK -> lender.givenBack(from, message.getGiveBack());
@@ -218,7 +219,8 @@ public final class Work {
 
   private void receive(Identity from, CheckMessage message) {
     switch (message.getKindCase()) {
-      case WAIT_MS, OUTBID, REFUSE, VERDICT, STILL_WANTED -> certifier.receive(from, message);
+      case WAIT_MS, OUTBID, REFUSE, VERDICT, STILL_WANTED, TOO_OLD ->
+          certifier.receive(from, message);
       case SHOW -> witness.receive(from, message);
       default -> checker.receive(from, message);
     }
@@ -303,6 +305,7 @@ public final class Work {
         share.placement.takeBackOverdue();
       }
     }
+    FactStore.trim(holdings.shares().stream().map(share -> share.site.store()).toList());
     lender.tick();
     List.copyOf(roots.all()).forEach(KeptRoot::tick);
   }

@@ -40,7 +40,7 @@ final class Campus {
 
   /** Floods would be all that a run measured, and a false gateway is no hazard to work. */
   private static final Set<Lie> LEFT_TO_OTHER_SCENARIOS =
-      Set.of(Lie.ENDLESS_CHECKS, Lie.NEEDLESS_LOANS, Lie.FALSE_GATEWAY);
+      Set.of(Lie.ENDLESS_CHECKS, Lie.LONG_BATCHES, Lie.NEEDLESS_LOANS, Lie.FALSE_GATEWAY);
 
   private Campus() {}
 

@@ -109,7 +109,7 @@ final class FalseFacts {
         item.setFacts(i, liar.plot.invent(item.getFacts(i)));
       }
     }
-    sign(job, entry);
+    sign(liar, job, entry);
   }
 
   /** Each honest vote in the item's certificates is set against a panel of the accomplices. */
@@ -153,15 +153,8 @@ final class FalseFacts {
     }
     floodedMs = nowMs;
     Job job = jobOf(truth);
-    var entry = truth.getEntries(0).toBuilder();
-    entry.setItem(
-        CheckItem.newBuilder()
-            .setTask(job.body().getRoot())
-            .addAllSteps(stepsOf(job))
-            .setFuel(Long.MAX_VALUE - 1)
-            .setCpuMicros(liar.env.random().nextBoolean() ? 0 : 1_000_000)
-            .setDatedMs(entry.getItem().getDatedMs()));
-    sign(job, entry);
+    var entry =
+        wholeJob(liar, job, truth.getEntries(0), liar.env.random().nextBoolean() ? 0 : 1_000_000);
     var request = truth.toBuilder().clearEntries().addEntries(entry);
     for (PeerId peer : liar.acquaintances()) {
       var check = CheckMessage.newBuilder().setInquiry(nowMs).setRequest(request);
@@ -172,11 +165,21 @@ final class FalseFacts {
   }
 
   /** The whole job as one step, which runs for as long as any may. */
-  private static List<CheckItem.Step> stepsOf(Job job) {
-    return List.of(CheckItem.Step.newBuilder().setTask(job.rootId().a()).build());
+  static CheckMessage.Request.Entry wholeJob(
+      Liar liar, Job job, CheckMessage.Request.Entry like, long claimedMicros) {
+    var entry = like.toBuilder();
+    entry.setItem(
+        CheckItem.newBuilder()
+            .setTask(job.body().getRoot())
+            .addSteps(CheckItem.Step.newBuilder().setTask(job.rootId().a()))
+            .setFuel(Long.MAX_VALUE - 1)
+            .setCpuMicros(claimedMicros)
+            .setDatedMs(like.getItem().getDatedMs()));
+    sign(liar, job, entry);
+    return entry.build();
   }
 
-  private void sign(Job job, CheckMessage.Request.Entry.Builder entry) {
+  private static void sign(Liar liar, Job job, CheckMessage.Request.Entry.Builder entry) {
     CheckItem item = entry.getItem();
     var claim =
         new Facts.Claim(
@@ -198,7 +201,7 @@ final class FalseFacts {
     return UnknownFieldSet.newBuilder().addField(99, field.build()).build();
   }
 
-  private static Message message(CheckMessage check) {
+  static Message message(CheckMessage check) {
     return Message.newBuilder().setWork(WorkMessage.newBuilder().setCheck(check)).build();
   }
 }

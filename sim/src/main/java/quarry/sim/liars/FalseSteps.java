@@ -41,7 +41,9 @@ final class FalseSteps implements Misconduct.Runner {
       return atOnce(StepReport.newBuilder().setOutcome(TRUE), done);
     } else if (liar.tells(Lie.SPOILT_CHECKS) && checking) {
       return atOnce(StepReport.newBuilder().setOutOfFuel(true), done);
-    } else if (liar.tells(Lie.FALSE_PROGRESS)) {
+    } else if (Stream.of(
+            Lie.FALSE_PROGRESS, Lie.FALSE_HOLDERS, Lie.FLICKERING_LOANS, Lie.FALSE_TROUBLE)
+        .anyMatch(liar::tells)) {
       return Misconduct.endless(liar.env);
     }
     return liar.env

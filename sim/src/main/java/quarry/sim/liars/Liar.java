@@ -38,12 +38,14 @@ public final class Liar {
     FalseLoans loans = new FalseLoans(liar);
     FalseRoles roles = new FalseRoles(liar);
     NeedlessLoans needless = new NeedlessLoans(liar);
+    FalseNews news = new FalseNews(liar);
+    FalseChecks checks = new FalseChecks(liar);
     Network lying =
         (to, truth) -> {
           liar.acquaintances.put(to, true);
           Message told =
               roles.change(to, loans.change(to, facts.change(to, needless.change(to, truth))));
-          told = FalseBytes.change(liar, told);
+          told = FalseBytes.change(liar, checks.change(news.change(to, told)));
           if (liar.tells(Lie.GARBLED_MESSAGES) && env.random().nextInt(5) == 0) {
             told = Garbler.garble(told, env.random());
           }

@@ -58,5 +58,23 @@ public enum Lie {
   /** Never serves a payload, though it names itself as a holder. */
   WITHHELD_BYTES,
   /** Serves payloads with a bit changed. */
-  FALSE_BYTES
+  FALSE_BYTES,
+  /**
+   * Gives every loan back as too hard to run. As a keeper, it names itself as the root's holder.
+   */
+  FALSE_TROUBLE,
+  /** Finishes nothing. As a keeper, it names one peer after another as the root's holder. */
+  FALSE_HOLDERS,
+  /** Finishes nothing, and says by turns that it has lost each loan and that it holds it. */
+  FLICKERING_LOANS,
+  /** Tells holders that nobody serves their results' payloads. */
+  FALSE_LOSSES,
+  /** Has holders take it over, and answers that their tasks are its own, or have given trouble. */
+  FALSE_MERGES,
+  /** Fills its reports with long reasons, and hints at huge values and at graphs. */
+  SWOLLEN_REPORTS,
+  /** Fills every checker's queue with batches that claim to take many minutes. */
+  LONG_BATCHES,
+  /** As a checker, says that it could not fetch the data, or that the items are too old. */
+  FALSE_EXCUSES
 }

@@ -62,7 +62,8 @@ public final class Campus {
    */
   private static final List<Lie> LIES =
       Stream.of(Lie.values())
-          .filter(lie -> lie != Lie.ENDLESS_CHECKS && lie != Lie.NEEDLESS_LOANS)
+          .filter(lie ->
+              lie != Lie.ENDLESS_CHECKS && lie != Lie.NEEDLESS_LOANS && lie != Lie.LONG_BATCHES)
           .toList();
 
   private final Grid grid;
