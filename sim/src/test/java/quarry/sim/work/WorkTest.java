@@ -2,6 +2,7 @@ package quarry.sim.work;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,13 +34,23 @@ class WorkTest {
     finish(submit(JobSpec.of(shape, 300, 20), 1));
   }
 
+  /** A late checker gets a second one beside it, and how many are late varies with the seed. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void eachStepRunsOnceForEachVote(int collusion) {
-    grid.start();
-    Books books = finish(submit(TREE, collusion)).books();
-    assertThat(books.totals().runsPerStep()).isBetween(collusion + 1.0, collusion + 1.1);
-    assertThat(books.runsPerInnerTask()).isBetween(collusion + 1.0, collusion + 1.1);
+    DoubleSummaryStatistics steps = new DoubleSummaryStatistics();
+    DoubleSummaryStatistics innerTasks = new DoubleSummaryStatistics();
+    for (int seed = 1; seed <= 8; seed++) {
+      Grid seeded = new Grid(seed, Fleet.uniform(PEERS)).start();
+      Books books = finish(seeded, seeded.newResearcher(0).submit(TREE, collusion)).books();
+      steps.accept(books.totals().runsPerStep());
+      innerTasks.accept(books.runsPerInnerTask());
+    }
+    assertThat(List.of(steps, innerTasks))
+        .allSatisfy(runs -> {
+          assertThat(runs.getMin()).isGreaterThanOrEqualTo(collusion + 1.0);
+          assertThat(runs.getAverage()).isLessThan(collusion + 1.09);
+        });
   }
 
   @Test
@@ -196,6 +207,10 @@ class WorkTest {
   }
 
   private Order finish(Order order) {
+    return finish(grid, order);
+  }
+
+  private static Order finish(Grid grid, Order order) {
     assertThat(grid.finish(600_000)).as("finished").isTrue();
     var report = grid.report("work");
     assertThat(report.ok()).as(report.toString()).isTrue();
