@@ -1,0 +1,77 @@
+"""The scenarios. Each leaves the grid healed."""
+
+from collections.abc import Callable
+
+from audit.promises.run import Run
+from audit.promises.scenarios.clients import flood, manners, queued_retry
+from audit.promises.scenarios.clocks import clocks, wrong_date
+from audit.promises.scenarios.crashes import (
+    attrition,
+    blackout,
+    curfew,
+    farewell,
+    late_night,
+    lids,
+    night,
+    setback,
+    shutdown,
+    sleepers,
+    stranded,
+    strike,
+    workers,
+)
+from audit.promises.scenarios.disks import (
+    amnesia,
+    cramped,
+    damage,
+    full_disks,
+    full_restart,
+    large,
+    no_room,
+    old_disks,
+    rot,
+)
+from audit.promises.scenarios.finding import calm, long_idle, needle, wake
+from audit.promises.scenarios.keepers import (
+    crowded,
+    desertion,
+    emptied_cancel,
+    exodus,
+    faded_cancel,
+    forgetful,
+    last_five,
+    restored_cancel,
+)
+from audit.promises.scenarios.liars import stubborn
+from audit.promises.scenarios.limits import bulk, deepest, graphs, long_shared, true_bounds, widest
+from audit.promises.scenarios.members import renewal, revoke, revoke_busy, revoke_researcher
+from audit.promises.scenarios.neighbours import comb, glutton, heavy, overflow, rivals, snoop, stuck
+from audit.promises.scenarios.networks import (
+    bridge,
+    flapping,
+    lossy,
+    one_way,
+    roam,
+    sieve,
+    split,
+    stale_address,
+    star,
+    three_way,
+    torn,
+)
+from audit.promises.scenarios.room import cached_inputs, evictions, locked, overfill, roomless
+
+Scenarios = list[Callable[[Run], None]]
+
+DEFAULT: Scenarios = [calm, manners, strike, sleepers, workers, old_disks, split, torn, one_way]
+DEFAULT += [three_way, lossy, roam, full_disks, damage, farewell, blackout, attrition]
+EXTRA: Scenarios = [long_idle, needle, wake, lids, flapping, bridge, star, sieve, stale_address]
+EXTRA += [clocks, wrong_date, full_restart, large, setback, stranded, flood, night, late_night]
+EXTRA += [curfew, rot, cramped, no_room, shutdown, amnesia, queued_retry, stubborn]
+EXTRA += [crowded, exodus, desertion, last_five, forgetful]
+EXTRA += [emptied_cancel, restored_cancel, faded_cancel]
+EXTRA += [evictions, cached_inputs, overfill, locked, roomless]
+EXTRA += [revoke, revoke_busy, revoke_researcher, renewal]
+EXTRA += [snoop, overflow, glutton, comb, stuck, rivals, heavy]
+EXTRA += [deepest, widest, graphs, bulk, long_shared, true_bounds]
+SCENARIOS = {scenario.__name__: scenario for scenario in DEFAULT + EXTRA}

@@ -1,0 +1,154 @@
+"""Faults that are aimed at the keepers of one job. They need a grid with no liars."""
+
+import time
+
+from audit.promises.machines import Peer, each, wait_for
+from audit.promises.run import Job, Run
+from audit.promises.scenarios.crashes import destroy, leave, replace, stop
+
+APART_S = 20  # Between losses. Keepers are to be replaced "within seconds".
+
+
+def waiting_job(run: Run) -> tuple[Job, list[Peer]]:
+    """A small job and its keepers, on a paused grid."""
+    job = run.save("tree", 10, 50, client="cli")
+    time.sleep(3)
+    return job, run.keepers(job)
+
+
+def ended_job(run: Run, kind: str, size: int) -> tuple[Job, list[Peer]]:
+    job = run.save(kind, size, 10, client="cli")
+    run.expect_ends("P1", "a job ends with no fault", [job], 60)
+    time.sleep(5)
+    return job, run.keepers(job)
+
+
+def lose_pairs(run: Run, victims: list[Peer], apart_s: float = APART_S) -> None:
+    for at in range(0, len(victims), 2):
+        destroy(run, victims[at : at + 2])
+        run.hold(apart_s)
+
+
+def expect_result(run: Run, job: Job, readers: list[Peer], after: str) -> None:
+    replies = [run.read(job, peer, wait=2) for peer in readers]
+    run.expect("P5", f"a result outlives {after}", "ok" in replies, replies)
+
+
+def crowded(run: Run) -> None:
+    """One researcher fills the keepers until they are busy. Then two pairs go, and stay away."""
+    host, *victims = run.pick(5)
+    jobs: list[Job] = []
+    refusals: list[str] = []
+
+    def pour(_: int) -> None:
+        while len(refusals) < 30 and len(jobs) < 700:
+            job = run.job("wide", 1, 1, host)
+            reply = run.settle(job)
+            if job.saved:
+                jobs.append(job)
+            else:
+                refusals.append(reply)
+
+    with run.paused():
+        each(range(4), pour)
+        run.expect("P33", "full keepers are busy", set(refusals) == {"busy"}, refusals)
+        lose_pairs(run, victims, 30)
+    run.expect_ends("P2", f"{len(jobs)} jobs of full keepers outlive two pairs", jobs, 90)
+    replace(victims)
+
+
+def exodus(run: Run) -> None:
+    """A whole committee is shut down at once, again and again. For 16 peers or more."""
+    for _ in range(round(4 * run.stretch)):
+        with run.paused():
+            job, keepers = waiting_job(run)
+            stop(run, keepers)
+        run.expect_ends("P13", "a job outlives the shutdown of all its keepers", [job], 40)
+        each(keepers, run.restart)
+        run.resume(keepers)
+        wait_for(run.is_whole, 30)
+
+
+def desertion(run: Run) -> None:
+    """All keepers of a result run `quarry leave`, one straight after another. For 16 or more."""
+    with run.quiet():
+        job, keepers = ended_job(run, "text", 40)
+        run.fault("leave", keepers)
+        for peer in keepers:
+            leave(run, peer)
+        time.sleep(5)
+        expect_result(run, job, run.pick(2), "the leaving of all its keepers")
+        replace(keepers)
+        run.hold(APART_S)
+
+
+def last_five(run: Run) -> None:
+    """Two pairs of keepers go for good, and then one more restarts. For 9 peers."""
+    with run.paused():
+        job, keepers = waiting_job(run)
+        lose_pairs(run, keepers[:4])
+        run.fault("restart", keepers[4:5])
+        keepers[4].kill()
+        run.restart(keepers[4])
+    run.expect_ends("P2", "a job outlives two pairs and a restart", [job], 45)
+    replace(keepers[:4])
+    run.hold(APART_S)
+
+
+def forget_a_cancel(run: Run, count: int, backups: bool) -> None:
+    """A bare quorum cancels a job. Some of it forget that, and meet those who were cut off.
+
+    The judge then sees whether anyone is given a second end.
+    """
+    with run.paused():
+        job, keepers = waiting_job(run)
+        quorum = len(keepers) // 2 + 1
+        forgetful, witness, behind = keepers[:count], keepers[quorum - 1], keepers[quorum:]
+        if backups:
+            each(forgetful, Peer.back_up)
+        run.split(behind)
+        for _ in range(3):
+            if not job.end:
+                run.by_command("cancel", job, witness, "cancel", job.id)
+        run.expect("P29", "a quorum can cancel", job.end == "cancelled", job.end)
+        run.fault("restore" if backups else "empty database", forgetful)
+        if count > 2:  # More than two are promised only if each has time to be filled again.
+            for peer in forgetful:
+                peer.forget()
+                run.hold(APART_S)
+            run.split(behind + forgetful)
+        else:
+            each(forgetful, Peer.kill)
+            each(forgetful, Peer.restore if backups else lambda peer: peer.erase("peer.db*"))
+            run.split(behind + forgetful)
+            each(forgetful, run.restart)
+    deadline = run.now() + 30 * run.stretch
+    while run.now() < deadline:
+        each(behind + forgetful, lambda peer: run.read(job, peer, wait=2))
+        time.sleep(1)
+    run.cut([])
+    wait_for(run.is_whole, 60)
+    run.hold(5)
+
+
+def emptied_cancel(run: Run) -> None:
+    forget_a_cancel(run, 2, backups=False)
+
+
+def restored_cancel(run: Run) -> None:
+    forget_a_cancel(run, 2, backups=True)
+
+
+def faded_cancel(run: Run) -> None:
+    forget_a_cancel(run, 3, backups=False)
+
+
+def forgetful(run: Run) -> None:
+    """A result's keepers come straight back with no database, pair after pair."""
+    with run.quiet():
+        job, keepers = ended_job(run, "text", 3)
+        for at in range(0, len(keepers), 2):
+            run.fault("empty database", keepers[at : at + 2])
+            each(keepers[at : at + 2], Peer.forget)
+            run.hold(APART_S)
+        expect_result(run, job, run.pick(2), "the emptied disks of all its keepers")

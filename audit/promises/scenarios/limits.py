@@ -1,0 +1,40 @@
+"""Jobs near the limits of the manual, with no fault. Each takes seconds under `quarry run`."""
+
+from audit.promises.run import Run
+
+
+def alone(run: Run, what: str, kind: str, size: int, seconds: float = 90) -> None:
+    with run.quiet():
+        run.expect_ends("P15", f"a job with {what} ends", [run.save(kind, size, 20)], seconds)
+
+
+def deepest(run: Run) -> None:
+    alone(run, "99,000 levels", "spine", 99_000, 150)
+
+
+def widest(run: Run) -> None:
+    alone(run, "a formula of 90,000 tasks", "formula", 90_000)
+
+
+def graphs(run: Run) -> None:
+    alone(run, "a graph of 4.6 MB", "reads", 1500)
+    alone(run, "a graph of 15 MB", "reads", 5000)
+
+
+def bulk(run: Run) -> None:
+    alone(run, "a value of 250 MiB", "bulk", 250)
+    alone(run, "an input of 70 MiB", "upload", 70)
+
+
+def long_shared(run: Run) -> None:
+    """Shared tasks that `first` does not need, and that fail under `any`."""
+    alone(run, "needless shared tasks of hours", "deepening", 20, 45)
+    with run.quiet():
+        job = run.save("reachable", 60, 1, seed=2 * run.faults.getrandbits(40) + 1)
+        run.expect_ends("P22", "a shared task's failure under any ends the job", [job], 45)
+
+
+def true_bounds(run: Run) -> None:
+    with run.quiet():
+        jobs = [run.save("bounded", 6 + turn % 2, 10) for turn in range(12)]
+        run.expect_ends("P21", "games with true bounds end", jobs, 45)
