@@ -51,7 +51,7 @@ final class Knot {
     this.task = task;
   }
 
-  /** Unless it is {@code exact}, it may give {@link Verdict#TOO_HIGH}. */
+  /** Unless it is {@code exact}, it may give {@link Verdict#UNSURE}. */
   Verdict untie(boolean exact) {
     int levels = Limits.MAX_TASK_DEPTH - task.depth;
     return exact

@@ -348,8 +348,7 @@ public final class StepRunner {
     isInKnot = false;
     if (verdict == Verdict.STOPPED) {
       return UNFINISHED;
-    } else if (task != sharing.outermost()
-        && (verdict == Verdict.TOO_DEEP || verdict == Verdict.TOO_HIGH)) {
+    } else if (verdict == Verdict.UNSURE) {
       sharing.end(task, 0, fuel);
       return untie(null, sharing);
     }

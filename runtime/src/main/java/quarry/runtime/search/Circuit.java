@@ -33,6 +33,9 @@ final class Circuit {
   private @Nullable Question root;
   private boolean usesTables;
 
+  /** The number nearest to 0 for which every question so far would have gone the same way. */
+  private int nearestAlike;
+
   Circuit(SearchStep step, Visit visit, BooleanSupplier stops) {
     this.step = step;
     this.visit = visit;
@@ -41,7 +44,7 @@ final class Circuit {
     setbacks = new Setbacks(step.memory);
   }
 
-  /** Unless it is {@code exact}, it may give {@link Verdict#TOO_HIGH}. */
+  /** Unless it is {@code exact}, it may give {@link Verdict#UNSURE}. */
   Verdict answer(Object position, int above, int ply, boolean exact) {
     int plies = Visit.MAX_PLIES - ply;
     return exact
@@ -51,13 +54,19 @@ final class Circuit {
 
   /** For a probe of a game's first position. It uses no table, so all peers find the same. */
   Verdict retrace(Object start, SearchTask.Probe probe) {
+    nearestAlike = probe.getAbove() < 0 ? -1 : 0;
     root = begin(start, probe.getAbove(), false);
     if (probe.getTo() > 0) {
       root = new Question(null, start, probe.getAbove());
       root.first = probe.getFrom();
       root.end = probe.getTo();
     }
-    return Fixpoint.attempt(root, Visit.MAX_PLIES, stops);
+    return Fixpoint.explore(root, Visit.MAX_PLIES, stops);
+  }
+
+  /** After {@link #retrace}: it would have found the same for all numbers as far as this one. */
+  int nearestAlike() {
+    return nearestAlike;
   }
 
   /** The root, with its answer if it is resolved. */
@@ -153,11 +162,28 @@ final class Circuit {
       }
       moves = visit.moves;
       width = Math.max(0, Math.min(end, moves.length) - first);
-      bound = moves.length == 0 ? Math.clamp(visit.score, visit.least, visit.most) : above;
+      bound = above;
+      if (moves.length == 0) {
+        bound = Math.clamp(visit.score, visit.least, visit.most);
+        compareWith(bound);
+      }
       return width == 0;
     }
 
+    /** Notes that the answer rests on whether this score is above the number. */
+    private void compareWith(int score) {
+      int asked = root().above;
+      int own = above == asked ? score : -score;
+      if (asked >= 0 && own <= asked) {
+        nearestAlike = Math.max(nearestAlike, own);
+      } else if (asked < 0 && own > asked) {
+        nearestAlike = Math.min(nearestAlike, own - 1);
+      }
+    }
+
     private boolean decides(int least, int most) {
+      compareWith(least);
+      compareWith(most);
       bound = least > above ? least : most;
       return least > above || most <= above;
     }

@@ -23,16 +23,24 @@ public final class Fixpoint {
     ENDLESS,
     /** It has none within the limit. */
     TOO_DEEP,
-    /** The proof that was found is too high, and there may be a lower one. */
-    TOO_HIGH,
+    /** It has met the limit, or found too high a proof. There may be a lower one. */
+    UNSURE,
     STOPPED
+  }
+
+  private enum Manner {
+    /** It gives up where it meets the limit. */
+    HASTY,
+    /** It looks for shorter ways to what seems too deep. */
+    PATIENT,
+    /** It also asks for every input of an {@code any}, so as to find the lowest proofs. */
+    THOROUGH
   }
 
   private final Goal root;
   private final int levels;
   private final BooleanSupplier stops;
-
-  /** Whether it asks for every input of an {@code any}, so as to find the lowest proofs. */
+  private final Manner manner;
   private final boolean isThorough;
 
   private final ArrayDeque<Goal> agenda = new ArrayDeque<>();
@@ -43,27 +51,33 @@ public final class Fixpoint {
 
   private int tidyAt = 1024;
 
-  private Fixpoint(Goal root, int levels, BooleanSupplier stops, boolean isThorough) {
+  private Fixpoint(Goal root, int levels, BooleanSupplier stops, Manner manner) {
     this.root = root;
     this.levels = levels;
     this.stops = stops;
-    this.isThorough = isThorough;
+    this.manner = manner;
+    isThorough = manner == Manner.THOROUGH;
   }
 
-  /** Looks for any proof. A call may lie so many levels below the root. */
+  /** For a root that needs no call more than so many levels below it. */
   public static Verdict attempt(Goal root, int levels, BooleanSupplier stops) {
-    return new Fixpoint(root, levels, stops, false).run();
+    return new Fixpoint(root, levels, stops, Manner.HASTY).run();
+  }
+
+  /** Looks for any proof, with calls up to so many levels below the root. */
+  static Verdict explore(Goal root, int levels, BooleanSupplier stops) {
+    return new Fixpoint(root, levels, stops, Manner.PATIENT).run();
   }
 
   /**
-   * Never gives {@link Verdict#TOO_HIGH}.
+   * Never gives {@link Verdict#UNSURE}.
    *
    * @param roots makes a new root, and is told whether its goals may take outcomes from a table
    */
   public static Verdict solve(Function<Boolean, Goal> roots, int levels, BooleanSupplier stops) {
-    Verdict first = attempt(roots.apply(true), levels, stops);
-    return first == Verdict.TOO_HIGH
-        ? new Fixpoint(roots.apply(false), levels, stops, true).run()
+    Verdict first = explore(roots.apply(true), levels, stops);
+    return first == Verdict.UNSURE
+        ? new Fixpoint(roots.apply(false), levels, stops, Manner.THOROUGH).run()
         : first;
   }
 
@@ -71,7 +85,12 @@ public final class Fixpoint {
     reach(root, 0);
     do {
       while (!agenda.isEmpty()) {
-        advance(agenda.pop());
+        Goal goal = agenda.pop();
+        if (goal.isOpen || !goal.isCall() || goal.depth <= levels) {
+          advance(goal);
+        } else if (manner == Manner.HASTY) {
+          return Verdict.UNSURE;
+        }
         while (!news.isEmpty()) {
           spread(news.pop());
         }
@@ -89,7 +108,7 @@ public final class Fixpoint {
     }
     return root.height <= levels
         ? Verdict.RESOLVED
-        : isThorough ? Verdict.TOO_DEEP : Verdict.TOO_HIGH;
+        : isThorough ? Verdict.TOO_DEEP : Verdict.UNSURE;
   }
 
   private void reach(Goal goal, int depth) {
@@ -108,9 +127,6 @@ public final class Fixpoint {
 
   private void advance(Goal goal) {
     if (!goal.isOpen) {
-      if (goal.isCall() && goal.depth > levels) {
-        return;
-      }
       goal.isOpen = true;
       if (goal.open()) {
         resolve(goal);

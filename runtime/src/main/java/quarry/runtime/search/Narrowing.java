@@ -48,11 +48,12 @@ final class Narrowing {
     } else if (!round.getProbed()) {
       round.setLeast(root.least).setMost(root.most).setProbed(true);
     } else if (!engine.hasInput()) {
-      StepReport.Builder trouble = unlessDrawn(root, start);
+      SearchTask.Probe asked = question();
+      StepReport.Builder trouble = takeAsDraw(asked, root, start);
       if (trouble != null) {
         return trouble;
       }
-      isMoveFound = hear(question().getAbove() < 0);
+      isMoveFound = asked.getTo() > 0 && hear(asked.getAbove() < 0);
     } else if (engine.input() instanceof Boolean isAbove) {
       isMoveFound = hear(isAbove);
     } else {
@@ -104,10 +105,10 @@ final class Narrowing {
     return false;
   }
 
-  /** The probe was endless. Gives null if that is a draw, and not a line that is only long. */
-  private StepReport.@Nullable Builder unlessDrawn(Visit visit, Object start) {
-    SearchTask.Probe asked = question();
-    Malformed.unless(asked.getFrom() >= 0, "a probe is out of range");
+  /** Narrows the score by an endless probe. Gives the step's report if that is no draw. */
+  private StepReport.@Nullable Builder takeAsDraw(
+      SearchTask.Probe asked, Visit visit, Object start) {
+    Probing.validate(asked);
     Timer timer = new Timer(step, order);
     Circuit circuit =
         new Circuit(step, visit, () -> timer.ticks() && order.hasMaxFuel() && timer.isSpent());
@@ -115,7 +116,14 @@ final class Narrowing {
     if (verdict == Verdict.STOPPED) {
       return StepReport.newBuilder().setOutOfFuel(true).setFuel(calls.fuel);
     }
-    boolean bordersOnDraw = asked.getTo() == 0 && (asked.getAbove() == 0 || asked.getAbove() == -1);
+    boolean bordersOnDraw = false;
+    if (asked.getTo() == 0 && asked.getAbove() >= 0) {
+      round.setMost(Math.max(round.getLeast(), circuit.nearestAlike()));
+      bordersOnDraw = round.getMost() == 0;
+    } else if (asked.getTo() == 0) {
+      round.setLeast(Math.min(round.getMost(), circuit.nearestAlike() + 1));
+      bordersOnDraw = round.getLeast() == 0;
+    }
     if (verdict != Verdict.ENDLESS || (bordersOnDraw && round.getDrawn())) {
       calls.begin();
       throw TaskFailure.limit(

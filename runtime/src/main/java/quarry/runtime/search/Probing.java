@@ -85,12 +85,18 @@ final class Probing {
     return StepReport.newBuilder().setOutcome(engine.outcome(!isAbove));
   }
 
-  StepReport.Builder run() {
+  static void validate(SearchTask.Probe probe) {
     Malformed.unless(
-        Math.abs((long) probe.getAbove()) <= Minimax.MAX_SCORE + 1, "a probe is out of range");
-    Malformed.unless(
-        probe.getFrom() >= 0 && probe.getPly() >= 0 && probe.getPly() <= Visit.MAX_PLIES,
+        Math.abs((long) probe.getAbove()) <= Minimax.MAX_SCORE + 1
+            && probe.getFrom() >= 0
+            && probe.getTo() >= 0
+            && probe.getPly() >= 0
+            && probe.getPly() <= Visit.MAX_PLIES,
         "a probe is out of range");
+  }
+
+  StepReport.Builder run() {
+    validate(probe);
     Object start = step.start();
     StepReport.Builder report = null;
     if (order.hasMaxFuel() || !order.getCut().isEmpty()) {
@@ -253,7 +259,7 @@ final class Probing {
     if (verdict == Verdict.STOPPED) {
       cutPlies = line == null ? Math.min(level, MAX_CUT_PLIES) : 0;
       return STOPPED;
-    } else if (!isOutermost && (verdict == Verdict.TOO_DEEP || verdict == Verdict.TOO_HIGH)) {
+    } else if (verdict == Verdict.UNSURE) {
       return circuit(position, above, level, outermost(level));
     }
     failure = verdict == Verdict.RESOLVED ? circuit.root().failure : Join.ENDLESS;
