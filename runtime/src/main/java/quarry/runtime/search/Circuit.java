@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import quarry.api.Minimax;
 import quarry.model.Join;
 import quarry.runtime.search.Fixpoint.Verdict;
 import quarry.wire.Outcome;
@@ -27,7 +26,7 @@ final class Circuit {
   private final SearchStep step;
   private final Visit visit;
   private final Scores scores;
-  private final Setbacks setbacks;
+  private final Answers answers;
   private final BooleanSupplier stops;
   private final Map<Key, Question> questions = new HashMap<>();
   private @Nullable Question root;
@@ -41,7 +40,7 @@ final class Circuit {
     this.visit = visit;
     this.stops = stops;
     scores = new Scores(step.memory.tables(), step.calls.print, step.name());
-    setbacks = new Setbacks(step.memory);
+    answers = new Answers(step.memory);
   }
 
   /** Unless it is {@code exact}, it may give {@link Verdict#UNSURE}. */
@@ -117,7 +116,6 @@ final class Circuit {
     private int first;
     private int end = Integer.MAX_VALUE;
     private int taken;
-    private int refutation = Ply.NONE;
     private long fuelBefore;
     private boolean isWorthKeeping;
 
@@ -145,15 +143,14 @@ final class Circuit {
       } else if (key != null && decides(visit.least, visit.most)) {
         return true;
       } else if (key != null && usesTables) {
-        if (scores.find(key.high, key.low, 0, true) && decides(scores.least, scores.most)) {
+        if (answers.find(key.high, key.low, above)) {
+          height = answers.height;
+          failure = answers.failure;
+          bound = answers.isAbove ? above + 1 : above;
+          return !Join.ENDLESS.equals(failure);
+        } else if (scores.find(key.high, key.low, 0, true) && decides(scores.least, scores.most)) {
           height = scores.height;
           return true;
-        }
-        Outcome known = setbacks.find(key.high, key.low, above, 0);
-        if (known != null) {
-          height = setbacks.height;
-          failure = known;
-          return !known.equals(Join.ENDLESS);
         }
       }
       isWorthKeeping = true;
@@ -212,9 +209,7 @@ final class Circuit {
     @Override
     protected boolean take(Goal input) {
       if (isDecidedBy(input)) {
-        // Only the answer is proved at the height that is kept, and not how far the score passes.
         bound = above + 1;
-        refutation = inputs.indexOf(input);
         return true;
       }
       failure = failure == null ? ((Question) input).failure : failure;
@@ -231,21 +226,16 @@ final class Circuit {
       }
       long fuel = step.calls.fuel - fuelBefore;
       if (isWorthKeeping && failure != null) {
-        setbacks.put(key.high, key.low, above, failure, height, fuel);
+        answers.put(key.high, key.low, above, failure, height, fuel);
       } else if (isWorthKeeping) {
-        scores.least = bound > above ? bound : -Minimax.MAX_SCORE;
-        scores.most = bound > above ? Minimax.MAX_SCORE : bound;
-        scores.refutation = refutation;
-        scores.height = height;
-        scores.fuel = fuel;
-        scores.put(key.high, key.low, true);
+        answers.put(key.high, key.low, above, bound > above, height, fuel);
       }
     }
 
     @Override
     protected void keepEndless() {
       if (key != null && isWorthKeeping) {
-        setbacks.put(key.high, key.low, above, Join.ENDLESS, 0, step.calls.fuel - fuelBefore);
+        answers.put(key.high, key.low, above, Join.ENDLESS, 0, step.calls.fuel - fuelBefore);
       }
     }
   }

@@ -19,7 +19,7 @@ public final class Memory {
   private final Map<Hash, Incumbent> incumbents = new LinkedHashMap<>(4, 0.75f, true);
   private @Nullable Tables tables;
 
-  /** Whether a probe of this job has failed. */
+  /** Whether a probe of this job has failed or gone round in circles. */
   volatile boolean hasSetbacks;
 
   public Fingerprint fingerprint(Codec codec) {

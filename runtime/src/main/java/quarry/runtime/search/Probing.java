@@ -46,7 +46,7 @@ final class Probing {
   private final Timer timer;
   private final Scores scores;
   private final Ply[] frames = new Ply[Visit.MAX_PLIES + 2];
-  private final Setbacks setbacks;
+  private final Answers answers;
   private final Trail trail = new Trail();
 
   /** The given cut, or null if the clock is to choose one. */
@@ -75,7 +75,7 @@ final class Probing {
     visit = new Visit(game, calls);
     timer = new Timer(step, order);
     scores = new Scores(step.memory.tables(), calls.print, step.name());
-    setbacks = new Setbacks(step.memory);
+    answers = new Answers(step.memory);
   }
 
   static StepReport.Builder negate(Engine engine) {
@@ -193,11 +193,11 @@ final class Probing {
         return least > above ? least : most;
       }
     }
-    failure = onLine ? null : setbacks.find(high, low, above, ply);
-    if (failure != null) {
-      height = setbacks.height;
-      return FAILED;
-    } else if (!onLine && trail.has(high, Setbacks.asked(low, above))) {
+    if (!onLine && answers.find(high, low, above) && ply + answers.height <= Visit.MAX_PLIES) {
+      height = answers.height;
+      failure = answers.failure;
+      return failure != null ? FAILED : answers.isAbove ? above + 1 : above;
+    } else if (!onLine && trail.has(high, Answers.asked(low, above))) {
       return circuit(position, above, level, level);
     }
     long visitsBefore = calls.visits;
@@ -215,7 +215,7 @@ final class Probing {
     } else {
       Ply frame = open(position, above, level, 0, visit.moves.length, lineFuel);
       frame.isWhole = !onLine;
-      trail.push(high, Setbacks.asked(low, above));
+      trail.push(high, Answers.asked(low, above));
       bound =
           !onLine && isLarge && hasKnownRefutation(frame, ply)
               ? -scores.most
@@ -238,7 +238,7 @@ final class Probing {
       scores.put(high, low, ply, calls.visits - visitsBefore, fuel);
     } else if (!onLine) {
       // Only below a given line can a probe be endless for want of plies: see circuit.
-      setbacks.put(high, low, above, Objects.requireNonNull(failure), height, fuel);
+      answers.put(high, low, above, Objects.requireNonNull(failure), height, fuel);
     }
     return bound;
   }

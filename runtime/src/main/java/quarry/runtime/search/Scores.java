@@ -85,14 +85,9 @@ final class Scores {
   void put(long high, long low, int ply, long newVisits, long newFuel) {
     long work = Math.max(newVisits, newFuel / FUEL_PER_VISIT);
     visits[ply] += (int) Math.min(work, 32 * LARGE_VISITS) - visits[ply] / AVERAGED;
-    put(high, low, work >= LARGE_VISITS || fuel > LARGE_FUEL);
-  }
-
-  /** Keeps what the fields hold, and if {@code far} in the large table too. */
-  void put(long high, long low, boolean far) {
     long bounds = ((long) least << Integer.SIZE) | Integer.toUnsignedLong(most);
     small.replace(high, low, bounds, refutation + 1, height, fuel);
-    if (far) {
+    if (work >= LARGE_VISITS || fuel > LARGE_FUEL) {
       large.put(high, low, bounds, refutation + 1, height, fuel);
     }
   }
