@@ -10,6 +10,6 @@ A stack trace keeps only its innermost frames, so each of the author's lines tha
 
 **Test.** `SpoiltWorkerTest`, `JdkCallsTest.anOverflowInsideTheJdkNamesItsLine`.
 
-**Cost.** A job that overflows can end a peer's shared worker twice before it is kept apart, and the steps beside it run again. On the grid it waits until it is cancelled: how deep a stack gets differs between machines, so an overflow cannot be certified. Such a line takes 7 more bytes. A method of over 2,000 instructions, or a library's, gets no handlers, so no line may be named.
+**Cost.** A job that overflows can end a peer's shared worker twice before it is kept apart, and the steps beside it run again. On the grid it waits until it is cancelled: how deep a stack gets differs between machines, so an overflow cannot be certified. Such a line takes 7 more bytes. A method of over 2,000 instructions gets no handlers, so no line may be named.
 
 **Rejected.** Letting the other steps finish first keeps them in a process whose shared tables may be half written. A longer limit on stack traces would make one overflow fill the heap.

@@ -48,10 +48,7 @@ final class OverflowLines {
       CodeElement element = method.code().get(at);
       if (element instanceof LineNumber number) {
         line = number.line();
-      } else if (line > 0
-          && element instanceof InvokeInstruction call
-          && reach.checker.check(call) instanceof Checker.Call use
-          && mayGoDeep(call, use)) {
+      } else if (line > 0 && element instanceof InvokeInstruction call && mayGoDeep(call, reach)) {
         cover(at, line);
       }
     }
@@ -74,12 +71,23 @@ final class OverflowLines {
     }
   }
 
-  private boolean mayGoDeep(InvokeInstruction call, Checker.Call use) {
+  private boolean mayGoDeep(InvokeInstruction call, Reach reach) {
     // The verifier lets no handler cover the call to a superclass's constructor.
-    if (Platform.isApi(use.owner())
-        || (isConstructor() && call.name().equalsString(ConstantDescs.INIT_NAME))) {
+    if (isConstructor()
+        && call.name().equalsString(ConstantDescs.INIT_NAME)
+        && call.owner().name().equalsString(method.owner.superName)) {
       return false;
     }
+    return switch (reach.checker.check(call)) {
+      case Checker.Call use -> !Platform.isApi(use.owner()) && mayRecurse(call, use);
+      // Neither a library nor a record's equals has a line of the author's.
+      case Checker.OwnCall(JobClass.Method callee) ->
+          !callee.equals(method) && (callee.name.equals("equals") || !reach.classes.isAuthors(callee.owner.name));
+      default -> false;
+    };
+  }
+
+  private static boolean mayRecurse(InvokeInstruction call, Checker.Call use) {
     return use.rule().text("via").startsWith("Regexes")
         || PlatformCall.operands(call, use.owner()).stream()
             .map(ClassDesc::descriptorString)

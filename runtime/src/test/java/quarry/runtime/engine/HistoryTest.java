@@ -76,6 +76,7 @@ class HistoryTest {
     "Hoard, false 3, false",
     "Hoard, true 3, true",
     "Hoard, true 2, true",
+    "Rows, 666, false",
     "Maze, 3, false",
     "Maze, 8, false",
     "Woods, TREE 3 false, true",

@@ -158,6 +158,8 @@ class JdkCallsTest {
   @ValueSource(
       strings = {
         "Set<Object> a = new HashSet<>(), b = new HashSet<>(); a.add(b); b.add(a); new HashSet<>().add(a);",
+        "record Box(List<Object> all) { Box { all.add(all); } } new Box(new ArrayList<>()).equals(new Box(new ArrayList<>()));",
+        "class Seen { Seen(List<Object> all) { all.add(all); new HashSet<>(all); } } new Seen(new ArrayList<>());",
         "\"ab\".repeat(3_000_000).matches(\"(a|b)*\");"
       })
   void anOverflowInsideTheJdkNamesItsLine(String statements) {
