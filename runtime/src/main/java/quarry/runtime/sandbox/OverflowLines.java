@@ -82,7 +82,8 @@ final class OverflowLines {
       case Checker.Call use -> !Platform.isApi(use.owner()) && mayRecurse(call, use);
       // Neither a library nor a record's equals has a line of the author's.
       case Checker.OwnCall(JobClass.Method callee) ->
-          !callee.equals(method) && (callee.name.equals("equals") || !reach.classes.isAuthors(callee.owner.name));
+          !callee.equals(method)
+              && (callee.name.equals("equals") || !reach.classes.isAuthors(callee.owner.name));
       default -> false;
     };
   }
