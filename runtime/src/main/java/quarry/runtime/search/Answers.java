@@ -37,13 +37,14 @@ final class Answers {
       failure = table.value == ENDLESS ? Join.ENDLESS : null;
       isAbove = table.value == YES;
       height = table.height;
-    } else if (failures.get(asked(high, above), asked(low, above)) instanceof Results.Result it) {
-      failure = (Outcome) it.held();
-      height = it.height();
-    } else {
-      return false;
+      return true;
     }
-    return true;
+    Results.Result found = failures.get(asked(high, above), asked(low, above));
+    if (found != null) {
+      failure = (Outcome) found.held();
+      height = found.height();
+    }
+    return found != null;
   }
 
   void put(long high, long low, int above, boolean truth, int plies, long fuel) {

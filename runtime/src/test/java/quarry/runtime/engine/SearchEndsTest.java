@@ -1,0 +1,51 @@
+package quarry.runtime.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quarry.runtime.job.JobPackage;
+import quarry.runtime.job.TestJobs;
+import quarry.wire.Outcome;
+
+/** Searches that are small as plain memoised programs stay small when they are cut and checked. */
+class SearchEndsTest {
+  private static final long MILLION = 1_000_000;
+
+  /** The budget is in millions of fuel. An answer after "!" is part of a failure. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          WinAtOnce     | ---OO-XX- true | 100   | 100   | score 1 by cell 8, which really gets 1
+          Closed        | 200 4          | 1     | 100   | Walk[row=4, column=2, cost=12]
+          Wilderness    | 1000           | 100   | 100   | 1
+          Dawdle        |                | 100   | 100   | 1
+          Deepening     | 20             | 20000 | 30000 | 2
+          SlowCycle     | 300 -1 2500 0  | 5000  | 1000  | !does a shared task need itself?
+          LongGame      | 70 10000       | 1000  | 60000 | -1
+          DeepChain     | 5000 100000    | 1000  | 15000 | 41343136625
+          ManyMazes     | 1100           | 100   | 200   | 1100
+          ThrowUnderAny | 60 151 true    | 1000  | 200   | !a bug in one state
+          """)
+  void itEndsWithinItsBudget(String name, String args, long tickMicros, long maxFuel, String answer)
+      throws Exception {
+    JobPackage job = TestJobs.resource(name, args == null ? new String[0] : args.split(" "));
+    Program program = TestJobs.load(job);
+    Crowd crowd = new Crowd(program, 1, tickMicros * 1000).withoutLiars();
+    long[] fuel = {0};
+    crowd.watcher =
+        (_, report) -> {
+          fuel[0] += report.getFuel();
+          assertThat(fuel[0]).as("fuel").isLessThan(maxFuel * MILLION);
+          assertThat(crowd.steps).as("steps").isLessThan(2000);
+        };
+    Outcome outcome = TestJobs.with(program, _ -> crowd.solveInOrder(job.root()));
+    if (answer.startsWith("!")) {
+      assertThat(outcome.getFailure().getMessage()).contains(answer.substring(1));
+    } else {
+      assertThat(TestJobs.answerOf(outcome)).hasToString(answer);
+    }
+  }
+}
