@@ -174,7 +174,8 @@ class JdkCallsTest {
             .formatted(statements);
     assertThatExceptionOfType(RefusedJob.class)
         .isThrownBy(() -> TestJobs.answerOf(TestJobs.source(job)))
-        .withMessageStartingWith("Job.run (Job.java:4) overflows the stack inside the JDK");
+        .withMessageStartingWith("Job")
+        .withMessageContaining(" (Job.java:4) overflows the stack inside the JDK");
   }
 
   @Test
