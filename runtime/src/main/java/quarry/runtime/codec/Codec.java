@@ -87,6 +87,8 @@ public final class Codec {
   /** Whether the job can tell two equal objects apart though neither can change. */
   public final boolean comparesObjects;
 
+  private final boolean watchesWhatLeaves;
+
   final Handover handover;
   final Constants constants;
   final SmallTrees small = new SmallTrees(this);
@@ -116,6 +118,7 @@ public final class Codec {
     hasSharedTasks = classes.stream().anyMatch(SharedTask.class::isAssignableFrom);
     handover = code.handover();
     comparesObjects = handover.comparesObjects();
+    watchesWhatLeaves = handover.watchesWhatLeaves();
     constants = new Constants(code);
     for (Class<?> type : classes) {
       if (type.isRecord()) {
@@ -187,6 +190,13 @@ public final class Codec {
         || object instanceof Object[]
         || !object.getClass().isArray()
         || type.footprint.arraysWritten().contains(object.getClass());
+  }
+
+  /** See {@link Handover#leaves}. */
+  void leaves(Object object, Style style) {
+    if (watchesWhatLeaves && constants.numberOf(object) < 0) {
+      handover.leaves(object, style != Style.TASK);
+    }
   }
 
   /** Whether the job could tell a copy of the object from the object itself. */

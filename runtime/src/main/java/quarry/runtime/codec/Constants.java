@@ -97,20 +97,26 @@ final class Constants {
     return handover.versionOf(all.get(number));
   }
 
-  private static Collection<?> partsOf(Object object) {
+  private Collection<?> partsOf(Object object) {
     return switch (object) {
       case JobRecord record -> Arrays.asList(record.quarry$fields());
       case JobObject own -> JobFields.fieldValues(own);
       case Object[] array -> Arrays.asList(array);
       case Optional<?> optional -> optional.stream().toList();
-      case Collection<?> elements when isTheJdks(object) -> elements;
-      case Map<?, ?> map when isTheJdks(object) -> {
-        List<Object> parts = new ArrayList<>(map.keySet());
-        parts.addAll(map.values());
-        yield parts;
-      }
-      default -> List.of();
+      default -> isTheJdks(object) ? partsOfTheJdks(object) : List.of();
     };
+  }
+
+  private List<@Nullable Object> partsOfTheJdks(Object object) {
+    List<@Nullable Object> parts = new ArrayList<>();
+    if (object instanceof Collection<?> elements) {
+      parts.addAll(elements);
+    } else if (object instanceof Map<?, ?> map) {
+      parts.addAll(map.keySet());
+      parts.addAll(map.values());
+    }
+    parts.addAll(handover.hiddenPartsOf(object));
+    return parts;
   }
 
   private static boolean isTheJdks(Object object) {

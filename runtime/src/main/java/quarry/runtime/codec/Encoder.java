@@ -155,6 +155,7 @@ final class Encoder {
   /** Writes a value that has an identity. */
   @SuppressWarnings("ReferenceEquality")
   private void object(Object value, Class<?> declared) {
+    codec.leaves(value, style);
     if (style == Style.CONTENTS) {
       contents(value, declared);
       return;

@@ -151,6 +151,7 @@ enum Kind {
   private static final Pattern READ_ONLY =
       Pattern.compile(
           "java\\.util\\.(ImmutableCollections.+|KeyValueHolder|AbstractMap.SimpleImmutableEntry"
+              + "|stream.Collectors.Partition"
               + "|Collections.(Unmodifiable|Empty|Singleton|Copies).+)");
 
   private static final String WRAPPERS = "java.util.Collections$Unmodifiable";

@@ -25,6 +25,11 @@ final class Comparands {
   /** The declared types that each side may have. */
   private record Comparison(String place, List<Set<ClassDesc>> sides) {}
 
+  final Equalities equalities = new Equalities();
+
+  /** Whether tasks may call {@code String.intern}. */
+  boolean interns;
+
   private final List<Comparison> all = new ArrayList<>();
   private final Map<Class<?>, Optional<String>> places = new ConcurrentHashMap<>();
 
@@ -39,6 +44,11 @@ final class Comparands {
               && (test.opcode() == Opcode.IF_ACMPEQ || test.opcode() == Opcode.IF_ACMPNE)
               && !type.name.contains(Lambdas.NAME_PART)) {
             add(new Site(method, at), reach);
+          } else if (method.code().get(at) instanceof InvokeInstruction call) {
+            interns |= call.name().equalsString("intern");
+            if (reach.classes.isAuthors(type.name) && !method.name.startsWith(Desugar.HELPER)) {
+              equalities.add(new Site(method, at), call, reach.classes);
+            }
           }
         }
       }
@@ -80,7 +90,7 @@ final class Comparands {
             .map(side ->
                 side.stream()
                     .filter(origin -> !isConstant(method, origin, reach))
-                    .map(method::typeOf)
+                    .map(method::castTypeOf)
                     .collect(Collectors.toSet()))
             .toList();
     // A library's containers compare what they know nothing about, and only to spare work.
@@ -120,7 +130,7 @@ final class Comparands {
     return declared.stream().anyMatch(each -> each.equals(CD_Object) || isSubtype(type, each));
   }
 
-  private static boolean isSubtype(@Nullable Class<?> type, ClassDesc of) {
+  static boolean isSubtype(@Nullable Class<?> type, ClassDesc of) {
     if (type == null) {
       return false;
     } else if (type.isArray() && of.isArray()) {

@@ -33,6 +33,10 @@ final class Comparisons {
         .anyMatch(method -> isOwnEquals(method) || comparesObjects(method, reach.classes));
   }
 
+  static boolean hasOwnEquals(JobClass record) {
+    return record.methods.values().stream().anyMatch(Comparisons::isOwnEquals);
+  }
+
   /** It may deny that a copy is equal, where the JDK's hash tables would not have asked. */
   private static boolean isOwnEquals(JobClass.Method method) {
     if (!method.owner.isRecord() || !method.signature().equals("equals(Ljava/lang/Object;)Z")) {

@@ -9,6 +9,9 @@ import java.lang.classfile.instruction.LineNumber;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -131,6 +134,18 @@ public final class Handover {
                     element == boolean.class ? TypeKind.BYTE : TypeKind.from(element))));
   }
 
+  /** What one of the JDK's objects in a static field holds, apart from its elements. */
+  public List<@Nullable Object> hiddenPartsOf(Object object) {
+    if (object instanceof Collection || object instanceof Map) {
+      return Collections.singletonList(StaticCopier.comparatorOf(object));
+    } else if (object instanceof Map.Entry<?, ?> entry) {
+      return Arrays.asList(entry.getKey(), entry.getValue());
+    }
+    return StaticCopier.isMutableJdk(object)
+        ? StaticCopier.contents(object)
+        : Arrays.asList(statics.survey.composedParts().getOrDefault(object, new Object[0]));
+  }
+
   /** Whether the job's code may write to a field that this class declares, once it is made. */
   public boolean changesFieldsOf(Class<?> type) {
     return changing.contains(type.getName());
@@ -158,6 +173,16 @@ public final class Handover {
   /** Whether it is the running task's copy of something static that other tasks overwrite. */
   public boolean isScratch(Object object) {
     return statics.isScratch(object);
+  }
+
+  /** Whether {@link #leaves} may object to anything. */
+  public boolean watchesWhatLeaves() {
+    return statics.watchesWhatLeaves();
+  }
+
+  /** The running task passes the object on, and fails if the job could tell it from a memo's. */
+  public void leaves(Object object, boolean isInValue) {
+    statics.leaves(object, isInValue);
   }
 
   /** What the running task would find in that object's place. */

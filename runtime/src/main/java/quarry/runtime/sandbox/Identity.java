@@ -55,7 +55,13 @@ public final class Identity {
 
   /** Never the string itself unless that is a literal, which would depend on the other jobs. */
   public static String intern(String text) {
-    return new String(text).intern();
+    String interned = new String(text).intern();
+    Meter meter = Meter.current();
+    if (meter.statics.initialising == null
+        && meter.statics.survey.comparands().mayTellApart(text)) {
+      Statics.own(meter).interned.add(interned);
+    }
+    return interned;
   }
 
   // The JDK spares a comparator two arguments that are ==, which for boxes must be our ==.

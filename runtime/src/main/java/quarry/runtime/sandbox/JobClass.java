@@ -6,12 +6,14 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.FieldModel;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
@@ -102,6 +104,16 @@ final class JobClass {
                 .orElse(ConstantDescs.CD_Object);
         default -> ConstantDescs.CD_Object;
       };
+    }
+
+    /** The same, or the type that the value is cast to at once. */
+    ClassDesc castTypeOf(int origin) {
+      int next = origin < 0 ? Integer.MAX_VALUE : values().flow.following(origin);
+      return next < values().flow.code.size()
+              && values().instruction(next) instanceof TypeCheckInstruction cast
+              && cast.opcode() == Opcode.CHECKCAST
+          ? cast.type().asSymbol()
+          : typeOf(origin);
     }
 
     private ClassDesc typeOfParameter(int origin) {

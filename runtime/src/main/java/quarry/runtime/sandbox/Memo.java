@@ -41,6 +41,9 @@ final class Memo {
 
   final MemoKey key;
 
+  /** See {@link MemoKey#sortsCoarsely}. */
+  boolean sortsCoarsely;
+
   /** What runs only on a miss or only on a hit. */
   private final BitSet region = new BitSet();
 
@@ -79,6 +82,7 @@ final class Memo {
     for (boolean checked : List.of(false, true)) {
       var memo = new Memo(store, walks.get(), reach, tasks, checked);
       if (memo.matches(field, lookups) && !memo.key.ignoresFieldOf(memo.reached, walks)) {
+        memo.sortsCoarsely = memo.key.sortsCoarsely(memo.reached, walks);
         return memo;
       }
     }
@@ -127,6 +131,19 @@ final class Memo {
   /** The instructions that work the value out. */
   Stream<Site> work() {
     return Stream.concat(sitesIn(miss), sitesIn(inputs.early));
+  }
+
+  /** The miss's first instruction, or the call that may run it. */
+  Site start() {
+    int first = values.flow.successors(test).stream().filter(miss::get).findFirst().orElse(test);
+    return new Site(method, first);
+  }
+
+  /** What the miss may yet do after that instruction. */
+  Stream<Site> missAfter(Site site) {
+    BitSet rest = after(values.flow.following(site.at()), test);
+    rest.and(miss);
+    return sitesIn(rest);
   }
 
   void visitMiss(CodeWalk walk) {

@@ -5,7 +5,6 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.reflect.AccessFlag;
 import java.util.BitSet;
@@ -91,13 +90,7 @@ final class MemoInputs {
    * afterwards whether there was a miss.
    */
   private boolean isFilledFromKey(int origin) {
-    int next = values.flow.following(origin);
-    ClassDesc type =
-        next < values.flow.code.size()
-                && values.instruction(next) instanceof TypeCheckInstruction cast
-                && cast.opcode() == Opcode.CHECKCAST
-            ? cast.type().asSymbol()
-            : method.typeOf(origin);
+    ClassDesc type = method.castTypeOf(origin);
     Instruction maker = values.instruction(origin);
     boolean mayChange =
         maker instanceof InvokeInstruction

@@ -16,6 +16,7 @@ import java.lang.classfile.instruction.OperatorInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.reflect.AccessFlag;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -52,6 +54,10 @@ final class MemoKey {
   private static final int MAX_FIXED = 16;
 
   final Map<Site, Check> checks = new HashMap<>();
+
+  /** The origins of what the key shows the contents of, without holding it. */
+  final Set<Integer> copied = new TreeSet<>();
+
   private final JobClass.Method method;
   private final DataFlow values;
   private final Formulas formulas;
@@ -84,11 +90,23 @@ final class MemoKey {
     // Of a value that may have been made in several ways, it is not known how it was.
     int origin = origins.size() == 1 ? origins.iterator().next() : -1;
     if (determined.add(formulas.of(origins)) && origin >= 0) {
-      partsDeterminedBy(origin).forEach(this::add);
+      List<Set<Integer>> parts = partsDeterminedBy(origin);
+      if (copiesItsParts(origin)) {
+        parts.forEach(copied::addAll);
+      }
+      parts.forEach(this::add);
     }
     if (origins.size() == 2) {
       addFlag(Collections.min(origins), Collections.max(origins));
     }
+  }
+
+  private boolean copiesItsParts(int origin) {
+    ClassDesc type = method.typeOf(origin);
+    return type.isPrimitive()
+        || type.displayName().matches("String|ArrayList")
+        || (values.instruction(origin) instanceof InvokeInstruction call
+            && call.name().stringValue().matches("clone|copyOf"));
   }
 
   /** Takes in the object that holds the table, whatever its {@code equals} says. */
@@ -98,11 +116,21 @@ final class MemoKey {
 
   /** Whether that code reads a field of a key which the key's {@code equals} leaves out. */
   boolean ignoresFieldOf(CodeWalk miss, Supplier<CodeWalk> walks) {
+    return ignoresFieldOf(miss, walks, "equals(Ljava/lang/Object;)Z");
+  }
+
+  /** Whether a sorted map would take two keys for one, though that code tells them apart. */
+  boolean sortsCoarsely(CodeWalk miss, Supplier<CodeWalk> walks) {
+    return types.contains(Platform.describe(BigDecimal.class))
+        || ignoresFieldOf(miss, walks, "compareTo(Ljava/lang/Object;)I");
+  }
+
+  private boolean ignoresFieldOf(CodeWalk miss, Supplier<CodeWalk> walks, String comparison) {
     for (JobClass.Field field : miss.accesses.keySet()) {
-      JobClass.Method equals = field.owner().methods.get("equals(Ljava/lang/Object;)Z");
-      if (equals != null && !field.isStatic() && types.contains(field.owner().type())) {
+      JobClass.Method compares = field.owner().methods.get(comparison);
+      if (compares != null && !field.isStatic() && types.contains(field.owner().type())) {
         CodeWalk compared = walks.get();
-        compared.enter(equals, false);
+        compared.enter(compares, false);
         if (compared.accessesOf(field).isEmpty()) {
           return true;
         }

@@ -2,8 +2,11 @@ package quarry.runtime.sandbox;
 
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.constant.ClassDesc;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +14,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.FieldUses.Kind;
 import quarry.runtime.sandbox.FieldUses.Use;
 
@@ -18,6 +24,9 @@ import quarry.runtime.sandbox.FieldUses.Use;
 final class MemoSites {
   /** {@code isOfObject} if only some objects with that field outlast the task. */
   private record Store(int table, Kind kind, boolean isOfObject) {}
+
+  /** A parameter, or a field of one. */
+  private record Source(int table, int parameterSlot, @Nullable FieldInstruction field) {}
 
   private final Reach reach;
   private final Map<Site, MemoKey.Check> keyChecks = new HashMap<>();
@@ -31,20 +40,91 @@ final class MemoSites {
 
   private final Map<Site, Set<Integer>> peeks = new HashMap<>();
 
+  /** The stores that a miss makes before it has done its work, and the lookups of their tables. */
+  private final Map<Site, Set<Integer>> opening = new HashMap<>();
+
+  private final Map<Site, Set<Integer>> lookups = new HashMap<>();
+
+  /** Where a miss starts: how to load each object that its key was copied from. */
+  private final Map<Site, List<Source>> sources = new HashMap<>();
+
   MemoSites(Reach reach) {
     this.reach = reach;
   }
 
   /** {@code writes} are the stores whose values must stay as the miss leaves them. */
-  void add(int table, JobClass.Field field, Memo memo, List<Use> writes) {
+  void add(int table, boolean isOfObject, Memo memo, List<Use> writes) {
     keyChecks.putAll(memo.key.checks);
-    boolean isOfObject = !field.isStatic() && !reach.classes.isEnum(field.owner());
     List<Use> own = writes.stream().filter(use -> memo.isInMiss(use.site())).toList();
     own.forEach(use -> stores.put(use.site(), new Store(table, use.kind(), isOfObject)));
     memo.work().filter(this::mayUseStatics).forEach(site -> add(working, site, table));
-    if (own.stream().anyMatch(use -> use.kind() != Kind.FILL)) {
+    List<Source> found =
+        memo.key.copied.stream().flatMap(origin -> sourceOf(origin, memo.method, table)).toList();
+    if (!found.isEmpty()) {
+      sources.put(memo.start(), found);
+    }
+    if (own.stream().anyMatch(use -> use.kind() != Kind.FILL)
+        || (!found.isEmpty() && memo.store.kind() != Kind.FILL)) {
       memo.miss.stream().forEach(at -> addEnds(memo, at, table));
     }
+  }
+
+  private Stream<Source> sourceOf(int origin, JobClass.Method method, int table) {
+    ClassDesc type = method.typeOf(origin);
+    if (!type.isArray() && !StaticTypes.mayBeMutable(type, reach.classes)) {
+      return Stream.empty();
+    }
+    DataFlow values = method.values();
+    FieldInstruction field =
+        origin >= 0
+                && values.instruction(origin) instanceof FieldInstruction read
+                && read.opcode() == Opcode.GETFIELD
+                && !reach.classes.isEnum(read.owner().asSymbol())
+            ? read
+            : null;
+    Set<Integer> holder = field == null ? Set.of(origin) : values.operandsOf(origin).getFirst();
+    return IntStream.range(0, method.operandCount())
+        .map(method::slotOfOperand)
+        .filter(slot -> holder.equals(Set.of(DataFlow.parameter(slot))))
+        .filter(slot ->
+            method.code().stream()
+                .noneMatch(it -> it instanceof StoreInstruction store && store.slot() == slot))
+        .mapToObj(slot -> new Source(table, slot, field));
+  }
+
+  /** Lets {@link OpenEntries} see the table's entries, if a miss stores one early. */
+  void addOpenEntries(int table, List<Memo> memos, FieldUses of) {
+    List<Site> early =
+        of.writes().stream()
+            .filter(use ->
+                use.direct()
+                    && (use.kind() == Kind.ASSIGN
+                        || (use.kind() == Kind.STORE && !of.has(Kind.ASSIGN))))
+            .map(Use::site)
+            .filter(store -> memos.stream().anyMatch(memo -> isEarly(store, memo)))
+            .toList();
+    if (early.isEmpty()) {
+      return;
+    }
+    early.forEach(store -> add(opening, store, table));
+    memos.forEach(memo -> memo.miss.stream().forEach(at -> addEnds(memo, at, table)));
+    Kind lookup = of.has(Kind.ASSIGN) ? Kind.GET : Kind.LOOKUP;
+    of.all.stream()
+        .filter(use -> use.direct() && use.kind() == lookup)
+        .map(Use::site)
+        .filter(site -> memos.stream().anyMatch(memo -> memo.hides(site)))
+        .filter(site -> memos.stream().noneMatch(memo -> memo.isInMiss(site)))
+        .forEach(site -> add(lookups, site, table));
+  }
+
+  private boolean isEarly(Site store, Memo memo) {
+    return memo.isInMiss(store)
+        && store.instruction().opcode() != Opcode.INVOKESTATIC
+        && memo.missAfter(store).anyMatch(site -> isCall(site) || mayThrow(site));
+  }
+
+  private static boolean mayThrow(Site site) {
+    return site.instruction().opcode().name().matches("ATHROW|[IL](DIV|REM)|.ALOAD");
   }
 
   /** A read of an object's field that would show whether an earlier task has set it. */
@@ -62,6 +142,15 @@ final class MemoSites {
     if (check != null) {
       check.writeBefore(code, freeSlot, place.get());
     }
+    for (Source source : sources.getOrDefault(site, List.of())) {
+      code.aload(source.parameterSlot());
+      if (source.field() != null) {
+        code.with(source.field());
+      }
+      Support.call(code.loadConstant(source.table()), KeyWatch.class, "copiedFrom");
+    }
+    callWithEntry(lookups, site, code, freeSlot, "looksUp");
+    callWithEntry(opening, site, code, freeSlot, "opens");
     Store store = stores.get(site);
     if (store != null) {
       writeBeforeStore(store, new Spill(code, site.instruction(), freeSlot), code);
@@ -70,26 +159,48 @@ final class MemoSites {
     itself.run();
     call(working, site, code, "leave");
     if (store != null && store.kind() == Kind.FILL) {
-      Support.call(code.dup_x1().swap().loadConstant(store.table()), Misses.class, "stored");
+      Support.call(code.dup_x2().loadConstant(store.table()), Misses.class, "stored");
       Support.call(code.loadConstant(store.table()), Misses.class, "ends");
     }
   }
 
-  /** The value of {@code computeIfAbsent} is known only afterwards, so its holder stays behind. */
+  /** The value of {@code computeIfAbsent} is known only afterwards, so the rest stays behind. */
   private static void writeBeforeStore(Store store, Spill operands, CodeBuilder code) {
     int value = operands.types.size() - 1;
-    if (store.kind() != Kind.FILL) {
-      operands.loadIfObject(value);
-    }
     if (store.isOfObject()) {
       operands.load(0);
     } else {
       code.aconst_null();
     }
+    if (value == 2) {
+      operands.loadIfObject(1);
+    } else {
+      code.aconst_null();
+    }
     if (store.kind() != Kind.FILL) {
+      operands.loadIfObject(value);
       Support.call(code.loadConstant(store.table()), Misses.class, "stored");
     }
     operands.reload();
+  }
+
+  /** Passes what holds the entry that the instruction reads or writes, and its key. */
+  private static void callWithEntry(
+      Map<Site, Set<Integer>> tables, Site site, CodeBuilder code, int freeSlot, String method) {
+    Opcode opcode = site.instruction().opcode();
+    for (int table : tables.getOrDefault(site, Set.of())) {
+      var operands = new Spill(code, site.instruction(), freeSlot);
+      if (opcode == Opcode.GETSTATIC || opcode == Opcode.PUTSTATIC) {
+        code.aconst_null().aconst_null();
+      } else if (opcode == Opcode.GETFIELD || opcode == Opcode.PUTFIELD) {
+        operands.load(0).aconst_null();
+      } else {
+        operands.load(0);
+        operands.loadBoxed(1);
+      }
+      Support.call(code.loadConstant(table), OpenEntries.class, method);
+      operands.reload();
+    }
   }
 
   /** Whether a store's value may hold anything that a task can change, or tell from its like. */
@@ -112,10 +223,14 @@ final class MemoSites {
   }
 
   private boolean mayUseStatics(Site site) {
+    return reach.checker.check(site.instruction()) instanceof Checker.OwnField(JobClass.Field field)
+        ? field.isStatic() || reach.classes.isEnum(field.owner())
+        : isCall(site);
+  }
+
+  private boolean isCall(Site site) {
     Instruction instruction = site.instruction();
     return switch (reach.checker.check(instruction)) {
-      case Checker.OwnField(JobClass.Field field) ->
-          field.isStatic() || reach.classes.isEnum(field.owner());
       case Checker.OwnCall _ -> true;
       case Checker.Call _ ->
           !Conversions.isBox(((InvokeInstruction) instruction).owner().asSymbol());

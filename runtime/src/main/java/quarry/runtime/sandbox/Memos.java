@@ -26,8 +26,9 @@ final class Memos {
    * One such field, for messages.
    *
    * @param variables the slots that its miss sets, if it sets more than the field itself
+   * @param isOfObjects whether only some objects with that field outlast a task
    */
-  record Table(String id, String place, List<Integer> variables) {}
+  record Table(String id, String place, List<Integer> variables, boolean isOfObjects) {}
 
   /** By field, in the order of the tables' numbers. */
   final Map<JobClass.Field, List<Memo>> all = new LinkedHashMap<>();
@@ -68,6 +69,13 @@ final class Memos {
   /** Whether a change to the field itself is none that shows. */
   boolean isMemo(JobClass.Field field) {
     return all.containsKey(field) || released.contains(field);
+  }
+
+  /** Whether the field's table is none if it is a sorted map. */
+  boolean sortsCoarsely(String fieldId) {
+    return all.entrySet().stream()
+        .filter(table -> table.getKey().id().equals(fieldId))
+        .anyMatch(table -> table.getValue().stream().anyMatch(memo -> memo.sortsCoarsely));
   }
 
   /** How many tables lie between a memo's field and its values: 0 for a variable. */

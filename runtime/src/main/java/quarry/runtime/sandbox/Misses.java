@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Misses {
   /** A value that is stored, and that the miss may yet fill in. */
-  private record Unfinished(int table, int depth, @Nullable Object value) {}
+  private record Unfinished(int table, int depth, @Nullable Object key, @Nullable Object value) {}
 
   /** What one table has remembered, and the variables that were set along with it. */
   private static final class Remembered {
@@ -32,6 +32,9 @@ public final class Misses {
   /** What the misses have stored that has an identity. */
   final List<@Nullable Object> values = new ArrayList<>();
 
+  final OpenEntries open = new OpenEntries();
+  final KeyWatch keys;
+
   /** How many calls from a miss are running. */
   int depth;
 
@@ -48,6 +51,7 @@ public final class Misses {
   Misses(OwnStatics own, Statics statics) {
     this.own = own;
     this.statics = statics;
+    keys = new KeyWatch(own, statics);
     running = new int[statics.memos.size()];
     remembered = new Remembered[running.length];
   }
@@ -76,10 +80,11 @@ public final class Misses {
    * @param holder the object or table that it goes to; null if that is a static field's or an
    *     enum's
    */
-  public static void stored(@Nullable Object value, @Nullable Object holder, int table) {
+  public static void stored(
+      @Nullable Object holder, @Nullable Object key, @Nullable Object value, int table) {
     Misses misses = here();
     if (misses != null && (holder == null || misses.outlastsTheTask(holder))) {
-      misses.unfinished.add(new Unfinished(table, misses.depth, value));
+      misses.unfinished.add(new Unfinished(table, misses.depth, key, value));
       misses.rememberedBy(table).holders.add(holder);
     }
   }
@@ -135,6 +140,13 @@ public final class Misses {
   void end(boolean isOnlyTask) {
     for (int number = 0; number < remembered.length; number++) {
       Memos.Table table = statics.memos.get(number);
+      if (!isOnlyTask && keys.haveChanged(number)) {
+        throw Guards.forbidden(
+            table.place()
+                + " keeps a key in "
+                + table.id()
+                + " that the task then changes: use a copy as the key, such as List.copyOf(key)");
+      }
       if ((!isOnlyTask || statics.survey.lateFields().contains(table.id())) && isChanged(number)) {
         throw Guards.forbidden(
             table.place()
@@ -149,6 +161,7 @@ public final class Misses {
   private boolean isChanged(int number) {
     Remembered table = remembered[number];
     return unfinished.stream().anyMatch(value -> value.table() == number)
+        || open.hasAny(number)
         || (table != null
             && (table.snapshot.hasChanged() || table.variables.stream().anyMatch(this::differs)));
   }
@@ -158,17 +171,26 @@ public final class Misses {
         || !ObjectState.isSame(was.object(), own.objects[was.slot()]);
   }
 
+  /** Whether a later task would find what this one stores in that holder of the table's entries. */
+  boolean isLasting(@Nullable Object holder, int table) {
+    return holder == null || !statics.memos.get(table).isOfObjects() || outlastsTheTask(holder);
+  }
+
   private boolean outlastsTheTask(Object holder) {
     return own.originalOf(holder) != null || tableOf(holder) != null;
   }
 
   private void finish(int number) {
+    open.close(number, depth);
+    keys.close(number, depth);
     while (!unfinished.isEmpty()
         && unfinished.getLast().table() == number
         && unfinished.getLast().depth() >= depth) {
-      Object value = unfinished.removeLast().value();
+      Unfinished stored = unfinished.removeLast();
       Remembered table = rememberedBy(number);
-      add(value, table);
+      List<Object> callers = keys.take(stored.key(), stored.value(), table.snapshot, number);
+      add(stored.value(), table);
+      keys.mustNotShow(callers, table.snapshot, number);
       statics.memos.get(number).variables().forEach(slot -> addVariable(slot, table));
     }
   }
@@ -190,17 +212,18 @@ public final class Misses {
   private Remembered rememberedBy(int number) {
     Remembered table = remembered[number];
     if (table == null) {
-      Statics.Survey survey = statics.survey;
-      table =
-          new Remembered(
-              new Snapshot(
-                  survey.shared(), survey.memoFields(), composedParts, survey.comparands()));
+      table = new Remembered(newSnapshot());
       remembered[number] = table;
     }
     return table;
   }
 
-  private static @Nullable Misses here() {
+  Snapshot newSnapshot() {
+    Statics.Survey survey = statics.survey;
+    return new Snapshot(survey.shared(), survey.memoFields(), composedParts, survey.comparands());
+  }
+
+  static @Nullable Misses here() {
     Meter meter = Meter.current();
     return meter.statics.initialising == null ? Statics.own(meter).misses : null;
   }

@@ -32,6 +32,9 @@ final class OwnStatics {
   final WrittenElements elements = new WrittenElements();
   final Misses misses;
 
+  /** The strings that the task has interned, if {@code ==} could tell them from their copies. */
+  final Set<Object> interned = Collections.newSetFromMap(new IdentityHashMap<>(0));
+
   private final Meter meter;
   private final Statics statics;
   private final boolean[] isAssigned;
@@ -156,6 +159,10 @@ final class OwnStatics {
               + " on first use keeps for later tasks. Make it a part of the key, or work the value"
               + " out in each task");
     }
+  }
+
+  boolean isBlamed() {
+    return fault != null;
   }
 
   /** Fails the task at its end, unless it is the job's only one. */

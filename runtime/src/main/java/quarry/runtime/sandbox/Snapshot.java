@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,11 +65,16 @@ final class Snapshot {
     return seen.contains(object);
   }
 
+  /** In no fixed order. */
+  Stream<Object> objects() {
+    return seen.stream();
+  }
+
   boolean hasChanged() {
     return isBlind || noted.stream().anyMatch(old -> !old.state().matches(stateOf(old.object())));
   }
 
-  private boolean isNew(@Nullable Object object) {
+  boolean isNew(@Nullable Object object) {
     return object != null
         && (!StaticCopier.isImmutableLeaf(object) || comparands.mayTellApart(object))
         && !seen.contains(object)

@@ -7,6 +7,7 @@ import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -14,7 +15,9 @@ import java.lang.constant.ClassDesc;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The operands of a call or a store, moved to local variables so that a check can look at them. */
+/**
+ * The operands of a call, load or store, moved to local variables so that a check can look at them.
+ */
 final class Spill {
   final List<ClassDesc> types;
 
@@ -34,6 +37,12 @@ final class Spill {
   static List<ClassDesc> typesOf(Instruction instruction) {
     if (instruction instanceof ArrayStoreInstruction store) {
       return List.of(CD_Object, CD_int, store.typeKind().upperBound());
+    } else if (instruction instanceof ArrayLoadInstruction) {
+      return List.of(CD_Object, CD_int);
+    } else if (instruction.opcode() == Opcode.GETFIELD) {
+      return List.of(CD_Object);
+    } else if (instruction.opcode() == Opcode.GETSTATIC) {
+      return List.of();
     }
     List<ClassDesc> types =
         new ArrayList<>(
@@ -57,6 +66,10 @@ final class Spill {
     } else {
       load(operand);
     }
+  }
+
+  void loadBoxed(int operand) {
+    Conversions.convert(load(operand), types.get(operand), CD_Object);
   }
 
   /** Puts them back, on top of whatever has been pushed for use after the instruction. */

@@ -35,6 +35,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.Set;
@@ -50,6 +53,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Knows the kinds of object that static fields may hold, and makes a step's deep copy of them. */
@@ -62,8 +67,11 @@ final class StaticCopier {
       ByteBuffer.allocate(0).asReadOnlyBuffer().getClass();
   private static final MethodHandle LISTED_ARRAY = JdkFields.getter(ARRAY_AS_LIST, "a");
   private static final MethodHandle BUFFERED_ARRAY = JdkFields.getter(ByteBuffer.class, "hb");
-  private static final Set<Class<?>> IMMUTABLE_LISTS =
+  private static final Set<Class<?>> IMMUTABLE_COLLECTIONS =
       Set.of(
+          Collections.singleton(0).getClass(),
+          Collections.singletonMap(0, 0).getClass(),
+          Stream.of().collect(Collectors.partitioningBy(_ -> true)).getClass(),
           List.of().getClass(),
           List.of(0).getClass(),
           List.of(0).subList(0, 0).getClass(),
@@ -167,11 +175,29 @@ final class StaticCopier {
       if (original instanceof Optional<?> optional) {
         return optional.map(this::copy);
       }
-      if (isImmutableList(original)) {
-        return ((List<?>) original).stream().map(this::copy).toList();
+      if (isImmutableCollection(original)) {
+        return switch (original) {
+          case List<?> list -> list.stream().map(this::copy).toList();
+          case Set<?> one -> Collections.singleton(copy(one.iterator().next()));
+          default -> copyFixedMap((Map<?, ?>) original);
+        };
       }
       Object[] viewed = composedParts.get(original);
       return viewed == null ? copyMutableJdk(original) : viewLike(original, copy(viewed[0]));
+    }
+
+    /** A singleton, or what {@code partitioningBy} gives. The copy has the same class. */
+    private Object copyFixedMap(Map<?, ?> map) {
+      if (map.size() == 1) {
+        Map.Entry<?, ?> only = map.entrySet().iterator().next();
+        return Collections.singletonMap(copy(only.getKey()), copy(only.getValue()));
+      }
+      return Stream.of(false, true)
+          .collect(
+              Collectors.partitioningBy(
+                  side -> side,
+                  Collectors.collectingAndThen(
+                      Collectors.toList(), side -> copy(map.get(side.getFirst())))));
     }
 
     private Object copyMutableJdk(Object original) {
@@ -258,13 +284,16 @@ final class StaticCopier {
         || object instanceof ByteOrder
         || object instanceof HexFormat
         || object instanceof Identity.Plain
+        || object instanceof OptionalInt
+        || object instanceof OptionalLong
+        || object instanceof OptionalDouble
         || object == Collections.emptySet()
         || object == Collections.emptyMap()
         || object == String.CASE_INSENSITIVE_ORDER;
   }
 
-  static boolean isImmutableList(Object object) {
-    return IMMUTABLE_LISTS.contains(object.getClass());
+  static boolean isImmutableCollection(Object object) {
+    return IMMUTABLE_COLLECTIONS.contains(object.getClass());
   }
 
   static boolean isMutableJdk(Object object) {
@@ -356,7 +385,7 @@ final class StaticCopier {
     };
   }
 
-  private static @Nullable Object comparatorOf(Object object) {
+  static @Nullable Object comparatorOf(Object object) {
     return switch (object) {
       case TreeSet<?> set -> set.comparator();
       case TreeMap<?, ?> map -> map.comparator();

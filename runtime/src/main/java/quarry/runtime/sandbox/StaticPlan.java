@@ -192,13 +192,18 @@ final class StaticPlan {
                         || !peeks.isEmpty()
                         || MemoSites.storesObject(use, reach.classes, comparands))
                 .toList();
-    found.forEach(memo -> memoSites.add(tables.size(), field, memo, writes));
+    boolean isOfObjects = !field.isStatic() && !reach.classes.isEnum(field.owner());
+    for (Memo memo : found) {
+      memoSites.add(tables.size(), isOfObjects, memo, writes);
+    }
+    memoSites.addOpenEntries(tables.size(), found, Objects.requireNonNull(memos.usesOf(field)));
     List<Integer> variables =
         filled.stream()
             .filter(_ -> setsOthers)
             .flatMap(each -> slotsOf(each.id()).stream().map(Slot::index))
             .toList();
-    tables.add(new Memos.Table(field.id(), found.getFirst().store.site().place(), variables));
+    tables.add(
+        new Memos.Table(field.id(), found.getFirst().store.site().place(), variables, isOfObjects));
   }
 
   private void addSlots(FieldUses of, boolean isAliased) {

@@ -5,6 +5,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
 import java.util.AbstractList;
+import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -229,7 +230,7 @@ final class StaticSurvey {
       aliased.add(slot.field().id());
     }
     if (slot.discipline() == Discipline.MEMO && !survey.entangled().get(slot.index())) {
-      addMemoTable(value, Math.max(1, slot.dimensions()));
+      addMemoTable(value, Math.max(1, slot.dimensions()), slot.field().id());
     }
     for (Object object : walk(List.of(value)).objects) {
       if (exposed.containsKey(StaticCopier.hiddenArrayOf(object))) {
@@ -239,15 +240,16 @@ final class StaticSurvey {
         int depth = survey.memoFields().getOrDefault(field, 0);
         Object table = depth > 0 ? JobFields.read(field, object) : null;
         if (table != null) {
-          addMemoTable(table, depth);
+          addMemoTable(table, depth, JobFields.idOf(field));
         }
       }
     }
   }
 
-  /** A comparator may take two keys for one. A library's table has parts of its own. */
-  private void addMemoTable(Object table, int depth) {
-    if (!(table instanceof SortedMap<?, ?> map && !isAuthors(map) && map.comparator() != null)
+  /** An order may take two keys for one. A library's table has parts of its own. */
+  private void addMemoTable(Object table, int depth, String fieldId) {
+    if (!(table instanceof SortedMap<?, ?> map
+            && (map.comparator() != null || plan.memos.sortsCoarsely(fieldId)))
         && !isAuthors(table)) {
       levelsOf(table, depth).forEach(survey.overwritten()::addAll);
       if (table instanceof JobObject) {
@@ -335,15 +337,19 @@ final class StaticSurvey {
     if (object instanceof Optional<?> optional) {
       return optional.stream().toList();
     }
-    if (StaticCopier.isImmutableList(object)) {
-      return (List<?>) object;
+    if (StaticCopier.isImmutableCollection(object)) {
+      return object instanceof Collection<?> elements ? elements : StaticCopier.contents(object);
     }
     if (StaticCopier.isMutableJdk(object)) {
       found.mutable.add(object);
       Optional.ofNullable(StaticCopier.writableArrayOf(object)).ifPresent(writable::add);
       return StaticCopier.contents(object);
     }
-    Object[] parts = survey.composedParts().get(object);
+    Object[] parts =
+        object.getClass() == AbstractMap.SimpleImmutableEntry.class
+                && object instanceof Map.Entry<?, ?> entry
+            ? new Object[] {entry.getKey(), entry.getValue()}
+            : survey.composedParts().get(object);
     if (parts == null) {
       found.unknown = object.getClass();
       return List.of();

@@ -249,24 +249,44 @@ public final class Statics {
     return !meter.isFirstTask;
   }
 
+  /** Whether {@link #leaves} may object to anything. */
+  boolean watchesWhatLeaves() {
+    Comparands comparands = survey.comparands();
+    return comparands.isEmpty()
+        ? !memos.isEmpty() && !comparands.equalities.isEmpty()
+        : !memos.isEmpty() || comparands.interns;
+  }
+
   /**
-   * An object leaves the running task. If a memo gave it, the same memo gives another task an
-   * object of its own, which {@code ==} could tell from this one.
+   * An object leaves the running task. If a memo or {@code intern} gave it, the same gives another
+   * task an object of its own, which the job might tell from this one.
    */
-  void leaves(Object object) {
-    Meter meter = memos.isEmpty() ? null : meterHere();
+  void leaves(Object object, boolean isInValue) {
+    Meter meter = meterHere();
     OwnStatics own = meter == null ? null : meter.own;
-    String comparison = own == null ? null : survey.comparands().placeOf(object.getClass());
-    Memos.Table table = own == null || comparison == null ? null : own.misses.tableOf(object);
-    if (own != null && table != null && !survey.homes().containsKey(originalOf(object))) {
+    if (own == null) {
+      return;
+    }
+    String comparison = survey.comparands().placeOf(object.getClass());
+    if (own.interned.contains(object)) {
+      own.blame(
+          "a task passes on a string that it has interned, and "
+              + comparison
+              + " may compare it with ==, though it arrives as a copy: compare with equals");
+    }
+    String equality = survey.comparands().equalities.placeOf(object.getClass(), isInValue);
+    Memos.Table table = comparison == null && equality == null ? null : own.misses.tableOf(object);
+    if (table != null && !survey.homes().containsKey(originalOf(object))) {
       own.blame(
           table.place()
               + " keeps a value in "
               + table.id()
               + " that the task passes on, and "
-              + comparison
-              + " may compare it with ==: each task fills that field anew, with objects of its"
-              + " own. Compare with equals, or make the objects in a static initialiser");
+              + (comparison != null
+                  ? comparison + " may compare it with =="
+                  : equality + " may ask whether it is the same array or lambda as another")
+              + ": each task fills that field anew, with objects of its own. Compare contents, pass"
+              + " on a copy, or make the objects in a static initialiser");
     }
   }
 
