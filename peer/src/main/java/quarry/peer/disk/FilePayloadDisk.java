@@ -211,7 +211,7 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
   private boolean read(Part part, @Nullable Draft draft, ByteBuffer bytes) {
     try (FileChannel file =
         draft == null || files.has(part.getWhole())
-            ? files.open(part.getWhole())
+            ? files.openToServe(part.getWhole())
             : FileChannel.open(draft.file)) {
       PayloadFiles.fill(file.position(Parts.offset(part)), bytes);
       return true;

@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Files;
@@ -42,8 +43,26 @@ public final class PayloadFiles {
   /** Left free on the drive: the code and inputs of a largest job, and the database's reserve. */
   private static final long RESERVED_DRIVE_BYTES = 384 << 20;
 
-  /** A whole payload. {@code checked} says that this process has seen its bytes match its name. */
-  private record Stored(Path file, boolean checked) {}
+  /** Files rot, so a check vouches for a while only: two seconds, and one more for each 8 MB. */
+  private static final long CHECK_LASTS_NANOS = 2_000_000_000;
+
+  private static final long CHECK_LASTS_NANOS_PER_BYTE = 125;
+
+  /** A whole payload. Its monitor is held while it is synced. */
+  private static final class Stored {
+    volatile Path file;
+    volatile long checkedUntilNanos = System.nanoTime();
+
+    Stored(Path file) {
+      this.file = file;
+    }
+
+    Stored checked(Payload payload) {
+      checkedUntilNanos =
+          System.nanoTime() + CHECK_LASTS_NANOS + CHECK_LASTS_NANOS_PER_BYTE * payload.getSize();
+      return this;
+    }
+  }
 
   private final Path folder;
   private final Map<Payload, Stored> stored = new ConcurrentHashMap<>();
@@ -64,7 +83,7 @@ public final class PayloadFiles {
                   .setHash(Hash.fromHex(name.group(1)).bytes())
                   .setSize(Long.parseLong(name.group(2)))
                   .build();
-          stored.put(payload, new Stored(file, false));
+          stored.put(payload, new Stored(file));
           usedBytes.addAndGet(payload.getSize());
         } else {
           Files.delete(file);
@@ -120,6 +139,15 @@ public final class PayloadFiles {
    * caller closes it. Throws {@link NoSuchFileException} if the payload is not here or is damaged.
    */
   public FileChannel open(Payload payload) throws IOException {
+    return open(payload, true);
+  }
+
+  /** For a reader of one part, whose receiver checks it. The file is checked only now and then. */
+  FileChannel openToServe(Payload payload) throws IOException {
+    return open(payload, false);
+  }
+
+  private FileChannel open(Payload payload, boolean mustCheck) throws IOException {
     Stored found;
     FileChannel file;
     synchronized (this) {
@@ -128,17 +156,17 @@ public final class PayloadFiles {
         throw new NoSuchFileException(lastingName(payload));
       }
       try {
-        file = FileChannel.open(found.file());
+        file = FileChannel.open(found.file);
       } catch (NoSuchFileException e) {
         throw lose(payload);
       }
     }
-    if (!found.checked()) {
+    if (mustCheck || System.nanoTime() - found.checkedUntilNanos >= 0) {
       if (!isWhole(file, payload)) {
         file.close();
         throw lose(payload);
       }
-      stored.replace(payload, found, new Stored(found.file(), true));
+      found.checked(payload);
     }
     return file.position(0);
   }
@@ -148,34 +176,49 @@ public final class PayloadFiles {
     for (Payload payload : payloads) {
       open(payload).close();
       sync(payload);
+      if (!has(payload)) {
+        throw new NoSuchFileException(lastingName(payload));
+      }
     }
     PrivateFiles.syncName(folder.resolve(lastingName(payloads.getFirst())));
     PrivateFiles.syncName(folder);
   }
 
-  /** Makes the payload outlive a power cut, if it is here. */
+  /** Makes the payload outlive a power cut, if it is here. One that cannot be synced is dropped. */
   public void sync(Payload payload) throws IOException {
     Path lasting = folder.resolve(lastingName(payload));
-    Stored found;
-    FileChannel file;
-    // Another thread may be syncing it too, and about to rename it.
-    synchronized (this) {
-      found = stored.get(payload);
-      if (found == null || found.file().equals(lasting)) {
+    Stored found = stored.get(payload);
+    if (found == null) {
+      return;
+    }
+    synchronized (found) {
+      if (found.file.equals(lasting) || !found.equals(stored.get(payload))) {
         return;
       }
-      file = FileChannel.open(found.file(), WRITE);
-    }
-    try (file) {
-      file.force(false);
-    }
-    synchronized (this) {
-      if (found.equals(stored.get(payload))) {
-        Files.move(found.file(), lasting, StandardCopyOption.ATOMIC_MOVE);
-        if (!stored.replace(payload, found, new Stored(lasting, true))) {
-          Files.delete(lasting);
+      try (FileChannel file = FileChannel.open(found.file, WRITE)) {
+        force(file, payload);
+      }
+      synchronized (this) {
+        if (found.equals(stored.get(payload))) {
+          Files.move(found.file, lasting, StandardCopyOption.ATOMIC_MOVE);
+          found.file = lasting;
+          if (!found.equals(stored.get(payload))) {
+            Files.deleteIfExists(lasting);
+          }
         }
       }
+    }
+  }
+
+  /** Linux reports a failed write once, and then takes the pages for clean. */
+  private void force(FileChannel file, Payload payload) throws IOException {
+    try {
+      file.force(false);
+    } catch (ClosedByInterruptException stopping) {
+      throw stopping;
+    } catch (IOException e) {
+      e.addSuppressed(lose(payload));
+      throw e;
     }
   }
 
@@ -200,7 +243,7 @@ public final class PayloadFiles {
 
   List<Found> found() {
     return stored.entrySet().stream()
-        .map(one -> new Found(one.getKey(), one.getValue().file().toFile().lastModified()))
+        .map(one -> new Found(one.getKey(), one.getValue().file.toFile().lastModified()))
         .toList();
   }
 
@@ -210,7 +253,7 @@ public final class PayloadFiles {
 
   /** Takes a checked draft as the payload's file, unless it has one. Never waits. */
   boolean adopt(Payload payload, Path draft) {
-    boolean first = stored.putIfAbsent(payload, new Stored(draft, true)) == null;
+    boolean first = stored.putIfAbsent(payload, new Stored(draft).checked(payload)) == null;
     usedBytes.addAndGet(first ? payload.getSize() : 0);
     return first;
   }
@@ -222,7 +265,7 @@ public final class PayloadFiles {
       return null;
     }
     usedBytes.addAndGet(-payload.getSize());
-    return found.file();
+    return found.file;
   }
 
   private NoSuchFileException lose(Payload payload) throws IOException {

@@ -2,6 +2,7 @@ package quarry.peer.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
@@ -11,11 +12,14 @@ import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.model.PayloadHash;
 import quarry.wire.Payload;
@@ -90,5 +94,46 @@ class PayloadFilesTest {
         .isInstanceOf(NoSuchFileException.class);
     assertThat(again.has(payload)).isFalse();
     assertThat(onDisk()).isEmpty();
+  }
+
+  @Test
+  void aFileThatRotsWhileThePeerRunsIsDroppedToo() throws IOException {
+    PayloadFiles files = new PayloadFiles(folder);
+    Payload forAWorker = write(files, bytes(6000));
+    Payload forAPeer = write(files, bytes(7000));
+    for (Path file : onDisk()) {
+      Files.write(file, new byte[(int) Files.size(file)]);
+    }
+    assertThatThrownBy(() -> files.open(forAWorker)).isInstanceOf(NoSuchFileException.class);
+    assertTimeoutPreemptively(
+        Duration.ofSeconds(60),
+        () ->
+            assertThatThrownBy(() -> serveForEver(files, forAPeer))
+                .isInstanceOf(NoSuchFileException.class));
+    assertThat(onDisk()).isEmpty();
+  }
+
+  private static void serveForEver(PayloadFiles files, Payload payload)
+      throws IOException, InterruptedException {
+    while (true) {
+      files.openToServe(payload).close();
+      Thread.sleep(50);
+    }
+  }
+
+  /** The null device stands in for a drive that fails: Linux refuses to sync it. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aFileThatOnceFailedToSyncIsNeverBelieved() throws IOException {
+    PayloadFiles files = new PayloadFiles(folder);
+    Payload payload = write(files, bytes(6000));
+    Path draft = onDisk().getFirst();
+    Files.delete(draft);
+    Files.createSymbolicLink(draft, Path.of("/dev/null"));
+    assertThatThrownBy(() -> files.sync(payload)).isInstanceOf(IOException.class);
+    Files.deleteIfExists(draft);
+    Files.write(draft, bytes(6000));
+    assertThatThrownBy(() -> files.syncAll(List.of(payload))).isInstanceOf(IOException.class);
+    assertThat(new PayloadFiles(folder).list()).isEmpty();
   }
 }
