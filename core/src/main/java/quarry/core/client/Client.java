@@ -281,7 +281,7 @@ public final class Client {
       refuse(e, done);
       return;
     }
-    new Saving(rotation, trust, chain, chunks, done).start(limitMs);
+    new Saving(rotation, trust, chain, chunks, done).save(limitMs);
   }
 
   private void refuse(Malformed why, Consumer<Submitted> done) {

@@ -23,7 +23,7 @@ abstract class Errand<R> {
   private boolean finished;
   private int first;
   private int tries;
-  private String trouble = "no peer is known";
+  private String trouble = Rotation.LATE;
 
   Errand(Rotation rotation, Consumer<R> done) {
     this.rotation = rotation;
@@ -40,6 +40,7 @@ abstract class Errand<R> {
   final void start(long limitMs) {
     first = rotation.preferred();
     if (rotation.count() == 0) {
+      trouble = "no peer is known";
       allow(0);
     } else {
       allow(limitMs);
@@ -54,6 +55,7 @@ abstract class Errand<R> {
   }
 
   final void ask(int gateway, ClientRequest request, long patienceMs, Rotation.Reader reader) {
+    int turn = tries;
     rotation.ask(
         gateway,
         request,
@@ -63,10 +65,19 @@ abstract class Errand<R> {
             reader.read(reply);
           }
         },
-        this::moveOn);
+        why -> moveOn(turn, why));
   }
 
-  final void moveOn(String why) {
+  /** The number of the try that is under way. */
+  final int turn() {
+    return tries;
+  }
+
+  /** Ends that try. A late reply to an earlier one is still read, but starts no second round. */
+  final void moveOn(int ended, String why) {
+    if (ended != tries) {
+      return;
+    }
     trouble = why;
     int turn = ++tries;
     clock.after(

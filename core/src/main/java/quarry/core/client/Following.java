@@ -49,6 +49,7 @@ final class Following extends Errand<Answer<JobStatus>> {
     int waitMs = unanswered ? 0 : (int) Math.clamp(untilMs - sentMs, 0, POLL_MS);
     boolean onlyEnd = !request.hasCancellation() && sentMs + waitMs + PATIENCE_MS < untilMs;
     unanswered = true;
+    int turn = turn();
     ask(
         gateway,
         ClientRequest.newBuilder()
@@ -57,7 +58,7 @@ final class Following extends Errand<Answer<JobStatus>> {
         waitMs + PATIENCE_MS,
         reply -> {
           expect(reply, reply.hasFound());
-          read(gateway, reply.getFound(), sentMs, onlyEnd);
+          read(gateway, turn, reply.getFound(), sentMs, onlyEnd);
         });
   }
 
@@ -66,7 +67,7 @@ final class Following extends Errand<Answer<JobStatus>> {
     return new Answer.Unknown<>(lastTrouble);
   }
 
-  private void read(int gateway, ClientReply.Found found, long sentMs, boolean onlyEnd) {
+  private void read(int gateway, int turn, ClientReply.Found found, long sentMs, boolean onlyEnd) {
     Chain chain = Chain.verify(found.getRecord(), trust.signatures());
     Malformed.unless(chain.id().equals(id), "a peer answered for another job");
     unanswered = false;
@@ -102,6 +103,7 @@ final class Following extends Errand<Answer<JobStatus>> {
     }
     allow(POLL_MS + LIMIT_MS);
     clock.after(
-        Math.max(0, sentMs + SHORTEST_POLL_MS - nowMs), () -> moveOn("no peer answers any more"));
+        Math.max(0, sentMs + SHORTEST_POLL_MS - nowMs),
+        () -> moveOn(turn, "no peer answers any more"));
   }
 }

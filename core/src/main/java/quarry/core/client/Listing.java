@@ -33,11 +33,12 @@ final class Listing extends Errand<Answer<List<JobListing>>> {
 
   @Override
   void attempt(int gateway) {
+    int turn = turn();
     ask(
         gateway,
         ClientRequest.newBuilder().setListJobs(ClientRequest.ListJobs.getDefaultInstance()).build(),
         PATIENCE_MS,
-        reply -> read(gateway, reply));
+        reply -> read(gateway, turn, reply));
   }
 
   @Override
@@ -45,7 +46,7 @@ final class Listing extends Errand<Answer<List<JobListing>>> {
     return answered.isEmpty() ? new Answer.Unknown<>(lastTrouble) : merged();
   }
 
-  private void read(int gateway, ClientReply reply) {
+  private void read(int gateway, int turn, ClientReply reply) {
     expect(reply, reply.hasJobs());
     for (JobListing listing : reply.getJobs().getListingsList()) {
       JobCard card = listing.getCard();
@@ -67,7 +68,7 @@ final class Listing extends Errand<Answer<List<JobListing>>> {
     if (answered.cardinality() > trust.charter().getBody().getLyingKeepers() || hasTriedAll()) {
       finish(merged());
     } else {
-      moveOn("no other peer answers");
+      moveOn(turn, "no other peer answers");
     }
   }
 

@@ -58,11 +58,12 @@ final class Reservation extends Errand<Reservation.Result> {
 
   @Override
   void attempt(int gateway) {
+    int turn = turn();
     ask(
         gateway,
         ClientRequest.newBuilder().setReserve(request).build(),
         PROPOSER_PATIENCE_MS,
-        reply -> read(gateway, reply));
+        reply -> read(gateway, turn, reply));
   }
 
   @Override
@@ -70,9 +71,9 @@ final class Reservation extends Errand<Reservation.Result> {
     return new Result(null, failure != null ? failure : new Submitted.Unreachable(lastTrouble));
   }
 
-  private void read(int gateway, ClientReply reply) {
+  private void read(int gateway, int turn, ClientReply reply) {
     if (reply.hasReserved()) {
-      new Hearing(gateway, verify(reply.getReserved())).begin();
+      new Hearing(gateway, turn, verify(reply.getReserved())).begin();
       return;
     }
     if (reply.hasBusy()) {
@@ -122,6 +123,7 @@ final class Reservation extends Errand<Reservation.Result> {
   /** Asks other gateways whom they would pick, until enough agree or none is left. */
   private final class Hearing {
     private final int proposer;
+    private final int turn;
     private final Committee committee;
     private final int witnesses = Math.min(rotation.count() - 1, MAX_WITNESSES);
     private final BitSet open = new BitSet();
@@ -130,7 +132,8 @@ final class Reservation extends Errand<Reservation.Result> {
     private int objected;
     private boolean closed;
 
-    Hearing(int proposer, Committee committee) {
+    Hearing(int proposer, int turn, Committee committee) {
+      this.turn = turn;
       this.proposer = proposer;
       this.committee = committee;
     }
@@ -160,7 +163,7 @@ final class Reservation extends Errand<Reservation.Result> {
       } else {
         String why = "peers disagree about who should keep the job";
         failure = new Submitted.Busy(Busy.Cause.TOO_FEW_PEERS, why, 5_000);
-        moveOn(why);
+        moveOn(turn, why);
       }
     }
 

@@ -9,6 +9,8 @@ import quarry.wire.ClientRequest;
 
 /** A client's gateways, and which one to start with: the last that gave a good answer. */
 final class Rotation {
+  static final String LATE = "a peer did not answer in time";
+
   /** Reads a reply. Throws {@link Malformed} if it is a lie or of no use. */
   interface Reader {
     void read(ClientReply reply);
@@ -54,7 +56,7 @@ final class Rotation {
               if (preferred() == gateway) {
                 prefer(gateway + 1);
               }
-              call.fail("a peer did not answer in time");
+              call.fail(LATE);
             });
     gateways.send(
         gateway,

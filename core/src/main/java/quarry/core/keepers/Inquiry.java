@@ -44,8 +44,8 @@ abstract class Inquiry {
 
   final Set<PeerId> asked = new LinkedHashSet<>();
   final Map<PeerId, Integer> ranks = new HashMap<>();
+  final Set<PeerId> refusers = new HashSet<>();
   @Nullable Chain chain;
-
   Refusal refusal = Refusal.getDefaultInstance();
 
   private final Set<PeerId> pulled = new HashSet<>();
@@ -80,7 +80,11 @@ abstract class Inquiry {
       targets.addAll(widens ? chain.committee().peers() : audienceOf(chain.committee()));
     }
     if (chain == null || widens) {
-      int count = Shape.of(context.charter(), 0).size() + Canvass.SPARES;
+      // A job that none of the closest know may be with those beyond them that had room.
+      int count =
+          chain == null && rounds == 1
+              ? Context.REACH
+              : Shape.of(context.charter(), 0).size() + Canvass.SPARES;
       targets.addAll(
           Context.peers(
               context.closest(id.a(), widens ? count : Math.min(count, audience(shape)))));
@@ -176,6 +180,7 @@ abstract class Inquiry {
     }
     if (tell.hasRefusal()) {
       refusal = tell.getRefusal();
+      refusers.add(committee.peers().get(seat));
     }
   }
 

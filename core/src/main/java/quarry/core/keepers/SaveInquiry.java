@@ -10,12 +10,9 @@ import quarry.wire.KeepersMessage.Ask;
 
 /** Has a job's first keepers save it, and collects the receipts of whoever keeps it now. */
 final class SaveInquiry extends Inquiry {
-  private static final long COPIED_BYTES_PER_MS = 2 << 10;
 
   /** A list is only a report, so the answer does not wait long for it. */
   private static final long LISTING_WAIT_MS = 300;
-
-  private final long copyingMs;
 
   /** The holders of the owner's list that have been sent the job's line, and not confirmed it. */
   private final List<PeerId> unlisted = new ArrayList<>(0);
@@ -26,11 +23,10 @@ final class SaveInquiry extends Inquiry {
 
   SaveInquiry(Context context, Call call, Chain signed) {
     super(context, call, signed.id(), signed);
-    copyingMs = signed.job().blobBytes() / COPIED_BYTES_PER_MS;
   }
 
   void begin() {
-    call.after(Math.min(LIMIT_MS + copyingMs, LONGEST_MS), this::answer);
+    call.after(LIMIT_MS, this::answer);
     round();
   }
 
@@ -75,6 +71,15 @@ final class SaveInquiry extends Inquiry {
     }
   }
 
+  private boolean isCopying() {
+    Chain known = Objects.requireNonNull(chain);
+    long copying =
+        known.committee().peers().stream()
+            .filter(keeper -> ranks.getOrDefault(keeper, 0) > 0 && !refusers.contains(keeper))
+            .count();
+    return copying > serving.size() && copying >= known.committee().shape().quorum();
+  }
+
   private void answer() {
     call.answer(
         ClientReply.newBuilder()
@@ -82,6 +87,7 @@ final class SaveInquiry extends Inquiry {
                 ClientReply.Receipts.newBuilder()
                     .setRecord(Objects.requireNonNull(chain).record())
                     .addAllReceipts(receipts())
-                    .setRefusal(refusal)));
+                    .setRefusal(refusal)
+                    .setCopying(isCopying())));
   }
 }
