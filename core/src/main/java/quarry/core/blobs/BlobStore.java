@@ -38,6 +38,12 @@ public final class BlobStore implements Blobs {
 
   public static final int CACHE_JOBS = 256;
 
+  /** They take from the room for values, so those that are idle may fill only this part of it. */
+  private static final int IDLE_SHARE = 16;
+
+  /** An upload is idle once no client has asked about it for this long. */
+  private static final long UPLOAD_MS = 20_000;
+
   private static final String KEPT_TABLE = "kept_blobs_1";
 
   private final Env env;
@@ -46,6 +52,8 @@ public final class BlobStore implements Blobs {
 
   /** The least recently used come first. */
   private final Map<Hash, Holding> holdings = new LinkedHashMap<>();
+
+  private boolean sweeping;
 
   public BlobStore(Env env) {
     this.env = env;
@@ -88,7 +96,7 @@ public final class BlobStore implements Blobs {
 
   /** The job's chunks that are not on the disk, each once, the code's first. */
   public List<Hash> missing(Job job) {
-    return missing(holdingOf(job));
+    return missing(uploading(job));
   }
 
   /**
@@ -97,7 +105,7 @@ public final class BlobStore implements Blobs {
    * DISK_FULL.
    */
   public void accept(Job job, ByteString chunk, Consumer<Result> done) {
-    Holding holding = holdingOf(job);
+    Holding holding = uploading(job);
     Hash hash = Chunks.hash(chunk);
     Malformed.unless(holding.isPart(hash, chunk.size()), "a chunk is no part of its job");
     shelf.put(
@@ -109,6 +117,12 @@ public final class BlobStore implements Blobs {
           }
           done.accept(written ? Result.STORED : Result.DISK_FULL);
         });
+  }
+
+  /** Whether the job's blobs are whole, and held for a keeper on the disk. */
+  public boolean isKept(Hash job) {
+    Holding holding = holdings.get(job);
+    return holding != null && holding.kept;
   }
 
   /** A chunk of a job that is held or cached, or null. */
@@ -213,6 +227,12 @@ public final class BlobStore implements Blobs {
       env.disk().write(List.of(new Disk.Change(KEPT_TABLE, holding.job.bytes(), null)), _ -> {});
     }
     trimCache(CACHE_BYTES, CACHE_JOBS);
+    trimIdle(idleBytes());
+  }
+
+  /** As {@link #emptyCache}, but spares what clients are uploading. */
+  public void dropIdle() {
+    trimIdle(0);
   }
 
   /** Frees the space of jobs that nobody here uses now. */
@@ -242,11 +262,50 @@ public final class BlobStore implements Blobs {
     return holding;
   }
 
+  private Holding uploading(Job job) {
+    Holding holding = holdingOf(job);
+    holding.uploadingUntilMs = env.clock().nowMs() + UPLOAD_MS;
+    sweepLater();
+    return holding;
+  }
+
+  private boolean isUploading(Holding holding) {
+    return env.clock().nowMs() < holding.uploadingUntilMs;
+  }
+
+  private void sweepLater() {
+    if (!sweeping) {
+      sweeping = true;
+      env.clock()
+          .after(
+              UPLOAD_MS / 4,
+              () -> {
+                sweeping = false;
+                trimIdle(idleBytes());
+                if (holdings.values().stream().anyMatch(this::isUploading)) {
+                  sweepLater();
+                }
+              });
+    }
+  }
+
+  private long idleBytes() {
+    return env.payloadDisk().roomBytes() / IDLE_SHARE;
+  }
+
+  private void trimIdle(long maxBytes) {
+    trim(holding -> !isUploading(holding), maxBytes, CACHE_JOBS);
+  }
+
   private void trimCache(long maxBytes, int maxJobs) {
+    trim(_ -> true, maxBytes, maxJobs);
+  }
+
+  private void trim(Predicate<Holding> counted, long maxBytes, int maxJobs) {
     long bytes = 0;
     int jobs = 0;
     for (Holding holding : List.copyOf(holdings.values()).reversed()) {
-      if (holding.uses.isEmpty() && holding.download == null) {
+      if (holding.uses.isEmpty() && holding.download == null && counted.test(holding)) {
         bytes += holding.bytes;
         if (++jobs > maxJobs || bytes > maxBytes) {
           holdings.remove(holding.job);

@@ -36,6 +36,8 @@ final class Holding {
   /** Tells a write of that record whether a release has overtaken it. */
   int keeperReleases;
 
+  long uploadingUntilMs = Long.MIN_VALUE;
+
   Holding(Hash job, List<Blob> blobs) {
     this.job = job;
     this.blobs = blobs;
