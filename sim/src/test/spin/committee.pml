@@ -9,9 +9,11 @@
  * LYING, CRASHED  b and c, which fix the sizes
  * LIARS           how many keepers do lie
  * OLD_DISKS       how many keepers restart with the disk that they had before their first vote
+ * EMPTY_DISKS     how many restart with an empty disk, and know it by its name
+ * VACANT          how many seats have no vote
  * RESTARTS        restarts with a sound disk, which forget only the prepare vote
  * VIEWS           how many views there are
- * Planted bugs:   SMALL_QUORUM, NO_SKIP, SKIP_ONE, NO_FENCE
+ * Planted bugs:   SMALL_QUORUM, NO_SKIP, SKIP_ONE, NO_FENCE, UNNAMED_DISKS, NO_REFILL, FEWER_ANSWERS
  */
 #define SIZE (3 * LYING + 2 * CRASHED + 1)
 #ifdef SMALL_QUORUM
@@ -19,7 +21,19 @@
 #else
 #define QUORUM (2 * LYING + CRASHED + 1)
 #endif
-#define HONEST (SIZE - LIARS)
+#ifndef EMPTY_DISKS
+#define EMPTY_DISKS 0
+#endif
+#ifndef VACANT
+#define VACANT 0
+#endif
+#define HONEST (SIZE - LIARS - VACANT)
+/* How many others a keeper catches up from. */
+#ifdef FEWER_ANSWERS
+#define ANSWERS (QUORUM - VACANT - 1)
+#else
+#define ANSWERS (QUORUM - VACANT)
+#endif
 
 #define BIT(set, n) (((set) >> (n)) & 1)
 #define COUNT(s) (BIT(s, 0) + BIT(s, 1) + BIT(s, 2) + BIT(s, 3) + BIT(s, 4) + BIT(s, 5))
@@ -60,7 +74,12 @@ byte horizon[HONEST];
 #define LEFT 2
 byte heard[HONEST * HONEST];
 
+/* Its disk is empty, so it answers nobody until it has caught up. */
+bit blank[HONEST];
+/* Nor does it answer another empty one before this view, which its lost disk may have reached. */
+byte refilledAt[HONEST];
 byte oldDisks;
+byte emptyDisks;
 byte restarts;
 
 /* The keeper that acts. */
@@ -82,7 +101,7 @@ inline leave() {
 
 /* Votes that fell short in a view that nobody can return to no longer matter. */
 inline tidy() {
-  lowest = (oldDisks < OLD_DISKS -> 0 : VIEWS);
+  lowest = (oldDisks < OLD_DISKS || emptyDisks < EMPTY_DISKS -> 0 : VIEWS);
   for (k : 0 .. HONEST - 1) { lowest = (view[k] < lowest -> view[k] : lowest) }
   for (k : 0 .. lowest * 2 - 1) {
     prepares[k] = (ENOUGH(prepares[k]) -> prepares[k] : 0);
@@ -97,6 +116,7 @@ inline advance(next) {
     HEARD(k) = (mode[i] == ASKING && next > view[i] && HEARD(k) == LEFT -> ANSWERED : HEARD(k))
   }
   view[i] = next;
+  refilledAt[i] = (next < refilledAt[i] -> refilledAt[i] : 0);
   tidy()
 }
 
@@ -157,8 +177,22 @@ inline count(least) {
   for (k : 0 .. HONEST - 1) { found = found + (HEARD(k) >= least) }
 }
 
+inline loseDisk() {
+  emptyDisks++;
+  view[i] = 0;
+  lock[i] = 0;
+#ifndef UNNAMED_DISKS
+  blank[i] = 1;
+#endif
+  restart()
+}
+
 inline resume() {
   mode[i] = VOTING;
+#ifndef NO_REFILL
+  refilledAt[i] = (blank[i] && view[i] <= horizon[i] -> horizon[i] + 1 : refilledAt[i]);
+#endif
+  blank[i] = 0;
 #if defined(NO_SKIP)
   firstSafe[i] = 0;
 #elif defined(SKIP_ONE)
@@ -179,7 +213,8 @@ inline resume() {
 #define CAN_COMMIT(motion) (!closed[i] && lock[i] <= view[i] && ENOUGH(PREPARES(view[i], motion)))
 /* A keeper that jumps over views does no more than one that enters and leaves each of them. */
 #define CAN_ENTER (closed[i] && view[i] < VIEWS - 1 && ENOUGH(TIMEOUTS(view[i], view[i] + 1)))
-#define CAN_HEAR(j) (j < HONEST && j != i && mode[i] != VOTING)
+#define COUNTS(j) (!blank[j] && !(blank[i] && refilledAt[j] > 0))
+#define CAN_HEAR(j) (j < HONEST && j != i && mode[i] != VOTING && COUNTS(j))
 
 active [HONEST] proctype keeper() {
 end:
@@ -190,8 +225,9 @@ end:
   :: d_step { CAN_COMMIT(1) -> commit(1) }
   :: d_step { !closed[i] && view[i] < VIEWS - 1 -> leave(); skip }
   :: d_step { CAN_ENTER -> enter(); skip }
-  :: d_step { restarts < RESTARTS -> restarts++; restart(); skip }
+  :: d_step { restarts < RESTARTS && !blank[i] -> restarts++; restart(); skip }
   :: d_step { i == oldDisks && i < OLD_DISKS -> oldDisks++; view[i] = 0; lock[i] = 0; restart(); skip }
+  :: d_step { i == OLD_DISKS + emptyDisks && emptyDisks < EMPTY_DISKS -> loseDisk(); skip }
   :: d_step { CAN_HEAR(0) -> hear(0) }
   :: d_step { CAN_HEAR(1) -> hear(1) }
   :: d_step { CAN_HEAR(2) -> hear(2) }
@@ -204,7 +240,7 @@ end:
   :: d_step {
        mode[i] == ASKING -> count(ANSWERED);
        if
-       :: found >= QUORUM -> mode[i] = FENCING; horizon[i] = view[i]
+       :: found >= ANSWERS -> mode[i] = FENCING; horizon[i] = view[i]
        :: else
        fi;
        skip
@@ -217,7 +253,7 @@ end:
        count(LEFT);
 #endif
        if
-       :: found >= QUORUM -> resume()
+       :: found >= ANSWERS -> resume()
        :: else
        fi;
        skip

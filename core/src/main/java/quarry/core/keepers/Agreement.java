@@ -114,7 +114,10 @@ final class Agreement {
       if (locked != null && Question.lockViewOf(stand) > lockView()) {
         lock(stand.getLock(), locked);
       }
-      catchUp.hear(seat, stand);
+      // Else each empty disk could hide one more view from the next.
+      if (saved != null || !stand.getRefilling()) {
+        catchUp.hear(seat, stand);
+      }
     }
     note(seat, stand);
     return true;
@@ -127,6 +130,9 @@ final class Agreement {
         return;
       }
       firstSafeView = catchUp.firstSafeView();
+      if (saved == null) {
+        votes = votes.toBuilder().setRefilledAtView(firstSafeView - 1).build();
+      }
       catchUp = null;
     }
     do {
@@ -191,6 +197,7 @@ final class Agreement {
 
   Stand.Builder stand() {
     Stand.Builder stand = Stand.newBuilder().setStatus(status()).setClosed(votes.getClosed());
+    stand.setRefilling(view() < votes.getRefilledAtView());
     if (votes.hasEntry()) {
       stand.setEntry(votes.getEntry());
     }

@@ -2,6 +2,7 @@ package quarry.core.keepers;
 
 import java.util.BitSet;
 import quarry.core.identity.Identity;
+import quarry.core.members.Member;
 
 /**
  * Which keepers of a committee this one finds lost. It counts ticks, not time, so that waking from
@@ -19,6 +20,7 @@ final class Attendance {
   private final int self;
   private final int[] unanswered;
   private final int[] quietTicks;
+  private final long[] unstoredBytes;
   private final BitSet leaving = new BitSet();
   private final BitSet doubted = new BitSet();
 
@@ -28,14 +30,17 @@ final class Attendance {
     this.self = self;
     unanswered = new int[committee.shape().size()];
     quietTicks = new int[unanswered.length];
+    unstoredBytes = new long[unanswered.length];
     doubted.set(0, unanswered.length);
   }
 
-  void heard(int seat, boolean isLeaving) {
+  /** A keeper gives its seat up by a warning, or by having no room for the job's value. */
+  void heard(int seat, boolean isLeaving, long unstored) {
     unanswered[seat] = 0;
     quietTicks[seat] = 0;
     doubted.clear(seat);
-    leaving.set(seat, isLeaving);
+    leaving.set(seat, isLeaving || unstored > 0);
+    unstoredBytes[seat] = isLeaving ? 0 : Math.max(0, unstored);
   }
 
   /** Has the keeper asked at the next tick. */
@@ -48,7 +53,7 @@ final class Attendance {
     BitSet due = new BitSet();
     for (int seat = 0; seat < unanswered.length; seat++) {
       quietTicks[seat]++;
-      if (seat != self && isDue(seat, askEveryone)) {
+      if (seat != self && !committee.isVacant(seat) && isDue(seat, askEveryone)) {
         due.set(seat);
         unanswered[seat] = Math.min(unanswered[seat] + 1, SILENT_AFTER_ASKS);
       }
@@ -57,16 +62,17 @@ final class Attendance {
   }
 
   boolean isLost(int seat) {
-    return leaving.get(seat) || !context.env().trust().reliesOn(keeper(seat)) || isAway(seat);
+    return leaving.get(seat) || !isReliedOn(seat) || isAway(seat);
   }
 
   /** Whether it is lost only by its own warning, and can still take part. */
   boolean isGoing(int seat) {
-    return leaving.get(seat) && context.env().trust().reliesOn(keeper(seat)) && !isAway(seat);
+    return leaving.get(seat) && isReliedOn(seat) && !isAway(seat);
   }
 
   boolean isAway(int seat) {
-    return unanswered[seat] >= (isListed(seat) ? SILENT_AFTER_ASKS : ABSENT_AFTER_ASKS);
+    return committee.isVacant(seat)
+        || unanswered[seat] >= (isListed(seat) ? SILENT_AFTER_ASKS : ABSENT_AFTER_ASKS);
   }
 
   BitSet lost() {
@@ -75,6 +81,26 @@ final class Attendance {
       lost.set(seat, isLost(seat));
     }
     return lost;
+  }
+
+  /** The room that heirs need: none, unless all seats are lost only for want of it. */
+  long neededBytes() {
+    return lost().stream()
+        .mapToLong(seat -> isGoing(seat) ? unstoredBytes[seat] : 0)
+        .min()
+        .orElse(0);
+  }
+
+  /** By the member's latest certificate, since the one in the seat may have been renewed. */
+  private boolean isReliedOn(int seat) {
+    Identity seated = keeper(seat);
+    if (!context.env().trust().isExpired(seated)) {
+      return context.env().trust().reliesOn(seated);
+    }
+    Member listed = context.members().find(seated.peer());
+    return listed != null
+        && listed.owner().equals(seated.owner())
+        && context.env().trust().reliesOn(listed.identity());
   }
 
   private boolean isDue(int seat, boolean askEveryone) {

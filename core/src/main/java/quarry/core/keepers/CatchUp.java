@@ -18,7 +18,8 @@ final class CatchUp {
 
   CatchUp(Question question, long challenge) {
     this.challenge = challenge;
-    needed = Math.min(question.quorum(), question.size() - 1);
+    // A vacant seat is in no quorum, so one answer fewer meets each quorum as often.
+    needed = Math.min(question.quorum(), question.size() - 1) - question.committee().vacancies();
     closedThrough = new int[question.size()];
     Arrays.fill(closedThrough, UNHEARD);
   }

@@ -133,8 +133,8 @@ public final class Chain {
   }
 
   /**
-   * Throws {@link Malformed} unless it is a certified outcome, the owner's cancellation or a due
-   * retirement.
+   * Throws {@link Malformed} unless it is a certified outcome, the owner's cancellation, a due
+   * retirement, or a revocation, which only its voters can judge.
    */
   void requireEnding(Motion motion) {
     requireEnding(motion, job.electorate());
@@ -154,6 +154,9 @@ public final class Chain {
     }
     if (motion.hasRetirement()) {
       Malformed.unless(Retirement.appliesTo(job), "the job's runtime is still in use");
+      return;
+    }
+    if (motion.hasRevocation()) {
       return;
     }
     Malformed.unless(
@@ -251,6 +254,9 @@ public final class Chain {
     if (end.hasRetirement()) {
       return Retirement.outcome(job);
     }
+    if (end.hasRevocation()) {
+      return Revocation.OUTCOME;
+    }
     if (!end.hasOutcome()) {
       return null;
     }
@@ -272,7 +278,7 @@ public final class Chain {
 
   public JobListing.State state() {
     Motion end = record.getEnd().getMotion();
-    if (end.hasRetirement() || end.getOutcome().getOutcome().hasFailure()) {
+    if (end.hasRetirement() || end.hasRevocation() || end.getOutcome().getOutcome().hasFailure()) {
       return JobListing.State.FAILED;
     } else if (end.hasOutcome()) {
       return JobListing.State.DONE;

@@ -11,6 +11,7 @@ import quarry.core.job.Electorate;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.Ballot;
+import quarry.wire.Seat;
 import quarry.wire.Seating;
 import quarry.wire.Signature;
 
@@ -36,6 +37,7 @@ public final class Committee {
             && seating.getSeatsList().stream()
                 .allMatch(seat -> seat.getToken().size() <= MAX_TOKEN_BYTES),
         "a committee has the wrong size");
+    Malformed.unless(vacancies() <= shape.lying(), "a committee has too many vacant seats");
     keepers =
         seating.getSeatsList().stream().map(seat -> signatures.identify(seat.getKeeper())).toList();
     Malformed.unless(
@@ -71,11 +73,19 @@ public final class Committee {
   /** The machine's seat, or -1. */
   public int seatOf(PeerId peer) {
     for (int seat = 0; seat < keepers.size(); seat++) {
-      if (keepers.get(seat).peer().equals(peer)) {
+      if (keepers.get(seat).peer().equals(peer) && !isVacant(seat)) {
         return seat;
       }
     }
     return -1;
+  }
+
+  boolean isVacant(int seat) {
+    return seating.getSeats(seat).getVacant();
+  }
+
+  int vacancies() {
+    return (int) seating.getSeatsList().stream().filter(Seat::getVacant).count();
   }
 
   public ByteString token(int seat) {
@@ -115,7 +125,7 @@ public final class Committee {
   }
 
   private int requireSeat(int seat) {
-    Malformed.unless(seat >= 0 && seat < keepers.size(), "no such seat");
+    Malformed.unless(seat >= 0 && seat < keepers.size() && !isVacant(seat), "no such seat");
     return seat;
   }
 }

@@ -23,6 +23,9 @@ import quarry.wire.Message;
 
 /** What the parts of a keeper share, and where things belong in the grid. */
 record Context(Env env, Members members, BlobStore blobs, PayloadStore payloads, Roots roots) {
+  /** How many of the peers closest to a job are tried, when closer ones have no room. */
+  static final int REACH = 64;
+
   PeerId self() {
     return env.self().peer();
   }

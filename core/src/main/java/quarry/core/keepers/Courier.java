@@ -1,76 +1,150 @@
 package quarry.core.keepers;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import quarry.core.cache.Lru;
+import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Parts;
-import quarry.core.payloads.Payloads;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.Busy;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
+import quarry.wire.KeepersMessage;
 import quarry.wire.Part;
-import quarry.wire.Payload;
+import quarry.wire.TransferMessage;
 
-/** A gateway's way to give a client a value: it fetches it, and passes each part on as it comes. */
+/** A gateway's way to give a client a value: from its own disk, or from whoever keeps it. */
 final class Courier {
-  private static final int MAX_FETCHES = 256;
+  private static final int MAX_SEARCHES = 256;
+  private static final long WIDEN_MS = 300;
+  private static final long SEARCH_MS = 2_000;
   private static final long POLL_MS = 10;
 
-  private final Context context;
-  private final Map<Payload, Payloads.Hold> fetches = new HashMap<>();
+  /** Who keeps one job's value. */
+  private static final class Search {
+    final Set<PeerId> asked = new HashSet<>();
+    final List<PeerId> holders = new ArrayList<>();
+    boolean over;
+  }
 
-  Courier(Context context) {
+  private final Context context;
+  private final Vault vault;
+  private final Relay relay;
+  private final Lru<Hash, Search> searches = new Lru<>(MAX_SEARCHES);
+
+  Courier(Context context, Vault vault) {
     this.context = context;
+    this.vault = vault;
+    relay = new Relay(context);
   }
 
   void serve(ClientRequest.GetPart request, Call call) {
     Hash id = Hash.from(request.getJobId());
     Part part = request.getPart();
     Malformed.unless(Parts.isSound(part), "no value has such a part");
-    Payload whole = part.getWhole();
-    if (!context.payloads().has(part) && !fetches.containsKey(whole)) {
-      if (fetches.size() >= MAX_FETCHES) {
-        call.busy(Busy.Cause.OVERLOAD, "this peer is fetching too many values");
-        return;
-      }
-      List<PeerId> holders =
-          Context.peers(context.closest(id.a(), Shape.of(context.charter(), 0).size()));
-      fetches.put(
-          whole,
-          context
-              .payloads()
-              .fetch(
-                  id,
-                  List.of(whole),
-                  context.sources(context.self(), holders),
-                  _ -> requireNonNull(fetches.remove(whole)).release()));
-    }
     call.after(Inquiry.LONGEST_MS, () -> call.busy(Busy.Cause.OVERLOAD, "the value is on its way"));
-    answerWhenHere(part, call);
+    if (!context.payloads().has(part)) {
+      fetch(id, search(id), part, call);
+      return;
+    }
+    context
+        .env()
+        .payloadDisk()
+        .read(
+            part,
+            bytes -> {
+              if (bytes == null) {
+                fetch(id, search(id), part, call);
+              } else {
+                answer(bytes, call);
+              }
+            });
   }
 
-  private void answerWhenHere(Part part, Call call) {
-    if (context.payloads().has(part)) {
-      context.env().payloadDisk().read(part, bytes -> answer(bytes, call));
-    } else if (fetches.containsKey(part.getWhole())) {
-      call.after(POLL_MS, () -> answerWhenHere(part, call));
-    } else {
-      answer(null, call);
+  void sought(PeerId gateway, Hash id) {
+    if (vault.keeps(id)) {
+      context.send(gateway, KeepersMessage.newBuilder().setValueHeld(id.bytes()));
+    }
+  }
+
+  void held(PeerId holder, Hash id) {
+    Search search = searches.get(id);
+    if (search != null && search.asked.contains(holder) && !search.holders.contains(holder)) {
+      search.holders.add(holder);
+      relay.addSource(id, holder);
+    }
+  }
+
+  void receive(Identity from, TransferMessage message) {
+    relay.receive(from, message);
+  }
+
+  void unreachable(PeerId peer) {
+    relay.unreachable(peer);
+  }
+
+  private void fetch(Hash id, Search search, Part part, Call call) {
+    if (call.isAnswered()) {
+      return;
+    }
+    if (search.holders.isEmpty() && !search.over) {
+      call.after(POLL_MS, () -> fetch(id, search, part, call));
+      return;
+    }
+    Runnable cancel =
+        relay.get(
+            id,
+            part,
+            search.holders,
+            bytes -> {
+              if (bytes == null && search.over) {
+                searches.remove(id, search);
+              }
+              answer(bytes, call);
+            });
+    call.whenAnswered(cancel);
+  }
+
+  private Search search(Hash id) {
+    Search known = searches.get(id);
+    if (known != null) {
+      return known;
+    }
+    Search search = new Search();
+    searches.put(id, search);
+    ask(id, search, Shape.of(context.charter(), 0).size());
+    context
+        .env()
+        .clock()
+        .after(
+            WIDEN_MS,
+            () -> {
+              if (search.holders.size() < context.survivors()) {
+                ask(id, search, Context.REACH);
+              }
+            });
+    context.env().clock().after(SEARCH_MS, () -> search.over = true);
+    return search;
+  }
+
+  private void ask(Hash id, Search search, int count) {
+    for (PeerId peer : Context.peers(context.closest(id.a(), count))) {
+      if (!peer.equals(context.self()) && !search.holders.contains(peer)) {
+        search.asked.add(peer);
+        context.send(peer, KeepersMessage.newBuilder().setValueSought(id.bytes()));
+      }
     }
   }
 
   private static void answer(@Nullable ByteString bytes, Call call) {
     if (bytes == null) {
-      call.busy(
-          Busy.Cause.TOO_FEW_PEERS,
-          "no peer in reach serves the value, or this one has no room for it");
+      call.busy(Busy.Cause.TOO_FEW_PEERS, "no peer in reach serves the value");
     } else {
       call.answer(ClientReply.newBuilder().setChunk(bytes));
     }

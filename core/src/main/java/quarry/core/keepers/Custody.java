@@ -5,10 +5,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.Blobs;
 import quarry.core.cache.Lru;
@@ -23,6 +25,7 @@ import quarry.wire.Credential;
 import quarry.wire.Decision;
 import quarry.wire.Fact;
 import quarry.wire.JobRecord;
+import quarry.wire.KeepersMessage.Holding;
 import quarry.wire.Motion;
 import quarry.wire.Payload;
 import quarry.wire.Votes;
@@ -41,7 +44,7 @@ final class Custody implements Tenure.Holder {
     FRESH,
     /** Its disk says that it has never voted there. */
     PROMISED,
-    /** It has no token to go by. */
+    /** It has no token to go by, or the token is of a disk that it has lost. */
     UNKNOWN
   }
 
@@ -98,6 +101,15 @@ final class Custody implements Tenure.Holder {
     return List.copyOf(tenures.values());
   }
 
+  /** The jobs in which this peer has a seat, or is about to take one. */
+  List<Hash> seatedJobs() {
+    return Stream.concat(tenures.keySet().stream(), unseated.keySet().stream().sorted()).toList();
+  }
+
+  boolean isSeated(Hash id) {
+    return tenures.containsKey(id) || unseated.containsKey(id);
+  }
+
   boolean isSaving(Entry entry) {
     return saving.contains(entry) && entry.retries == 0;
   }
@@ -125,7 +137,7 @@ final class Custody implements Tenure.Holder {
   void save(JobRecord record, PeerId gateway) {
     Chain chain = verifyNews(record);
     Entry entry = store.find(Job.idOf(record.getSubmission().getBody()));
-    if (chain != null && chain.rank() == 1 && pastIn(chain) != Past.UNKNOWN) {
+    if (chain != null && chain.rank() == 1 && maySaveAnew(chain)) {
       admit(chain, gateway, context.wallMs());
     } else if (entry != null && entry.rank == 1) {
       persist(entry, gateway);
@@ -149,6 +161,43 @@ final class Custody implements Tenure.Holder {
     }
   }
 
+  /** How much of the job is on this disk, and whether more is to be hoped for. */
+  Holding holding(Entry entry) {
+    checkValue(entry);
+    if (!entry.durable) {
+      return entry.failed ? Holding.NONE : Holding.SAVING;
+    }
+    if (entry.hasEnded() && entry.keepsBlobs && !context.blobs().isKept(entry.id)) {
+      return entry.failed ? Holding.NO_BLOBS : Holding.SAVING;
+    }
+    return Holding.WHOLE;
+  }
+
+  /** Fetches an ended job's code and inputs. They are for a replay, so its record does not wait. */
+  void fetchBlobs(Entry entry, PeerId source) {
+    if (entry.fetchingBlobs) {
+      return;
+    }
+    Chain chain = chainOf(entry);
+    entry.fetchingBlobs = true;
+    context
+        .blobs()
+        .fetch(
+            chain.job(),
+            Blobs.Use.KEEPING,
+            sources(entry, chain, source),
+            result -> {
+              entry.fetchingBlobs = false;
+              if (result != Blobs.Result.STORED) {
+                entry.failed = true;
+              } else if (store.isLatest(entry) && entry.durable) {
+                mended(entry);
+                changed.accept(entry.id);
+              }
+              releaseBlobs(chain.job());
+            });
+  }
+
   /** Writes an entry that is not on disk yet, and takes its seat if it has one. */
   void persist(Entry entry, PeerId source) {
     Chain chain = entry.chain;
@@ -158,10 +207,7 @@ final class Custody implements Tenure.Holder {
     Past past = unseated.get(entry.id);
     if (past == null) {
       writeWithValue(entry, chain, source);
-      if (entry.keepsBlobs) {
-        // An ended job's blobs serve only to replay or resume it, so nothing waits for them.
-        fetch(chain, source, _ -> {});
-      }
+
       return;
     }
     fetch(
@@ -170,14 +216,14 @@ final class Custody implements Tenure.Holder {
         result -> {
           if (result == Blobs.Result.STORED && store.isLatest(entry)) {
             Votes votes = past == Past.UNKNOWN ? null : NO_VOTES_YET;
-            store.write(entry, votes, written -> saved(entry, chain, written));
+            store.write(entry, votes, written -> saved(entry, chain, source, written));
           } else if (result == Blobs.Result.UNAVAILABLE
               && chain.rank() == 1
               && store.isLatest(entry)) {
             saving.remove(entry);
             forget(entry);
           } else {
-            saved(entry, chain, false);
+            saved(entry, chain, source, false);
           }
         });
   }
@@ -188,26 +234,49 @@ final class Custody implements Tenure.Holder {
     Consumer<Boolean> write =
         stored -> {
           if (stored && store.isLatest(entry)) {
-            store.write(entry, null, written -> saved(entry, chain, written));
+            store.write(entry, null, written -> saved(entry, chain, source, written));
           } else {
-            saved(entry, chain, false);
+            saved(entry, chain, source, false);
           }
         };
     if (vault.has(entry.id, payloads)) {
       write.accept(true);
       return;
     }
-    List<PeerId> holders = new ArrayList<>(chain.committee().peers());
-    holders.addAll(Context.peers(context.closest(entry.id.a(), entry.copies)));
-    holders.removeIf(peer -> !context.members().isAlive(peer));
-    vault.put(chain.job(), payloads, context.sources(source, holders), write);
+    vault.put(chain.job(), payloads, Vault.Purpose.COPY, sources(entry, chain, source), write);
+  }
+
+  /** Who may have an ended job's bytes: first those that have said so. */
+  private List<PeerId> sources(Entry entry, Chain chain, PeerId source) {
+    Set<PeerId> sources =
+        new LinkedHashSet<>(context.sources(source, entry.holders.saying(Holding.WHOLE::equals)));
+    List<PeerId> likely = new ArrayList<>(chain.committee().peers());
+    likely.addAll(Context.peers(context.closest(entry.id.a(), entry.copies)));
+    sources.addAll(context.sources(source, likely));
+    return sources.stream()
+        .filter(peer -> peer.equals(source) || context.members().isAlive(peer))
+        .toList();
   }
 
   /** A result whose value has lost a file counts as not yet saved, and so is fetched again. */
-  void checkValue(Entry entry) {
+  private void checkValue(Entry entry) {
     if (entry.hasEnded() && entry.durable && vault.hasLost(entry.id)) {
-      entry.chain = Chain.verify(store.record(entry), context.signatures());
+      entry.chain = chainOf(entry);
       entry.durable = false;
+    }
+  }
+
+  private Chain chainOf(Entry entry) {
+    return entry.chain != null
+        ? entry.chain
+        : Chain.verify(store.record(entry), context.signatures());
+  }
+
+  /** The other holders may have been told that this copy is not whole, so all are told again. */
+  private static void mended(Entry entry) {
+    if (entry.failed) {
+      entry.failed = false;
+      entry.holders.clear();
     }
   }
 
@@ -289,7 +358,10 @@ final class Custody implements Tenure.Holder {
     if (hasDropped(chain.id(), chain.rank())) {
       return;
     }
-    if (store.find(chain.id()) != null || door.overload(chain.job().owner(), 2) == null) {
+    OwnerId researcher = chain.job().owner();
+    boolean isNew = chain.rank() == 1 && pastIn(chain) != Past.UNKNOWN;
+    if (store.find(chain.id()) != null
+        || (isNew ? door.overload(researcher, 2) == null : door.admitsSaved(researcher))) {
       adopt(chain, source, chain.hasEnded() ? endedMs : context.wallMs());
     }
   }
@@ -312,7 +384,7 @@ final class Custody implements Tenure.Holder {
     persist(entry, source);
   }
 
-  private void saved(Entry entry, Chain chain, boolean written) {
+  private void saved(Entry entry, Chain chain, PeerId source, boolean written) {
     saving.remove(entry);
     if (!store.isLatest(entry)) {
       releaseBlobs(chain.job());
@@ -322,11 +394,16 @@ final class Custody implements Tenure.Holder {
     if (written) {
       releaseBlobs(chain.job());
       vault.tidy(entry.id);
+      if (entry.hasEnded() && entry.keepsBlobs && !context.blobs().isKept(entry.id)) {
+        fetchBlobs(entry, source);
+      }
+      mended(entry);
       if (past != null) {
         unseated.remove(entry.id);
         seat(chain, past == Past.UNKNOWN ? null : NO_VOTES_YET, past == Past.FRESH);
       }
     } else {
+      entry.failed = true;
       context.env().monitor().count("keepers_failed_saves", 1);
       if (entry.retries > 0) {
         // No news, so the tries go on getting rarer.
@@ -357,7 +434,7 @@ final class Custody implements Tenure.Holder {
       if (entry != null && tenure.isSuperseded()) {
         context.env().monitor().event("keepers_superseded", entry.id.toString());
         forget(entry, entry.rank + 2);
-      } else if (entry != null && tenure.isDoomed() && pastIn(tenure.chain()) == Past.UNKNOWN) {
+      } else if (entry != null && tenure.isDoomed() && !maySaveAnew(tenure.chain())) {
         abandon(entry);
       } else if (entry != null && entry.onTrial && tenure.hasWaitedInVain()) {
         forget(entry);
@@ -408,15 +485,16 @@ final class Custody implements Tenure.Holder {
   private Past pastIn(Chain chain) {
     int seat = seatIn(chain);
     // A former member's job goes on if a quorum holds it, but is not saved anew.
-    if (seat < 0 || (chain.rank() == 1 && !isFromMember(chain))) {
+    if (seat < 0 || (chain.rank() == 1 && !maySaveAnew(chain))) {
       return Past.UNKNOWN;
     }
+
     ByteString token = chain.committee().token(seat);
     if (tokens.isFresh(token)) {
       return Past.FRESH;
     }
     if (chain.rank() == 1) {
-      return tokens.hasLapsed(token) ? Past.UNKNOWN : Past.PROMISED;
+      return tokens.namesThisDisk(token) ? Past.PROMISED : Past.UNKNOWN;
     }
     Entry before = store.find(chain.id());
     boolean promised =
@@ -425,6 +503,16 @@ final class Custody implements Tenure.Holder {
             && !token.isEmpty()
             && before.nextToken.equals(token);
     return promised ? Past.PROMISED : Past.UNKNOWN;
+  }
+
+  /** Whether this peer has a seat in the first committee, and its offer of it still stands. */
+  private boolean maySaveAnew(Chain chain) {
+    int seat = seatIn(chain);
+    if (seat < 0 || !isFromMember(chain)) {
+      return false;
+    }
+    ByteString token = chain.committee().token(seat);
+    return tokens.isFresh(token) || !tokens.hasLapsed(token);
   }
 
   private boolean isFromMember(Chain chain) {

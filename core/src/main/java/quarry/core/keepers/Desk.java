@@ -2,6 +2,7 @@ package quarry.core.keepers;
 
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import quarry.core.blobs.Chunks;
 import quarry.core.cache.Lru;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
@@ -59,7 +60,11 @@ final class Desk {
     if (entry != null && !entry.hasEnded()) {
       watches.computeIfAbsent(id, _ -> new Lru<>(MAX_WATCHERS)).put(gateway, watch);
     }
-    if (entry == null || !ask.hasSave() || !custody.isSaving(entry)) {
+    // Large inputs take a while, and the client waits only if it hears that they are being copied.
+    if (entry == null
+        || !ask.hasSave()
+        || !custody.isSaving(entry)
+        || entry.bytes > Chunks.CHUNK_BYTES) {
       tell(gateway, id, watch, ask.getPull());
     }
   }
@@ -103,6 +108,7 @@ final class Desk {
     if (hindrance != null) {
       tell.getRefusalBuilder().setReason(hindrance.getReason());
     }
+    tell.setCramped(tenure != null && tenure.isCramped());
     watch.toldReceipt = !tell.getReceipt().isEmpty();
     context.send(gateway, KeepersMessage.newBuilder().setTell(tell));
   }

@@ -20,6 +20,10 @@ final class Door {
   private static final String TEST_TABLE = "keeper_disk_test_1";
   private static final int MAX_WAITING = 4096;
 
+  // Any member can call a job saved, so even saved work has bounds, far beyond the limits.
+  private static final long MAX_HEAP_BYTES = 256 << 20;
+  private static final long MAX_RESEARCHER_BYTES = 32L << 30;
+
   private final Context context;
   private final Store store;
   private final Vault vault;
@@ -87,19 +91,29 @@ final class Door {
       // The value changes, since a database may skip a write that changes nothing.
       ByteString value = ByteString.copyFromUtf8("" + context.env().random().nextLong());
       Disk.Change change = new Disk.Change(TEST_TABLE, ByteString.copyFromUtf8("test"), value);
-      context.env().disk().write(List.of(change), this::tested);
+      context.env().disk().write(List.of(change, tokens.naming()), this::tested);
     }
   }
 
-  /** Why there is no room for the researcher within that many times the limits, or null. */
+  /** Whether to take over or copy a job that other peers have saved. */
+  boolean admitsSaved(OwnerId researcher) {
+    return !leaving
+        && store.heapBytes() < MAX_HEAP_BYTES
+        && store.heapBytesOf(researcher) < MAX_HEAP_BYTES / 2
+        && store.loadOf(researcher).bytes() < MAX_RESEARCHER_BYTES;
+  }
+
+  /**
+   * Why there is no room for a new job of the researcher within that many times the limits, or
+   * null.
+   */
   @Nullable Busy overload(OwnerId researcher, int times) {
     if (leaving) {
       return busy(Busy.Cause.TOO_FEW_PEERS, "keepers are shutting down");
     }
     Load mine = store.loadOf(researcher);
-    Load all = store.total();
-    // Values share their room with running jobs' data. One researcher gets half, and all 3/4.
-    long eighthBytes = context.env().payloadDisk().roomBytes() / 8;
+    Load all = sharedLoad();
+
     if (mine.runningJobs() >= times * limits.perResearcher().runningJobs()) {
       return busy(Busy.Cause.OVERLOAD, "you have too many unfinished jobs");
     } else if (all.runningJobs() >= times * limits.perKeeper().runningJobs()) {
@@ -108,12 +122,18 @@ final class Door {
       return busy(Busy.Cause.DISK_FULL, "your jobs and results fill your share of the disks");
     } else if (isFull(all, limits.perKeeper(), times)) {
       return busy(Busy.Cause.DISK_FULL, "the keepers have no room for more results");
-    } else if (vault.bytes() > (5L + times) * eighthBytes) {
+    } else if (vault.isCrowded(times)) {
       return DISK_FULL;
-    } else if (vault.bytesFor(researcher) > 4L * times * eighthBytes) {
+    } else if (vault.exceedsShare(researcher, times)) {
       return busy(Busy.Cause.DISK_FULL, "your share of the disks is full of large results");
     }
     return null;
+  }
+
+  /** What hand-overs have brought one researcher beyond their share makes nobody else wait. */
+  private Load sharedLoad() {
+    Load most = Load.NONE.plus(limits.perResearcher(), 2);
+    return store.loads().stream().reduce(Load.NONE, (sum, load) -> sum.plus(load.atMost(most), 1));
   }
 
   private void tested(boolean written) {

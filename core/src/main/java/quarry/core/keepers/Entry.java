@@ -1,17 +1,16 @@
 package quarry.core.keepers;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.OwnerId;
-import quarry.core.identity.PeerId;
 import quarry.core.keepers.Limits.Load;
 import quarry.model.Hash;
 import quarry.wire.RecordNote;
 
 /** What the {@link Store} keeps in memory of one record at one rank. */
 final class Entry {
+  private static final int ENDED_HEAP_BYTES = 512;
+  private static final int RUNNING_HEAP_BYTES = 16 << 10;
   final Hash id;
   final OwnerId owner;
   final int rank;
@@ -33,6 +32,11 @@ final class Entry {
   ByteString nextToken;
   boolean durable;
 
+  /** A try to store the record, its value or its blobs has failed, and none has succeeded since. */
+  boolean failed;
+
+  boolean fetchingBlobs;
+
   /**
    * A new job taken past the limits. It gets no receipt until a quorum holds it, so that it can be
    * dropped again: half-saved jobs must not fill the keepers and keep each other out.
@@ -49,8 +53,8 @@ final class Entry {
   @Nullable Chain chain;
 
   // Who has confirmed this rank, and when to ask again. They belong to Repair.
-  final List<PeerId> holders = new ArrayList<>(0);
-  final List<PeerId> listers = new ArrayList<>(0);
+  final Confirmations holders = new Confirmations();
+  final Confirmations listers = new Confirmations();
   long awaitedUntilMs = Long.MIN_VALUE;
   long refreshMs = Long.MIN_VALUE;
   long retryMs = Long.MIN_VALUE;
@@ -72,6 +76,11 @@ final class Entry {
 
   boolean hasEnded() {
     return rank == Chain.ENDED;
+  }
+
+  /** Roughly what it takes in memory. */
+  long heapBytes() {
+    return hasEnded() ? ENDED_HEAP_BYTES : RUNNING_HEAP_BYTES + recordBytes;
   }
 
   Load load() {

@@ -5,22 +5,26 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.JobListing;
+import quarry.wire.JobRecord;
 import quarry.wire.KeepersMessage;
+import quarry.wire.KeepersMessage.Holding;
 import quarry.wire.KeepersMessage.Inventory;
 import quarry.wire.KeepersMessage.Item;
 
 /** Two peers compare the ranks of their records, and the one that is behind pulls a copy. */
 final class Exchange {
   private static final int MAX_ITEMS = 1_024;
-  private static final int MAX_CONFIRMATIONS = 96;
-  private static final int MAX_PEERS = 1_024;
+
+  private static final int MAX_RESTARTED = 1_024;
   private static final long PULL_MS = 900;
   private static final long MAX_PULL_MS = 60_000;
 
@@ -35,26 +39,38 @@ final class Exchange {
   private final Context context;
   private final Store store;
   private final Index index;
+  private final Door door;
   private final Custody custody;
   private final BiConsumer<PeerId, Hash> listed;
-  private final long boot;
-  private final Lru<PeerId, Long> boots = new Lru<>(MAX_PEERS);
+  private final Consumer<Hash> declined;
+
   private final Lru<Hash, Pull> pulls = new Lru<>(4 * MAX_ITEMS);
   private final Set<PeerId> restarted = new HashSet<>();
 
-  /** Tells {@code listed} of each peer that says it has a job in its owner's list. */
+  /**
+   * Tells {@code listed} of each peer that says it has a job in its owner's list, and {@code
+   * declined} of each job that a peer turns out not to hold whole.
+   */
   Exchange(
-      Context context, Store store, Index index, Custody custody, BiConsumer<PeerId, Hash> listed) {
+      Context context,
+      Store store,
+      Index index,
+      Door door,
+      Custody custody,
+      BiConsumer<PeerId, Hash> listed,
+      Consumer<Hash> declined) {
+    this.declined = declined;
+    this.door = door;
     this.context = context;
     this.store = store;
     this.index = index;
     this.custody = custody;
     this.listed = listed;
-    boot = context.env().random().nextLong();
   }
 
-  static Item recordItem(Entry entry) {
+  Item recordItem(Entry entry) {
     return Item.newBuilder()
+        .setHolding(door.isLeaving() ? Holding.NONE : custody.holding(entry))
         .setJobId(entry.id.bytes())
         .setRank(entry.rank)
         .setKibibytes(entry.recordBytes >> 10)
@@ -70,7 +86,12 @@ final class Exchange {
         .build();
   }
 
-  /** The peers that have restarted since the last call. */
+  /** An empty inventory says that its sender has restarted. */
+  void greet(PeerId to) {
+    send(to, List.of(), false);
+  }
+
+  /** The peers that have greeted this one since the last call. */
   Set<PeerId> takeRestarted() {
     Set<PeerId> taken = new HashSet<>(restarted);
     restarted.clear();
@@ -78,12 +99,19 @@ final class Exchange {
   }
 
   void offer(PeerId to, List<Item> items) {
-    send(to, items, false);
+    for (int at = 0; at < items.size(); at += MAX_ITEMS) {
+      send(to, items.subList(at, Math.min(items.size(), at + MAX_ITEMS)), false);
+    }
   }
 
   /** A committee's message showed that the sender holds the job at this rank. */
   void compare(PeerId peer, Hash id, int theirRank) {
-    Item theirs = Item.newBuilder().setJobId(id.bytes()).setRank(theirRank).build();
+    Item theirs =
+        Item.newBuilder()
+            .setJobId(id.bytes())
+            .setRank(theirRank)
+            .setHolding(Holding.SAVING)
+            .build();
     Item answer = answerRecord(peer, theirs, true);
     if (answer != null) {
       send(peer, List.of(answer), answer.getWanted());
@@ -92,8 +120,9 @@ final class Exchange {
 
   void receive(PeerId from, Inventory inventory) {
     Malformed.unless(inventory.getItemsCount() <= MAX_ITEMS, "an inventory is too long");
-    Long lastBoot = boots.put(from, inventory.getBoot());
-    if (lastBoot != null && lastBoot != inventory.getBoot() && restarted.size() < MAX_PEERS) {
+    if (inventory.getItemsCount() == 0
+        && !store.entries().isEmpty()
+        && restarted.size() < MAX_RESTARTED) {
       restarted.add(from);
     }
     List<Item> answers = new ArrayList<>();
@@ -118,7 +147,7 @@ final class Exchange {
       } else {
         listed.accept(from, Hash.from(item.getJobId()));
         if (entry != null && item.getRank() >= listingRank(entry)) {
-          confirm(entry.listers, from);
+          entry.listers.note(from, Holding.WHOLE, context.members());
         }
       }
       if (answer != null && (answer.getWanted() || !inventory.getIsReply())) {
@@ -132,7 +161,12 @@ final class Exchange {
   }
 
   void receive(PeerId from, KeepersMessage.Copy copy) {
-    custody.learn(copy.getRecord(), from, copy.getEndedMs());
+    JobRecord record = copy.getRecord();
+    custody.learn(record, from, copy.getEndedMs());
+    Hash id = Job.idOf(record.getSubmission().getBody());
+    if (store.find(id) == null) {
+      send(from, List.of(refusal(id, Chain.rank(record))), true);
+    }
   }
 
   void receive(PeerId from, JobListing listing) {
@@ -156,20 +190,28 @@ final class Exchange {
       return null;
     }
     if (theirs.getRank() > store.rank(id)) {
-      return mayPull
-              && !custody.hasDropped(id, theirs.getRank())
-              && (entry != null || store.isWritable())
-          ? pull(from, theirs)
-          : null;
+      if (entry == null && (!store.isWritable() || door.isLeaving())) {
+        return theirs.getHolding() == Holding.SAVING ? null : refusal(id, theirs.getRank());
+      }
+      return mayPull && !custody.hasDropped(id, theirs.getRank()) ? pull(from, theirs) : null;
     }
     if (entry == null) {
       return null;
     }
-    if (theirs.getRank() == entry.rank) {
-      confirm(entry.holders, from);
-      extendLife(entry, theirs.getEndedMs());
+    Item ours = recordItem(entry);
+    if (theirs.getRank() < entry.rank) {
+      return ours;
     }
-    return entry.durable || theirs.getRank() < entry.rank ? recordItem(entry) : null;
+    if (entry.holders.note(from, theirs.getHolding(), context.members())
+        && theirs.getHolding() != Holding.WHOLE) {
+      declined.accept(id);
+    }
+    extendLife(entry, theirs.getEndedMs());
+    return ours.getHolding() == Holding.SAVING ? null : ours;
+  }
+
+  private static Item refusal(Hash id, int rank) {
+    return Item.newBuilder().setJobId(id.bytes()).setRank(rank).setHolding(Holding.NONE).build();
   }
 
   /** Each new copy is kept for a while, so newcomers could hand such a record round for ever. */
@@ -219,15 +261,8 @@ final class Exchange {
   }
 
   private void send(PeerId to, List<Item> items, boolean isReply) {
-    Inventory.Builder inventory =
-        Inventory.newBuilder().setBoot(boot).setIsReply(isReply).addAllItems(items);
+    Inventory.Builder inventory = Inventory.newBuilder().setIsReply(isReply).addAllItems(items);
     context.send(to, KeepersMessage.newBuilder().setInventory(inventory));
-  }
-
-  private static void confirm(List<PeerId> confirmed, PeerId peer) {
-    if (confirmed.size() < MAX_CONFIRMATIONS && !confirmed.contains(peer)) {
-      confirmed.add(peer);
-    }
   }
 
   private static int listingRank(Entry entry) {

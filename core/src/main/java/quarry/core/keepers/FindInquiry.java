@@ -132,6 +132,11 @@ final class FindInquiry extends Inquiry {
                 + shape.size()
                 + " keepers answer, and its end waits for "
                 + shape.quorum());
+      } else if (serving.values().stream().filter(tell -> !tell.getCramped()).count()
+          < shape.quorum()) {
+        progress.setWaitReason(
+            "its value is ready, but too few peers have room to keep it, in all or in its"
+                + " researcher's share. It ends when older results expire or volunteers give more disk");
       }
       found.setProgress(progress).setKeepersAnswering(serving.size());
     }

@@ -46,12 +46,12 @@ final class Gateway {
 
   private int calls;
 
-  Gateway(Context context, Store store, Door door, Custody custody) {
+  Gateway(Context context, Store store, Door door, Custody custody, Courier courier) {
     this.context = context;
     this.store = store;
     this.door = door;
     this.custody = custody;
-    courier = new Courier(context);
+    this.courier = courier;
   }
 
   void serve(Identity client, ClientRequest request, Consumer<ClientReply> reply) {
@@ -260,9 +260,7 @@ final class Gateway {
       return;
     }
     call.after(Inquiry.LONGEST_MS, () -> call.busy(Busy.Cause.OVERLOAD, "the data is on its way"));
-    List<PeerId> sources =
-        Context.peers(
-            context.closest(job.id().a(), Shape.of(context.charter(), job.collusion()).size()));
+    List<PeerId> sources = Context.peers(context.closest(job.id().a(), Context.REACH));
     context
         .blobs()
         .fetch(

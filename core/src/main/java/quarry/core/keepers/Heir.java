@@ -2,6 +2,7 @@ package quarry.core.keepers;
 
 import quarry.core.blobs.Blobs;
 import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
 import quarry.model.Hash;
 import quarry.wire.KeepersMessage;
 
@@ -9,11 +10,13 @@ import quarry.wire.KeepersMessage;
 final class Heir {
   private final Context context;
   private final Store store;
+  private final Vault vault;
   private final Tokens tokens;
   private final Door door;
   private final Custody custody;
 
-  Heir(Context context, Store store, Tokens tokens, Door door, Custody custody) {
+  Heir(Context context, Store store, Vault vault, Tokens tokens, Door door, Custody custody) {
+    this.vault = vault;
     this.context = context;
     this.store = store;
     this.tokens = tokens;
@@ -31,14 +34,19 @@ final class Heir {
     if (entry == null || chain == null || chain.committee().seatOf(proposer) < 0) {
       return;
     }
-    boolean able =
-        entry.keepsBlobs ? custody.tenure(id) != null : door.overload(entry.owner, 1) == null;
+    boolean able = entry.keepsBlobs ? custody.tenure(id) != null : hasRoom(chain.job(), invite);
     // One that is going takes no new seat, but may have to keep its own.
     if (able && !entry.accepting && (!door.isLeaving() || custody.tenure(id) != null)) {
       entry.onTrial = false;
       entry.accepting = true;
       custody.fetch(chain, proposer, result -> fetched(proposer, entry, chain, result));
     }
+  }
+
+  /** Saved work outranks new work, so the limits on new jobs stop no hand-over of it. */
+  private boolean hasRoom(Job job, KeepersMessage.Invite invite) {
+    return (!invite.getIsNew() || door.overload(job.owner(), 1) == null)
+        && (invite.getValueBytes() == 0 || vault.hasRoom(job, invite.getValueBytes()));
   }
 
   private void fetched(PeerId proposer, Entry entry, Chain chain, Blobs.Result result) {

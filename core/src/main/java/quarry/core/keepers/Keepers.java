@@ -22,11 +22,12 @@ import quarry.wire.Stand;
 
 /** Saves jobs, decides their ends, keeps the results, and serves clients. */
 public final class Keepers {
-  private static final long LEAVE_POLL_MS = 50;
-  private static final int LEAVE_POLLS = 60;
+  /** How long a gateway waits for receipts before it answers with those that it has. */
+  public static final long SAVE_ANSWER_MS = Inquiry.LIMIT_MS;
+
   private static final long JOINING_MS = 3_000;
 
-  /** On a larger grid, each peer holds too few records for a greeting to be worth the dials. */
+  /** On a larger grid, a greeting is not worth the dials, and gossip alone tells of a restart. */
   private static final int MAX_GREETED = 64;
 
   private final Context context;
@@ -38,6 +39,7 @@ public final class Keepers {
   private final Desk desk;
   private final Exchange exchange;
   private final Repair repair;
+  private final Courier courier;
   private final Gateway gateway;
 
   public Keepers(Env env, Members members, BlobStore blobs, PayloadStore payloads, Roots roots) {
@@ -58,10 +60,11 @@ public final class Keepers {
     Vault vault = new Vault(context, store);
     door = new Door(context, store, vault, tokens, limits);
     custody = new Custody(context, store, vault, tokens, door, this::changed);
-    heir = new Heir(context, store, tokens, door, custody);
+    heir = new Heir(context, store, vault, tokens, door, custody);
     desk = new Desk(context, store, custody);
-    gateway = new Gateway(context, store, door, custody);
-    exchange = new Exchange(context, store, index, custody, gateway::listed);
+    courier = new Courier(context, vault);
+    gateway = new Gateway(context, store, door, custody, courier);
+    exchange = new Exchange(context, store, index, door, custody, gateway::listed, this::declined);
     repair = new Repair(context, store, tokens, custody, exchange);
   }
 
@@ -98,6 +101,9 @@ public final class Keepers {
       case INVENTORY -> exchange.receive(peer, message.getInventory());
       case COPY -> exchange.receive(peer, message.getCopy());
       case LISTING -> exchange.receive(peer, message.getListing());
+      case VALUE_SOUGHT -> courier.sought(peer, Hash.from(message.getValueSought()));
+      case VALUE_HELD -> courier.held(peer, Hash.from(message.getValueHeld()));
+      case VALUE_PARTS -> courier.receive(from, message.getValueParts());
       case KIND_NOT_SET -> context.env().monitor().count("keepers_messages_unknown", 1);
     }
   }
@@ -127,12 +133,13 @@ public final class Keepers {
 
   public void unreachable(PeerId peer) {
     custody.tenures().forEach(tenure -> tenure.doubt(peer));
+    courier.unreachable(peer);
   }
 
   /** Has its seats handed over. Calls back when they are, or after about three seconds. */
   public void leave(Runnable done) {
     setLeaving(true);
-    awaitHandOver(LEAVE_POLLS, done);
+    new Departure(context, store, custody, exchange, done).poll();
   }
 
   /** Takes seats again after {@link #leave}, and keeps those that it still has. */
@@ -150,17 +157,6 @@ public final class Keepers {
     return custody.tenures().stream().map(Tenure::chain).toList();
   }
 
-  private void awaitHandOver(int pollsLeft, Runnable done) {
-    if (pollsLeft == 0) {
-      done.run();
-    } else if (custody.tenures().isEmpty()) {
-      // This peer may be the first to see a decision. Its own last votes must still get out.
-      context.env().clock().after(LEAVE_POLL_MS, done);
-    } else {
-      context.env().clock().after(LEAVE_POLL_MS, () -> awaitHandOver(pollsLeft - 1, done));
-    }
-  }
-
   private void changed(Hash id) {
     desk.changed(id);
     repair.changed(id);
@@ -169,10 +165,12 @@ public final class Keepers {
   /** Has the others offer their records again, in case this peer's disk is old or empty. */
   private void greet() {
     if (context.members().size() <= MAX_GREETED) {
-      for (PeerId peer : Context.peers(context.members().sample(MAX_GREETED, _ -> true))) {
-        exchange.offer(peer, List.of());
-      }
+      Context.peers(context.members().sample(MAX_GREETED, _ -> true)).forEach(exchange::greet);
     }
+  }
+
+  private void declined(Hash id) {
+    repair.declined(id);
   }
 
   private void list(PeerId from, KeepersMessage.ListAsk ask) {

@@ -1,8 +1,8 @@
 package quarry.core.keepers;
 
 /**
- * What one keeper takes on. At a limit it turns new jobs away; at twice the limit it also turns
- * away copies from other keepers, and puts off jobs that it had offered a seat to.
+ * What one keeper takes on. At a limit it turns new jobs away, and at twice the limit it puts off
+ * jobs that it had offered a seat to. Hand-overs and copies of saved jobs pass these limits.
  */
 public record Limits(Load perResearcher, Load perKeeper) {
   public static final Limits DEFAULT =
@@ -11,6 +11,13 @@ public record Limits(Load perResearcher, Load perKeeper) {
   /** Jobs that have not ended, records of all jobs, and the bytes of records and blobs. */
   public record Load(int runningJobs, int records, long bytes) {
     static final Load NONE = new Load(0, 0, 0);
+
+    Load atMost(Load limit) {
+      return new Load(
+          Math.min(runningJobs, limit.runningJobs),
+          Math.min(records, limit.records),
+          Math.min(bytes, limit.bytes));
+    }
 
     Load plus(Load other, int times) {
       return new Load(

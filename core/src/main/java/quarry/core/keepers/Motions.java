@@ -3,6 +3,7 @@ package quarry.core.keepers;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import quarry.core.identity.Trust;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.Decision;
@@ -23,33 +24,36 @@ final class Motions implements Agreement.Agenda {
 
   /**
    * @param successor null for an ending
-   * @param saved whether an ending, or a successor that came with enough receipts
+   * @param saved whether an ending whose value is here, or a successor with enough receipts
    */
   private record Tabled(
       Proposal proposal, @Nullable Committee successor, boolean saved, int sender, long order) {}
 
   private final Chain chain;
+  private final Trust trust;
   private final Succession succession;
   private final Attendance attendance;
   private final Map<Hash, Tabled> entries = new TreeMap<>();
   private long added;
 
-  Motions(Chain chain, Succession succession, Attendance attendance) {
+  Motions(Chain chain, Trust trust, Succession succession, Attendance attendance) {
+    this.trust = trust;
     this.chain = chain;
     this.succession = succession;
     this.attendance = attendance;
   }
 
   /** Returns whether it is new. Throws {@link Malformed} if no honest keeper could have sent it. */
-  boolean add(int sender, Proposal proposal) {
+  boolean add(int sender, Proposal proposal, boolean stored) {
     Motion motion = proposal.getMotion();
     Hash hash = Statements.motion(motion);
     Tabled known = entries.get(hash);
-    if (known != null && known.saved() && !hasLaterAccount(motion, known.proposal().getMotion())) {
+    if (known != null
+        && (!stored || (known.saved() && !hasLaterAccount(motion, known.proposal().getMotion())))) {
       return false;
     }
     Committee successor = null;
-    boolean saved = true;
+    boolean saved = stored;
     if (motion.hasSuccessor()) {
       requireSize(proposal);
       successor = chain.successor(motion);
@@ -120,10 +124,12 @@ final class Motions implements Agreement.Agenda {
     Tabled entry = entries.get(motion);
     return entry != null
         && entry.saved()
+        && (!entry.proposal().getMotion().hasRevocation()
+            || Revocation.appliesTo(chain.job(), trust))
         && (entry.successor() == null || succession.isFair(entry.successor()));
   }
 
-  /** The outcome, else the cancellation, else a successor, else the retirement. */
+  /** The outcome, else the cancellation, else a successor, else a retirement or revocation. */
   @Override
   public @Nullable Hash favourite() {
     Hash best = null;

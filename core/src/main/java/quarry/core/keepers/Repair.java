@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Clock;
 import quarry.model.Hash;
+import quarry.wire.KeepersMessage.Holding;
 import quarry.wire.KeepersMessage.Item;
 import quarry.wire.Stand;
 
@@ -45,7 +46,7 @@ final class Repair {
   private final Set<Hash> unsettled = new LinkedHashSet<>();
   private Clock.@Nullable Timer batch;
   private boolean sweeping;
-  private int gridSize;
+  private long listDigest;
   private Hash cursor = new Hash(0, 0, 0, 0);
 
   Repair(Context context, Store store, Tokens tokens, Custody custody, Exchange exchange) {
@@ -77,6 +78,15 @@ final class Repair {
     }
   }
 
+  /** A peer cannot hold the job, so the next one is asked soon. */
+  void declined(Hash id) {
+    Entry entry = store.find(id);
+    if (entry != null && entry.durable) {
+      entry.retryMs = Math.min(entry.retryMs, context.nowMs() + SWEEP_MS / 2);
+      unsettled.add(id);
+    }
+  }
+
   private void sweepLater() {
     if (!sweeping && !store.entries().isEmpty()) {
       sweeping = true;
@@ -89,16 +99,17 @@ final class Repair {
     Set<PeerId> restarted = exchange.takeRestarted();
     if (!restarted.isEmpty()) {
       for (Entry entry : store.entries().values()) {
-        entry.holders.removeAll(restarted);
-        entry.listers.removeAll(restarted);
+        entry.holders.retain(peer -> !restarted.contains(peer));
+        entry.listers.retain(peer -> !restarted.contains(peer));
       }
     }
-    if (gridSize != context.members().size() || !restarted.isEmpty()) {
-      gridSize = context.members().size();
+    if (listDigest != context.members().digest() || !restarted.isEmpty()) {
+      listDigest = context.members().digest();
       due.addAll(store.entries().keySet());
     }
+
     due.addAll(unsettled);
-    // One peer may have come as another went, so all are visited in turn anyway.
+    // Records expire and files rot with no news, so all are visited in turn anyway.
     for (int i = 0; i < Math.min(VISITS_PER_SWEEP, store.entries().size()); i++) {
       Hash next = store.entries().higherKey(cursor);
       cursor = next != null ? next : store.entries().firstKey();
@@ -143,14 +154,15 @@ final class Repair {
       custody.forget(entry);
       return;
     }
-    custody.checkValue(entry);
-    if (!entry.durable) {
+    Holding holding = custody.holding(entry);
+    if (holding != Holding.WHOLE) {
       unsettled.add(entry.id);
       if (!custody.isSaving(entry) && mayRetry(entry)) {
-        custody.persist(entry, context.self());
+        complete(entry, holding, offers);
       }
       return;
     }
+
     if (tenure != null && !tenure.hasStarted() && entry.rank == 1) {
       // It may never run, and the committee's own roll call spreads it.
       return;
@@ -161,30 +173,52 @@ final class Repair {
       long everyMs = entry.hasEnded() || serves ? REFRESH_MS : BYSTANDER_REFRESH_MS;
       entry.refreshMs = nowMs + everyMs / 2 + context.env().random().nextLong(everyMs);
     }
-    List<PeerId> holders = holdersOf(entry);
+    Placement placement = Placement.of(context, entry, holding);
     if (serves && tenure != null) {
       // The committee's own roll call finds a keeper that lacks the record.
-      holders.removeAll(tenure.chain().committee().peers());
+      placement = placement.without(tenure.chain().committee().peers());
     }
-    boolean belongsHere = holders.remove(context.self());
-    List<PeerId> listers =
-        entry.hasEnded() || serves ? context.listHolders(entry.owner) : List.of();
-    // A peer that stops being a holder may drop its copy, so its word lapses.
-    entry.holders.retainAll(holders);
-    entry.listers.retainAll(listers);
-    if (entry.holders.size() == holders.size() && entry.listers.size() == listers.size()) {
+    List<PeerId> listers = unconfirmedListers(entry, serves);
+    if (placement.unconfirmed().isEmpty() && listers.isEmpty()) {
       entry.retries = 0;
       int enough = entry.hasEnded() ? entry.copies : context.survivors();
-      if (mayForget && !belongsHere && entry.nextToken.isEmpty() && holders.size() >= enough) {
+      if (mayForget
+          && !placement.belongsHere()
+          && entry.nextToken.isEmpty()
+          && placement.confirmed().size() >= enough) {
         custody.forget(entry);
       }
       return;
     }
     unsettled.add(entry.id);
     if (mayRetry(entry)) {
-      offer(offers, holders, entry.holders, Exchange.recordItem(entry));
-      offer(offers, listers, entry.listers, Exchange.listingItem(entry));
+      offer(offers, placement.unconfirmed(), exchange.recordItem(entry));
+      offer(offers, listers, Exchange.listingItem(entry));
     }
+  }
+
+  /** Tries again for what this copy lacks. The others hear of a failure, and stop counting it. */
+  private void complete(Entry entry, Holding holding, Map<PeerId, List<Item>> offers) {
+    if (entry.hasEnded() && holding != Holding.SAVING) {
+      Placement placement = Placement.of(context, entry, holding);
+      // Even without its blobs, a result is worth passing on.
+      offer(offers, placement.unconfirmed(), exchange.recordItem(entry));
+      offer(offers, placement.confirmed(), exchange.recordItem(entry));
+      offer(offers, unconfirmedListers(entry, false), Exchange.listingItem(entry));
+    }
+    if (entry.durable) {
+      custody.fetchBlobs(entry, context.self());
+    } else {
+      custody.persist(entry, context.self());
+    }
+  }
+
+  private List<PeerId> unconfirmedListers(Entry entry, boolean serves) {
+    List<PeerId> listers =
+        entry.hasEnded() || serves ? context.listHolders(entry.owner) : List.of();
+    entry.listers.dropStale(context.members());
+    entry.listers.retain(listers::contains);
+    return listers.stream().filter(peer -> entry.listers.of(peer) != Holding.WHOLE).toList();
   }
 
   /**
@@ -199,7 +233,8 @@ final class Repair {
     Committee committee = entry.chain.committee();
     List<PeerId> keepers = committee.peers();
     return keepers.stream().filter(context.members()::isAlive).count() < committee.shape().quorum()
-        || (promised && keepers.stream().anyMatch(entry.holders::contains));
+        || (promised
+            && keepers.stream().anyMatch(keeper -> entry.holders.of(keeper) != Holding.SAVING));
   }
 
   private boolean mayRetry(Entry entry) {
@@ -211,27 +246,7 @@ final class Repair {
     return true;
   }
 
-  /**
-   * An ended job belongs with the peers closest to its place. A running one belongs with its
-   * keepers, and with the closest few as well, so that a stranger can find the keepers.
-   */
-  private List<PeerId> holdersOf(Entry entry) {
-    Chain chain = entry.chain;
-    if (entry.hasEnded() || chain == null) {
-      return new ArrayList<>(Context.peers(context.closest(entry.id.a(), entry.copies)));
-    }
-    Set<PeerId> holders = new LinkedHashSet<>(chain.committee().peers());
-    holders.removeIf(peer -> !context.members().isAlive(peer));
-    holders.addAll(Context.peers(context.closest(entry.id.a(), context.survivors())));
-    return new ArrayList<>(holders);
-  }
-
-  private static void offer(
-      Map<PeerId, List<Item>> offers, List<PeerId> targets, List<PeerId> confirmed, Item item) {
-    for (PeerId target : targets) {
-      if (!confirmed.contains(target)) {
-        offers.computeIfAbsent(target, _ -> new ArrayList<>()).add(item);
-      }
-    }
+  static void offer(Map<PeerId, List<Item>> offers, List<PeerId> targets, Item item) {
+    targets.forEach(target -> offers.computeIfAbsent(target, _ -> new ArrayList<>()).add(item));
   }
 }

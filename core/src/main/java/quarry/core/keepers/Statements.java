@@ -41,6 +41,7 @@ public final class Statements {
       case OUTCOME -> Facts.answer(motion.getOutcome());
       case CANCELLATION -> Hasher.of("cancelled 1").hash();
       case RETIREMENT -> Hasher.of("retired 1").hash();
+      case REVOCATION -> Hasher.of("revoked 1").hash();
       case SUCCESSOR -> seating(motion.getSuccessor());
       case KIND_NOT_SET -> throw new Malformed("a motion is empty");
     };

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,8 @@ final class Store {
   private final Tombstones tombstones;
   private final NavigableMap<Hash, Entry> entries = new TreeMap<>();
   private final Map<OwnerId, Load> loads = new HashMap<>();
-  private Load total = Load.NONE;
+  private final Map<OwnerId, Long> heapBytesByOwner = new HashMap<>();
+  private long heapBytes;
   private @Nullable Long failedAtMs;
 
   Store(Context context, Tokens tokens) {
@@ -109,8 +111,16 @@ final class Store {
     return failedAtMs == null || context.nowMs() > failedAtMs + REST_AFTER_FAILURE_MS;
   }
 
-  Load total() {
-    return total;
+  Collection<Load> loads() {
+    return loads.values();
+  }
+
+  long heapBytes() {
+    return heapBytes;
+  }
+
+  long heapBytesOf(OwnerId owner) {
+    return heapBytesByOwner.getOrDefault(owner, 0L);
   }
 
   Load loadOf(OwnerId owner) {
@@ -230,11 +240,13 @@ final class Store {
     if (entry != null) {
       account(entry, 1);
     }
-    context.env().monitor().gauge("keepers_records", total.records());
+    context.env().monitor().gauge("keepers_records", entries.size());
   }
 
   private void account(Entry entry, int times) {
-    total = total.plus(entry.load(), times);
+    heapBytes += times * entry.heapBytes();
+    heapBytesByOwner.merge(
+        entry.owner, times * entry.heapBytes(), (a, b) -> a + b == 0 ? null : a + b);
     loads.put(entry.owner, loadOf(entry.owner).plus(entry.load(), times));
     loads.remove(entry.owner, Load.NONE);
   }

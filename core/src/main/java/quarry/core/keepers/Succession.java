@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
@@ -27,7 +28,7 @@ final class Succession {
   private static final int SLACK = 2;
 
   private static final int NEVER = Integer.MAX_VALUE / TICKS_PER_TURN;
-  private static final int MAX_SKIPPED = 16;
+  private static final int MAX_SKIPPED = Context.REACH * 3 / 4;
   private static final long COPIED_BYTES_PER_TICK = 1 << 20;
 
   private final Context context;
@@ -35,13 +36,17 @@ final class Succession {
   private final Committee committee;
   private final int self;
   private final Attendance attendance;
+  private final IntPredicate turnedAway;
   private final long ticksPerSkip;
   private final Map<PeerId, KeepersMessage.Acceptance> accepted = new HashMap<>();
   private final List<PeerId> invited = new ArrayList<>();
   private int lossTicks;
   private int proposingTicks;
 
-  Succession(Context context, Chain chain, int self, Attendance attendance) {
+  /** {@code turnedAway} says whether a seat's keeper is there, and has never held the job. */
+  Succession(
+      Context context, Chain chain, int self, Attendance attendance, IntPredicate turnedAway) {
+    this.turnedAway = turnedAway;
     this.context = context;
     this.chain = chain;
     this.committee = chain.committee();
@@ -116,17 +121,25 @@ final class Succession {
     BitSet lost = attendance.lost();
     List<PeerId> next =
         Context.peers(candidates(lost, lost.cardinality() + SLACK + skipped(lossTicks)));
-    return !changed.isEmpty()
+    return changed.stream().anyMatch(seat -> !successor.isVacant(seat))
         && changed.stream()
-            .allMatch(
-                seat -> lost.get(seat) && next.contains(successor.keepers().get(seat).peer()));
+            .allMatch(seat ->
+                successor.isVacant(seat)
+                    ? attendance.isAway(seat)
+                    : lost.get(seat) && next.contains(successor.keepers().get(seat).peer()));
   }
 
   BitSet changedSeats(Committee successor) {
     BitSet changed = new BitSet();
     for (int seat = 0; seat < committee.shape().size(); seat++) {
       changed.set(
-          seat, !committee.keepers().get(seat).peer().equals(successor.keepers().get(seat).peer()));
+          seat,
+          committee.isVacant(seat) != successor.isVacant(seat)
+              || !committee
+                  .keepers()
+                  .get(seat)
+                  .peer()
+                  .equals(successor.keepers().get(seat).peer()));
     }
     return changed;
   }
@@ -155,7 +168,10 @@ final class Succession {
         KeepersMessage.Invite.Builder invite =
             KeepersMessage.Invite.newBuilder().setJobId(chain.id().bytes());
         if (committee.seatOf(guest) < 0) {
-          invite.setRecord(chain.record());
+          invite
+              .setRecord(chain.record())
+              .setValueBytes(attendance.neededBytes())
+              .setIsNew(lost.stream().allMatch(turnedAway));
         }
         context.send(guest, KeepersMessage.newBuilder().setInvite(invite));
       }
@@ -195,6 +211,8 @@ final class Succession {
         Seat.Builder taken = Seat.newBuilder().setKeeper(keepers.get(seat).credential());
         seating.setSeats(seat, taken.setToken(acceptance.getToken()));
         receipts.add(Agreement.ballot(seat, acceptance.getReceipt()));
+      } else if (attendance.isAway(seat)) {
+        seating.getSeatsBuilder(seat).setVacant(true);
       }
     }
     if (receipts.size() < (whole ? keepers.size() : committee.shape().receipts())) {
@@ -226,7 +244,7 @@ final class Succession {
   private boolean isOutsider(Member member, BitSet lost) {
     for (int seat = 0; seat < committee.shape().size(); seat++) {
       Identity keeper = committee.keepers().get(seat);
-      if (keeper.peer().equals(member.peer())
+      if ((keeper.peer().equals(member.peer()) && !committee.isVacant(seat))
           || (!lost.get(seat) && keeper.person().equals(member.person()))) {
         return false;
       }

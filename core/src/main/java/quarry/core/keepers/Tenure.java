@@ -28,6 +28,9 @@ final class Tenure {
   private static final int EAGER_TICKS = 20;
   private static final int MAX_WANTED = 4;
 
+  /** The others may well end the job without a keeper that has no room for its value. */
+  private static final int CRAMPED_TICKS = 20;
+
   /** What a tenure tells the keeper that holds it. */
   interface Holder {
     /** A quorum holds the job, so it may run. */
@@ -58,6 +61,7 @@ final class Tenure {
   private final BitSet holding = new BitSet();
   private final BitSet lacking = new BitSet();
   private final BitSet movedOn = new BitSet();
+  private final BitSet voting = new BitSet();
   private final BitSet owed = new BitSet();
   private final BitSet asking = new BitSet();
   private final Map<Integer, Stand> deferred = new TreeMap<>();
@@ -73,6 +77,7 @@ final class Tenure {
   private boolean warned;
   private boolean sentAccount;
   private long ticks;
+  private long crampedTicks;
   private long retryWriteAtTick;
 
   /**
@@ -94,8 +99,8 @@ final class Tenure {
     question = new Question(Statements.question(chain.id(), chain.epoch()), chain.committee());
     self = chain.committee().seatOf(context.self());
     attendance = new Attendance(context, chain.committee(), self);
-    succession = new Succession(context, chain, self, attendance);
-    motions = new Motions(chain, succession, attendance);
+    succession = new Succession(context, chain, self, attendance, this::hasTurnedAway);
+    motions = new Motions(chain, context.env().trust(), succession, attendance);
     anteroom = new Anteroom(context, vault, chain, this::consider);
     CatchUp catchUp = fresh ? null : new CatchUp(question, context.env().random().nextLong() | 1);
     agreement = new Agreement(question, self, context.env().signer(), motions, stored, catchUp);
@@ -116,7 +121,7 @@ final class Tenure {
         .filter(seat -> seat >= 0)
         .forEach(seat -> {
           holding.set(seat);
-          attendance.heard(seat, false);
+          attendance.heard(seat, false, 0);
         });
     (resumed ? asking : owed).set(0, question.size());
     advance();
@@ -155,7 +160,7 @@ final class Tenure {
 
   void setLeaving(boolean leaving) {
     this.leaving = leaving;
-    attendance.heard(self, leaving);
+    attendance.heard(self, leaving, unstoredBytes());
     advance();
   }
 
@@ -166,9 +171,25 @@ final class Tenure {
     }
   }
 
-  /** Whether an honest keeper says that neither this committee nor the next has the job now. */
+  /** Whether it has found no room for the job's value. */
+  boolean isCramped() {
+    return anteroom.unstoredBytes() > 0;
+  }
+
+  /**
+   * Whether neither this committee nor the next has the job any more. Nobody signs that, so it
+   * takes as many as a decision is sure to leave, which is its quorum less the old disks. And a
+   * quorum that votes shows it to be a lie.
+   */
   boolean isSuperseded() {
-    return movedOn.cardinality() > chain.committee().shape().lying();
+    Shape shape = chain.committee().shape();
+    return movedOn.cardinality() >= shape.lying() + Math.max(1, shape.crashed())
+        && voters() < shape.quorum();
+  }
+
+  private long voters() {
+    return voting.stream().filter(seat -> !attendance.isAway(seat)).count()
+        + (status() == Stand.Status.VOTING ? 1 : 0);
   }
 
   /**
@@ -229,11 +250,12 @@ final class Tenure {
     stand.getWantedList().forEach(motion -> sendMotion(seat, motion));
     boolean abandoned = stand.getStatus() == Stand.Status.ABANDONED;
     lacking.set(seat, abandoned || stand.getStatus() == Stand.Status.BLANK);
+    movedOn.set(seat, abandoned && stand.getSuperseded());
     if (abandoned) {
-      movedOn.set(seat, stand.getSuperseded());
+      voting.clear(seat);
       return;
     }
-    attendance.heard(seat, stand.getLeaving());
+    attendance.heard(seat, stand.getLeaving(), stand.getUnstoredBytes());
     if (stand.getLeaving() && !warned && started && motions.favourite() == null) {
       // After the stands that are on their way, since keepers often go together.
       warned = true;
@@ -242,6 +264,7 @@ final class Tenure {
     if (stand.getStatus() == Stand.Status.SAVING) {
       return;
     }
+    voting.set(seat, stand.getStatus() == Stand.Status.VOTING);
     if (stand.getStatus() != Stand.Status.BLANK) {
       holding.set(seat);
     }
@@ -262,6 +285,8 @@ final class Tenure {
       return;
     }
     ticks++;
+    crampedTicks = isCramped() ? crampedTicks + 1 : 0;
+    attendance.heard(self, leaving, unstoredBytes());
     boolean pending = agreement.isPending();
     // Until it has started there is nothing to hurry, once the first few asks have failed.
     boolean hurried =
@@ -278,8 +303,19 @@ final class Tenure {
       if (proposal != null) {
         propose(proposal);
       }
+      if (Revocation.appliesTo(chain.job(), context.env().trust())) {
+        move(Revocation.MOTION);
+      }
     }
     advance();
+  }
+
+  private boolean hasTurnedAway(int seat) {
+    return !resumed && !holding.get(seat) && context.members().isAlive(peerAt(seat));
+  }
+
+  private long unstoredBytes() {
+    return crampedTicks > CRAMPED_TICKS ? anteroom.unstoredBytes() : 0;
   }
 
   private void hurry() {
@@ -300,11 +336,11 @@ final class Tenure {
         send(seat, proposal);
       }
     }
-    consider(self, proposal);
+    consider(self, proposal, true);
   }
 
-  private void consider(int sender, Proposal proposal) {
-    if (motions.add(sender, proposal)) {
+  private void consider(int sender, Proposal proposal, boolean stored) {
+    if (motions.add(sender, proposal, stored)) {
       Motion motion = proposal.getMotion();
       if (motion.hasCancellation() || (sender == self && !motion.hasSuccessor())) {
         // An end is waited for by a person, whatever hand-overs have been failing.
@@ -411,7 +447,7 @@ final class Tenure {
   }
 
   private void speak() {
-    Stand stand = agreement.stand().setLeaving(leaving).build();
+    Stand stand = agreement.stand().setLeaving(leaving).setUnstoredBytes(unstoredBytes()).build();
     if (!stand.equals(told)) {
       told = stand;
       owed.set(0, question.size());
@@ -429,16 +465,22 @@ final class Tenure {
 
   private void send(int seat, Stand.Builder stand) {
     stand.setJobId(chain.id().bytes()).setEpoch(chain.epoch());
-    stand.setLeaving(leaving);
-    context.send(peerAt(seat), KeepersMessage.newBuilder().setStand(stand));
+    stand.setLeaving(leaving).setUnstoredBytes(unstoredBytes());
+    send(seat, KeepersMessage.newBuilder().setStand(stand));
   }
 
   private void send(int seat, Proposal proposal) {
-    context.send(
-        peerAt(seat),
+    send(
+        seat,
         KeepersMessage.newBuilder()
             .setProposal(
                 proposal.toBuilder().setJobId(chain.id().bytes()).setEpoch(chain.epoch())));
+  }
+
+  private void send(int seat, KeepersMessage.Builder message) {
+    if (!chain.committee().isVacant(seat)) {
+      context.send(peerAt(seat), message);
+    }
   }
 
   private PeerId peerAt(int seat) {

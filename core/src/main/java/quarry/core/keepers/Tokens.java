@@ -3,6 +3,8 @@ package quarry.core.keepers;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Objects;
+import quarry.core.kernel.Disk;
 import quarry.model.Hasher;
 import quarry.wire.Charter;
 
@@ -13,12 +15,18 @@ import quarry.wire.Charter;
  * <p>While the token is <em>fresh</em>, the keeper has been running ever since and has forgotten no
  * vote, so it need not catch up.
  *
- * <p>Until the token <em>lapses</em>, a first keeper does not drop the job's record. So if it has
- * none, it never had one or its disk is old, and catching up covers both. After that the job cannot
- * be saved for the first time, so a replay decides nothing twice.
+ * <p>Until the token <em>lapses</em>, a first keeper does not drop the job's record. So if the disk
+ * that the token names has none, it never had one or is a backup, and catching up covers both.
+ * After that the job cannot be saved for the first time, so a replay decides nothing twice.
+ *
+ * <p>Each database has a random name, so an emptied one cannot pass for one that never voted.
  */
 public final class Tokens {
-  static final int BYTES = 3 * Long.BYTES;
+  static final int BYTES = 4 * Long.BYTES;
+
+  private static final int NAME_AT = 3 * Long.BYTES;
+  private static final String DISK_TABLE = "keeper_disk_1";
+  private static final ByteString NAME_KEY = ByteString.copyFromUtf8("name");
 
   private static final long FRESH_MS = Duration.ofHours(1).toMillis();
   private static final long LONGEST_LIFE_MS = Duration.ofDays(30).toMillis();
@@ -28,10 +36,25 @@ public final class Tokens {
 
   private final Context context;
   private final long secret;
+  private final ByteString diskName;
 
   Tokens(Context context) {
     this.context = context;
     secret = context.env().random().nextLong();
+    byte[] newName = new byte[Long.BYTES];
+    context.env().random().nextBytes(newName);
+    diskName =
+        Objects.requireNonNullElse(
+            context.env().disk().get(DISK_TABLE, NAME_KEY), ByteString.copyFrom(newName));
+  }
+
+  /** To be written before a token goes to a first committee. */
+  Disk.Change naming() {
+    return new Disk.Change(DISK_TABLE, NAME_KEY, diskName);
+  }
+
+  boolean namesThisDisk(ByteString token) {
+    return token.size() == BYTES && token.substring(NAME_AT).equals(diskName);
   }
 
   /** For how long a signed job can still be saved. */
@@ -69,13 +92,17 @@ public final class Tokens {
         : Math.min(lapseOf(chain.first().token(seat)), context.wallMs() + FURTHEST_LAPSE_MS);
   }
 
+  /** The tokens in older records end before the name. */
   private static long lapseOf(ByteString token) {
-    return token.size() == BYTES ? token.substring(Long.BYTES).asReadOnlyByteBuffer().getLong() : 0;
+    return token.size() >= NAME_AT
+        ? token.substring(Long.BYTES).asReadOnlyByteBuffer().getLong()
+        : 0;
   }
 
   private ByteString token(long staleMs, long lapseMs) {
     long seal = Hasher.of("token 2").add(secret).add(staleMs).add(lapseMs).hash().a();
     return ByteString.copyFrom(
-        ByteBuffer.allocate(BYTES).putLong(staleMs).putLong(lapseMs).putLong(seal).array());
+            ByteBuffer.allocate(NAME_AT).putLong(staleMs).putLong(lapseMs).putLong(seal).array())
+        .concat(diskName);
   }
 }

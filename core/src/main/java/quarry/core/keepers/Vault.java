@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
@@ -28,6 +29,18 @@ import quarry.wire.Payload;
 final class Vault {
   private static final String TABLE = "keeper_values_1";
 
+  /** What a value comes for, and how much of the room its researcher's others may fill by then. */
+  enum Purpose {
+    ENDING(4),
+    COPY(6);
+
+    private final int eighths;
+
+    Purpose(int eighths) {
+      this.eighths = eighths;
+    }
+  }
+
   /** While a job runs, this may be several outcomes' payloads, since any could be decided. */
   private record Kept(OwnerId owner, Set<Payload> payloads, Payloads.Hold hold) {}
 
@@ -35,6 +48,7 @@ final class Vault {
   private final Store store;
   private final Map<Hash, Kept> kept = new HashMap<>();
   private final Map<OwnerId, Long> bytesByOwner = new HashMap<>();
+  private final Set<Deposit> deposits = new HashSet<>();
   private long bytes;
 
   Vault(Context context, Store store) {
@@ -63,12 +77,26 @@ final class Vault {
     }
   }
 
-  long bytes() {
-    return bytes;
+  /** Values share their room with running jobs' data: one researcher gets half, and all 3/4. */
+  boolean isCrowded(int times) {
+    long shareBytes = eighths(Purpose.ENDING.eighths);
+    return bytesByOwner.values().stream().mapToLong(held -> Math.min(held, shareBytes)).sum()
+        > eighths(5 + times);
   }
 
-  long bytesFor(OwnerId researcher) {
-    return bytesByOwner.getOrDefault(researcher, 0L);
+  boolean exceedsShare(OwnerId researcher, int times) {
+    return bytesFor(researcher) > eighths(Purpose.ENDING.eighths * times);
+  }
+
+  /** Whether the job could end here with a value of that size. */
+  boolean hasRoom(Job job, long valueBytes) {
+    return isWithinShare(job, Purpose.ENDING)
+        && valueBytes <= roomBytes() - bytes + keptBytes(job.id()) - incomingBytes(job, _ -> true);
+  }
+
+  /** Whether it keeps any part of a value of the job. */
+  boolean keeps(Hash id) {
+    return kept.containsKey(id);
   }
 
   /** Whether these would outlast a power cut. */
@@ -86,12 +114,20 @@ final class Vault {
     return held != null && !has(id, List.copyOf(held.payloads()));
   }
 
-  /** Fetches and keeps them. The callback runs once, and at once if they are kept already. */
-  void put(Job job, List<Payload> payloads, List<PeerId> sources, Consumer<Boolean> done) {
+  /** Fetches and keeps them. The callback runs once, and at once if there is nothing to try. */
+  void put(
+      Job job,
+      List<Payload> payloads,
+      Purpose purpose,
+      List<PeerId> sources,
+      Consumer<Boolean> done) {
     if (has(job.id(), payloads)) {
       done.accept(true);
+    } else if (keeps(job.id()) || isWithinShare(job, purpose)) {
+      deposits.add(new Deposit(job, payloads, sources, done));
     } else {
-      new Deposit(job, payloads, sources, done);
+      context.env().monitor().count("keepers_values_not_stored", 1);
+      done.accept(false);
     }
   }
 
@@ -108,6 +144,40 @@ final class Vault {
       hold(id, held.owner(), needed);
       write(id, needed, _ -> {});
     }
+  }
+
+  /** The last value may pass the share, so that any value that fits the room can be kept. */
+  private boolean isWithinShare(Job job, Purpose purpose) {
+    return bytesFor(job.owner()) - keptBytes(job.id()) + incomingBytes(job, job.owner()::equals)
+        <= eighths(purpose.eighths);
+  }
+
+  /** Of the values on their way in for other jobs. */
+  private long incomingBytes(Job job, Predicate<OwnerId> whose) {
+    return bytesOf(
+        deposits.stream()
+            .filter(it ->
+                !it.job.id().equals(job.id()) && !keeps(it.job.id()) && whose.test(it.job.owner()))
+            .flatMap(it -> it.payloads.stream())
+            .distinct()
+            .toList());
+  }
+
+  private long keptBytes(Hash id) {
+    Kept held = kept.get(id);
+    return held == null ? 0 : bytesOf(held.payloads());
+  }
+
+  private long bytesFor(OwnerId researcher) {
+    return bytesByOwner.getOrDefault(researcher, 0L);
+  }
+
+  private long roomBytes() {
+    return context.env().payloadDisk().roomBytes();
+  }
+
+  private long eighths(int count) {
+    return roomBytes() / 8 * count;
   }
 
   private void hold(Hash id, OwnerId owner, List<Payload> payloads) {
@@ -192,8 +262,11 @@ final class Vault {
     }
 
     private void end(boolean stored) {
+      deposits.remove(this);
       hold.release();
       if (!stored) {
+        // Code and inputs that nobody uses take from the same disk.
+        context.blobs().dropIdle();
         context.env().monitor().count("keepers_values_not_stored", 1);
       }
       done.accept(stored);

@@ -13,6 +13,16 @@ public interface Members {
 
   boolean isAlive(PeerId peer);
 
+  /** Grows whenever the peer starts or announces itself anew; 0 if it is unknown. */
+  default long incarnation(PeerId peer) {
+    return 0;
+  }
+
+  /** Changes whenever the list does. */
+  default long digest() {
+    return size();
+  }
+
   /**
    * Whether this peer has the grid's list: it has caught up with a peer that had, or it knew nobody
    * to ask. False while it joins, and again after a sleep or a cut until it has caught up.

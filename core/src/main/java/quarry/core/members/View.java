@@ -21,6 +21,17 @@ record View(MemberList list, Contacts contacts, Links links, Repair repair) impl
   }
 
   @Override
+  public long incarnation(PeerId peer) {
+    Listing listing = list.get(peer);
+    return listing == null ? 0 : listing.incarnation();
+  }
+
+  @Override
+  public long digest() {
+    return list.roster().digest;
+  }
+
+  @Override
   public boolean settled() {
     return repair.settled();
   }

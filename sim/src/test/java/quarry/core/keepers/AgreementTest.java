@@ -7,7 +7,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quarry.core.identity.Signer;
 import quarry.model.Hash;
@@ -48,6 +50,40 @@ class AgreementTest {
   @Test
   void twoOldDisksNeverSplitACommittee() {
     assertThat(splits(new Faults(new Shape(1, 0), 0, 2, true), 500)).isZero();
+  }
+
+  @Test
+  void anEmptiedKeeperDoesNotCatchUpFromOneWhoseLostDiskMayHaveBeenAViewFurther() {
+    Cooperative cooperative = new World(1).cooperative();
+    List<Signer> signers =
+        Stream.generate(() -> cooperative.newSigner(cooperative.newOwner(0))).limit(3).toList();
+    Seating.Builder seating = Seating.newBuilder().setCrashed(1);
+    signers.forEach(
+        it -> seating.addSeats(Seat.newBuilder().setKeeper(it.identity().credential())));
+    Question question =
+        new Question(
+            new Hash(0, 0, 0, 0), new Committee(seating.build(), cooperative.signatures()));
+    IntFunction<Agreement> emptied =
+        seat ->
+            new Agreement(
+                question,
+                seat,
+                signers.get(seat),
+                new EmptyAgenda(),
+                null,
+                new CatchUp(question, 1));
+    Stand closed = Stand.newBuilder().setClosed(true).setEcho(1).build();
+    Agreement first = emptied.apply(0);
+    first.hear(1, closed);
+    first.hear(2, closed);
+    first.step();
+    assertThat(first.status()).isEqualTo(Stand.Status.VOTING);
+
+    Agreement second = emptied.apply(1);
+    second.hear(0, first.stand().setEcho(1).build());
+    second.hear(2, closed);
+    second.step();
+    assertThat(second.status()).isEqualTo(Stand.Status.BLANK);
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quarry.core.client.Submitted;
@@ -51,9 +52,17 @@ class StormTest {
     private final List<Runnable> repairs = new ArrayList<>();
 
     Storm(int seed) {
+      this(seed, random -> new Bench(seed, random.nextInt(10, 17)));
+    }
+
+    Storm(int seed, Function<SplittableRandom, Bench> grid) {
       this.seed = seed;
       random = new SplittableRandom(seed);
-      bench = new Bench(seed, random.nextInt(10, 17));
+      bench = grid.apply(random);
+    }
+
+    void watchRecords() {
+      bench.world.network().filter((_, _, message) -> watch(message.getKeepers()));
     }
 
     void play() {
@@ -73,7 +82,7 @@ class StormTest {
     /** Causes the faults, and then repairs what can be repaired. */
     void rage() {
       bench.start();
-      bench.world.network().filter((_, _, message) -> watch(message.getKeepers()));
+      watchRecords();
       for (int i = 0; i < FAULTS; i++) {
         if (i % 8 == 0) {
           submit();

@@ -1,0 +1,72 @@
+package quarry.core.keepers;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import quarry.core.identity.PeerId;
+import quarry.model.Hash;
+import quarry.wire.KeepersMessage.Holding;
+import quarry.wire.KeepersMessage.Item;
+
+/**
+ * A keeper's wait before it goes. All who saw a decision may be going too, so a job is handed over
+ * only when peers that stay say that they have it.
+ */
+final class Departure {
+  private static final long POLL_MS = 50;
+  private static final int POLLS = 60;
+  private static final int POLLS_PER_OFFER = 3;
+
+  private final Context context;
+  private final Store store;
+  private final Custody custody;
+  private final Exchange exchange;
+  private final Runnable done;
+  private final Set<Hash> jobs = new LinkedHashSet<>();
+  private final Set<Entry> offered = new HashSet<>();
+  private int polls;
+
+  Departure(Context context, Store store, Custody custody, Exchange exchange, Runnable done) {
+    this.context = context;
+    this.store = store;
+    this.custody = custody;
+    this.exchange = exchange;
+    this.done = done;
+  }
+
+  void poll() {
+    jobs.addAll(custody.seatedJobs());
+    Map<PeerId, List<Item>> offers = new LinkedHashMap<>();
+    jobs.removeIf(id -> isHandedOver(id, offers));
+    offers.forEach(exchange::offer);
+    if (++polls > POLLS) {
+      done.run();
+    } else {
+      // This peer may be the first to see a decision. Its own last votes must still get out.
+      context.env().clock().after(POLL_MS, jobs.isEmpty() ? done : this::poll);
+    }
+  }
+
+  private boolean isHandedOver(Hash id, Map<PeerId, List<Item>> offers) {
+    Entry entry = store.find(id);
+    if (entry == null) {
+      return true;
+    }
+    if (custody.isSeated(id)) {
+      // Its roll call tells the others of each committee that it sits in.
+      return false;
+    }
+    Placement placement = Placement.of(context, entry, Holding.NO_BLOBS);
+    List<PeerId> awaited =
+        placement.unconfirmed().stream()
+            .filter(peer -> entry.holders.of(peer) != Holding.NONE)
+            .toList();
+    if (offered.add(entry) || polls % POLLS_PER_OFFER == 0) {
+      Repair.offer(offers, awaited, exchange.recordItem(entry));
+    }
+    return awaited.isEmpty() || placement.confirmed().size() >= context.survivors();
+  }
+}

@@ -1,0 +1,56 @@
+package quarry.core.keepers;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import quarry.core.identity.PeerId;
+import quarry.wire.KeepersMessage.Holding;
+
+/**
+ * Where one record belongs. An ended job belongs with the closest peers that can hold it. A running
+ * one belongs with its keepers, and with the closest few too, so that a stranger can find them.
+ *
+ * @param confirmed the other peers where it belongs that have as much of it as this one
+ * @param unconfirmed those to offer it to
+ */
+record Placement(boolean belongsHere, List<PeerId> confirmed, List<PeerId> unconfirmed) {
+  /** Also drops the words of peers that may have dropped their copies since. */
+  static Placement of(Context context, Entry entry, Holding own) {
+    Confirmations words = entry.holders;
+    words.dropStale(context.members());
+    Predicate<Holding> counts =
+        said -> said == Holding.WHOLE || (said == Holding.NO_BLOBS && own != Holding.WHOLE);
+    List<PeerId> unable = words.saying(counts.negate());
+    int wanted = entry.hasEnded() ? entry.copies : context.survivors();
+    int reach = Math.max(wanted, Math.min(wanted + unable.size(), Context.REACH));
+    List<PeerId> near = Context.peers(context.closest(entry.id.a(), reach));
+    Set<PeerId> holders = new LinkedHashSet<>();
+    if (!entry.hasEnded() && entry.chain != null) {
+      entry.chain.committee().peers().stream()
+          .filter(context.members()::isAlive)
+          .forEach(holders::add);
+    }
+    List<PeerId> able = near.stream().filter(peer -> !unable.contains(peer)).limit(wanted).toList();
+    // With too few that are able, the rest are asked again and again.
+    holders.addAll(able.size() < wanted ? near : able);
+    words.retain(peer ->
+        holders.contains(peer)
+            || (unable.contains(peer) && near.contains(peer))
+            || own != Holding.WHOLE);
+    boolean belongsHere = holders.remove(context.self());
+    List<PeerId> confirmed = new ArrayList<>();
+    List<PeerId> unconfirmed = new ArrayList<>();
+    holders.forEach(peer -> (counts.test(words.of(peer)) ? confirmed : unconfirmed).add(peer));
+    return new Placement(belongsHere, confirmed, unconfirmed);
+  }
+
+  Placement without(List<PeerId> peers) {
+    Predicate<PeerId> others = peer -> !peers.contains(peer);
+    return new Placement(
+        belongsHere,
+        confirmed.stream().filter(others).toList(),
+        unconfirmed.stream().filter(others).toList());
+  }
+}

@@ -1,0 +1,177 @@
+package quarry.core.keepers;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quarry.core.cache.Lru;
+import quarry.core.identity.Identity;
+import quarry.core.identity.PeerId;
+import quarry.core.kernel.Parts;
+import quarry.core.kernel.PayloadDisk.Written;
+import quarry.core.transfer.Download;
+import quarry.core.transfer.Terms;
+import quarry.core.transfer.Transfers;
+import quarry.model.Hash;
+import quarry.wire.KeepersMessage;
+import quarry.wire.Message;
+import quarry.wire.Part;
+import quarry.wire.Payload;
+import quarry.wire.TransferMessage;
+
+/** Gets parts of values from their holders and checks them, in memory, so that it needs no room. */
+final class Relay {
+  private static final int MAX_INDEXES = 64;
+
+  private record Request(
+      Hash job, Part part, List<PeerId> holders, Consumer<@Nullable ByteString> done) {}
+
+  /** The requests for one payload. Those that come during a download wait for the next. */
+  private static final class Fetch {
+    final List<Request> requests = new ArrayList<>();
+    ByteString index = ByteString.EMPTY;
+    @Nullable Download download;
+  }
+
+  private final Context context;
+  private final Transfers transfers;
+  private final Map<Payload, Fetch> fetches = new LinkedHashMap<>();
+  private final Lru<Payload, ByteString> indexes = new Lru<>(MAX_INDEXES);
+
+  Relay(Context context) {
+    this.context = context;
+    transfers =
+        new Transfers(
+            context.env(),
+            Terms.PAYLOADS,
+            new Passing(),
+            message ->
+                Message.newBuilder()
+                    .setKeepers(KeepersMessage.newBuilder().setValueParts(message))
+                    .build());
+  }
+
+  /** Calls back once, later, with null if no holder serves it. Returns a way to call it off. */
+  Runnable get(Hash job, Part part, List<PeerId> holders, Consumer<@Nullable ByteString> done) {
+    Payload whole = part.getWhole();
+    Fetch fetch = fetches.computeIfAbsent(whole, _ -> new Fetch());
+    Request request = new Request(job, part, holders, done);
+    fetch.requests.add(request);
+    if (fetch.requests.size() == 1) {
+      proceedSoon(whole, fetch);
+    }
+    return () -> fetch.requests.remove(request);
+  }
+
+  void addSource(Hash job, PeerId holder) {
+    for (Fetch fetch : List.copyOf(fetches.values())) {
+      if (fetch.download != null && fetch.requests.stream().anyMatch(it -> it.job().equals(job))) {
+        fetch.download.addSources(List.of(holder));
+      }
+    }
+  }
+
+  void receive(Identity from, TransferMessage message) {
+    transfers.receive(from, message);
+  }
+
+  void unreachable(PeerId peer) {
+    transfers.unreachable(peer);
+  }
+
+  private void proceedSoon(Payload whole, Fetch fetch) {
+    context.env().clock().after(0, () -> proceed(whole, fetch));
+  }
+
+  private void proceed(Payload whole, Fetch fetch) {
+    if (fetch.download != null) {
+      return;
+    }
+    fetch.index = indexes.getOrDefault(whole, fetch.index);
+    if (!fetch.index.isEmpty()) {
+      deliver(fetch, Parts.of(whole, Parts.INDEX), fetch.index);
+    }
+    List<Request> batch = List.copyOf(fetch.requests);
+    if (batch.isEmpty()) {
+      fetches.remove(whole, fetch);
+      return;
+    }
+    Stream<Part> index =
+        Parts.count(whole) > 1 ? Stream.of(Parts.of(whole, Parts.INDEX)) : Stream.empty();
+    List<Part> parts = Stream.concat(index, batch.stream().map(Request::part)).distinct().toList();
+    Download download =
+        transfers.download(
+            whole,
+            parts,
+            _ -> {
+              fetch.download = null;
+              batch.forEach(request -> answer(fetch, request, null));
+              proceedSoon(whole, fetch);
+            });
+    fetch.download = download;
+    download.addSources(batch.stream().flatMap(it -> it.holders().stream()).distinct().toList());
+  }
+
+  private static void deliver(Fetch fetch, Part part, ByteString bytes) {
+    for (Request request : List.copyOf(fetch.requests)) {
+      if (request.part().equals(part)) {
+        answer(fetch, request, bytes);
+      }
+    }
+  }
+
+  private static void answer(Fetch fetch, Request request, @Nullable ByteString bytes) {
+    if (fetch.requests.remove(request)) {
+      request.done().accept(bytes);
+    }
+  }
+
+  /** What transfers see: this peer's disk to serve from, and nowhere to put what comes. */
+  private final class Passing implements quarry.core.transfer.Store {
+    @Override
+    public boolean has(Part part) {
+      Fetch fetch = fetches.get(part.getWhole());
+      return fetch == null
+          ? context.payloads().has(part)
+          : part.getNumber() == Parts.INDEX && !fetch.index.isEmpty();
+    }
+
+    @Override
+    public void read(Part part, Consumer<@Nullable ByteString> done) {
+      Fetch fetch = fetches.get(part.getWhole());
+      if (fetch == null) {
+        context.env().payloadDisk().read(part, done);
+      } else {
+        done.accept(fetch.index);
+      }
+    }
+
+    @Override
+    public void write(Part part, ByteString bytes, Consumer<Written> done) {
+      context
+          .env()
+          .clock()
+          .after(0, () -> done.accept(take(part, bytes) ? Written.STORED : Written.FALSE));
+    }
+
+    private boolean take(Part part, ByteString bytes) {
+      Fetch fetch = fetches.get(part.getWhole());
+      if (fetch == null) {
+        return true;
+      }
+      if (!Parts.matches(part, bytes.asReadOnlyByteBuffer(), fetch.index)) {
+        return false;
+      }
+      if (part.getNumber() == Parts.INDEX) {
+        fetch.index = bytes;
+        indexes.put(part.getWhole(), bytes);
+      }
+      deliver(fetch, part, bytes);
+      return true;
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package quarry.sim.keepers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.core.keepers.Chain;
+import quarry.sim.world.SimDisk;
+
+/** A committee that is down to its quorum, and one of whom restarts. */
+class LastFiveTest {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void nineMembersOutliveTwoPairsOfLossesAndARestart(int newcomers) {
+    Bench bench = new Bench(1, 9).start();
+    Chain job = bench.save();
+    List<Station> keepers = bench.keepersOf(job);
+    for (int i = 0; i < 4; i += 2) {
+      keepers.subList(i, i + 2).forEach(keeper -> keeper.machine.powerOff());
+      bench.world.runFor(60_000);
+    }
+    keepers.getLast().machine.crash();
+    keepers.getLast().machine.restart();
+    IntStream.range(0, newcomers).forEach(_ -> bench.join());
+    bench.world.runFor(60_000);
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
+  @Test
+  void aKeeperThatComesBackGetsItsVacantSeatAgain() {
+    Bench bench = new Bench(1, 9).start();
+    Chain job = bench.save();
+    List<Station> lost = bench.keepersOf(job).subList(0, 2);
+    lost.forEach(keeper -> keeper.machine.powerOff());
+    bench.world.runFor(60_000);
+    Chain depleted = bench.seated(job.id());
+    Station vacated =
+        bench.keepersOf(depleted).stream().filter(lost::contains).findAny().orElseThrow();
+    assertThat(depleted.committee().seatOf(vacated.machine.id())).isNegative();
+    vacated.machine.restart();
+    bench.awaitWholeCommittee(job.id(), 30_000);
+    assertThat(bench.seated(job.id()).epoch()).isEqualTo(depleted.epoch() + 1);
+  }
+
+  @Test
+  void fiveMembersOutliveTwoEmptiedDisksAndABlackout() {
+    Bench bench = new Bench(1, 5).start();
+    Chain job = bench.save();
+    bench.stations.forEach(station -> station.machine.powerOff());
+    bench.stations.subList(0, 2).forEach(it -> it.machine.disk().restore(SimDisk.Snapshot.EMPTY));
+    bench.stations.forEach(station -> station.machine.restart());
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
+  /** A keeper cannot tell this from a backup of its disk, beside a liar that hides an end. */
+  @Test
+  @ExpectedToFail("with three of eight keepers silent at once, one that restarts cannot vote again")
+  void eightMembersOutliveThreeSilentKeepersAndARestart() {
+    Bench bench = new Bench(1, 8).start();
+    Chain job = bench.save();
+    bench.stations.subList(0, 3).forEach(station -> station.machine.powerOff());
+    bench.stations.getLast().machine.crash();
+    bench.stations.getLast().machine.restart();
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+}

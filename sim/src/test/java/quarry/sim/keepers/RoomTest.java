@@ -1,0 +1,138 @@
+package quarry.sim.keepers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.core.blobs.Chunks;
+import quarry.core.client.Answer;
+import quarry.core.client.Client;
+import quarry.core.keepers.Chain;
+import quarry.core.kernel.Parts;
+import quarry.model.Hash;
+import quarry.sim.world.SimPayloads.Content;
+import quarry.wire.JobListing;
+import quarry.wire.Message;
+import quarry.wire.Outcome;
+import quarry.wire.Part;
+
+/** Keepers and gateways whose room for values runs out. */
+class RoomTest {
+  private static final int MB = 1 << 20;
+
+  @Test
+  void jobsThatWereSavedTogetherFillOnlyTheirResearchersShare() {
+    Bench bench = new Bench(1, 8).start();
+    bench.stations.forEach(it -> setRoom(it, 20 * MB));
+    List<Chain> jobs = Stream.generate(() -> bench.save()).limit(12).toList();
+    for (int i = 0; i < jobs.size(); i++) {
+      finish(bench, jobs.get(i), Content.synthetic(i, 2 * MB));
+      bench.world.runFor(1_000);
+    }
+    bench.world.runFor(60_000);
+    List<Chain> waiting = jobs.stream().filter(job -> bench.isRunning(job.id())).toList();
+    assertThat(waiting).hasSize(6);
+
+    Client other = new Laptop(bench).client(bench.stations);
+    Chain small = Chain.verify(bench.submit(other, bench.draft()).ticket, bench.signatures());
+    finish(bench, small, Content.synthetic(99, 2 * MB));
+    assertThat(bench.end(small.id()).state()).isEqualTo(JobListing.State.DONE);
+
+    for (Chain job : waiting) {
+      assertThat(bench.status(job.id()).progress().getWaitReason())
+          .contains("too few peers have room");
+    }
+    bench.client().cancel(waiting.getFirst().id(), _ -> {});
+    assertThat(bench.end(waiting.getFirst().id()).state()).isEqualTo(JobListing.State.CANCELLED);
+    bench.stations.forEach(it -> setRoom(it, 200 * MB));
+    assertThat(bench.end(waiting.getLast().id()).state()).isEqualTo(JobListing.State.DONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 7})
+  void keepersWithoutRoomHandTheJobToPeersThatHaveIt(int cramped) {
+    Bench bench = new Bench(1, 30).start();
+    Chain job = bench.save();
+    bench.keepersOf(job).subList(8 - cramped, 8).forEach(it -> setRoom(it, MB));
+    bench.strangersTo(job).subList(0, 14).forEach(it -> setRoom(it, MB));
+    Content value = Content.synthetic(1, 3 * MB);
+    finish(bench, job, value);
+    bench.world.runFor(120_000);
+    assertThat(bench.end(job.id()).epoch()).isBetween(1, cramped);
+    assertThat(bench.up().stream().filter(it -> it.machine.disk().payloads().has(value.payload())))
+        .hasSizeGreaterThanOrEqualTo(8);
+  }
+
+  @Test
+  void aValueIsReadThroughAPeerWithNoRoomAlthoughAHolderLies() {
+    Bench bench = new Bench(1, 12);
+    Station[] liar = {null};
+    for (Station station : bench.stations) {
+      station.machine.wrap(env ->
+          env.withNetwork((to, message) -> {
+            Message.Builder told = message.toBuilder();
+            if (station.equals(liar[0]) && message.getKeepers().getValueParts().hasAnswer()) {
+              told.getKeepersBuilder()
+                  .getValuePartsBuilder()
+                  .getAnswerBuilder()
+                  .setData(Bench.ANSWER);
+            }
+            env.network().send(to, told.build());
+          }));
+    }
+    Chain job = bench.start().save();
+    Station gateway = bench.strangersTo(job).getFirst();
+    setRoom(gateway, 0);
+    Content value = Content.synthetic(1, 3 * MB);
+    finish(bench, job, value);
+    bench.end(job.id());
+    for (Station holder : bench.keepersOf(job)) {
+      liar[0] = holder;
+      assertThat(read(bench, gateway, job, value))
+          .endsWith(value.chunks().toArray(ByteString[]::new));
+    }
+    assertThat(bench.count("payloads_false_chunks")).isPositive();
+  }
+
+  @Test
+  void theInputsOfEndedJobsGiveTheirRoomBack() {
+    byte[] data = new byte[4 * MB];
+    new Random(1).nextBytes(data);
+    Bench bench = new Bench(1, 10).start();
+    bench.stations.forEach(it -> setRoom(it, 20 * MB));
+    Chain job = bench.save(bench.draft().addInputs(bench.blob("in", ByteString.copyFrom(data))));
+    bench.finish(job.id());
+    bench.world.runFor(40_000);
+    Hash chunk = Hash.from(job.job().body().getInputs(0).getChunkHashes(0));
+    assertThat(bench.stations).allMatch(it -> Chunks.read(it.machine.disk(), chunk) == null);
+  }
+
+  private static List<ByteString> read(Bench bench, Station via, Chain job, Content value) {
+    Client client = bench.laptop.client(List.of(via));
+    List<ByteString> parts = new ArrayList<>();
+    for (Part part : Parts.of(value.payload())) {
+      ByteString index = parts.isEmpty() ? ByteString.EMPTY : parts.getFirst();
+      parts.add(
+          Bench.got(
+              bench.<Answer<ByteString>>await(
+                  done -> client.part(job.id(), part, index, done), 10_000)));
+    }
+    return parts;
+  }
+
+  private static void setRoom(Station station, long bytes) {
+    station.machine.disk().payloads().setRoomBytes(bytes);
+  }
+
+  private static void finish(Bench bench, Chain job, Content value) {
+    bench.keepersOf(job).getFirst().machine.disk().payloads().make(value);
+    bench.finish(
+        job.id(), Outcome.newBuilder().setValue(Bench.ANSWER).addPayloads(value.payload()).build());
+  }
+}
