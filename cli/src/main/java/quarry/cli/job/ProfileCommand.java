@@ -39,7 +39,7 @@ public final class ProfileCommand implements Callable<Integer> {
   private static Table describe(JobProfile profile) {
     JobProfile.Waits waits = profile.waits();
     return new Table()
-        .row("Elapsed", time(profile.elapsedS()), "from its submission")
+        .row("Elapsed", time(profile.elapsedS()), "from its first submission")
         .row("Work", time(profile.workS()), "of CPU, in " + Units.count(profile.tasks(), "task"))
         .row("Span", time(profile.spanS()), "of CPU, in its longest chain of tasks")
         .row(

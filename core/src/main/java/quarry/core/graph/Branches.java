@@ -40,6 +40,9 @@ final class Branches implements Join.Listener {
   /** The path up to the end of the step that spawned them. */
   Path path;
 
+  /** The path up to the outcomes that are part of the graph. */
+  private Path folded = Path.NONE;
+
   /** The vertex that last kept the node from being folded, where the next attempt starts. */
   int blocker;
 
@@ -200,9 +203,24 @@ final class Branches implements Join.Listener {
     return feeding;
   }
 
+  /** Keeps the paths through the tails and the outcomes that were folded into this graph. */
+  void takePathsOf(Branches old) {
+    Branches link = old;
+    for (Edge tail = old.edge(old.last());
+        tail != null && tail.child.parents.size() == 1 && tail.child.branches != null;
+        tail = link.edge(link.last())) {
+      link = tail.child.branches;
+    }
+    path = path.atLeast(link.path.spanMicros());
+    folded = link.folded;
+    for (Edge edge : link.edges()) {
+      folded = edge.told == null ? folded : folded.then(edge.child.path);
+    }
+  }
+
   /** The path up to the outcomes of these vertices. */
   Path pathTo(List<Integer> vertices) {
-    Path longest = path;
+    Path longest = vertices.isEmpty() ? path : path.then(folded);
     for (Edge edge : vertices.isEmpty() ? List.<Edge>of() : feeding(vertices)) {
       longest = longest.then(edge.child.path);
     }

@@ -44,7 +44,13 @@ public final class Node {
   @Nullable Evidence evidence;
 
   /** The chain of tasks from the root up to this one's start, its step's end, or its outcome. */
+  /** The path that leads to its task. */
+  Path start = Path.NONE;
+
   Path path = Path.NONE;
+
+  /** What earlier holders had noted of the paths at and below it. */
+  @Nullable EarlierPaths earlier;
 
   /** The CPU time of its step, and of what was done for it and is no longer in the graph. */
   long spentMicros;
@@ -136,6 +142,32 @@ public final class Node {
     return path;
   }
 
+  /** The longest chain of tasks from its root's task to its own. */
+  public long spanBefore() {
+    return start.spanMicros() - root.node.start.spanMicros();
+  }
+
+  /** The same, up to its outcome or its graph. */
+  public long spanMicros() {
+    Path reached = branches != null && outcome == null ? branches.path : path;
+    return reached.spanMicros() - root.node.start.spanMicros();
+  }
+
+  /** Begins a reading of what earlier holders had. */
+  public EarlierPaths awaitEarlier() {
+    earlier = new EarlierPaths(start.spanMicros());
+    return earlier;
+  }
+
+  /** Takes up the path that an earlier holder had noted: to its task, or else through it. */
+  public void recallPath(boolean isThrough) {
+    if (earlier != null) {
+      long micros = earlier.take(id);
+      path = path.atLeast(micros);
+      start = isThrough ? start : start.atLeast(micros);
+    }
+  }
+
   /** Adds to what it has cost, and to the path through it. */
   public void spent(ProgressOrBuilder work, long nowMs) {
     path = count(work, nowMs);
@@ -143,7 +175,9 @@ public final class Node {
 
   /** The same for an earlier holder's work, whose path may include those below and is no prefix. */
   public Path count(ProgressOrBuilder work, long nowMs) {
-    Path longer = path.plus(work.getSpanMicros(), work.getWaits(), nowMs);
+    // A task that runs again is no longer for that.
+    Path longer =
+        path.plus(work.getWaits(), nowMs).atLeast(start.spanMicros() + work.getSpanMicros());
     spentMicros += work.getCpuMicros();
     root.reached(longer);
     root.add(work, nowMs);

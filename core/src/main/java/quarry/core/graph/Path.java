@@ -12,8 +12,8 @@ import quarry.wire.Progress;
 public record Path(long spanMicros, Progress.Waits waits, long endMs) {
   static final Path NONE = new Path(0, Progress.Waits.getDefaultInstance(), Long.MIN_VALUE);
 
-  /** This path with one more stretch. */
-  public Path plus(long micros, Progress.WaitsOrBuilder more, long nowMs) {
+  /** This path with more waits. */
+  Path plus(Progress.WaitsOrBuilder more, long nowMs) {
     Progress.Waits.Builder sum =
         Progress.Waits.newBuilder()
             .setCoreMs(waits.getCoreMs() + more.getCoreMs())
@@ -21,7 +21,11 @@ public record Path(long spanMicros, Progress.Waits waits, long endMs) {
             .setDataMs(waits.getDataMs() + more.getDataMs())
             .setCheckMs(waits.getCheckMs() + more.getCheckMs())
             .setRecoveryMs(waits.getRecoveryMs() + more.getRecoveryMs());
-    return new Path(spanMicros + micros, sum.build(), nowMs);
+    return new Path(spanMicros, sum.build(), nowMs);
+  }
+
+  Path atLeast(long micros) {
+    return micros > spanMicros ? new Path(micros, waits, endMs) : this;
   }
 
   /** The point at which both have ended. */

@@ -82,7 +82,10 @@ public final class Root {
 
   /** Work that is finished here, or by holders whose loans are closed. */
   public Progress.Builder finished() {
-    return finished.clone().setSpanMicros(longest.spanMicros()).setWaits(longest.waits());
+    return finished
+        .clone()
+        .setSpanMicros(Math.max(0, longest.spanMicros() - node.start.spanMicros()))
+        .setWaits(longest.waits());
   }
 
   public void add(ProgressOrBuilder work, long nowMs) {

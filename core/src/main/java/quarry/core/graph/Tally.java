@@ -19,6 +19,8 @@ public final class Tally {
         .setCancelledCpuMicros(sum.getCancelledCpuMicros() + work.getCancelledCpuMicros())
         .setBytesMoved(sum.getBytesMoved() + work.getBytesMoved())
         .setLongestStepMicros(Math.max(sum.getLongestStepMicros(), work.getLongestStepMicros()))
+        .setLongestSerialMicros(
+            Math.max(sum.getLongestSerialMicros(), work.getLongestSerialMicros()))
         // One "not a number" from a liar would otherwise spoil the sum for the rest of the job.
         .setWorkDone(
             sum.getWorkDone() + (Double.isFinite(work.getWorkDone()) ? work.getWorkDone() : 0))

@@ -325,10 +325,8 @@ public final class TaskGraph {
     deferMost(branches, old);
     grow(branches);
     if (old != null) {
-      for (Edge edge : old.edges()) {
-        branches.path = edge.told == null ? branches.path : branches.path.then(edge.child.path);
-        unlink(edge);
-      }
+      branches.takePathsOf(old);
+      old.edges().forEach(this::unlink);
     }
   }
 
@@ -411,7 +409,9 @@ public final class TaskGraph {
       }
     }
     if (known == null) {
-      child.path = branches.pathTo(place.getInputsList());
+      child.start = branches.pathTo(place.getInputsList());
+      child.path = child.start;
+      child.earlier = parent.earlier;
       on(child, () -> placer().place(child));
     } else {
       on(child, () -> share(child, parent.root));

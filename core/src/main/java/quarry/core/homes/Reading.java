@@ -61,6 +61,8 @@ public final class Reading {
 
     /** Once at most, before either: a holder has sent more than its homes can have kept. */
     default void heardLarge(Progress finished) {}
+
+    default void heardSpan(long task, long micros) {}
   }
 
   /** One entry of one writer's. */
@@ -284,6 +286,7 @@ public final class Reading {
     } else if (entry.hasCut()) {
       store.addCut(entry.getTask(), entry.getCut(), rank);
     }
+    listener.heardSpan(entry.getTask(), entry.getSpanMicros());
     Malformed.unless(
         !entry.hasHolder() || entry.getHolder().size() == Hash.BYTES, "a holder is no key");
     if (credible && entry.getTask() != taskId.a()) {

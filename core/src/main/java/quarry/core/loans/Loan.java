@@ -2,6 +2,7 @@ package quarry.core.loans;
 
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
+import quarry.core.kernel.Timings;
 import quarry.wire.LoanMessage;
 import quarry.wire.Outcome;
 import quarry.wire.Progress;
@@ -70,6 +71,11 @@ public final class Loan {
 
   public boolean isSilent() {
     return unanswered > 1;
+  }
+
+  /** About how long its holder has not answered. */
+  public long silentMs() {
+    return isSilent() ? unanswered * Timings.TICK_MS : 0;
   }
 
   public boolean isChecking() {

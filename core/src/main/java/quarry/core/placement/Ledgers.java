@@ -76,7 +76,16 @@ public final class Ledgers {
   }
 
   private Ledger describe() {
-    root.node().subtree(node -> node.root() == root && !isHint(node)).forEach(this::add);
+    for (Node node : root.node().subtree(each -> each.root() == root && !isHint(each))) {
+      int first = ledger.getEntriesCount();
+      add(node);
+      for (int i = first; i < ledger.getEntriesCount(); i++) {
+        if (ledger.getEntries(i).getTask() == node.id().a()) {
+          Ledger.Entry.Builder entry = ledger.getEntriesBuilder(i);
+          entry.setSpanMicros(Math.max(0, entry.hasFact() ? node.spanMicros() : node.spanBefore()));
+        }
+      }
+    }
     // Whoever uses this will run again what was finished here and not yet certified.
     Progress.Builder finished = root.finished();
     finished.setReworkCpuMicros(finished.getReworkCpuMicros() + unsavedMicros);

@@ -249,6 +249,10 @@ final class Loans implements Lent {
       return;
     }
     timed = false;
+    place.waiting.vacated(
+        site.nowMs() - loan.sinceMs(),
+        loan.silentMs(),
+        back == null ? !place.staysHere : !back.getTrouble().isEmpty());
     if (back == null || back.getDeposited()) {
       placement.recovery.lost(place, loan);
     } else {
@@ -297,7 +301,7 @@ final class Loans implements Lent {
             Math.min(progress.getLongestStepMicros() / 1000, site.nowMs() - lending().sinceMs()));
     if (!timed) {
       timed = true;
-      Progress.Waits.Builder waits = place.takeWaits();
+      Progress.Waits.Builder waits = place.waiting.take();
       waits.setTravelMs(
           Math.max(0, site.nowMs() - loan.sinceMs() - Math.max(0, progress.getElapsedMs())));
       node.spent(Progress.newBuilder().setWaits(waits), site.nowMs());

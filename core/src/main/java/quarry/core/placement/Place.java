@@ -38,6 +38,7 @@ final class Place implements Turn.Errand {
   final Node node;
   final long serial;
   final Retries retries = new Retries();
+  final Waiting waiting = new Waiting();
   final Loans loans;
   State state = State.NOWHERE;
   long sinceMs;
@@ -57,7 +58,6 @@ final class Place implements Turn.Errand {
 
   private final Placement placement;
   private final Site site;
-  private final Progress.Waits.Builder waits = Progress.Waits.newBuilder();
   private Clock.@Nullable Timer timer;
 
   Place(Placement placement, Node node, long serial) {
@@ -81,6 +81,7 @@ final class Place implements Turn.Errand {
   boolean use(FactStore.Known known) {
     Certified fact = known.fact();
     FactStore.Trouble trouble = known.trouble();
+    node.recallPath(fact != null);
     // A root never waits for another holder of itself, so holders cannot wait in a ring.
     if (!known.hasOutcome() && !node.isRoot() && loans.adopt(known.holders())) {
       return true;
@@ -194,12 +195,7 @@ final class Place implements Turn.Errand {
   /** Leaves the present state, and notes the time that it took. */
   void become(State next) {
     long tookMs = site.nowMs() - sinceMs;
-    switch (state) {
-      case READY -> waits.setCoreMs(waits.getCoreMs() + tookMs);
-      case FETCHING -> waits.setDataMs(waits.getDataMs() + tookMs);
-      case LENT, READING, ASIDE -> waits.setRecoveryMs(waits.getRecoveryMs() + tookMs);
-      case NOWHERE, RUNNING -> {}
-    }
+    waiting.add(state, tookMs);
     state = next;
     sinceMs += tookMs;
     placement.shelf.remove(this);
@@ -212,13 +208,6 @@ final class Place implements Turn.Errand {
       turn = null;
     }
     placement.setRunning(this, next == State.RUNNING);
-  }
-
-  /** What it has waited for so far, once. */
-  Progress.Waits.Builder takeWaits() {
-    Progress.Waits.Builder taken = waits.clone();
-    waits.clear();
-    return taken;
   }
 
   @Override

@@ -39,6 +39,7 @@ public final class Placement implements Placer {
   final TaskGraph graph;
   final Shelf shelf;
   final Recovery recovery;
+  final Presence presence = new Presence();
   private final BiConsumer<Node, LoanMessage.GiveBack.Builder> giveUp;
   private final Map<Node, Place> places = new LinkedHashMap<>();
   private final Set<Place> running = new LinkedHashSet<>();
@@ -327,9 +328,10 @@ public final class Placement implements Placer {
             .setTasksDone(report.getTasks())
             .setCpuMicros(micros)
             .setLongestStepMicros(micros)
+            .setLongestSerialMicros(report.getSpanMicros())
             .setSpanMicros(report.getSpanMicros())
             .setWorkDone(report.getWorkDone())
-            .setWaits(place.takeWaits()),
+            .setWaits(place.waiting.take()),
         site.nowMs());
     Own own = Own.ofStep(site.job(), node.id(), node.task(), report);
     site.store().markFound(Facts.payloads(own.fact()));

@@ -17,6 +17,7 @@ import quarry.core.facts.Evidence;
 import quarry.core.facts.FactStore;
 import quarry.core.facts.Facts;
 import quarry.core.facts.Own;
+import quarry.core.graph.EarlierPaths;
 import quarry.core.graph.Node;
 import quarry.core.graph.Root;
 import quarry.core.graph.Tally;
@@ -110,6 +111,7 @@ final class Recovery {
     readings++;
     node.setStored();
     long startMs = site.nowMs();
+    EarlierPaths paths = node.awaitEarlier();
     Reading.Listener listener =
         new Reading.Listener() {
           private boolean isLarge;
@@ -120,6 +122,11 @@ final class Recovery {
           public void heardLarge(Progress finished) {
             isLarge = true;
             late = finished;
+          }
+
+          @Override
+          public void heardSpan(long task, long micros) {
+            paths.add(task, micros);
           }
 
           @Override
@@ -219,6 +226,7 @@ final class Recovery {
       blindMs.put(node, site.nowMs());
     }
     if (last != null) {
+      place.waiting.heardLedger();
       node.count(last.getFinished(), site.nowMs());
     } else if (wastedMicros != null) {
       node.root().add(Progress.newBuilder().setReworkCpuMicros(wastedMicros), site.nowMs());

@@ -44,15 +44,14 @@ public final class Reports {
       }
     }
     // Between two steps, or while it is being checked, a peer is still at work.
-    sum.setPeersAtWork(
-        sum.getRunning() > 0 || nowMs - root.progressedMs() < Timings.TICK_MS ? 1 : 0);
+    boolean isAtWork = sum.getRunning() > 0 || nowMs - root.progressedMs() < Timings.TICK_MS;
+    sum.setPeersAtWork(placement.presence.countsUnder(root, isAtWork, nowMs) ? 1 : 0);
     loans.sort(Comparator.comparingLong(loan -> -loan.getValue().progress().getCpuMicros()));
     for (Map.Entry<Node, Loan> loan : loans) {
       Node node = loan.getKey();
       Progress below = loan.getValue().progress();
       if (node.outcome() == null) {
-        sum.setSpanMicros(
-            Math.max(sum.getSpanMicros(), node.path().spanMicros() + below.getSpanMicros()));
+        sum.setSpanMicros(Math.max(sum.getSpanMicros(), node.spanBefore() + below.getSpanMicros()));
         add(sum, node.id(), node.task(), loan.getValue(), 1);
       } else {
         addWork(sum, below);

@@ -55,6 +55,7 @@ final class KeptRoot implements Lent, Offering {
   private final Retries retries = new Retries();
   private final DiscordTally discords;
   private final RootStatus status;
+  private final RecentPace recentPace = new RecentPace();
   private final Hash rootId;
   private List<PeerId> committee = List.of();
   private Consumer<Fact> certified = _ -> {};
@@ -145,7 +146,9 @@ final class KeptRoot implements Lent, Offering {
     }
     return sum.setSpanMicros(last.getSpanMicros())
         .setWaits(last.getWaits())
-        .setElapsedMs(last.getElapsedMs())
+        .setWorkPerSecond(recentPace.perSecond(sum, env.clock().nowMs()))
+        // A peer that has moved on may not have said so yet.
+        .setPeersAtWork(Math.min(sum.getPeersAtWork(), services.standing().members().size()))
         .build();
   }
 

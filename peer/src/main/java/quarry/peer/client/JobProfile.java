@@ -6,6 +6,7 @@ import quarry.wire.Progress;
 /**
  * What a job has cost, as its peers report it. Times are in seconds.
  *
+ * @param elapsedS with that of the jobs which it resumes, since their work counts too
  * @param workS the CPU time of its tasks' first runs
  * @param spanS the CPU time of its longest chain of tasks, which no number of cores shortens
  * @param cancelledS the CPU time of tasks that a search turned out not to need
@@ -36,15 +37,20 @@ public record JobProfile(
   public static JobProfile of(JobStatus status) {
     Progress progress = status.progress();
     Progress.Waits waits = progress.getWaits();
+    // A profile that release 0.2.0 kept has only the length of a whole step.
+    long longestMicros =
+        progress.getLongestSerialMicros() > 0
+            ? progress.getLongestSerialMicros()
+            : progress.getLongestStepMicros();
     return new JobProfile(
-        JobTimes.of(status).elapsedMs() / 1e3,
+        elapsedMs(status) / 1e3,
         progress.getTasksDone(),
         progress.getCpuMicros() / 1e6,
         progress.getSpanMicros() / 1e6,
         progress.getCheckCpuMicros() / 1e6,
         progress.getCancelledCpuMicros() / 1e6,
         progress.getReworkCpuMicros() / 1e6,
-        progress.getLongestStepMicros() / 1e6,
+        Math.min(longestMicros, progress.getSpanMicros()) / 1e6,
         progress.getBytesMoved(),
         new Waits(
             waits.getCoreMs() / 1e3,
@@ -52,6 +58,10 @@ public record JobProfile(
             waits.getDataMs() / 1e3,
             waits.getCheckMs() / 1e3,
             waits.getRecoveryMs() / 1e3));
+  }
+
+  static long elapsedMs(JobStatus status) {
+    return status.chain().job().body().getEarlierMs() + JobTimes.of(status).elapsedMs();
   }
 
   /** How many cores its first runs could keep busy; 0 until it has a span. */

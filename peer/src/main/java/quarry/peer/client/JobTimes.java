@@ -10,7 +10,7 @@ import quarry.core.keepers.Chain;
  *
  * @param elapsed from its submission until now, or until its end; null if release 0.1.0 ended it
  * @param fractionDone null unless it runs and measures its work
- * @param left at its pace so far; null while there is too little to go by, or it stands still
+ * @param left at its recent pace; null while there is too little to go by, or it stands still
  */
 public record JobTimes(
     @Nullable Duration elapsed, @Nullable Double fractionDone, @Nullable Duration left) {
@@ -19,8 +19,8 @@ public record JobTimes(
 
   private static final double LEAST_FRACTION = 0.01;
 
-  /** Until a job has spread, its pace is several times too slow. */
-  private static final long SPREADING_MS = 5_000;
+  /** The last results have still to be joined and checked. */
+  private static final double MOST_FRACTION = 0.99;
 
   public static JobTimes of(JobStatus status) {
     Chain chain = status.chain();
@@ -35,17 +35,16 @@ public record JobTimes(
       return new JobTimes(elapsed, null, null);
     }
     double done = status.progress().getWorkDone();
-    double fraction = done > 0 ? Math.min(1, done / total) : 0;
-    // The time before it found a host says nothing about its pace.
-    long hostedMs = status.progress().getElapsedMs();
-    long workedMs = hostedMs > 0 ? hostedMs : elapsed.toMillis();
+    double fraction = done > 0 ? Math.min(MOST_FRACTION, done / total) : 0;
+    double pace = status.progress().getWorkPerSecond();
     boolean hasPace =
-        fraction >= LEAST_FRACTION
-            && workedMs >= SPREADING_MS
+        pace > 0
+            && fraction >= LEAST_FRACTION
+            && done < total
             && status.progress().getMsSinceProgress() < STALLED_MS
             && !status.isStranded();
-    long leftMs = Math.round(workedMs * (1 - fraction) / fraction);
-    return new JobTimes(elapsed, fraction, hasPace ? Duration.ofMillis(leftMs) : null);
+    Duration left = hasPace ? Duration.ofMillis(Math.round(1000 * (total - done) / pace)) : null;
+    return new JobTimes(elapsed, fraction, left);
   }
 
   /** 0 if it is not known. */

@@ -23,7 +23,10 @@ final class Resumption {
     require(
         body.getRuntimeVersion() == JobPackage.RUNTIME_VERSION,
         "that job ran under another release or JDK, whose work this one cannot use; submit it anew");
-    return Draft.unsigned(body).setResumes(chain.id().bytes()).build();
+    return Draft.unsigned(body)
+        .setResumes(chain.id().bytes())
+        .setEarlierMs(JobProfile.elapsedMs(ancestor))
+        .build();
   }
 
   /** Task IDs come from these, so with any others no finished work would be found. */

@@ -228,12 +228,16 @@ class ApiTest {
     try (GridClient client = GridClient.inside(daemon.profile(), daemon)) {
       Chain chain = client.status(id).chain();
       client.cancel(id);
-      Progress quarter = Progress.newBuilder().setWorkDone(25_000).setElapsedMs(60_000).build();
+      Progress quarter =
+          Progress.newBuilder().setWorkDone(25_000).setWorkPerSecond(25_000 / 60.0).build();
       assertThat(JobTimes.of(new JobStatus(chain, quarter, 3)).left()).hasMinutes(3);
+      Progress all = quarter.toBuilder().setWorkDone(100_000).build();
+      assertThat(JobTimes.of(new JobStatus(chain, all, 3)).fractionDone()).isEqualTo(0.99);
       assertThat(
               List.of(
                   new JobStatus(chain, quarter, 1),
-                  new JobStatus(chain, quarter.toBuilder().setElapsedMs(1_000).build(), 3),
+                  new JobStatus(chain, quarter.toBuilder().clearWorkPerSecond().build(), 3),
+                  new JobStatus(chain, all, 3),
                   new JobStatus(chain, quarter.toBuilder().setMsSinceProgress(40_000).build(), 3),
                   new JobStatus(chain, quarter.toBuilder().setWorkDone(Double.NaN).build(), 3)))
           .allMatch(status -> JobTimes.of(status).left() == null);
