@@ -118,7 +118,7 @@ def forget_a_cancel(run: Run, count: int, backups: bool) -> None:
                 run.hold(APART_S)
             run.split(behind + forgetful)
         else:
-            each(forgetful, Peer.kill)
+            each(forgetful, Peer.power_off)
             each(forgetful, Peer.restore if backups else lambda peer: peer.erase("peer.db*"))
             run.split(behind + forgetful)
             each(forgetful, run.restart)

@@ -12,7 +12,7 @@ KINDS = (CHECKOUT / "sim/src/main/java/quarry/sim/liars/Lie.java").read_text()
 LIES = re.findall(r"(?m)^  ([A-Z_]+)\b", KINDS)
 LIES = [lie for lie in LIES if lie not in ("ALMOST_NEVER_WRONG", "TURNCOAT")]
 # Those that leave no proof, so that a liar can keep them up.
-STALLS = "CHECKS|HINT|TROUBLE|UNSERVED|LOSSES|WITHHELD|KEEPER|POISON"
+STALLS = "CHECKS|HINTS|TROUBLE|LOSSES|WITHHELD|KEEPER|HOLDERS|FLICKER|MERGES|SWOLLEN|BATCH|EXCUSES"
 
 
 def tell(run: Run, lie: str) -> None:

@@ -1,5 +1,6 @@
 """Jobs near the limits of the manual, with no fault. Each takes seconds under `quarry run`."""
 
+from audit.promises.answers import best_move, moves_from
 from audit.promises.run import Run
 
 
@@ -35,6 +36,12 @@ def long_shared(run: Run) -> None:
 
 
 def true_bounds(run: Run) -> None:
+    """Games in which the first move is not the best, which is rare with only three scores."""
+    seeds: list[int] = []
+    while len(seeds) < 12:
+        seed = run.faults.getrandbits(50)
+        if best_move(seed, 5, 3)["move"]["state"] != moves_from(seed, 0, 5)[0]:
+            seeds.append(seed)
     with run.quiet():
-        jobs = [run.save("bounded", 6 + turn % 2, 10) for turn in range(12)]
+        jobs = [run.save("bounded", 5, 10, seed=seed) for seed in seeds]
         run.expect_ends("P21", "games with true bounds end", jobs, 45)

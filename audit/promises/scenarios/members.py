@@ -4,7 +4,7 @@ import time
 
 from audit.promises.machines import Peer, Watch, each, wait_for
 from audit.promises.run import Run
-from audit.promises.scenarios.crashes import replace
+from audit.promises.scenarios.crashes import kill_all, replace
 from audit.promises.scenarios.keepers import APART_S, lose_pairs, waiting_job
 
 SPREAD_S = 3  # For a new charter to reach a small grid.
@@ -51,17 +51,20 @@ def revoke_busy(run: Run) -> None:
     Its peer counts CPU time by researcher. One researcher's job goes in rounds, so what the member
     has of it is at most one round, unless it holds the root. Another's comes after the revocation.
     """
-    round_s = 2 * 24 * 0.1  # With its checks.
+    round_s = 2 * 24 * 0.05  # With its checks.
 
     def cpu_s(peer: Peer, researcher: str) -> float:
         return float(peer.get("/v1/machine")[1]["cpu_s_by_researcher"].get(researcher, 0))
+
+    def gain_s(peer: Peer) -> float:
+        return round(cpu_s(peer, early) - before[peer], 1)
 
     with run.quiet():
         early, late = "early", "late"
         for name in (early, late):
             run.invite(name)
             run.join(name, name)
-        rounds = run.save("waves", 2000, 100, client="cli", member=early)
+        rounds = run.save("waves", 5000, 50, client="cli", member=early)
         victim = outsider(run)
         worked = wait_for(lambda: cpu_s(victim, early) > 1, 30)
         parts = run.any_peer().get(f"/v1/jobs/{rounds.id}")[1].get("parts", [])
@@ -71,8 +74,8 @@ def revoke_busy(run: Run) -> None:
         time.sleep(SPREAD_S)
         before = {peer: cpu_s(peer, early) for peer in [victim, *run.live()]}
         fresh = run.save("wide", 200, 100, client="cli", member=late)
-        run.hold(25)
-        more = {peer.name: round(cpu_s(peer, early) - s, 1) for peer, s in before.items()}
+        wait_for(lambda: gain_s(run.any_peer()) > 2 * round_s, 90)
+        more = {peer.name: gain_s(peer) for peer in before}
         grew = more.pop(victim.name)
         if not worked or said[0] or sorted(more.values())[len(more) // 2] <= round_s:
             raise RuntimeError(f"the revocation shows nothing: {worked} {said} {more}")
@@ -116,10 +119,10 @@ def renewal(run: Run) -> None:
     """All members renew in good time, under a saved job. Then two pairs of its keepers go."""
 
     def renew(peers: list[Peer]) -> None:
-        for at in range(0, len(peers), 2):
-            each(peers[at : at + 2], Peer.kill)
-            each(peers[at : at + 2], Peer.join)
-            each(peers[at : at + 2], run.restart)
+        """All at once, since a hand-over in between would renew the seats too."""
+        each(peers, Peer.join)
+        kill_all(run)
+        each(peers, run.restart)
         wait_for(run.is_whole, 30)
 
     with run.paused():

@@ -40,10 +40,6 @@ def comb(run: Run) -> None:
     beside(run, "comb", 1000, 1)
 
 
-def stuck(run: Run) -> None:
-    beside(run, "stuck", 100, 1)
-
-
 def rivals(run: Run) -> None:
     """A small job that needs most of a heap, beside a long one that needs a fifth."""
     heap_mb = run.options.heap or 2048
