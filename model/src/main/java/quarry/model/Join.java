@@ -28,6 +28,11 @@ public final class Join {
 
     /** A vertex that was ready and has no outcome is no longer needed. */
     default void needless(int vertex) {}
+
+    /** Whether values of this size may go into a list or a task. If not, that vertex stays open. */
+    default boolean mayCopy(long bytes) {
+      return true;
+    }
   }
 
   /** A failure keeps this many of its innermost tasks, so a long chain cannot make it huge. */
@@ -206,10 +211,12 @@ public final class Join {
     fired.sort(null);
     for (int v : fired) {
       if (isOpen(v)) {
-        started.set(v);
         Task task = vertex(v).getTask();
         boolean waited = vertex(v).getKind() != Vertex.Kind.SPAWN;
-        listener.ready(v, waited ? fired(task, input(vertex(v), 0)) : task);
+        if (!waited || mayCopyInputs(vertex(v))) {
+          started.set(v);
+          listener.ready(v, waited ? fired(task, input(vertex(v), 0)) : task);
+        }
       }
     }
   }
@@ -254,7 +261,15 @@ public final class Join {
         return next;
       }
     }
-    return whenAllPassed(gate);
+    return mayCopyInputs(gate) ? whenAllPassed(gate) : null;
+  }
+
+  private boolean mayCopyInputs(Vertex vertex) {
+    long bytes = 0;
+    for (int i = 0; i < vertex.getInputsCount(); i++) {
+      bytes += input(vertex, i).getSerializedSize();
+    }
+    return listener.mayCopy(bytes);
   }
 
   private static boolean decides(Vertex.Kind kind, Outcome input) {

@@ -4,6 +4,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quarry.core.cores.Account;
 import quarry.core.cores.Library;
 import quarry.core.cores.Scheduler;
@@ -51,7 +53,6 @@ public final class Certifier {
   private final Map<Long, Inquiry> inquiries = new LinkedHashMap<>();
   private Consumer<Specimen> onProof = _ -> {};
   private int disputes;
-  private long pendingMicros;
 
   public Certifier(
       Env env,
@@ -84,18 +85,17 @@ public final class Certifier {
 
   /** Whether to start no more first runs until checks come back. */
   public boolean isFarAhead() {
-    return isOver(MAX_BATCHES)
-        || (isOver(AHEAD_BATCHES) && pendingMicros > AHEAD_MICROS * scheduler.slots().count());
+    return isFarAheadFor(null);
   }
 
   /** A small job is not held up by the checks of large ones. */
   public boolean isFarAhead(Account account) {
-    return isSmall(account) ? isFull(account) : isFarAhead();
+    return isSmall(account) ? isFull(account) : isFarAheadFor(account);
   }
 
   /** Whether the job's next batch must wait for earlier ones. */
   public boolean isFull(Account account) {
-    return isOver(isSmall(account) ? 2 * MAX_BATCHES : MAX_BATCHES);
+    return isOver(isSmall(account) ? 2 * MAX_BATCHES : MAX_BATCHES, account);
   }
 
   public boolean isChecking(Account account) {
@@ -192,19 +192,30 @@ public final class Certifier {
   }
 
   private void tally(Inquiry inquiry, int sign) {
-    if (inquiry.purpose == Inquiry.Purpose.DISPUTE) {
-      disputes += sign;
-    } else {
-      pendingMicros += sign * inquiry.micros;
-    }
+    disputes += inquiry.purpose == Inquiry.Purpose.DISPUTE ? sign : 0;
   }
 
   boolean isGridFull() {
     return scheduler.idleSlots() == 0;
   }
 
-  private boolean isOver(int batchesPerSlot) {
-    return inquiries.size() - disputes > batchesPerSlot * Math.max(1, scheduler.slots().count());
+  private boolean isFarAheadFor(@Nullable Account account) {
+    return isOver(MAX_BATCHES, account)
+        || (isOver(AHEAD_BATCHES, account)
+            && inTheWayOf(account).mapToLong(inquiry -> inquiry.micros).sum()
+                > AHEAD_MICROS * scheduler.slots().count());
+  }
+
+  private boolean isOver(int batchesPerSlot, @Nullable Account account) {
+    long most = (long) batchesPerSlot * Math.max(1, scheduler.slots().count());
+    return inquiries.size() > most && inTheWayOf(account).count() > most;
+  }
+
+  /** A job that finds no checkers holds only itself back. */
+  private Stream<Inquiry> inTheWayOf(@Nullable Account account) {
+    return inquiries.values().stream()
+        .filter(it -> it.purpose != Inquiry.Purpose.DISPUTE)
+        .filter(it -> it.account == account || !it.isStranded());
   }
 
   private boolean isSmall(Account account) {

@@ -16,6 +16,7 @@ import quarry.core.cores.Library;
 import quarry.core.cores.Scheduler;
 import quarry.core.cores.Slots;
 import quarry.core.cores.Turn;
+import quarry.core.facts.CopyRoom;
 import quarry.core.facts.Facts;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
@@ -65,8 +66,8 @@ public final class Checker {
   private final Consumer<Job> forsaken;
   private final Map<Key, Batch> batches = new LinkedHashMap<>();
 
-  /** What long items came to, by basis. A liar may put one to all, who then all call panels. */
-  private final Lru<Hash, Fact> longAnswers = new Lru<>(8);
+  /** What long items came to, by task and basis. A liar may put one to all, who all call panels. */
+  private final Lru<List<Hash>, Fact> longAnswers = new Lru<>(8);
 
   /**
    * {@code forsaken} hears now and then of a job with a check here whose host has gone, or with an
@@ -232,9 +233,10 @@ public final class Checker {
       this.job = job;
       this.request = request;
       owner = from.owner();
+      CopyRoom room = CopyRoom.ofChecker(request.getSerializedSize());
       for (CheckMessage.Request.Entry entry : request.getEntriesList()) {
         claims.add(Facts.claimOf(from, job, entry, env.trust().signatures()));
-        evaluations.add(new Evaluation(job, entry.getItem(), env.trust().signatures(), this));
+        evaluations.add(new Evaluation(job, entry.getItem(), env.trust().signatures(), room, this));
         microsLeft += microsOf(entry);
         certifier.payloads.heard(
             job, Items.payloads(entry.getItem()), from.peer(), request.getStockList());
@@ -290,7 +292,7 @@ public final class Checker {
         return;
       } else if (hasCode) {
         for (Evaluation evaluation : evaluations) {
-          Optional.ofNullable(longAnswers.get(basisOf(evaluation)))
+          Optional.ofNullable(longAnswers.get(nameOf(evaluation)))
               .ifPresentOrElse(fact -> found(evaluation, fact), evaluation::advance);
         }
       } else {
@@ -336,7 +338,7 @@ public final class Checker {
     public void found(Evaluation evaluation, @Nullable Fact fact) {
       microsLeft -= Math.min(evaluation.item.getCpuMicros(), Integer.MAX_VALUE);
       if (fact != null && evaluation.cpuMicros >= Timings.LONG_CHECK_MICROS) {
-        longAnswers.put(basisOf(evaluation), fact);
+        longAnswers.put(nameOf(evaluation), fact);
       }
       found.put(evaluation, Optional.ofNullable(fact));
       if (found.size() == evaluations.size()) {
@@ -386,8 +388,10 @@ public final class Checker {
       }
     }
 
-    private Hash basisOf(Evaluation evaluation) {
-      return claims.get(evaluations.indexOf(evaluation)).basis();
+    /** A basis does not name the job's code, and the task's ID does. */
+    private List<Hash> nameOf(Evaluation evaluation) {
+      Facts.Claim claim = claims.get(evaluations.indexOf(evaluation));
+      return List.of(claim.taskId(), claim.basis());
     }
 
     private boolean isOpen() {

@@ -3,6 +3,7 @@ package quarry.core.checks;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cores.Turn;
+import quarry.core.facts.CopyRoom;
 import quarry.core.facts.Derivation;
 import quarry.core.facts.Own;
 import quarry.core.identity.Signatures;
@@ -44,12 +45,14 @@ final class Evaluation implements Turn.Errand {
   String trouble = "";
 
   private final Within batch;
+  private final CopyRoom room;
   private final Derivation derivation;
   private StepOrder order = StepOrder.getDefaultInstance();
   private long fuelLeft;
 
   /** Throws {@link Malformed} if the item is not sound. */
-  Evaluation(Job job, CheckItem item, Signatures signatures, Within batch) {
+  Evaluation(Job job, CheckItem item, Signatures signatures, CopyRoom room, Within batch) {
+    this.room = room;
     this.item = item;
     this.batch = batch;
     fuelLeft =
@@ -57,6 +60,7 @@ final class Evaluation implements Turn.Errand {
             item.getFuel(),
             (1 + Math.clamp(item.getCpuMicros(), 0, 1L << 40)) * Own.MAX_FUEL_PER_MICRO);
     derivation = new Derivation(job, item.getTask(), item.getStepsList(), item.getWitnessesList());
+    derivation.limitCopies(room);
     Items.verify(job, item, signatures).forEach(derivation::know);
   }
 
@@ -66,7 +70,7 @@ final class Evaluation implements Turn.Errand {
     try {
       next = derivation.advance();
     } catch (Malformed e) {
-      // Only more than f liars can certify a graph that is none.
+      // Only more than f liars can certify a graph that is none, or that copies without end.
       batch.found(this, null);
       return;
     }
@@ -123,6 +127,7 @@ final class Evaluation implements Turn.Errand {
     if (fuelLeft < 0 || !(report.hasOutcome() || report.hasGraph())) {
       batch.found(this, null);
     } else {
+      room.paidFor(report.getSerializedSize());
       derivation.stepped(report);
       advance();
     }

@@ -132,6 +132,10 @@ final class Inquiry {
     return !engaged.isEmpty();
   }
 
+  boolean isStranded() {
+    return env.clock().nowMs() - sinceMs > Timings.STRANDED_MS + 4 * micros / 1000;
+  }
+
   boolean isUnfetched() {
     return unfetched > job.collusion();
   }
@@ -252,8 +256,8 @@ final class Inquiry {
             && entry.getVote().getBasis().equals(basis.bytes())
             && !(witnessed && entry.hasDissent()),
         "a verdict is on something else");
-    question.addAnswer(answer, fact);
     question.record(from, mask, entry.getVote());
+    question.addAnswer(answer, fact);
     if (!witnessed && question.item.getStepsCount() > 0) {
       certifier.payloads.heldBy(job, Facts.payloads(fact), from.peer());
     }
@@ -371,7 +375,8 @@ final class Inquiry {
     turnout.ranOut();
     if (engaged.values().stream().noneMatch(it -> it.isFirstRound && it.dueMs > nowMs)) {
       decide(true);
-      if (!laterClocks.isEmpty() && !closeIfOver()) {
+      // The word of f or fewer may be false, and a new date voids the votes so far.
+      if (!laterClocks.isEmpty() && turnout.ranOutFor(Timings.ABSENT_MS) && !closeIfOver()) {
         askAgainWithTheirDate();
       }
     }

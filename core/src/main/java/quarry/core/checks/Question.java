@@ -1,8 +1,10 @@
 package quarry.core.checks;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -60,7 +62,9 @@ public final class Question {
   boolean isSpecimen;
 
   private final Listener listener;
-  private final Map<Hash, Fact> answers = new LinkedHashMap<>();
+  private final int collusion;
+  private final Set<Hash> answers = new LinkedHashSet<>();
+  private final Map<Hash, Fact> facts = new HashMap<>(2);
   private final Map<Person, Ballot> ballots = new LinkedHashMap<>();
   private final Set<Person> unproven = new HashSet<>();
   private String trouble = "";
@@ -85,7 +89,9 @@ public final class Question {
     taskId = Hash.from(own.getTaskId());
     basis = Facts.hash(Facts.basis(job, item));
     ownAnswer = Facts.answer(own);
-    answers.put(ownAnswer, own);
+    collusion = job.collusion();
+    answers.add(ownAnswer);
+    facts.put(ownAnswer, own);
   }
 
   /** The answer is no longer needed. */
@@ -132,8 +138,12 @@ public final class Question {
     ballots.putIfAbsent(voter.person(), new Ballot(voter, mask, vote));
   }
 
+  /** After its vote. It may be huge, so only its hash is kept while all its voters may be liars. */
   void addAnswer(Hash answer, Fact fact) {
-    answers.putIfAbsent(answer, fact.toBuilder().clearVotes().clearSources().build());
+    answers.add(answer);
+    if (!facts.containsKey(answer) && support(answer, _ -> true).size() > Math.max(1, collusion)) {
+      facts.put(answer, fact.toBuilder().clearVotes().clearSources().build());
+    }
   }
 
   Ballot ballotOf(Identity voter) {
@@ -142,7 +152,7 @@ public final class Question {
 
   /** The answer with the most support. */
   Hash leader(Predicate<Identity> counts) {
-    return answers.keySet().stream()
+    return answers.stream()
         .max(Comparator.comparingInt(answer -> support(answer, counts).size()))
         .orElseThrow();
   }
@@ -165,7 +175,7 @@ public final class Question {
 
   /** The votes that count, by answer, the largest side first. */
   List<Discord.Side> sides(Predicate<Identity> counts) {
-    return answers.keySet().stream()
+    return answers.stream()
         .map(answer ->
             Discord.Side.newBuilder()
                 .setAnswer(answer.bytes())
@@ -177,7 +187,7 @@ public final class Question {
   }
 
   Fact answer(Hash answer) {
-    return Objects.requireNonNull(answers.get(answer));
+    return Objects.requireNonNull(facts.get(answer));
   }
 
   void settle(@Nullable Certified certified) {

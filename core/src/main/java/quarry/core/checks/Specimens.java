@@ -11,6 +11,7 @@ import quarry.core.cores.Library;
 import quarry.core.cores.Scheduler;
 import quarry.core.cores.Turn;
 import quarry.core.facts.Conviction;
+import quarry.core.facts.CopyRoom;
 import quarry.core.facts.Facts;
 import quarry.core.identity.Identity;
 import quarry.core.job.Job;
@@ -181,7 +182,8 @@ public final class Specimens {
     void start() {
       Identity source = Facts.signerOf(rival);
       certifier.payloads.heldBy(job, Items.payloads(item), source.peer());
-      Evaluation evaluation = new Evaluation(job, item, env.trust().signatures(), this);
+      CopyRoom room = CopyRoom.ofChecker(item.getSerializedSize());
+      Evaluation evaluation = new Evaluation(job, item, env.trust().signatures(), room, this);
       library.open(
           job,
           source.peer(),

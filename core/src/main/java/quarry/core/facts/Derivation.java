@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
 import quarry.model.Hash;
 import quarry.model.Join;
+import quarry.model.Malformed;
 import quarry.wire.CheckItem;
 import quarry.wire.Fact;
 import quarry.wire.Graph;
@@ -32,6 +33,7 @@ public final class Derivation {
   private final Map<Hash, Fact> known = new HashMap<>();
   private final Set<Hash> vouched = new HashSet<>();
   private final Set<Hash> opened = new HashSet<>();
+  private final Set<Hash> unproven = new HashSet<>();
 
   /** The steps that may still be run. */
   private final Map<Long, CheckItem.Step> cuts = new HashMap<>();
@@ -46,6 +48,7 @@ public final class Derivation {
 
   private final Hash taskId;
   private boolean resolvedAny;
+  private @Nullable CopyRoom room;
 
   public Derivation(
       Job job, Task task, List<CheckItem.Step> steps, List<CheckItem.Witness> witnesses) {
@@ -59,8 +62,18 @@ public final class Derivation {
     stack.push(root);
   }
 
+  /**
+   * {@link #advance} then throws if graphs that may be a cheat's copy more than there is room for.
+   */
+  public void limitCopies(CopyRoom room) {
+    this.room = room;
+  }
+
   /** Takes a fact as given, unless there is one for its task already. */
   public void know(Certified fact) {
+    if (CopyRoom.isNeededIn(job)) {
+      unproven.add(fact.taskId());
+    }
     know(fact.fact(), false);
   }
 
@@ -206,6 +219,14 @@ public final class Derivation {
     @Override
     public void needless(int v) {
       ready.remove(v);
+    }
+
+    @Override
+    public boolean mayCopy(long bytes) {
+      // An open vertex would make another answer than the host's, and so convict it.
+      Malformed.unless(
+          room == null || !unproven.contains(id) || room.take(bytes), "a graph copies too much");
+      return true;
     }
   }
 }

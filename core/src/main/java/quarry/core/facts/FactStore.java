@@ -26,6 +26,7 @@ import quarry.wire.Payload;
 public final class FactStore {
   private static final int MAX_TASKS = 200_000;
   private static final int MAX_HOLDERS = 3;
+  private static final int MAX_OFFERS = 2;
 
   /** In the stores of all jobs together. */
   private static final long MAX_BYTES = 128 << 20;
@@ -100,6 +101,9 @@ public final class FactStore {
 
   /** Payloads that nobody served to this peer. */
   private final Set<ByteString> lost = new HashSet<>();
+
+  /** How often each has been offered again since. */
+  private final Map<ByteString, Integer> offers = new HashMap<>();
 
   private long bytes;
   private int ticks;
@@ -183,7 +187,23 @@ public final class FactStore {
     payloads.forEach(payload -> lost.add(payload.getHash()));
   }
 
-  /** They have been made again. */
+  /**
+   * A holder says that they have been made again, and may only have kept their old certificate.
+   * Says whether that is still believed.
+   */
+  public boolean markOffered(List<Payload> payloads) {
+    boolean isBelieved = true;
+    for (Payload payload : lost.isEmpty() ? List.<Payload>of() : payloads) {
+      ByteString hash = payload.getHash();
+      if (lost.contains(hash) && offers.merge(hash, 1, Integer::sum) <= MAX_OFFERS) {
+        lost.remove(hash);
+      }
+      isBelieved &= !lost.contains(hash);
+    }
+    return isBelieved;
+  }
+
+  /** They have been made again here. */
   public void markFound(List<Payload> payloads) {
     if (!lost.isEmpty()) {
       payloads.forEach(payload -> lost.remove(payload.getHash()));
@@ -201,6 +221,7 @@ public final class FactStore {
     if (++ticks == Timings.KNOWN_TICKS) {
       forgetAll();
       lost.clear();
+      offers.clear();
     }
   }
 

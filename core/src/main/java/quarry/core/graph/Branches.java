@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import quarry.core.facts.CopyRoom;
 import quarry.core.facts.Evidence;
 import quarry.core.facts.Own;
 import quarry.model.Join;
@@ -46,6 +47,10 @@ final class Branches implements Join.Listener {
   /** The vertex that last kept the node from being folded, where the next attempt starts. */
   int blocker;
 
+  /** Whether its join has stopped, since it would copy more than its room allows. */
+  boolean isOutOfRoom;
+
+  private final @Nullable CopyRoom room;
   private final Graph graph;
   private final @Nullable Edge[] edges;
 
@@ -64,7 +69,8 @@ final class Branches implements Join.Listener {
   private final List<Edge> needless = new ArrayList<>();
 
   /** Throws {@link Malformed} if the graph is not one, or could lead back to the node. */
-  Branches(Node node, Evidence spawn, Path path) {
+  Branches(Node node, Evidence spawn, Path path, @Nullable CopyRoom room) {
+    this.room = room;
     this.node = node;
     this.spawn = spawn;
     this.path = path;
@@ -264,6 +270,12 @@ final class Branches implements Join.Listener {
     if (edge != null) {
       needless.add(edge);
     }
+  }
+
+  @Override
+  public boolean mayCopy(long bytes) {
+    isOutOfRoom = isOutOfRoom || (room != null && !room.take(bytes));
+    return !isOutOfRoom;
   }
 
   /** Adds the inputs of the vertices of these kinds, and theirs in turn. */

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Certified;
+import quarry.core.facts.CopyRoom;
 import quarry.core.facts.Evidence;
 import quarry.core.facts.Facts;
 import quarry.core.facts.Own;
@@ -44,6 +45,7 @@ public final class TaskGraph {
   private final Clock clock;
 
   private final Search search = new Search();
+  private final CopyRoom room = CopyRoom.ofHolder();
   private final Map<Hash, Node> nodes = new LinkedHashMap<>();
 
   /** Changes go through a queue, since a graph may be far deeper than the stack. */
@@ -305,7 +307,9 @@ public final class TaskGraph {
     Branches old = node.branches;
     Branches branches;
     try {
-      branches = new Branches(node, spawn, old == null ? node.path : old.path);
+      boolean isUnproven = spawn instanceof Certified && CopyRoom.isNeededIn(job);
+      branches =
+          new Branches(node, spawn, old == null ? node.path : old.path, isUnproven ? room : null);
     } catch (Malformed e) {
       // Only more than f liars can certify such a graph. Running the step gives the real one.
       if (spawn instanceof Evidence.Sound) {
@@ -369,6 +373,10 @@ public final class TaskGraph {
     for (var next = branches.takeReadied(); next != null; next = branches.takeReadied()) {
       link(branches, next.getKey(), next.getValue());
     }
+    if (branches.isOutOfRoom) {
+      on(node, () -> redoIfStillOpen(branches));
+      return;
+    }
     for (Edge edge = branches.takeNeedless(); edge != null; edge = branches.takeNeedless()) {
       edge.child.wasted(clock.nowMs());
       unlink(edge);
@@ -390,6 +398,13 @@ public final class TaskGraph {
       }
     }
     finish(node, result, Evidence.Hinted.of(result, null));
+  }
+
+  /** The step's own graph needs no room. */
+  private void redoIfStillOpen(Branches branches) {
+    if (branches.node.branches == branches) {
+      redo(branches.node);
+    }
   }
 
   private void link(Branches branches, int vertex, Task task) {
@@ -450,6 +465,7 @@ public final class TaskGraph {
     prover().withdraw(node);
     close(node);
     if (evidence instanceof Certified certified) {
+      room.paidFor(outcome.getSerializedSize());
       placer().certified(node, certified);
     }
     finish(node, outcome, evidence);

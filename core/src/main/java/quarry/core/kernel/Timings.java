@@ -215,6 +215,9 @@ public final class Timings {
   /** A host that has found too few checkers asks again at least this often. */
   public static final long LONGEST_REST_MS = 10_000;
 
+  /** A batch that has waited this long for its checks, and four times its own time, is stranded. */
+  public static final long STRANDED_MS = 15_000;
+
   /** Members who refuse to check may only be busy. After this long a dispute ends without them. */
   public static final long ABSENT_MS = 60_000;
 

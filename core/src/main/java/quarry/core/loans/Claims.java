@@ -108,8 +108,17 @@ public final class Claims {
     return claims.values().stream().anyMatch(claim -> !claim.resting && !claim.isSilent());
   }
 
-  /** Opens or renews a claim. Null if there are too many. */
+  /** A backup is shown the ticket, which lets it take the task over and do nothing else. */
+  public boolean isAnothers(long ticket, PeerId peer) {
+    return Stream.concat(Stream.ofNullable(claims.get(ticket)), lapsed.stream())
+        .anyMatch(claim -> claim.ticket == ticket && !claim.lender().equals(peer));
+  }
+
+  /** Opens or renews a claim. Null if there are too many, or the ticket is another lender's. */
   public @Nullable Claim renew(Identity lender, long ticket, LoanMessage.Terms terms) {
+    if (isAnothers(ticket, lender.peer())) {
+      return null;
+    }
     Claim claim = claims.get(ticket);
     if (claim == null && hasRoomFor(lender.owner())) {
       lapsed.removeIf(old -> old.ticket == ticket);

@@ -18,6 +18,7 @@ public final class Lending {
   private static final int MAX_LOANS = 3;
   private static final int MIN_TRIED = 4;
   private static final int MAX_REVIVALS = 4;
+  private static final int BOUNCES = 3;
   private static final int MERGES_UNTIL_MISLED = 3;
 
   final Lent lent;
@@ -40,6 +41,12 @@ public final class Lending {
   /** How long the step took that a holder says is being checked; negative if none has said so. */
   private long checkMs = -1;
 
+  /** When a holder last ceased to have it. */
+  private long vacatedMs;
+
+  /** How often it has been lent while nobody had it. */
+  private int freshLoans;
+
   private long checkedByMs = Long.MIN_VALUE;
   private long nextForgettingMs = Long.MIN_VALUE;
   private boolean hasHistory;
@@ -51,6 +58,7 @@ public final class Lending {
     this.lender = lender;
     this.lent = lent;
     restart();
+    vacatedMs = sinceMs;
   }
 
   public List<Loan> loans() {
@@ -79,6 +87,11 @@ public final class Lending {
     return loans.stream().anyMatch(loan -> loan.holder.equals(peer));
   }
 
+  /** Whether it keeps coming back. Each new loan has a new deadline, which a liar could live on. */
+  public boolean isBouncing() {
+    return freshLoans >= BOUNCES;
+  }
+
   /** Whether one more loan would push another out. */
   public boolean isFull() {
     return loans.size() == MAX_LOANS;
@@ -96,7 +109,7 @@ public final class Lending {
   public boolean refuses(PeerId peer) {
     boolean refused = hasTried(peer);
     long nowMs = lender.nowMs();
-    boolean isUnwanted = loans.isEmpty() && nowMs - placedMs >= Timings.LASTING_MS;
+    boolean isUnwanted = loans.isEmpty() && nowMs - vacatedMs >= Timings.LASTING_MS;
     if (refused && (tried.size() > 1 || isUnwanted) && nowMs >= nextForgettingMs) {
       nextForgettingMs = nowMs + Timings.TICK_MS;
       tried.removeFirst();
@@ -109,6 +122,7 @@ public final class Lending {
    */
   public void lend(PeerId holder, List<LoanMessage.Ticket> lostLoans) {
     boolean backup = !loans.isEmpty();
+    freshLoans += backup ? 0 : 1;
     lender.count(backup ? "loans_backups" : "loans_made");
     Loan loan = open(holder);
     loan.backup = backup;
@@ -324,6 +338,8 @@ public final class Lending {
 
   boolean remove(Loan loan) {
     lender.remove(loan);
+    vacatedMs = lender.nowMs();
+    nextForgettingMs = Math.max(nextForgettingMs, vacatedMs + Timings.TICK_MS);
     return loans.remove(loan);
   }
 

@@ -66,6 +66,10 @@ final class Loans implements Lent {
     return lending;
   }
 
+  boolean isBouncing() {
+    return lending != null && lending.isBouncing();
+  }
+
   boolean refuses(PeerId thief) {
     return lending != null && lending.refuses(thief);
   }
@@ -228,8 +232,9 @@ final class Loans implements Lent {
   @Override
   public boolean certified(Loan loan, Certified fact, LoanMessage.Result result) {
     List<Payload> payloads = Facts.payloads(fact.fact());
-    site.store().markFound(payloads);
+    boolean mayExist = site.store().markOffered(payloads);
     if (!site.store().isUsable(fact)) {
+      place.staysHere |= !mayExist;
       return false;
     }
     // The stock is only the holder's word, and could hide its checkers.

@@ -140,9 +140,11 @@ final class Place implements Turn.Errand {
     return !node.isRoot() && node.kind() != Vertex.Kind.CHECK;
   }
 
-  /** A backup, or a task that gave trouble, goes to an owner who has not had it lately. */
+  /**
+   * A backup, or a task that gave trouble or bounces, goes to an owner who has not had it lately.
+   */
   boolean mayLend(PeerId thief) {
-    return (state == State.READY && !retries.any()) || !loans.refuses(thief);
+    return (state == State.READY && !retries.any() && !loans.isBouncing()) || !loans.refuses(thief);
   }
 
   void lend(PeerId thief) {

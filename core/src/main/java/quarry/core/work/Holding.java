@@ -86,14 +86,14 @@ final class Holding {
 
   /** Opens or renews a lender's claim, and says whether there was room for it. */
   boolean renew(Identity lender, long ticket, LoanMessage.Terms terms) {
-    if (!claims.has(ticket) && !depositor.origin().equals(terms.getLenderTaskId())) {
-      depositor.setOrigin(terms.getLenderTaskId(), List.of());
-    }
-    released &= claims.has(ticket);
+    boolean isNew = !claims.has(ticket);
     Claims.Claim claim = claims.renew(lender, ticket, terms);
     if (claim == null) {
       return false;
+    } else if (isNew && !depositor.origin().equals(terms.getLenderTaskId())) {
+      depositor.setOrigin(terms.getLenderTaskId(), List.of());
     }
+    released &= !isNew;
     share.site.account().attained(terms.getAttainedMicros());
     reviewRest();
     if (terms.getCertify()) {

@@ -148,10 +148,10 @@ final class Holdings {
     }
   }
 
-  void release(LoanMessage.Release release) {
+  void release(Identity from, LoanMessage.Release release) {
     for (long ticket : release.getTicketsList()) {
       Holding holding = byTicket.get(ticket);
-      if (holding != null) {
+      if (holding != null && !holding.claims.isAnothers(ticket, from.peer())) {
         holding.release(ticket, release);
       }
     }

@@ -194,7 +194,7 @@ public final class Work {
     switch (message.getKindCase()) {
       case LEND -> holdings.borrow(from, message.getLend(), finder());
       case RENEW -> holdings.renew(from, message.getRenew());
-      case RELEASE -> holdings.release(message.getRelease());
+      case RELEASE -> holdings.release(from, message.getRelease());
       case LEADS -> holdings.hear(from, message.getLeads());
       case TAKE_OVER -> handover.takeOver(from, message.getTakeOver().getTicket());
       case REPORT -> lender.reported(from, message.getReport());

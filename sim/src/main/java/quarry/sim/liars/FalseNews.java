@@ -47,6 +47,9 @@ final class FalseNews {
       Submission submission = truth.getWork().getCheck().getRequest().getSubmission();
       job = Job.verify(submission, liar.env.trust().signatures());
       repeatLater();
+    } else if (loan.hasTakeOver() && liar.tells(Lie.FALSE_MERGES)) {
+      var release = LoanMessage.Release.newBuilder().addTickets(loan.getTakeOver().getTicket());
+      return Liar.message(LoanMessage.newBuilder().setRelease(release));
     } else if (loan.hasReport()) {
       return report(to, loan.getReport().toBuilder());
     } else if (loan.getResult().hasHint() && liar.tells(Lie.SWOLLEN_REPORTS)) {
@@ -67,6 +70,9 @@ final class FalseNews {
       } else if (liar.tells(Lie.FLICKERING_LOANS)
           && flickered.put(entry.getTicket(), true) == null) {
         flicker(lender, entry.getTicket());
+      } else if (liar.tells(Lie.RETURNED_LOANS)) {
+        var back = LoanMessage.GiveBack.newBuilder().setTicket(entry.getTicket());
+        later(FLICKER_MS, lender, LoanMessage.newBuilder().setGiveBack(back));
       } else if (liar.tells(Lie.SWOLLEN_REPORTS)) {
         entry.setProgress(Progress.newBuilder().setWaitReason("x".repeat(16_000)));
       }

@@ -42,7 +42,11 @@ final class FalseSteps implements Misconduct.Runner {
     } else if (liar.tells(Lie.SPOILT_CHECKS) && checking) {
       return atOnce(StepReport.newBuilder().setOutOfFuel(true), done);
     } else if (Stream.of(
-            Lie.FALSE_PROGRESS, Lie.FALSE_HOLDERS, Lie.FLICKERING_LOANS, Lie.FALSE_TROUBLE)
+            Lie.FALSE_PROGRESS,
+            Lie.FALSE_HOLDERS,
+            Lie.FLICKERING_LOANS,
+            Lie.RETURNED_LOANS,
+            Lie.FALSE_TROUBLE)
         .anyMatch(liar::tells)) {
       return Misconduct.endless(liar.env);
     }

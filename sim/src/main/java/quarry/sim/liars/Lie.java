@@ -67,9 +67,14 @@ public enum Lie {
   FALSE_HOLDERS,
   /** Finishes nothing, and says by turns that it has lost each loan and that it holds it. */
   FLICKERING_LOANS,
+  /** Finishes nothing, and gives each loan back once it has reported on it, to borrow it again. */
+  RETURNED_LOANS,
   /** Tells holders that nobody serves their results' payloads. */
   FALSE_LOSSES,
-  /** Has holders take it over, and answers that their tasks are its own, or have given trouble. */
+  /**
+   * Has holders take it over, and answers that their tasks are its own, or have given trouble. As a
+   * backup, it releases the loan that it was shown.
+   */
   FALSE_MERGES,
   /** Fills its reports with long reasons, and hints at huge values and at graphs. */
   SWOLLEN_REPORTS,

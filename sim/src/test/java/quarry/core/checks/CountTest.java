@@ -14,6 +14,7 @@ import quarry.core.facts.Facts;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
+import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.Basis;
 import quarry.wire.CheckItem;
@@ -166,16 +167,24 @@ class CountTest {
     return count.of(question(votes), nobodyLeft);
   }
 
+  @Test
+  void aDissentIsKeptWholeOnlyOnceSomeoneHonestMayHaveGivenIt() {
+    Hash dissent = Facts.answer(answer("b"));
+    assertThatThrownBy(() -> question("ab").answer(dissent))
+        .isInstanceOf(NullPointerException.class);
+    assertThat(question("abb").answer(dissent)).isEqualTo(answer("b"));
+  }
+
   private Question question(String votes) {
     Question question =
         new Question(script.job, ITEM, answer(votes.substring(0, 1)), List.of(), (_, _) -> {});
     for (int host = 0; host < votes.length(); host++) {
       Fact fact = answer(votes.substring(host, host + 1));
-      question.addAnswer(Facts.answer(fact), fact);
       question.record(
           script.who(host),
           Facts.mask(Facts.answer(fact), script.id(host)),
           script.vote(fact, question.basis, host));
+      question.addAnswer(Facts.answer(fact), fact);
     }
     return question;
   }

@@ -36,6 +36,17 @@ class ClaimsTest {
   }
 
   @Test
+  void onlyItsOwnLenderCanRenewAClaimAlsoOnceItHasLapsed() {
+    claims.renew(script.who(1), 1, PLAIN);
+    assertThat(claims.renew(script.who(2), 1, PLAIN.toBuilder().setResting(true).build())).isNull();
+    assertThat(claims.isAwaited()).isTrue();
+
+    tick(Timings.LAPSE_TICKS + 1);
+    assertThat(claims.renew(script.who(2), 1, PLAIN)).isNull();
+    assertThat(claims.renew(script.who(1), 1, PLAIN)).isNotNull();
+  }
+
+  @Test
   void aBrokenLinkSilencesOnlyItsOwnLender() {
     claims.renew(script.who(1), 1, PLAIN);
     claims.renew(script.who(2), 2, PLAIN);

@@ -93,6 +93,40 @@ class LendingTest {
   }
 
   @Test
+  void aHolderThatKeepsGivingTheTaskBackWaitsItsTurn() {
+    for (int time = 0; time < 3; time++) {
+      assertThat(lending.isBouncing()).isFalse();
+      var back = LoanMessage.GiveBack.newBuilder().setTicket(lend(1));
+      script.pass(2 * Timings.LASTING_MS);
+      lender.givenBack(script.who(1), back.build());
+    }
+    assertThat(lending.isBouncing()).isTrue();
+    assertThat(IntStream.range(0, 100)).allMatch(_ -> lending.refuses(script.id(1)));
+    assertThat(lending.refuses(script.id(2))).isFalse();
+
+    for (long ms = 0; ms <= 2 * Timings.LASTING_MS; ms += Timings.TICK_MS) {
+      script.pass(Timings.TICK_MS);
+      lending.refuses(script.id(1));
+    }
+    assertThat(lending.refuses(script.id(1))).as("once nobody else has come").isFalse();
+  }
+
+  @Test
+  void aReportThatALongReasonFromBelowHasSwollenIsCutDownAndKeepsItsLoan() {
+    var entry =
+        LoanMessage.Report.Entry.newBuilder()
+            .setTicket(lend(1))
+            .setStage(LoanMessage.Stage.SPAWNED);
+    entry.getProgressBuilder().setTasksDone(7).setWaitReason("x".repeat(20_000));
+    lender.reported(script.who(1), LoanMessage.Report.newBuilder().addEntries(entry).build());
+
+    Loan loan = lending.loans().getFirst();
+    assertThat(loan.isConfirmed()).isTrue();
+    assertThat(loan.progress().getTasksDone()).isEqualTo(7);
+    assertThat(loan.progress().getSerializedSize()).isLessThan(1_000);
+  }
+
+  @Test
   void aBackupEndsWhenTheFirstRunIsPastItsStep() {
     long first = lend(1);
     lend(2);

@@ -1,0 +1,32 @@
+package quarry.sim.work;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.sim.grid.Fleet;
+import quarry.sim.grid.Grid;
+import quarry.sim.grid.Order;
+import quarry.sim.jobs.JobSpec;
+import quarry.sim.jobs.Shape;
+
+/** Three members work, and a job needs four votes. Its batches stay open on every worker. */
+class StrandedChecksTest {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void aJobThatFindsNoCheckersStopsNoOther(long seed) {
+    Grid grid = new Grid(seed, Fleet.uniform(20)).start();
+    grid.hosts().subList(3, 20).forEach(it -> it.peer().work().setSlots(0));
+    Order stranded = grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 1024, 200), 3);
+    grid.world().runFor(60_000);
+    assertThat(stranded.isSaved()).isTrue();
+
+    Order other = grid.newResearcher(1).submit(JobSpec.of(Shape.BINARY, 512, 200), 1);
+    assertThat(grid.world().runUntil(other::isClosed, 300_000))
+        .as("a job of 70 s ends within five minutes")
+        .isTrue();
+
+    grid.hosts().forEach(it -> it.peer().work().setSlots(1));
+    assertThat(grid.finish(900_000)).isTrue();
+  }
+}
