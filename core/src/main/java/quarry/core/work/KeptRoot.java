@@ -70,6 +70,7 @@ final class KeptRoot implements Lent, Offering {
   private boolean isResumed;
   private long retryAtMs;
   private long lostMs;
+  private long askAgainMs = Long.MAX_VALUE;
   private int vacantTicks;
   private int falseLeads;
   private int ticks;
@@ -212,6 +213,7 @@ final class KeptRoot implements Lent, Offering {
     } else if (onOffer
         || (!isGridReturning() && vacantTicks++ >= Timings.KEEPER_STAGGER_TICKS * rank())) {
       lending.setHasHistory(true);
+      askAgain();
       putOnOffer();
     } else {
       tellOthers(ByteString.EMPTY);
@@ -330,6 +332,7 @@ final class KeptRoot implements Lent, Offering {
     falseLeads =
         loan.isConfirmed() && nowMs - loan.sinceMs() >= Timings.LASTING_MS ? 0 : falseLeads + 1;
     lostMs = nowMs;
+    askAgainMs = nowMs + Timings.TICK_MS;
     vacantTicks = loan.isConfirmed() && falseLeads < MAX_FALSE_LEADS ? 0 : vacantTicks;
     // Every keeper hears of it, and only the first must lend the root again.
     if (rank() == 0 && retryAtMs <= nowMs && (loan.isConfirmed() || !loan.isAdopted())) {
@@ -400,6 +403,15 @@ final class KeptRoot implements Lent, Offering {
             holder, null, lending.sinceMs(), lending.placedMs(), FactStore.Title.LENT),
         false);
     lending.press();
+  }
+
+  /** In a full grid no thief may come, and word of a holder may have been lost or disbelieved. */
+  private void askAgain() {
+    long nowMs = env.clock().nowMs();
+    if (nowMs >= askAgainMs) {
+      askAgainMs = nowMs + (nowMs - lostMs);
+      tellOthers(ByteString.EMPTY);
+    }
   }
 
   /** After a power cut, a job that started at once would find most of its homes still down. */
