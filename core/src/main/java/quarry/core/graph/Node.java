@@ -43,10 +43,10 @@ public final class Node {
   @Nullable Outcome outcome;
   @Nullable Evidence evidence;
 
-  /** The chain of tasks from the root up to this one's start, its step's end, or its outcome. */
   /** The path that leads to its task. */
   Path start = Path.NONE;
 
+  /** The chain of tasks from the root up to this one's start, its step's end, or its outcome. */
   Path path = Path.NONE;
 
   /** What earlier holders had noted of the paths at and below it. */
