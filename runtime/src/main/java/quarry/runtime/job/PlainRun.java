@@ -87,9 +87,24 @@ public final class PlainRun {
     return valueOf(((Task<?>) task).run(), null, clock);
   }
 
-  @SuppressWarnings({"unchecked", "NullAway"}) // A job's values may be null.
+  /** A step runs once, however many wait for it. Only below a slot or a formula can several. */
   private static @Nullable Object valueOf(
-      Step<?> step, @Nullable IdentityHashMap<Slot<?>, Filled> known, Clock clock) {
+      Step<?> step, @Nullable IdentityHashMap<Step<?>, Filled> known, Clock clock) {
+    if (known == null) {
+      return evaluate(step, null, clock);
+    }
+    Filled filled = known.get(step);
+    if (filled == null) {
+      filled = new Filled(evaluate(step, known, clock), clock.read());
+      known.put(step, filled);
+    }
+    clock.set(filled.time());
+    return filled.value();
+  }
+
+  @SuppressWarnings({"unchecked", "NullAway"}) // A job's values may be null.
+  private static @Nullable Object evaluate(
+      Step<?> step, @Nullable IdentityHashMap<Step<?>, Filled> known, Clock clock) {
     if (step instanceof Form.Done<?> done) {
       return done.value;
     } else if (step instanceof Form.Then<?> then) {
@@ -111,19 +126,13 @@ public final class PlainRun {
       IntFunction<?> maker = (IntFunction<?>) range.maker;
       return join(range.gate, range.count, clock, i -> valueOf(maker.apply(i), clock));
     }
-    IdentityHashMap<Slot<?>, Filled> slots = known != null ? known : new IdentityHashMap<>();
+    IdentityHashMap<Step<?>, Filled> slots = known != null ? known : new IdentityHashMap<>();
     if (step instanceof Form.Formula<?> formula) {
       Object[] steps = formula.steps;
       return join(
           formula.gate, steps.length, clock, i -> valueOf((Step<?>) steps[i], slots, clock));
     }
-    Slot<?> slot = (Slot<?>) step;
-    if (!slots.containsKey(slot)) {
-      Object value = valueOf(Objects.requireNonNull(Form.source(slot)), slots, clock);
-      slots.put(slot, new Filled(value, clock.read()));
-    }
-    clock.set(slots.get(slot).time());
-    return slots.get(slot).value();
+    return valueOf(Objects.requireNonNull(Form.source((Slot<?>) step)), slots, clock);
   }
 
   private static @Nullable Object join(
