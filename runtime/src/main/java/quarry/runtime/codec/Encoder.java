@@ -310,6 +310,7 @@ final class Encoder {
   private boolean staysBehind(Object value, Object original) {
     return Originals.isFlattened(Views.bottom(value))
         || baggage.isRemembered(original)
+        || Route.growsAtItsFront(value)
         || (original != value && codec.constants.numberOf(original) >= 0)
         // An entry whose map the run neither was given nor gives may be a static map's.
         || (Views.isLiveEntry(original) && codec.handover.copiesAny());

@@ -80,6 +80,12 @@ final class Route {
     return far.equals(near) ? null : far.substring(near.length());
   }
 
+  /** Whether it is a linked set or map in reverse, whose copy would grow at the other end. */
+  static boolean growsAtItsFront(Object view) {
+    String name = view.getClass().getName();
+    return name.startsWith("java.util.LinkedHash") && REVERSE_VIEW.matcher(name).matches();
+  }
+
   /** The one call that gives the view. */
   static @Nullable String last(Object view, Object shown) {
     String name = view.getClass().getName();

@@ -1,20 +1,16 @@
 package quarry.runtime.codec;
 
-import java.lang.invoke.MethodHandle;
-import java.util.AbstractList;
+import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.sandbox.JdkFields;
+import quarry.runtime.sandbox.Handover;
 import quarry.runtime.sandbox.JobFields;
 import quarry.runtime.sandbox.JobRecord;
 
@@ -27,18 +23,11 @@ import quarry.runtime.sandbox.JobRecord;
 final class Watch {
   /** A marked object as it arrived. */
   private record Given(
-      byte mark,
-      Object object,
-      Object state,
-      int changes,
-      @Nullable JobType holder,
-      int component) {}
+      byte mark, Object object, Object state, @Nullable JobType holder, int component) {}
 
-  private static final Map<Class<?>, MethodHandle> CHANGE_COUNTS =
-      Stream.of(AbstractList.class, HashMap.class, TreeMap.class)
-          .collect(Collectors.toMap(type -> type, type -> JdkFields.getter(type, "modCount")));
-
+  private final Handover handover;
   private final Likeness likeness;
+  private @Nullable Touches touches;
   private final List<Given> given = new ArrayList<>();
   private @Nullable IdentityHashMap<Object, Byte> marks;
 
@@ -46,12 +35,14 @@ final class Watch {
   private boolean marksPrimitives;
 
   Watch(Codec codec) {
+    handover = codec.handover;
     likeness = new Likeness(codec.comparesObjects);
   }
 
   void clear() {
     if (marks != null || !given.isEmpty()) {
       marks = null;
+      touches = null;
       marksPrimitives = false;
       given.clear();
     }
@@ -84,8 +75,11 @@ final class Watch {
     if (mark == Tag.TIED) {
       holdStill(object, holder, component);
     } else if (mayBeWritten && canChange(object)) {
+      if (mark == Tag.KEPT) {
+        watchTouches(object);
+      }
       given.add(
-          new Given(mark, object, source != null ? source : stateOf(object), 0, holder, component));
+          new Given(mark, object, source != null ? source : stateOf(object), holder, component));
     }
   }
 
@@ -94,8 +88,14 @@ final class Watch {
    */
   void holdStill(Object object, @Nullable JobType holder, int component) {
     if (canChange(object)) {
-      given.add(new Given(Tag.TIED, object, stateOf(object), changesOf(object), holder, component));
+      watchTouches(object);
+      given.add(new Given(Tag.TIED, object, stateOf(object), holder, component));
     }
+  }
+
+  private void watchTouches(Object object) {
+    touches = touches == null ? new Touches() : touches;
+    touches.watch(object, handover);
   }
 
   private static byte stricter(byte old, byte mark) {
@@ -103,10 +103,19 @@ final class Watch {
   }
 
   void failIfChanged() {
+    Set<List<Object>> inMemos = null;
     for (int i = 0; i < given.size(); i++) {
       Given one = given.get(i);
-      if ((one.mark == Tag.TIED && one.changes != changesOf(one.object))
-          || !matches(one.state, one.object, likeness)) {
+      boolean isMissed =
+          (one.mark == Tag.TIED || one.mark == Tag.KEPT)
+              && touches != null
+              && touches.include(one.object);
+      if (isMissed && one.mark == Tag.KEPT) {
+        // The task's own memo may hold its twin, which did not change along with it.
+        inMemos = inMemos != null ? inMemos : shapesInMemos();
+        isMissed = inMemos.contains(shapeOf(one.object));
+      }
+      if (isMissed || !matches(one.state, one.object, likeness)) {
         throw TaskFailure.mistake(
             "a task changes "
                 + (Kind.of(one.object) == Kind.OWN_COMPARATOR
@@ -118,14 +127,28 @@ final class Watch {
     }
   }
 
+  private Set<List<Object>> shapesInMemos() {
+    return Reading.allIn(handover.memoTables()).stream()
+        .filter(Watch::canChange)
+        .map(Watch::shapeOf)
+        .collect(Collectors.toSet());
+  }
+
+  /** Its class and size. */
+  private static List<Object> shapeOf(Object object) {
+    Kind kind = Kind.of(object);
+    return List.of(
+        object.getClass(), kind == null ? Array.getLength(object) : kind.parts(object).size());
+  }
+
   private static String adviceFor(byte mark) {
     return switch (mark) {
       case Tag.TIED ->
           " that travelled with a view of the same elements: change a copy of it, or make the view"
               + " in the task that uses it";
       case Tag.KEPT ->
-          " that a static memo table holds too, or that stands for part of a static collection or"
-              + " for one of the job's own class: change a copy of it";
+          " that a static memo table holds too, or that stands for part of a static collection,"
+              + " for a reversed set or map, or for one of the job's own class: change a copy of it";
       default ->
           " that another task holds too, and that task would not see the change: change a copy of"
               + " it, and return the data as the task's value";
@@ -148,7 +171,7 @@ final class Watch {
   /** Other tasks have the object as it is now, though it has no mark. */
   void handedOut(Object object, @Nullable JobType holder) {
     if (canChange(object) && !Views.isView(object)) {
-      given.add(new Given(Tag.WATCHED, object, stateOf(object), 0, holder, 0));
+      given.add(new Given(Tag.WATCHED, object, stateOf(object), holder, 0));
     }
   }
 
@@ -175,16 +198,6 @@ final class Watch {
 
   private static boolean isPrimitiveArray(Object object) {
     return object.getClass().isArray() && !(object instanceof Object[]);
-  }
-
-  /** How often elements were added or removed, where the JDK counts that. */
-  private static int changesOf(Object object) {
-    Object bottom = Views.bottom(object);
-    Object counter = Objects.requireNonNullElse(Views.inside(bottom), bottom);
-    return CHANGE_COUNTS.entrySet().stream()
-        .filter(it -> it.getKey().isInstance(counter))
-        .mapToInt(it -> (int) JdkFields.read(it.getValue(), counter))
-        .sum();
   }
 
   /** A list of parts, or else something for {@code deepEquals}. */

@@ -127,5 +127,6 @@ public final class Guards {
           "writes to an array of a search's problem, which is read-only; make scratch arrays"
               + " inside the method that uses them");
     }
+    Overwrites.writing(array);
   }
 }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the codec needs to know of a job's code, to hand objects from one task to another. */
@@ -168,6 +169,14 @@ public final class Handover {
   /** The running task's versions of the static memo tables. */
   public List<@Nullable Object> memoTables() {
     return statics.memoTables();
+  }
+
+  /** See {@link Meter#watchWrites}. */
+  public void watchWrites(Object object, Consumer<Object> watcher) {
+    Meter meter = statics.meterHere();
+    if (meter != null) {
+      meter.watchWrites(object, watcher);
+    }
   }
 
   /** Whether it is the running task's copy of something static that other tasks overwrite. */

@@ -65,6 +65,9 @@ final class InstructionRewriter {
    */
   void watch(int at, int line, Runnable itself) {
     var site = new Site(method, at);
+    if (!isInitialiser && site.instruction() instanceof InvokeInstruction call) {
+      Overwrites.writeBefore(call, code, firstFreeSlot);
+    }
     staticPlan.memoSites.write(
         site,
         () -> method.owner.place(method, line),

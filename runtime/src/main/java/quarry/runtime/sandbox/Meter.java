@@ -58,10 +58,13 @@ public final class Meter {
 
   final Statics statics;
 
-  /** Bit {@code n % 64} is set if an array of length {@code n} is read-only. */
+  /** Bit {@code n % 64} is set if an array of length {@code n} is read-only or watched. */
   long frozenLengthBits;
 
   @Nullable ProblemArrays problem;
+
+  @Nullable Consumer<Object> writeWatcher;
+  private long watchedLengthBits;
 
   /** The task has made a NaN that carries bits of its own. */
   boolean madeOddNan;
@@ -128,6 +131,11 @@ public final class Meter {
     laterFuel = 0;
     inEquals = false;
     own = null;
+    if (writeWatcher != null) {
+      writeWatcher = null;
+      watchedLengthBits = 0;
+      updateFrozenLengths();
+    }
     madeOddNan = false;
     isFirstTask = false;
     stopped = null;
@@ -136,7 +144,23 @@ public final class Meter {
   /** Makes the arrays of a search's problem read-only, in place of the last ones. */
   public void freeze(List<Object> arrays) {
     problem = arrays.isEmpty() ? null : new ProblemArrays(arrays);
-    frozenLengthBits = statics.tables.lengthBits() | (problem == null ? 0 : problem.lengthBits());
+    updateFrozenLengths();
+  }
+
+  /** Until the step ends, the watcher hears of each write to the object, among others. */
+  void watchWrites(Object object, Consumer<Object> watcher) {
+    writeWatcher = watcher;
+    if (object.getClass().isArray()) {
+      watchedLengthBits |= 1L << Costs.arrayLength(object);
+      updateFrozenLengths();
+    }
+  }
+
+  private void updateFrozenLengths() {
+    frozenLengthBits =
+        statics.tables.lengthBits()
+            | (problem == null ? 0 : problem.lengthBits())
+            | watchedLengthBits;
   }
 
   /** Follows {@link #begin} for the first run of a job's root task. */

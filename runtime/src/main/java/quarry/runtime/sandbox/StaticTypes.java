@@ -66,6 +66,10 @@ final class StaticTypes {
           && isShared(field)
           && !isOnlyIndexed(method, at, field.type())) {
         addTablesIn(field.type());
+      } else if (method.code().get(at) instanceof InvokeInstruction call
+          && call.name().equalsString("asList")) {
+        // The array and its list may arrive apart, and writes to it must then be seen.
+        tableKinds.add(TypeKind.REFERENCE);
       }
     }
   }

@@ -291,7 +291,7 @@ public final class Statics {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private @Nullable Meter meterHere() {
+  @Nullable Meter meterHere() {
     return Thread.currentThread() instanceof StepThread thread
             && thread.meter != null
             && thread.meter.statics == this

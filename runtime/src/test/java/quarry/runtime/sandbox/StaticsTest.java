@@ -14,6 +14,8 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each job gives the value that it has in plain Java, or stops at the line that is marked. */
 class StaticsTest {
@@ -44,6 +46,24 @@ class StaticsTest {
     }
     assertThat(tests).hasSizeGreaterThan(50);
     return tests;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"keySet", "values", "entrySet"})
+  void aViewOfTheJobsOwnMapCostsEveryStepTheSame(String view) throws Refusal {
+    JobCode code =
+        Jobs.load(
+            "return ONE." + view + "().size();",
+            """
+            static final Map<Integer, Integer> ONE = Collections.unmodifiableMap(new AbstractMap<>() {
+              public Set<Entry<Integer, Integer>> entrySet() { return Set.of(Map.entry(1, 2)); }
+              public Set<Integer> keySet() { return Set.of(1); }
+              public Collection<Integer> values() { return List.of(2); }
+            });
+            """);
+    Jobs.Run first = Jobs.runAmongOthers(code, "", Jobs.FUEL);
+    assertThat(first.text()).isEqualTo("1");
+    assertThat(Jobs.runAmongOthers(code, "", Jobs.FUEL)).isEqualTo(first);
   }
 
   private static void check(String name, Map<String, byte[]> classes, List<String> complaint)

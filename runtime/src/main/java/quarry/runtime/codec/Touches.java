@@ -1,0 +1,55 @@
+package quarry.runtime.codec;
+
+import java.lang.invoke.MethodHandle;
+import java.util.AbstractList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import quarry.runtime.sandbox.Handover;
+import quarry.runtime.sandbox.JdkFields;
+
+/** Tells whether a run has written to an array or collection, even if it has put all back. */
+final class Touches {
+  private static final int WRITTEN = Integer.MIN_VALUE;
+
+  private static final Map<Class<?>, MethodHandle> CHANGE_COUNTS =
+      Stream.of(AbstractList.class, HashMap.class, TreeMap.class)
+          .collect(Collectors.toMap(type -> type, type -> JdkFields.getter(type, "modCount")));
+
+  /** For the bottom of each object that is watched, its first count of changes. */
+  private final IdentityHashMap<Object, Integer> counts = new IdentityHashMap<>();
+
+  /** An entry does not say which map it is part of. */
+  private boolean wroteToAnEntry;
+
+  void watch(Object object, Handover handover) {
+    Object bottom = Views.bottom(object);
+    counts.putIfAbsent(bottom, changesOf(bottom));
+    handover.watchWrites(bottom, this::writing);
+  }
+
+  boolean include(Object object) {
+    Object bottom = Views.bottom(object);
+    return !Objects.equals(counts.get(bottom), changesOf(bottom))
+        || (wroteToAnEntry && !(object instanceof List || object.getClass().isArray()));
+  }
+
+  private void writing(Object target) {
+    counts.replace(Views.bottom(target), WRITTEN);
+    wroteToAnEntry |= Views.isLiveEntry(target);
+  }
+
+  /** How often elements were added or removed, where the JDK counts that. */
+  private static int changesOf(Object bottom) {
+    Object counter = Objects.requireNonNullElse(Views.inside(bottom), bottom);
+    return CHANGE_COUNTS.entrySet().stream()
+        .filter(it -> it.getKey().isInstance(counter))
+        .mapToInt(it -> (int) JdkFields.read(it.getValue(), counter))
+        .sum();
+  }
+}
