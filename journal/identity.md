@@ -86,6 +86,8 @@ puzzle in place was everyday code that had its plain value.
 
 ## Where there is no plain value
 
+The silent cases of this section were mended later: see [lost writes](bug-lost-writes.md).
+
 Two machines cannot share one object, so a task that leaves a shared one changed fails. That refuses two kinds of job whose plain value it would have
 had: siblings that sort disjoint ranges of one array, and siblings that are passed one memo map. Telling them from a tally needs each task's reads,
 which would be a guard on every array load. The message says what to write.

@@ -1,0 +1,27 @@
+# Jobs against plain Java
+
+## The problem
+
+The differential tests compared the runtime with itself, so they could not see a difference that every peer makes alike.
+
+## The oracle
+
+`PlainRun` runs a job's unchanged classes by recursion, with no copies. `PlainJavaTest` generates programs that mix static state, memos,
+views, comparators, slots and `==`. Each must have the plain value inline, cut and decoded, or fail at a line.
+
+## Written programs
+
+Generated programs only combine what their author thought of. So, after the fixes for the known cases, the model that finished them read
+the sandbox and the codec and wrote programs aimed at each rule.
+
+| Batch | Programs | Silent differences | Mended | The rest |
+|---|---|---|---|---|
+| interning, memos, lazy fields | 63 | 16 | 12 | Java leaves 3 open; 1 is `any` |
+| keys, cycles, a join's function | 63 | 17 | 9 | 8 came from the order in which `PlainRun` makes and runs steps |
+| the JDK's views, what static fields hold | 131 | 8 | 5 | 2 are shared and checked tasks; 1 is an `ArrayStoreException` that is not thrown |
+| putting back, a job's own collections | 50 | 14 | 6 | Java leaves 2 open; 1 is `any`; 5 see the class of a view or of a flattened collection |
+
+The manual states each of the rest but the exception: the list of an `Arrays.asList` that travels alone takes elements of any class.
+
+`PlainRun` calls a join's function between the tasks, as it must to time a search over a billion of them. A job calls it before them. The two differ
+only if the function shares changing state with the tasks or is cut short, and the manual gives the job's order. `PlainRun` also ran a step once for each use, which was its own mistake.
