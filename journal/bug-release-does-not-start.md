@@ -4,7 +4,7 @@
 
 **Cause.** The launcher set a locale only if there was none at all. The runtime lacked `jdk.jdwp.agent`, and the archive lacked the linked pages.
 
-**Fix.** The launchers set `LC_ALL=C.UTF-8` unless the locale names another character set. The module and the pages are in the archive.
+**Fix.** The launchers set `LC_ALL=C.UTF-8` unless the locale names another character set and is installed. An independent tester (a model) found the last case after the first fix. The module and the pages are in the archive.
 
 **Test.** `scripts/test-release`.
 

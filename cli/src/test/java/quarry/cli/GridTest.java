@@ -9,9 +9,11 @@ import static quarry.cli.Shell.testJob;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
@@ -226,6 +228,36 @@ class GridTest {
       assertThat(List.of(shell.text("id"), shell.text("value"))).containsExactly(id, "55");
     }
     assertThat(asResearcher("list").out()).containsOnlyOnce("retried");
+  }
+
+  @Test
+  void anUnansweredSubmissionGivesItsIdEvenIfItsTicketCannotBeKept() throws IOException {
+    Path own = dir.resolve("researcher");
+    Path profile = Files.createDirectory(scratch.resolve("cramped"));
+    for (String file : List.of("charter", "machine.key")) {
+      Files.copy(own.resolve(file), profile.resolve(file), StandardCopyOption.COPY_ATTRIBUTES);
+    }
+    Files.createFile(profile.resolve(Ticket.FOLDER_NAME));
+    byte[] data = new byte[600_000];
+    new Random(1).nextBytes(data);
+    Path input = Files.write(scratch.resolve("data.bin"), data);
+    int port = Profile.open(own).contacts().getFirst().address().resolve().getPort();
+    try (FailingLink link = new FailingLink(port, data.length)) {
+      Files.writeString(profile.resolve("contacts.txt"), "127.0.0.1:" + link.port());
+      Shell shell =
+          quarry(
+                  "submit",
+                  "--profile",
+                  profile,
+                  "--json",
+                  "--input",
+                  input,
+                  example("Fib"),
+                  "--",
+                  "5")
+              .expect(Exit.NO_ANSWER);
+      assertThat(shell.err()).contains("--retry " + shell.text("id"));
+    }
   }
 
   @Test

@@ -163,29 +163,31 @@ public final class SubmitCommand implements Callable<Integer> {
     try {
       client.retry(ticket);
     } catch (GridException.Refused settled) {
-      Files.deleteIfExists(file);
+      file.toFile().delete();
       throw settled;
     }
-    Files.deleteIfExists(file);
+    // The answer counts, even if the file has to stay.
+    file.toFile().delete();
     return id;
   }
 
   private void interrupted() {
     Ticket ticket = unsettled;
-    try {
-      if (ticket != null) {
-        output.note("\n" + keep(ticket));
-      }
-    } catch (IOException e) {
-      output.note("\nThe job may have been saved; `quarry list` tells. " + e);
+    if (ticket != null) {
+      output.note("\n" + keep(ticket));
     }
   }
 
   /** Stores what a retry needs, and says how to retry. */
-  private String keep(Ticket ticket) throws IOException {
-    ticket.write(ticketFile(ticket.id()));
-    return "The job may or may not be saved. To settle it: quarry submit --retry "
-        + ticket.id().hex();
+  private String keep(Ticket ticket) {
+    String advice =
+        "The job may or may not be saved. To settle it: quarry submit --retry " + ticket.id().hex();
+    try {
+      ticket.write(ticketFile(ticket.id()));
+      return advice;
+    } catch (IOException e) {
+      return "A retry can find the job but not send it again: " + e.getMessage() + ". " + advice;
+    }
   }
 
   private Path ticketFile(Hash id) throws IOException {

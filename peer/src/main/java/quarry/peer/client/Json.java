@@ -27,6 +27,8 @@ public final class Json {
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
           .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+          // What was cut off must not look whole.
+          .disable(StreamWriteFeature.AUTO_CLOSE_CONTENT)
           // The runtime has already bounded how deeply a value nests.
           .streamWriteConstraints(
               StreamWriteConstraints.builder().maxNestingDepth(Integer.MAX_VALUE).build())

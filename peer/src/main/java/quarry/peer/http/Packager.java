@@ -33,7 +33,8 @@ final class Packager implements AutoCloseable {
     starter = new Stage("starting", ChildJvm.builder(Packaging.Starter.class, JVM));
   }
 
-  JobPackage prepare(Upload upload) throws IOException, InterruptedException {
+  JobPackage prepare(Upload upload, UploadRoom.Share share)
+      throws IOException, InterruptedException {
     starter.warm();
     ByteString jar =
         compiler
@@ -43,6 +44,7 @@ final class Packager implements AutoCloseable {
                     .setFolder(upload.folder)
                     .build())
             .getJar();
+    share.take(jar.size());
     PackagingRequest start =
         PackagingRequest.newBuilder()
             .addCode(PackagingRequest.File.newBuilder().setData(jar))
@@ -55,6 +57,7 @@ final class Packager implements AutoCloseable {
     }
     PackagingReply.Root root = starter.call(start).getRoot();
     if (!root.getLarge().isEmpty()) {
+      share.take(root.getLarge().size());
       upload.inputs.put(LargeRoot.INPUT, root.getLarge().toByteArray());
     }
     return new JobPackage(

@@ -106,6 +106,9 @@ public final class Retries {
       if (draft.body().getLineage().isEmpty()) {
         body.clearLineage();
       }
+      // The same request may meet a later release, or resume a stranded job that has grown older.
+      body.setRuntimeVersion(draft.body().getRuntimeVersion())
+          .setEarlierMs(draft.body().getEarlierMs());
       Ticket ticket = new Ticket(record, draft.chunks());
       if (!body.build().equals(draft.body())) {
         throw new Problem(Problem.Kind.KEY_REUSED, "this Idempotency-Key belongs to another job")

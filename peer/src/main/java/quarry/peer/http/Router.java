@@ -17,7 +17,7 @@ record Router(Guard guard, List<Route> routes, Monitor monitor) implements HttpH
   @Override
   public void handle(HttpExchange exchange) throws IOException {
     Reply reply = answer(exchange);
-    try (exchange) {
+    try {
       monitor.count("http_replies_" + reply.status() / 100 + "xx", 1);
       Guard.REPLY_HEADERS.forEach(exchange.getResponseHeaders()::set);
       reply.headers().forEach(exchange.getResponseHeaders()::set);
@@ -29,6 +29,8 @@ record Router(Guard guard, List<Route> routes, Monitor monitor) implements HttpH
         // Closing first reads whatever is left of a refused upload.
         exchange.getResponseBody().flush();
       }
+      // Not after a failure: the server then breaks the connection, so that no cut body passes.
+      exchange.close();
     } finally {
       reply.sent().run();
     }

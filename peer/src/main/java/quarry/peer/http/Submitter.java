@@ -2,8 +2,7 @@ package quarry.peer.http;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Hash;
 import quarry.peer.client.Draft;
@@ -15,18 +14,12 @@ import quarry.peer.http.Problem.Kind;
 /** Takes a submission from its request to its keepers' receipts. */
 final class Submitter implements AutoCloseable {
   private static final int MAX_KEY_CHARS = 200;
-  private static final long QUEUE_LIMIT_S = 10;
-  private static final int SMALL_BYTES = 1 << 20;
 
   private interface Sending {
-    Ticket send(Upload upload) throws IOException, InterruptedException;
+    Ticket send(Upload upload, UploadRoom.Share share) throws IOException, InterruptedException;
   }
 
-  /** The peer's heap must hold a few copies of all the uploads under way. */
-  private final Semaphore largeRoomBytes = new Semaphore(Upload.MAX_BYTES);
-
-  private final Semaphore smallRoomBytes = new Semaphore(16 * SMALL_BYTES);
-
+  private final UploadRoom room = new UploadRoom();
   private final GridClient client;
   private final Packager packager;
   private final Retries retries;
@@ -45,12 +38,12 @@ final class Submitter implements AutoCloseable {
     }
     int bytes = length(request);
     if (key == null) {
-      return withUpload(request, bytes, upload -> send(client.sign(draft(upload))));
+      return withUpload(request, bytes, (upload, share) -> send(client.sign(draft(upload, share))));
     }
     try (Retries.Claim claim = retries.claim(key)) {
       Hash earlier = claim.signed();
       try {
-        return withUpload(request, bytes, upload -> sendOnce(upload, claim));
+        return withUpload(request, bytes, (upload, share) -> sendOnce(upload, share, claim));
       } catch (GridException.Busy busy) {
         throw toldOf(earlier, Router.explain(busy));
       } catch (Problem problem) {
@@ -69,14 +62,9 @@ final class Submitter implements AutoCloseable {
 
   private Ticket withUpload(Request request, int bytes, Sending sending)
       throws IOException, InterruptedException {
-    Semaphore room = bytes <= SMALL_BYTES ? smallRoomBytes : largeRoomBytes;
-    if (!room.tryAcquire(bytes, QUEUE_LIMIT_S, TimeUnit.SECONDS)) {
-      throw Problem.busy("this peer is taking other large jobs", QUEUE_LIMIT_S);
-    }
-    try {
-      return sending.send(Upload.read(request.exchange().getRequestBody()));
-    } finally {
-      room.release(bytes);
+    try (UploadRoom.Share share = room.share()) {
+      share.await(bytes);
+      return sending.send(Upload.read(request.exchange().getRequestBody()), share);
     }
   }
 
@@ -85,18 +73,25 @@ final class Submitter implements AutoCloseable {
     packager.close();
   }
 
-  private Draft draft(Upload upload) throws IOException, InterruptedException {
-    return upload.options().draft(upload.code.isEmpty() ? null : packager.prepare(upload), client);
+  private Draft draft(Upload upload, UploadRoom.Share share)
+      throws IOException, InterruptedException {
+    if (!upload.code.isEmpty()) {
+      return upload.options().draft(packager.prepare(upload, share), client);
+    }
+    // Its files come from the grid.
+    Hash resumed = client.resolve(Objects.requireNonNull(upload.resume));
+    share.await(client.status(resumed).chain().job().blobBytes());
+    return upload.options().draft(null, client);
   }
 
-  private Ticket sendOnce(Upload upload, Retries.Claim claim)
+  private Ticket sendOnce(Upload upload, UploadRoom.Share share, Retries.Claim claim)
       throws IOException, InterruptedException {
     Hash resumed = claim.resumed();
     if (resumed != null && upload.resume != null && !Hash.isHex(upload.resume)) {
       // The first try's job took over its ancestor's name.
       upload.resume = resumed.hex();
     }
-    Draft draft = draft(upload);
+    Draft draft = draft(upload, share);
     Ticket ticket = claim.earlier(draft);
     if (ticket == null) {
       ticket = client.sign(draft);

@@ -30,6 +30,7 @@ import quarry.wire.Payload;
  */
 final class ValueWriter implements Json.Raw, AutoCloseable {
   private static final int READY = 1;
+  private static final int OWN_FAILURE = 1;
   private static final int BUFFER_BYTES = 64 << 10;
 
   private final Process child;
@@ -61,6 +62,9 @@ final class ValueWriter implements Json.Raw, AutoCloseable {
     } catch (GridException e) {
       throw e;
     } catch (IOException e) {
+      if (exitStatus() != OWN_FAILURE) {
+        throw Problem.busy("the process that decodes the value was ended", 1);
+      }
       throw new Problem(
           Problem.Kind.TOO_LARGE,
           "this machine cannot decode the value, as it has too little memory or the value is unsound; `quarry result` says which");
@@ -72,6 +76,14 @@ final class ValueWriter implements Json.Raw, AutoCloseable {
     child.getOutputStream().write(typed ? 1 : 0);
     child.getOutputStream().flush();
     child.getInputStream().transferTo(out);
+    if (exitStatus() != 0) {
+      throw new EOFException("the process that writes the value has failed");
+    }
+  }
+
+  /** Call it once a pipe to the process has closed. */
+  private int exitStatus() {
+    return child.onExit().join().exitValue();
   }
 
   @Override

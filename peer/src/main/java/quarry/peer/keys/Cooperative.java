@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.text.Normalizer;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -150,8 +151,17 @@ public final class Cooperative {
     if (member(name).isEmpty()) {
       throw new IOException("nobody named \"" + name + "\" was invited from " + file.getParent());
     }
-    // Not the key on record: if that is revoked, a copy of this folder may have given out the next.
-    return revoke(currentKeyOf(name.strip()).publicKey());
+    // A copy of this folder may have given out a later key than is on record, under any root key.
+    String member = name.strip();
+    return amend(body -> {
+      Set<ByteString> keys = new LinkedHashSet<>();
+      keys.add(currentKeyOf(member).publicKey().bytes());
+      state
+          .getEarlierRootSeedsList()
+          .forEach(seed -> keys.add(derivedKey(seed, member).publicKey().bytes()));
+      keys.add(derivedKey(root.seed(), member).publicKey().bytes());
+      body.addAllRevoked(keys);
+    });
   }
 
   /** Revokes the key of a member or of one machine. */
@@ -209,7 +219,7 @@ public final class Cooperative {
     return state.toBuilder().setCharter(Certificates.charter(root, body.build()));
   }
 
-  /** Replaces the root key, and forgets the old one. Members keep their keys. */
+  /** Replaces the root key. Members keep their keys. */
   public Charter rotate() throws IOException {
     change(this::rotated);
     return charter();
@@ -220,7 +230,8 @@ public final class Cooperative {
       throw new IOException(
           "a root key can be rotated " + Successions.MAX + " times; found a new cooperative");
     }
-    CooperativeFile.Builder changed = state.toBuilder().clearEarlierOwnerSeeds();
+    CooperativeFile.Builder changed =
+        state.toBuilder().clearEarlierOwnerSeeds().addEarlierRootSeeds(root.seed());
     for (MemberCertificate.Body member : members()) {
       if (!isRevoked(member.getOwnerKey())) {
         changed.putEarlierOwnerSeeds(member.getName(), currentKeyOf(member.getName()).seed());
@@ -259,8 +270,13 @@ public final class Cooperative {
         return earlier;
       }
     }
+    return derivedKey(root.seed(), name);
+  }
+
+  /** The member's first key under this root that is not revoked. */
+  private Ed25519Key derivedKey(ByteString rootSeed, String name) {
     for (int generation = 0; ; generation++) {
-      Hasher seed = Hasher.of("member seed 1").add(root.seed()).add(name.getBytes(UTF_8));
+      Hasher seed = Hasher.of("member seed 1").add(rootSeed).add(name.getBytes(UTF_8));
       Ed25519Key key = new Ed25519Key(seed.add(generation).hash().bytes());
       if (!isRevoked(key.publicKey().bytes())) {
         return key;

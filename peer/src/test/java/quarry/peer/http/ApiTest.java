@@ -2,6 +2,7 @@ package quarry.peer.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static quarry.peer.Eventually.eventually;
 import static quarry.peer.http.Caller.job;
@@ -9,8 +10,10 @@ import static quarry.peer.http.Caller.job;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.Socket;
 import java.net.URI;
+import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -36,19 +39,31 @@ import quarry.peer.Daemon;
 import quarry.peer.DaemonOptions;
 import quarry.peer.DataFolder;
 import quarry.peer.TestCooperative;
+import quarry.peer.client.Draft;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
 import quarry.peer.client.JobTimes;
 import quarry.peer.client.Json;
+import quarry.peer.client.Ticket;
 import quarry.peer.keys.Profile;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.SequentialRun;
+import quarry.wire.JobRecord;
 import quarry.wire.Progress;
 import tools.jackson.databind.JsonNode;
 
 @Timeout(180)
 class ApiTest {
   private static final String KEY = "Idempotency-Key";
+
+  private static final String BIG_ROOT =
+      """
+      import quarry.api.*;
+      public record Big(byte[] bytes, int n) implements Task<String> {
+        public Big(int n) { this(new byte[n], n); }
+        public Step<String> run() { return Step.done("x".repeat(15 * n)); }
+      }
+      """;
 
   @TempDir static Path folder;
   private static SmallGrid grid;
@@ -154,6 +169,36 @@ class ApiTest {
     assertThat(api.get(200, "/v1/jobs/" + id + "/value")).hasSize(100_000);
     assertThat(api.await(id).get("value")).hasSize(100_000);
     assertThat(api.get(200, "/v1/jobs/" + id).get("preview").asString()).endsWith(" KiB");
+  }
+
+  @Test
+  void aValueThatIsCutOffBreaksTheConnection() throws Exception {
+    String id = api.save(Map.of("sources", Map.of("Big.java", BIG_ROOT), "args", List.of(1 << 20)));
+    assertThat(api.await(id).get("value").asString()).hasSize(15 << 20);
+    URLConnection reply =
+        URI.create(server.access().url() + "/v1/jobs/" + id + "/result").toURL().openConnection();
+    reply.setRequestProperty("Authorization", "Bearer " + server.access().token());
+    try (InputStream body = reply.getInputStream()) {
+      // The sockets cannot hold the rest, so its writer is still there.
+      assertThat(body.readNBytes(1000)).hasSize(1000);
+      ProcessHandle.current()
+          .children()
+          .filter(ApiTest::isValueWriter)
+          .forEach(ProcessHandle::destroyForcibly);
+      assertThatIOException().isThrownBy(body::readAllBytes);
+    }
+  }
+
+  @Test
+  void aKeyOutlastsTheReleaseThatSignedItsJob() throws Exception {
+    Path file = Files.writeString(folder.resolve("Fib.java"), SmallGrid.example("Fib"));
+    Draft draft = Draft.of(JobPackage.prepare(file, List.of("5"), List.of(), grid.cache), "", 1);
+    JobRecord.Builder old = JobRecord.newBuilder();
+    old.getSubmissionBuilder().setBody(draft.body().toBuilder().setRuntimeVersion(25002));
+    try (Retries.Claim claim = new Retries(folder.resolve("upgraded")).claim("k")) {
+      claim.keep(new Ticket(old.build(), draft.chunks()));
+      assertThat(claim.earlier(draft)).extracting(Ticket::record).isEqualTo(old.build());
+    }
   }
 
   @Test
@@ -290,6 +335,8 @@ class ApiTest {
         // More than the sockets hold, so the peer has begun to read it when this returns.
         slow.getOutputStream().write((head + " ".repeat(Upload.MAX_BYTES / 2)).getBytes(UTF_8));
         caller.save(small);
+        caller.submit(
+            503, Map.of("sources", Map.of("Big.java", BIG_ROOT), "args", List.of(2 << 20)));
         assertThat(caller.submit(504, large, KEY, "large").get("id").asString()).isEqualTo(id);
       }
       assertThat(caller.save(large, KEY, "large")).isEqualTo(id);
@@ -302,7 +349,7 @@ class ApiTest {
     Upload upload =
         Upload.read(new ByteArrayInputStream(Json.write(job("Fib", "", 5)).getBytes(UTF_8)));
     try (Packager packager = new Packager(notAFolder, grid.cache)) {
-      assertThatThrownBy(() -> packager.prepare(upload))
+      assertThatThrownBy(() -> packager.prepare(upload, new UploadRoom().share()))
           .isInstanceOfSatisfying(
               Problem.class, it -> assertThat(it.reply().status()).isEqualTo(503));
     }
@@ -465,5 +512,15 @@ class ApiTest {
 
   private static String base64(byte[] bytes) {
     return Base64.getEncoder().encodeToString(bytes);
+  }
+
+  /** A process's own information holds only the start of a long command line. */
+  private static boolean isValueWriter(ProcessHandle process) {
+    try {
+      return Files.readString(Path.of("/proc/" + process.pid() + "/cmdline"))
+          .contains(ValueWriter.class.getName());
+    } catch (IOException ended) {
+      return false;
+    }
   }
 }

@@ -3,11 +3,13 @@ package quarry.peer.keys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -107,6 +109,21 @@ class RotationTest {
           .isNotEqualTo(invite(oldCopy, name).member().getOwnerKey())
           .isNotEqualTo(member.identity().owner().bytes());
     }
+  }
+
+  @Test
+  void aCopyThatHasRotatedRevokesTheKeysThatTheOriginalGaveOut() throws IOException {
+    Cooperative lost = cooperative.operator();
+    lost.revoke("member");
+    List<ByteString> keys =
+        List.of(
+            invite(lost, "member").member().getOwnerKey(),
+            invite(lost, "newcomer").member().getOwnerKey());
+    oldCopy.catchUp(lost.charter());
+    oldCopy.rotate();
+    invite(oldCopy, "newcomer");
+    oldCopy.revoke("member");
+    assertThat(oldCopy.revoke("newcomer").getBody().getRevokedList()).containsAll(keys);
   }
 
   @Test

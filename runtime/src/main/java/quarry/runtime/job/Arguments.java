@@ -16,6 +16,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -48,7 +49,7 @@ final class Arguments {
     return new Arguments(ClassFile.of().parse(bytes)).construct(main, args);
   }
 
-  /** Calls the public constructor that takes that many arguments, the canonical one by choice. */
+  /** Calls a public constructor that the words fit, the canonical one by choice. */
   private Object construct(Class<?> main, List<String> args) throws RefusedJob {
     if (!main.isRecord() || !Task.class.isAssignableFrom(main)) {
       throw new RefusedJob(main.getName() + " must be a record that implements quarry.api.Task");
@@ -60,12 +61,25 @@ final class Arguments {
             .sorted(
                 Comparator.<Constructor<?>>comparingInt(Constructor::getParameterCount)
                     .thenComparing(c -> !isCanonical(c))
+                    .thenComparing(Arguments::texts)
                     .thenComparing(Constructor::toString))
             .toList();
+    List<RefusedJob> misfits = new ArrayList<>();
     for (Constructor<?> constructor : constructors) {
       if (constructor.getParameterCount() == args.size()) {
-        return call(constructor, args);
+        Object[] values;
+        try {
+          values = values(constructor, args);
+        } catch (RefusedJob misfit) {
+          misfits.add(misfit);
+          continue;
+        }
+        return call(constructor, values);
       }
+    }
+    if (!misfits.isEmpty()) {
+      throw new RefusedJob(
+          misfits.stream().map(Arguments::reason).collect(Collectors.joining("; or ")));
     }
     throw new RefusedJob(
         main.getSimpleName()
@@ -81,6 +95,11 @@ final class Arguments {
   static String reason(Throwable thrown) {
     Trace trace = Trace.of(thrown);
     return trace.message().isEmpty() ? trace.type() : trace.message();
+  }
+
+  /** Any word fits a string, so other types are tried first. */
+  private static int texts(Constructor<?> constructor) {
+    return Collections.frequency(List.of(constructor.getParameterTypes()), String.class);
   }
 
   private static boolean isCanonical(Constructor<?> constructor) {
@@ -128,7 +147,7 @@ final class Arguments {
             .collect(Collectors.joining(" "));
   }
 
-  private Object call(Constructor<?> constructor, List<String> args) throws RefusedJob {
+  private Object[] values(Constructor<?> constructor, List<String> args) throws RefusedJob {
     String job = constructor.getDeclaringClass().getSimpleName();
     List<Named> parameters = parameters(constructor);
     Object[] values = new Object[args.size()];
@@ -139,6 +158,11 @@ final class Arguments {
         throw new RefusedJob(job + "'s parameter " + parameters.get(i).name + " " + reason(e));
       }
     }
+    return values;
+  }
+
+  private static Object call(Constructor<?> constructor, Object[] values) throws RefusedJob {
+    String job = constructor.getDeclaringClass().getSimpleName();
     try {
       constructor.setAccessible(true);
       return constructor.newInstance(values);
@@ -153,7 +177,7 @@ final class Arguments {
       return parseEach(word, list.getActualTypeArguments()[0]);
     }
     if (!(type instanceof Class<?> plain)) {
-      throw unsupported(type);
+      throw unsupported(type.getTypeName());
     }
     if (plain.isArray()) {
       List<Object> elements = parseEach(word, plain.getComponentType());
@@ -180,6 +204,9 @@ final class Arguments {
   }
 
   private static List<Object> parseEach(String commaSeparated, Type element) throws RefusedJob {
+    if (!(element instanceof Class<?> plain) || plain.isArray()) {
+      throw unsupported("list or array of " + element.getTypeName());
+    }
     List<Object> elements = new ArrayList<>();
     for (String word : commaSeparated.isEmpty() ? new String[0] : commaSeparated.split(",", -1)) {
       elements.add(parse(word.strip(), element));
@@ -235,7 +262,7 @@ final class Arguments {
     } catch (NumberFormatException | ArithmeticException e) {
       throw wrong(expected, word);
     }
-    throw unsupported(type);
+    throw unsupported(type.getTypeName());
   }
 
   private static BigInteger whole(String digits) throws RefusedJob {
@@ -260,10 +287,10 @@ final class Arguments {
     return new RefusedJob("must be " + expected + ", not \"" + word + "\"");
   }
 
-  private static RefusedJob unsupported(Type type) {
+  private static RefusedJob unsupported(String type) {
     return new RefusedJob(
         "is a "
-            + type.getTypeName()
+            + type
             + ", which no argument can give: add a public constructor that takes numbers, strings,"
             + " enums, or arrays or lists of them");
   }

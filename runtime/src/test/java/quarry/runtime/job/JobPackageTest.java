@@ -75,6 +75,20 @@ class JobPackageTest {
         .hasMessageContaining(message);
   }
 
+  @ParameterizedTest
+  @CsvSource({"8, 8", "four, 4"})
+  void theWordsGoToAConstructorThatTheyFit(String word, int rows) throws Exception {
+    String job =
+        """
+        public record Job(double[][] matrix) implements Task<Integer> {
+          public Job(long n) { this(new double[(int) n][1]); }
+          public Job(String name) { this(name.length()); }
+          public Step<Integer> run() { return Step.done(matrix.length); }
+        }
+        """;
+    assertThat(answerOf(TestJobs.source(job, word))).isEqualTo(rows);
+  }
+
   @Test
   void anotherConstructorsParametersAreNamedToo() {
     Path tree = TestJobs.ROOT.resolve("examples/Tree.java");
