@@ -87,7 +87,9 @@ final class Deck {
     pool.removeIf(this::isGone);
     cards.removeIf(card -> isGone(card.member()));
     long nowMs = env.clock().nowMs();
-    if (nowMs - replacedMs >= Timings.POOL_MS && !pool.isEmpty()) {
+    if (pool.isEmpty()) {
+      replacedMs = nowMs;
+    } else if (nowMs - replacedMs >= Timings.POOL_MS) {
       replacedMs = nowMs;
       pool.removeFirst();
     }

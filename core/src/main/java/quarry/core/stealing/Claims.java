@@ -139,6 +139,8 @@ final class Claims {
         || cores <= mark
         || env.random().nextDouble() >= LEAVE_CHANCE * StrictMath.log(cores / mark)
         || workload.waitMs() > SOON_MS
+        // The request would hold an idle core, which may be pledged.
+        || workload.idleSlots() > 0
         || !outweighs(level)) {
       return;
     }

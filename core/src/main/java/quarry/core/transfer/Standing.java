@@ -12,6 +12,10 @@ final class Standing {
 
   private static final long QUICK_BYTES_PER_MS = 4096;
   private static final long ALLOWANCE_MS = 400;
+
+  /** Several fit into a fetch's patience, or two lost messages would end it. Late answers count. */
+  private static final long LONGEST_ALLOWANCE_MS = 10_000;
+
   private static final long SLOW_BYTES_PER_MS = 1024;
 
   /** Small downloads have their own, so that they never wait for a large one. */
@@ -31,7 +35,7 @@ final class Standing {
    */
   long allowanceMs(Window window, long leftMs) {
     long usualMs = ALLOWANCE_MS + window.usedBytes / SLOW_BYTES_PER_MS;
-    return Math.clamp(leftMs, usualMs, usualMs << slowness);
+    return Math.clamp(Math.min(leftMs, LONGEST_ALLOWANCE_MS), usualMs, usualMs << slowness);
   }
 
   void answered(Window window, int bytes, long tookMs) {

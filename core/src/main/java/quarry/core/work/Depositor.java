@@ -91,6 +91,9 @@ final class Depositor {
     long micros = doneMicros + finished.getCpuMicros() + finished.getCheckCpuMicros();
     boolean isDue =
         ++ticks % Timings.DEPOSIT_TICKS == 0
+            // Before a backup can be due: it may find this holder released, and only the homes
+            // left.
+            || !root.node().isStored()
             || Math.abs(micros - depositedMicros) >= Timings.DEPOSIT_MICROS;
     if (ticks > 1 && isDue && hasLedger()) {
       depositedMicros = micros;

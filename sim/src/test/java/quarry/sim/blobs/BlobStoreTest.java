@@ -182,13 +182,13 @@ class BlobStoreTest {
   void aLargeFetchIsSpreadOverItsSourcesWithinAWindow() {
     Machine[] sources = {gateway, newPeer(), newPeer(), newPeer()};
     Job job = uploaded(24, sources);
-    int[] outstanding = {0};
+    long[] wanted = {0};
     world
         .network()
         .filter((_, _, message) -> {
-          outstanding[0] += message.getBlobs().hasWant() ? 1 : 0;
-          long fetched = Math.ceilDiv(fetcher.monitor().value("blobs_bytes_fetched"), CHUNK_BYTES);
-          assertThat(outstanding[0] - fetched).isLessThanOrEqualTo(8);
+          wanted[0] += message.getBlobs().getWant().getPart().getSize();
+          assertThat(wanted[0] - fetcher.monitor().value("blobs_bytes_fetched"))
+              .isLessThanOrEqualTo(8L * CHUNK_BYTES + job.body().getCode().getSize());
           return true;
         });
     assertThat(fetch(job, WORKING, 3000, sources)).isEqualTo(STORED);

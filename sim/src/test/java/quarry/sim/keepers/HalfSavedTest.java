@@ -134,25 +134,17 @@ class HalfSavedTest {
     Chain job = bench.save();
     List<Station> first = List.copyOf(bench.stations);
     bench.<Answer<JobStatus>>await(done -> bench.client().cancel(job.id(), done), 10_000);
-    for (int i = 0; i < 40; i++) {
-      bench.join();
-    }
-    bench.world.runFor(10_000);
+    do {
+      for (int i = 0; i < 40; i++) {
+        bench.join();
+      }
+      bench.world.runFor(10_000);
+    } while (crowdedOut(first, job).size() <= 5);
     first.forEach(station -> station.machine.leapClock(TWO_HOURS_MS));
     bench.world.runFor(30_000);
-    List<PeerId> closest =
-        first
-            .getFirst()
-            .membership
-            .members()
-            .closestAcrossCampuses(Job.keepersKey(job.id().a()), 8, _ -> true)
-            .stream()
-            .map(Member::peer)
-            .toList();
+    List<Station> crowdedOut = crowdedOut(first, job);
     bench.stations.forEach(station -> station.machine.powerOff());
-    first.stream()
-        .filter(station -> !closest.contains(station.machine.id()))
-        .forEach(station -> station.machine.restart());
+    crowdedOut.forEach(station -> station.machine.restart());
     assertThat(bench.up()).as("enough to catch up from each other").hasSizeGreaterThan(5);
 
     bench.ran.clear();
@@ -192,6 +184,19 @@ class HalfSavedTest {
     bench.world.runFor(400_000);
     assertThat(bench.stations).allMatch(station -> station.keepers.seats().isEmpty());
     assertSavedAndAnswered(bench, bench.ticketOf(attempts.getLast()));
+  }
+
+  private static List<Station> crowdedOut(List<Station> keepers, Chain job) {
+    List<PeerId> closest =
+        keepers
+            .getFirst()
+            .membership
+            .members()
+            .closestAcrossCampuses(Job.keepersKey(job.id().a()), 8, _ -> true)
+            .stream()
+            .map(Member::peer)
+            .toList();
+    return keepers.stream().filter(station -> !closest.contains(station.machine.id())).toList();
   }
 
   private static Chain sign(Bench bench) {

@@ -3,7 +3,10 @@ package quarry.sim.stealing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +74,18 @@ class FindingWorkTest {
     for (int tree = 0; tree < 3; tree++) {
       if (field.boardsAbove(pair.get(0), tree).equals(field.boardsAbove(pair.get(1), tree))) {
         return farApart(field);
+      }
+    }
+    return pair;
+  }
+
+  /** Two peers of which neither holds a board above the first. */
+  private static List<Pool> holdingNoBoards(Field field) {
+    List<Pool> pair = field.draw(2);
+    for (int tree = 0; tree < 3; tree++) {
+      List<Machine> boards = field.boardsAbove(pair.get(0), tree);
+      if (pair.stream().map(Pool::machine).anyMatch(boards::contains)) {
+        return holdingNoBoards(field);
       }
     }
     return pair;
@@ -172,7 +187,14 @@ class FindingWorkTest {
             !(to.equals(target) && message.getStealing().hasOffer()) || offerers.add(from));
     field.world().runFor(2_000);
     // Each of the root's eight boards passes a name on at most once in 300 ms.
-    assertThat(offerers.size()).isBetween(1, 8 * 7);
+    // The root's holder may hold a lowest board too, whose peers then make one offer in 500 ms.
+    Map<Boolean, List<Machine>> fromItsOwn =
+        offerers.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    it -> field.boardsAbove(field.pool(it.id()), 0).getFirst().equals(root)));
+    assertThat(fromItsOwn.get(false).size()).isBetween(1, 8 * 7);
+    assertThat(fromItsOwn.get(true)).allMatch(it -> Collections.frequency(offerers, it) <= 5);
   }
 
   @Test
@@ -286,7 +308,7 @@ class FindingWorkTest {
   @Test
   void restartedBoardsLearnAgainWhoIsIdle() {
     Field field = busy(PEERS);
-    List<Pool> pair = field.draw(2);
+    List<Pool> pair = holdingNoBoards(field);
     pair.get(0).hold(0);
     field.world().runFor(2_000);
     for (int tree = 0; tree < 3; tree++) {

@@ -47,6 +47,7 @@ class ParallelWorldTest {
     grid.start();
     Faults faults = new Faults(grid);
     faults.churn(20);
+    faults.later(2000, () -> faults.replace(grid.hosts().get(1), true));
     grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 1000, 500), 1);
     grid.world().runFor(5000);
     faults.heal();
