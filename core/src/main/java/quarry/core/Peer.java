@@ -9,6 +9,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.keepers.Chain;
 import quarry.core.keepers.Keepers;
+import quarry.core.keepers.Limits;
 import quarry.core.kernel.Env;
 import quarry.core.members.Member;
 import quarry.core.members.Membership;
@@ -35,10 +36,10 @@ public final class Peer {
 
   /** Simulated peers share one {@code rosters}, and so the memory of their member lists. */
   public Peer(Env env, Rosters rosters) {
-    this(env, rosters, Defences.DEFAULT);
+    this(env, rosters, Defences.DEFAULT, Limits.DEFAULT);
   }
 
-  public Peer(Env env, Rosters rosters, Defences defences) {
+  public Peer(Env env, Rosters rosters, Defences defences, Limits limits) {
     this.env = env;
     membership = new Membership(env, rosters);
     Env joined = env.withNetwork(membership.network());
@@ -47,7 +48,7 @@ public final class Peer {
     work =
         new Work(joined, membership.members(), membership.bulletins(), blobs, payloads, defences);
     stealing = new Stealing(joined, membership.members(), work.workload());
-    keepers = new Keepers(joined, membership.members(), blobs, payloads, work.roots());
+    keepers = new Keepers(joined, membership.members(), blobs, payloads, work.roots(), limits);
   }
 
   /** Joins the grid through the contacts, and through any peers that the disk remembers. */

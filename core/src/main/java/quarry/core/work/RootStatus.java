@@ -14,7 +14,12 @@ final class RootStatus {
   /** A new holder splits its task again, which is no progress. */
   private static final long LEAST_PROGRESS_MICROS = 10_000;
 
+  private static final String UNKNOWN =
+      "its tasks are changing hands, or their holders are doing nothing";
+
   private final Clock clock;
+  private String lastCause = UNKNOWN;
+  private long lastCauseMs = Long.MIN_VALUE;
   private long totalMicros;
   private long changedMs;
   private long wholeMs;
@@ -53,9 +58,26 @@ final class RootStatus {
           totalMicros - micros >= LEAST_PROGRESS_MICROS
               ? "it is regaining work that changed hands; "
               : "";
-      sum.setWaitReason(lost + cause.get());
+      sum.setWaitReason(lost + steady(cause.get()));
     }
     sum.clearStall().setIsLagging(hearsSeldom);
+  }
+
+  /** It has the result, whatever it last heard of the work. */
+  void resultCame() {
+    changedMs = clock.nowMs();
+    totalMicros = 0;
+  }
+
+  /** Work is between two peers for a moment at each hand-over, which is no new cause. */
+  private String steady(String cause) {
+    if (!cause.equals(UNKNOWN)) {
+      lastCause = cause;
+      lastCauseMs = clock.nowMs();
+    }
+    return lastCauseMs > changedMs && clock.nowMs() - lastCauseMs <= 2 * Timings.TICK_MS
+        ? lastCause
+        : cause;
   }
 
   /** Any keeper that could take the root would have, so this one's obstacle is a true example. */
@@ -76,6 +98,6 @@ final class RootStatus {
     } else if (progress.getRunning() > 0) {
       return progress.getRunning() == 1 ? "a long task is running" : "long tasks are running";
     }
-    return "its tasks are changing hands, or their holders are doing nothing";
+    return UNKNOWN;
   }
 }

@@ -13,6 +13,7 @@ import quarry.sim.world.Machine;
 import quarry.sim.world.Machine.SleepClock;
 import quarry.sim.world.SimDisk;
 import quarry.sim.world.SimNetwork;
+import quarry.sim.world.SimPayloads;
 import quarry.sim.world.World;
 
 /**
@@ -97,6 +98,35 @@ public final class Faults {
     note(host, "has a full disk for " + forMs + " ms");
     host.machine().disk().setFull(true);
     repairAfter(forMs, () -> host.machine().disk().setFull(false));
+  }
+
+  /** Its volunteer leaves it so many cores for a time. */
+  public void withdrawCores(Host host, int left, long forMs) {
+    note(host, "has " + left + " cores for " + forMs + " ms");
+    Peer peer = host.peer();
+    peer.work().setSlots(left);
+    repairAfter(
+        forMs,
+        () -> {
+          if (host.machine().isUp() && peer.equals(host.peer())) {
+            peer.work().setSlots(host.slots());
+          }
+        });
+  }
+
+  /** Every step that takes time kills its worker. */
+  public void killWorkers(Host host, long forMs) {
+    note(host, "has workers that die for " + forMs + " ms");
+    host.machine().heap().setAppetite(_ -> Integer.MAX_VALUE);
+    repairAfter(forMs, () -> host.machine().heap().setAppetite(_ -> 0));
+  }
+
+  /** It has no room for more payloads, though it can still vote. */
+  public void cramp(Host host, long forMs) {
+    note(host, "has no room for payloads for " + forMs + " ms");
+    SimPayloads payloads = host.machine().disk().payloads();
+    payloads.setRoomBytes(0);
+    repairAfter(forMs, () -> payloads.setRoomBytes(SimPayloads.ROOM_BYTES));
   }
 
   /** A closed lid, with either kind of clock. */

@@ -62,17 +62,35 @@ public final class RandomFaults {
   }
 
   public void inject() {
-    List<Host> victims = grid.pick(1, target().and(host -> host.machine().isAwake()));
-    if (victims.isEmpty()) {
-      victims = grid.pick(1, host -> host.machine().isAwake());
+    victims().forEach(host -> inject(KINDS.get(random.nextInt(KINDS.size())), host));
+  }
+
+  /** What a volunteer's machine does to its peer while the process and the network are sound. */
+  public void strain() {
+    for (Host host : victims()) {
+      long forMs = durationMs();
+      switch (random.nextInt(4)) {
+        case 0 -> faults.suspend(host, forMs);
+        case 1 -> faults.withdrawCores(host, random.nextInt(host.slots()), forMs);
+        case 2 -> faults.killWorkers(host, forMs);
+        default -> faults.cramp(host, forMs);
+      }
     }
-    victims.forEach(host -> inject(KINDS.get(random.nextInt(KINDS.size())), host));
+  }
+
+  private List<Host> victims() {
+    List<Host> victims = grid.pick(1, target().and(host -> host.machine().isAwake()));
+    return victims.isEmpty() ? grid.pick(1, host -> host.machine().isAwake()) : victims;
+  }
+
+  private long durationMs() {
+    return (long) (200 * StrictMath.pow(300, random.nextDouble()));
   }
 
   private void inject(Kind drawn, Host host) {
     boolean isLoss = drawn.compareTo(Kind.VANISH) >= 0;
     Kind kind = isLoss && ++losses > MAX_LOSSES ? Kind.CRASH : drawn;
-    long forMs = (long) (200 * StrictMath.pow(300, random.nextDouble()));
+    long forMs = durationMs();
     switch (kind) {
       case CRASH -> faults.crash(host, random.nextBoolean(), forMs);
       case SHUT_DOWN -> faults.shutDown(host, forMs);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Conviction;
 import quarry.core.facts.Defences;
 import quarry.core.identity.OwnerId;
+import quarry.core.keepers.Limits;
 import quarry.core.keepers.Shape;
 import quarry.core.members.Member;
 import quarry.sim.history.History;
@@ -46,6 +47,7 @@ public final class Grid {
   private final List<Order> orders = new ArrayList<>();
   private Consumer<Host> onNewHost = _ -> {};
   private Defences defences = Defences.DEFAULT;
+  private Limits limits = Limits.DEFAULT;
   private @Nullable Waits waits;
   private @Nullable VoteJudge judge;
 
@@ -104,6 +106,15 @@ public final class Grid {
 
   Defences defences() {
     return defences;
+  }
+
+  /** For the peers that start from now on. */
+  public void setLimits(Limits limits) {
+    this.limits = limits;
+  }
+
+  Limits limits() {
+    return limits;
   }
 
   public World world() {

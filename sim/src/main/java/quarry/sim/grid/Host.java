@@ -102,7 +102,7 @@ public final class Host {
   }
 
   private Program launch(Env env) {
-    Peer started = new Peer(env, machine.rosters(), grid.defences());
+    Peer started = new Peer(env, machine.rosters(), grid.defences(), grid.limits());
     peer = started;
     started.start(machine.member().presence(), grid.contactsFor(this), slots);
     env.clock().after(REJOIN_CHECK_MS, this::rejoinIfAlone);

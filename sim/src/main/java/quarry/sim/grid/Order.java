@@ -80,6 +80,7 @@ public final class Order {
             .setRuntimeVersion(1)
             .setCode(Chunks.split("job.jar", code).blob())
             .setRoot(spec.root())
+            .setMemoryMib(researcher.memoryMib())
             .setCollusion(collusion);
     if (ancestor != null) {
       Job resumed = ancestor.order().chain().job();

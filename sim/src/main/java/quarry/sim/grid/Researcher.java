@@ -19,6 +19,7 @@ public final class Researcher {
 
   private final Grid grid;
   private final Machine machine;
+  private int memoryMib;
 
   Researcher(Grid grid, Machine machine) {
     this.grid = grid;
@@ -28,6 +29,16 @@ public final class Researcher {
 
   public Machine machine() {
     return machine;
+  }
+
+  /** Its jobs declare so much memory from now on. */
+  public Researcher needing(int mib) {
+    memoryMib = mib;
+    return this;
+  }
+
+  int memoryMib() {
+    return memoryMib;
   }
 
   /** Submits the job, tries again until it is saved, and follows it to its end. */

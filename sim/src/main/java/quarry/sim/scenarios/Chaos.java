@@ -1,15 +1,20 @@
 package quarry.sim.scenarios;
 
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import quarry.core.keepers.Limits;
 import quarry.sim.faults.Faults;
 import quarry.sim.faults.Misconduct;
 import quarry.sim.faults.RandomFaults;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
+import quarry.sim.grid.Host;
 import quarry.sim.grid.Order;
+import quarry.sim.grid.Researcher;
 import quarry.sim.history.Report;
 import quarry.sim.history.Violation;
 import quarry.sim.jobs.JobSpec;
@@ -21,6 +26,9 @@ import quarry.sim.world.World;
 /**
  * A random grid, random jobs and random faults, all from the seed. The faults stay within what the
  * promises cover. Then the grid is healed, and every saved job must finish.
+ *
+ * <p>{@code chaos-all} adds every kind of lie, volunteers' strains, memory needs, resumed jobs and
+ * keepers at their limits.
  */
 public final class Chaos {
   private static final List<Shape> SHAPES = List.of(Shape.values());
@@ -30,7 +38,11 @@ public final class Chaos {
   /** Long enough for stale sleepers and hand-overs to do any harm that they can. */
   private static final long AFTERMATH_MS = 20_000;
 
+  private static final List<Lie> LIES = List.of(Lie.values());
+  private static final List<Integer> NEEDS_MIB = List.of(0, 0, 400, 1024, 1536);
+
   private final Settings settings;
+  private final boolean all;
   private final Grid grid;
   private final World world;
   private final RandomGenerator random;
@@ -38,8 +50,9 @@ public final class Chaos {
   private final Faults faults;
   private final long faultPhaseMs;
 
-  private Chaos(Settings settings) {
+  private Chaos(Settings settings, boolean all) {
     this.settings = settings;
+    this.all = all;
     random = new SplittableRandom(~settings.seed());
     int least = Settings.keepers(settings.collusion());
     int drawn = (int) (least * StrictMath.pow((MAX_PEERS + 1.0) / least, random.nextDouble()));
@@ -54,12 +67,16 @@ public final class Chaos {
   }
 
   public static Report run(Settings settings) {
-    return run(settings, _ -> {});
+    return run(settings, false, _ -> {});
+  }
+
+  public static Report runAll(Settings settings) {
+    return run(settings, true, _ -> {});
   }
 
   /** The observer sees the grid before it starts, and may listen to its log or its network. */
-  public static Report run(Settings settings, Consumer<Grid> observer) {
-    Chaos chaos = new Chaos(settings);
+  public static Report run(Settings settings, boolean all, Consumer<Grid> observer) {
+    Chaos chaos = new Chaos(settings, all);
     observer.accept(chaos.grid);
     return chaos.play();
   }
@@ -71,11 +88,16 @@ public final class Chaos {
         grid.fleet().peers() < Settings.keepers(settings.collusion()) + 4
             ? 0
             : settings.collusion();
-    grid.pick(random.nextInt(liars + 1), _ -> true)
-        .forEach(host -> {
-          Misconduct.lie(host, random.nextBoolean() ? 1 : 0.02, 0);
-          Cast.alone(host, random.nextBoolean() ? Lie.WITHHELD_BYTES : Lie.FALSE_BYTES, 0);
-        });
+    if (all) {
+      castAnyLies(grid.pick(liars, _ -> true));
+      limitHosts();
+    } else {
+      grid.pick(random.nextInt(liars + 1), _ -> true)
+          .forEach(host -> {
+            Misconduct.lie(host, random.nextBoolean() ? 1 : 0.02, 0);
+            Cast.alone(host, random.nextBoolean() ? Lie.WITHHELD_BYTES : Lie.FALSE_BYTES, 0);
+          });
+    }
     grid.start();
     int jobs = random.nextInt(2, 7);
     for (int i = 0; i < jobs; i++) {
@@ -84,19 +106,42 @@ public final class Chaos {
     for (int i = random.nextInt(4, 20); i > 0; i--) {
       faults.later(random.nextLong(faultPhaseMs), trouble::inject);
     }
+    for (int i = all ? random.nextInt(2, 10) : 0; i > 0; i--) {
+      faults.later(random.nextLong(faultPhaseMs), trouble::strain);
+    }
     world.runFor(faultPhaseMs);
     faults.heal();
     long healedMs = world.nowMs();
     grid.finish(HEALED_LIMIT_MS);
     long recoveryMs = world.nowMs() - healedMs;
     world.runFor(AFTERMATH_MS);
-    Report report = grid.report("chaos").put("finished_s_after_healing", recoveryMs / 1000.0);
+    Report report = grid.report(all ? "chaos-all" : "chaos");
+    report.put("finished_s_after_healing", recoveryMs / 1000.0);
     for (Order order : grid.orders()) {
       if (!order.isSaved()) {
         report.broken(new Violation(Violation.Kind.SHUT_OUT, order.toString(), "never saved"));
       }
     }
     return report;
+  }
+
+  /** The seed picks the first lie, so that a run of seeds goes through every kind. */
+  private void castAnyLies(List<Host> bloc) {
+    Set<Lie> lies = EnumSet.of(LIES.get(Math.floorMod(settings.seed(), LIES.size())));
+    random.ints(random.nextInt(3), 0, LIES.size()).forEach(i -> lies.add(LIES.get(i)));
+    if (!bloc.isEmpty()) {
+      Cast.bloc(bloc, lies, random.nextBoolean() ? 0 : random.nextLong(faultPhaseMs));
+    }
+  }
+
+  /** A quarter of the machines are too small for the hungrier jobs. */
+  private void limitHosts() {
+    grid.pick(grid.fleet().peers() / 4, _ -> true).forEach(it -> it.machine().heap().setMib(512));
+    if (random.nextBoolean()) {
+      Limits.Load usual = Limits.DEFAULT.perKeeper();
+      Limits.Load few = new Limits.Load(random.nextInt(1, 4), usual.records(), usual.bytes());
+      grid.setLimits(new Limits(Limits.DEFAULT.perResearcher(), few));
+    }
   }
 
   /** Together the jobs keep the grid busy for about as long as the faults go on. */
@@ -109,9 +154,15 @@ public final class Chaos {
         JobSpec.of(shape, leaves, leafMs)
             .withTailUpToMs(leafMs * random.nextInt(1, 15))
             .withSalt(random.nextLong());
-    Order order =
+    Researcher researcher =
         grid.newResearcher(random.nextInt(grid.fleet().campuses()))
-            .submit(spec, settings.collusion());
+            .needing(all ? NEEDS_MIB.get(random.nextInt(NEEDS_MIB.size())) : 0);
+    Order order = researcher.submit(spec, settings.collusion());
+    order.whenClosed(() -> {
+      if (all && order.chain().outcome() == null) {
+        researcher.resume(order, settings.collusion(), true);
+      }
+    });
     order.whenSaved(() -> {
       if (random.nextInt(3) == 0) {
         faults.later(0, trouble::inject);

@@ -75,7 +75,11 @@ public final class Scenarios {
         new Scenario(
             "schemes", "boards, lifelines alone and random stealing compared", Searches::compare),
         new Scenario(
-            "chaos", "a random grid with random jobs and faults of every kind", Chaos::run));
+            "chaos", "a random grid with random jobs and faults of every kind", Chaos::run),
+        new Scenario(
+            "chaos-all",
+            "chaos with every lie, memory needs, resumed jobs and keepers at their limits",
+            Chaos::runAll));
   }
 
   public static Optional<Scenario> find(String name) {

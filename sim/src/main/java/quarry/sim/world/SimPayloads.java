@@ -22,7 +22,7 @@ import quarry.wire.Payload;
  * by its hash as a real one is, and the network and the disk charge for its stated size.
  */
 public final class SimPayloads implements PayloadDisk {
-  private static final long ROOM_BYTES = 3L << 30;
+  public static final long ROOM_BYTES = 3L << 30;
   private static final long ACCESS_US = 100;
   private static final long BYTES_PER_US = 1000;
   private static final long SYNC_BYTES_PER_US = 200;

@@ -33,6 +33,15 @@ class ChaosTest {
   }
 
   @Test
+  void soDoTheyWithEveryKindOfLieAndStrain() {
+    Scenario all = Scenarios.find("chaos-all").orElseThrow();
+    Sweep sweep = Sweep.run(all, new Settings(12, 12), 12, 2, _ -> {});
+    assertThat(sweep.failures()).isEmpty();
+    assertThat(sweep.totals().get("lies_told")).isPositive();
+    assertThat(sweep.totals().get("refused")).isPositive();
+  }
+
+  @Test
   void oneSeedGivesOneTraceDownToTheBytesOfEachMessage() {
     Map<String, Object> first = trace(5);
     assertThat(trace(5)).isEqualTo(first);
@@ -115,6 +124,7 @@ class ChaosTest {
     Report report =
         Chaos.run(
             new Settings(16, seed),
+            false,
             grid ->
                 grid.world()
                     .network()

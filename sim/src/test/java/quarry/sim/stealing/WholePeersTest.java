@@ -37,6 +37,19 @@ class WholePeersTest {
     assertThat(grid.world().runUntil(() -> newcomer.machine().runningSteps() > 0, 2_000)).isTrue();
   }
 
+  @Test
+  void aPeerThatJoinsGetsWorkFromAnotherThatHasJustJoined() {
+    grid.hosts().forEach(host -> host.peer().work().setSlots(0));
+    submit(8, 20_000);
+    grid.world().runFor(5_000);
+    Host first = grid.addHost(1);
+    first.start();
+    assertThat(grid.world().runUntil(() -> first.machine().runningSteps() > 0, 2_000)).isTrue();
+    Host second = grid.addHost(2);
+    second.start();
+    assertThat(grid.world().runUntil(() -> second.machine().runningSteps() > 0, 2_000)).isTrue();
+  }
+
   /** It is past its head start for most of its life, and no step is long enough to pause. */
   @Test
   void aJobOfAMinutesWorkOvertakesItsResearchersLargeOne() {

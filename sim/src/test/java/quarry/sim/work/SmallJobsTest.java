@@ -45,19 +45,19 @@ class SmallJobsTest {
   /** Each would have to load and compile it. */
   @Test
   void aSmallJobIsLentToFewOfTheBusyPeers() {
-    Set<Machine> borrowers = new HashSet<>();
+    Set<Machine> hosts = new HashSet<>();
     grid.world()
         .network()
-        .filter((_, to, message) -> {
+        .filter((from, to, message) -> {
           Node lent = Node.of(message.getWork().getLoan().getLend().getTask());
           if (lent != null && lent.spec().shape() == Shape.BINARY) {
-            borrowers.add(to);
+            hosts.addAll(List.of(from, to));
           }
           return true;
         });
     Order small = grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 32, 50), 1);
     assertThat(grid.world().runUntil(small::isClosed, 4000)).isTrue();
-    assertThat(borrowers).hasSizeBetween(2, PEERS / 2);
+    assertThat(hosts).hasSizeBetween(2, PEERS / 2);
   }
 
   @Test
