@@ -48,7 +48,7 @@ public final class Deadline {
     long idleMs =
         runs == 0
             ? Timings.SPAWNED_SLACK_MS + partMs
-            : Math.max(ofStep(pace.stepMs()), runs > 1 ? ageMs : partMs);
+            : Math.max(ofStep(pace.stepMs()), runs > 1 ? ageMs : 0);
     long displacingMs =
         Math.clamp(
                 pace.attainedMicros() / 500, Timings.MIN_DISPLACING_MS, Timings.MAX_DISPLACING_MS)
