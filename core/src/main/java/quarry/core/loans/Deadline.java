@@ -43,11 +43,10 @@ public final class Deadline {
    */
   static Due of(Pace pace, long ageMs, long heldMs, int runs) {
     long waitedMs = heldMs - pace.staggerMs();
-    long partMs = (long) (PART_OF_AGE * (double) ageMs);
     // If two runs are both slow, the step is most likely just long.
     long idleMs =
         runs == 0
-            ? Timings.SPAWNED_SLACK_MS + partMs
+            ? Timings.SPAWNED_SLACK_MS + (long) (PART_OF_AGE * (double) ageMs)
             : Math.max(ofStep(pace.stepMs()), runs > 1 ? ageMs : 0);
     long displacingMs =
         Math.clamp(
