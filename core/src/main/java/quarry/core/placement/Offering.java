@@ -12,6 +12,9 @@ public interface Offering {
   /** Those that are only worth a core with nothing else to do. */
   int backups();
 
+  /** Those of both kinds that no peer has. */
+  int unheld();
+
   /** Lends the best task that the thief may have, and says whether there was one. */
   boolean lend(Identity thief, boolean orBackup);
 }

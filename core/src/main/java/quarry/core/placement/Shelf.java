@@ -91,6 +91,11 @@ final class Shelf implements Offering {
   }
 
   @Override
+  public int unheld() {
+    return ready.size() + speculativeOnOffer().size();
+  }
+
+  @Override
   public boolean lend(Identity thief, boolean orBackup) {
     return lendFrom(ready, thief)
         || lendFrom(orBackup ? overdue : urgent(), thief)

@@ -17,8 +17,9 @@ public interface Workload {
    *
    * @param backups second runs of late loans, and speculative tasks: only worth a core that has
    *     nothing else to do
+   * @param unheld how many of both kinds no peer has, and so are no second runs
    */
-  record Surplus(Demand demand, int tasks, int backups) {}
+  record Surplus(Demand demand, int tasks, int backups, int unheld) {}
 
   /** One entry for each job that has any. */
   List<Surplus> surplus();

@@ -236,6 +236,11 @@ final class KeptRoot implements Lent, Offering {
   }
 
   @Override
+  public int unheld() {
+    return onOffer ? 1 : 0;
+  }
+
+  @Override
   public boolean lend(Identity thief, boolean orBackup) {
     if (tasks() + (orBackup ? backups() : 0) == 0
         || holders.isResting(thief.peer())

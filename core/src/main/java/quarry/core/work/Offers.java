@@ -147,7 +147,8 @@ final class Offers implements Workload {
     int tasks = one.tasks() + (other == null ? 0 : other.tasks());
     int backups = one.backups() + (other == null ? 0 : other.backups());
     if (tasks + backups > 0) {
-      surplus.add(new Surplus(demandOf(one.account()), tasks, backups));
+      int unheld = one.unheld() + (other == null ? 0 : other.unheld());
+      surplus.add(new Surplus(demandOf(one.account()), tasks, backups, unheld));
     }
   }
 

@@ -11,6 +11,8 @@ import quarry.core.stealing.Workload;
  * Measures how long a ready task and an idle peer exist together, by looking at a peer's {@link
  * Workload} after each of its events. A sample is taken when a task is lent or an idle peer gets
  * work, against whichever partner has waited longest. Time in a split grid does not count.
+ * Speculative tasks count. Second runs do not, since the idle peer may be one that has had the
+ * task.
  */
 public final class Waits {
   private static final long NOT_IDLE = -1;
@@ -23,7 +25,7 @@ public final class Waits {
     public static View of(Workload workload, long startedSteps) {
       int ready = 0;
       for (Workload.Surplus surplus : workload.surplus()) {
-        ready += surplus.tasks();
+        ready += surplus.unheld();
       }
       return new View(true, ready, workload.accepting() ? workload.idleSlots() : 0, startedSteps);
     }

@@ -144,9 +144,12 @@ public final class Pool implements Workload, Program {
   @Override
   public List<Surplus> surplus() {
     List<Surplus> surplus = new ArrayList<>(ready.size());
-    ready.values().forEach(pieces -> surplus.add(new Surplus(demand(pieces), pieces.size(), 0)));
+    ready
+        .values()
+        .forEach(
+            pieces -> surplus.add(new Surplus(demand(pieces), pieces.size(), 0, pieces.size())));
     if (!backups.isEmpty()) {
-      surplus.add(new Surplus(demand(backups), 0, backups.size()));
+      surplus.add(new Surplus(demand(backups), 0, backups.size(), 0));
     }
     return surplus;
   }

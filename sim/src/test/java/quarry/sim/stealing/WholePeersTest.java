@@ -3,6 +3,7 @@ package quarry.sim.stealing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import quarry.core.stealing.Workload.Surplus;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
@@ -26,6 +27,35 @@ class WholePeersTest {
     submit(1_000, 300);
     assertThat(grid.finish(120_000)).isTrue();
     assertThat(waits.spread(grid.world().nowUs()).max()).isBetween(0.001, 2.0);
+  }
+
+  @Test
+  void theMeasureOfWaitsSeesSpeculativeTasks() {
+    grid.hosts().stream().skip(1).forEach(host -> host.peer().work().setSlots(0));
+    grid.newResearcher(0).submit(JobSpec.of(Shape.SEARCH, 64, 5_000), 1);
+    assertThat(grid.world().runUntil(() -> measuredAsReady() > forAnyCore(), 10_000)).isTrue();
+  }
+
+  @Test
+  void itLeavesOutKeepersSecondRunsOfTheRoot() {
+    grid.hosts().stream().skip(1).forEach(host -> host.peer().work().setSlots(0));
+    submit(1, 300_000);
+    grid.world().runFor(5_000);
+    assertThat(grid.world().runUntil(() -> forAnyCore() > 0, 120_000)).isTrue();
+    assertThat(measuredAsReady()).isZero();
+  }
+
+  private int measuredAsReady() {
+    return grid.hosts().stream()
+        .mapToInt(host -> Waits.View.of(host.peer().work().workload(), 0).ready())
+        .sum();
+  }
+
+  private int forAnyCore() {
+    return grid.hosts().stream()
+        .flatMap(host -> host.peer().work().workload().surplus().stream())
+        .mapToInt(Surplus::tasks)
+        .sum();
   }
 
   @Test
