@@ -46,6 +46,9 @@ final class Board implements Uplink.Source {
    */
   private static final long REST_MS = 300;
 
+  /** Offers to a name may go by way of any peer, and fresh names are easily made up. */
+  private static final int NAMES_PER_GO_BETWEEN = 4;
+
   private static final long TOTALS_MS = 100;
   private static final int NOTICE_BURST = 128;
   private static final long NOTICE_MS = 2;
@@ -100,6 +103,10 @@ final class Board implements Uplink.Source {
   private final @Nullable Uplink uplink;
   private final LinkedHashMap<Key, Child> children = new LinkedHashMap<>();
   private final Lru<ByteString, Given> given = new Lru<>(MAX_GIVEN);
+
+  /** For each peer that names are reached through, how many were given out, and since when. */
+  private final Lru<ByteString, Given> givenVia = new Lru<>(MAX_GIVEN);
+
   private List<Idle> sentUp = List.of();
   private long idleVersion;
   private @Nullable Usage totals;
@@ -311,7 +318,13 @@ final class Board implements Uplink.Source {
   }
 
   private boolean isResting(Idle name) {
-    return given(name).atMs() > env.clock().nowMs() - REST_MS;
+    return given(name).atMs() > env.clock().nowMs() - REST_MS
+        || latelyVia(name).times() >= NAMES_PER_GO_BETWEEN;
+  }
+
+  private Given latelyVia(Idle name) {
+    Given via = givenVia.getOrDefault(name.getVia(), NOT_GIVEN);
+    return via.atMs() > env.clock().nowMs() - REST_MS ? via : new Given(0, env.clock().nowMs());
   }
 
   /** One name of each child in turn, so that none can hide the others by listing more. */
@@ -331,6 +344,10 @@ final class Board implements Uplink.Source {
 
   private void give(Child taker, Idle name) {
     given.put(name.getPeer(), new Given(given(name).times() + 1, env.clock().nowMs()));
+    if (!name.getVia().isEmpty() && !name.getVia().equals(env.self().peer().bytes())) {
+      Given via = latelyVia(name);
+      givenVia.put(name.getVia(), new Given(via.times() + 1, via.atMs()));
+    }
     taker.notice.addThieves(name);
     taker.wanted = Math.max(0, taker.wanted - 1);
     taker.served = true;

@@ -2,7 +2,9 @@ package quarry.sim.search;
 
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import quarry.core.identity.PeerId;
+import quarry.model.Hash;
 import quarry.wire.Message;
 import quarry.wire.StealingMessage;
 import quarry.wire.StealingMessage.Idle;
@@ -40,6 +42,18 @@ public final class BoardLies {
       return message;
     }
     return Message.newBuilder().setStealing(lie).build();
+  }
+
+  /** Swaps a notice's names for made-up ones, which are said to be reached through one peer. */
+  static Message through(Message message, PeerId via, RandomGenerator random) {
+    if (!message.getStealing().hasNotice()) {
+      return message;
+    }
+    Message.Builder lie = message.toBuilder();
+    for (Idle.Builder name : lie.getStealingBuilder().getNoticeBuilder().getThievesBuilderList()) {
+      name.setPeer(new Hash(random.nextLong(), 0, 0, 0).bytes()).setVia(via.bytes());
+    }
+    return lie.build();
   }
 
   private static List<Idle> falseNames(Supplier<List<PeerId>> strangers) {

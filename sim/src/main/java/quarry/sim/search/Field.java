@@ -44,6 +44,7 @@ public final class Field {
   private final ToIntFunction<RandomGenerator> slots;
   private long liesTold;
   private @Nullable PeerId liarsTarget;
+  private @Nullable PeerId liarsGoBetween;
 
   /** Peers of 2 to 8 cores on 12 campuses. */
   public static Field campuses(int peers, long seed, Scheme scheme) {
@@ -153,6 +154,11 @@ public final class Field {
     liarsTarget = target.id();
   }
 
+  /** Makes lying boards name peers that do not exist, all to be reached through this one. */
+  public void aimLiesThrough(Machine target) {
+    liarsGoBetween = target.id();
+  }
+
   public long liesTold() {
     return liesTold;
   }
@@ -208,6 +214,9 @@ public final class Field {
                     .map(Member::peer)
                     .toList();
     Message sent = liars.contains(from) ? BoardLies.distort(message, strangers) : message;
+    if (liarsGoBetween != null && liars.contains(from)) {
+      sent = BoardLies.through(sent, liarsGoBetween, env.random());
+    }
     liesTold += sent.equals(message) ? 0 : 1;
     env.network().send(to, sent);
   }

@@ -198,6 +198,29 @@ class FindingWorkTest {
   }
 
   @Test
+  void norCanItByMakingUpPeersThatAreReachedThroughThatOne() {
+    Field field = busy(PEERS);
+    Machine root = field.boardsAbove(field.pools().getFirst(), 0).getLast();
+    field.setLying(root, true);
+    List<Pool> peers = field.draw(PEERS - 1);
+    Machine target = peers.getFirst().machine();
+    field.aimLiesThrough(target);
+    OwnerId researcher = field.newResearcher();
+    peers.forEach(pool -> pool.submit(longTasks(researcher, 10)));
+    field.world().runFor(1_000);
+    List<Machine> offerers = new ArrayList<>();
+    field
+        .world()
+        .network()
+        .filter((from, to, message) ->
+            !(to.equals(target) && message.getStealing().hasIntroduction()) || offerers.add(from));
+    field.world().runFor(2_000);
+    offerers.removeIf(it -> field.boardsAbove(field.pool(it.id()), 0).getFirst().equals(root));
+    // Each of the root's eight boards passes on four such names in 300 ms.
+    assertThat(offerers.size()).isBetween(1, 8 * 4 * 8);
+  }
+
+  @Test
   void aLyingBoardWastesFewOfAVictimsDials() {
     Field field = busy(PEERS);
     Pool victim = field.pools().getFirst();
