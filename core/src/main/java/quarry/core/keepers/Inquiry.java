@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
+import quarry.core.kernel.Timings;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.Ballot;
@@ -165,8 +166,16 @@ abstract class Inquiry {
         reports.get(Math.min(context.charter().getLyingKeepers(), reports.size() - 1));
     Progress freshest =
         reports.stream().filter(it -> !it.getIsLagging()).findFirst().orElse(furthest);
+    boolean isInTheDark =
+        freshest.getWaitReason().isEmpty()
+            && furthest.getIsLagging()
+            && furthest.getMsSinceProgress() >= Timings.TICK_MS
+            && reports.stream().filter(it -> !it.getIsLagging()).count() <= 1;
     return furthest.toBuilder()
-        .setWaitReason(freshest.getWaitReason())
+        .setWaitReason(
+            isInTheDark
+                ? "a keeper that follows its work has not answered, so these figures may lag"
+                : freshest.getWaitReason())
         .setMsSinceProgress(freshest.getMsSinceProgress())
         .build();
   }

@@ -44,9 +44,10 @@ final class RootStatus {
     }
     if (micros - totalMicros >= LEAST_PROGRESS_MICROS) {
       lastTrouble = "";
+      // A keeper that has just started may hear of work that has long stood still.
+      long oldestMs = totalMicros == 0 ? Timings.REGAIN_MS : clock.nowMs() - changedMs;
       totalMicros = micros;
-      changedMs =
-          clock.nowMs() - Math.clamp(sum.getMsSinceProgress(), 0, clock.nowMs() - changedMs);
+      changedMs = clock.nowMs() - Math.clamp(sum.getMsSinceProgress(), 0, oldestMs);
     }
     sum.setMsSinceProgress(clock.nowMs() - changedMs);
     if (!sum.getWaitReason().isEmpty()) {
@@ -61,12 +62,6 @@ final class RootStatus {
       sum.setWaitReason(lost + steady(cause.get()));
     }
     sum.clearStall().setIsLagging(hearsSeldom);
-  }
-
-  /** It has the result, whatever it last heard of the work. */
-  void resultCame() {
-    changedMs = clock.nowMs();
-    totalMicros = 0;
   }
 
   /** Work is between two peers for a moment at each hand-over, which is no new cause. */

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.client.Answer;
 import quarry.core.client.Client;
 import quarry.core.client.JobStatus;
@@ -22,7 +24,7 @@ import quarry.wire.Progress;
 
 /** What status says of a job that stands still. */
 class WaitReasonsTest {
-  private final Grid grid = new Grid(1, Fleet.uniform(8));
+  private Grid grid = new Grid(1, Fleet.uniform(8));
 
   @Test
   void aLoneJobOfLongTasksBlamesNothingElse() {
@@ -76,9 +78,10 @@ class WaitReasonsTest {
         .anyMatch(reason -> reason.contains("busy with other jobs"));
   }
 
-  @Test
-  void noFaultLeavesAWaitUnexplained() {
-    grid.start();
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void noFaultLeavesAWaitUnexplained(int seed) {
+    grid = new Grid(seed, Fleet.uniform(8)).start();
     Order order = submit(JobSpec.of(Shape.SKEWED, 64, 8000));
     Faults faults = new Faults(grid);
     faults.recur(120, host -> faults.crash(host, true, 6000));

@@ -1,0 +1,16 @@
+# A job's figures stood still with no reason given
+
+**How it showed.** From the list of known bugs: under other seeds, `WaitReasonsTest` saw no reason for up to 7.5 s, against 5.
+
+**Causes.**
+
+- Two keepers follow the work closely, and a gateway shows the second furthest report, since one may boast. When one of the two is down, the
+  figures come from a keeper that hears every four seconds, and the reason from one that sees progress.
+- A keeper that had just started dated the stillness from its own start.
+- At each hand-over the cause fell back to "changing hands" for a moment.
+
+**Fix.** Status says when its figures may lag for that reason. A new keeper takes the holder's date, and a cause lasts through a hand-over.
+
+**Test.** `WaitReasonsTest.noFaultLeavesAWaitUnexplained`, which now plays twelve seeds. Before, it failed in five of the first twenty.
+
+**What failed.** Saying so only when no close keeper answered cured one seed of those. Saying so only after three still seconds left two.
