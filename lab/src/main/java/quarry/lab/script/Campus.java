@@ -72,11 +72,10 @@ final class Campus {
   }
 
   static void hazards(Author author) {
-    hazards(author, Stream.of(Lie.values()).filter(lie -> !LEFT_TO_OTHER_SCENARIOS.contains(lie)));
-  }
-
-  static void hazards(Author author, Stream<Lie> lies) {
-    day(author, Conduct.telling(lies));
+    day(
+        author,
+        Conduct.telling(
+            Stream.of(Lie.values()).filter(lie -> !LEFT_TO_OTHER_SCENARIOS.contains(lie))));
     long briefMs = Math.min(60_000, author.setup.durationMs() / 12);
     author.recur(Kind.CRASH, 0.05, 1, briefMs);
     author.recur(Kind.DELAY, 0.25, 1, briefMs);

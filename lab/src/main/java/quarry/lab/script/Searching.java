@@ -1,6 +1,7 @@
 package quarry.lab.script;
 
 import java.util.List;
+import java.util.stream.Stream;
 import quarry.sim.liars.Lie;
 
 /** Searches of each kind. */
@@ -20,14 +21,16 @@ final class Searching {
           Recipe.of(200, "Perft", 11));
 
   /** All of them also send false bounds and false advice. These falsify windows and tables. */
-  private static final List<Lie> LIES = List.of(Lie.FALSE_SPAWNS, Lie.RARELY_WRONG, Lie.FALSE_TRUE);
+  private static final List<Conduct> LIARS =
+      Conduct.telling(Stream.of(Lie.FALSE_SPAWNS, Lie.RARELY_WRONG, Lie.FALSE_TRUE));
 
   private Searching() {}
 
   /** Peers have tables of their own, and so need several times the work of one thread. */
   static void write(Author author) {
     orders(author, 1 / 3.0);
-    Campus.hazards(author, LIES.stream());
+    author.cast(0, Math.clamp(author.setup.peers() / 6, 1, LIARS.size()), LIARS);
+    Campus.hazards(author);
   }
 
   /** So much of the fleet's capacity as plain time, which arrives in the first third of the run. */
