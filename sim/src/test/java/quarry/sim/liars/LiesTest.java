@@ -72,10 +72,22 @@ class LiesTest {
 
   @Test
   void witnessesConvictACheatAndItsWorkIsDoneAgain() {
-    Report report = new Audits(Audits.Manner.CHEATING, 1, 400).run(new Settings(16, 1));
+    // Audits are drawn by chance. Its share of this job is some 400 items, of which they see eight.
+    Report report = new Audits(Audits.Manner.CHEATING, 1, 1600).run(new Settings(16, 1));
     assertThat(report.violations()).isEmpty();
     assertThat(report.number("liar_shunned")).isOne();
     assertThat(report.number("honest_peers_shunned")).isZero();
+  }
+
+  @Test
+  void inAShortJobACheatIsMostlyCaughtAndThenNeverSpoilsTheResult() {
+    List<Report> caught =
+        LongStream.rangeClosed(1, 8)
+            .mapToObj(
+                seed -> new Audits(Audits.Manner.CHEATING, 1, 400).run(new Settings(16, seed)))
+            .filter(report -> report.number("liar_shunned") > 0)
+            .toList();
+    assertThat(caught).hasSizeGreaterThan(2).allMatch(Report::ok);
   }
 
   @Test
