@@ -321,10 +321,20 @@ public final class Checker {
       env.monitor().count("checks_cpu_micros", micros);
       for (Batch batch :
           rations.delayMs(owner) > 0 ? List.copyOf(batches.values()) : List.<Batch>of()) {
-        if (batch.owner.equals(owner) && batch.delayMs() > 0) {
+        if (batch.owner.equals(owner) && batch.isBetterOffElsewhere()) {
+          batch.refuse();
+        } else if (batch.owner.equals(owner) && batch.delayMs() > 0) {
           batch.evaluations.forEach(batch::holdBack);
         }
       }
+    }
+
+    /** Its host would wait out the ration, since it hears that this peer is still at it. */
+    private boolean isBetterOffElsewhere() {
+      return !isAudit()
+          && usedMicros == 0
+          && evaluations.stream().noneMatch(Evaluation::isRunning)
+          && delayMs() > Timings.CHECK_SLACK_MS + microsLeft / 1000;
     }
 
     @Override
