@@ -6,11 +6,12 @@
 
 - Two keepers follow the work closely, and a gateway shows the second furthest report, since one may boast. When one of the two is down, the
   figures come from a keeper that hears every four seconds, and the reason from one that sees progress.
+- Reports were ranked without the time of checks, and the oldest came first among equals.
 - A keeper that had just started dated the stillness from its own start.
 - At each hand-over the cause fell back to "changing hands" for a moment.
 
-**Fix.** Status says when its figures may lag for that reason. A new keeper takes the holder's date, and a cause lasts through a hand-over.
+**Fix.** Reports are ranked by all their work, and status says when the figures that it shows may lag. A new keeper takes the holder's date, and a cause lasts through a hand-over.
 
 **Test.** `WaitReasonsTest.noFaultLeavesAWaitUnexplained`, which now plays twelve seeds. Before, it failed in five of the first twenty.
 
-**What failed.** Saying so only when no close keeper answered cured one seed of those. Saying so only after three still seconds left two.
+**What failed.** Saying so only when close keepers had not answered cured too few seeds: the ranking was the larger cause.

@@ -155,7 +155,7 @@ abstract class Inquiry {
             .filter(Tell::hasProgress)
             .map(Tell::getProgress)
             .sorted(
-                Comparator.comparingLong(Progress::getCpuMicros)
+                Comparator.comparingLong(Inquiry::workOf)
                     .thenComparingLong(Progress::getMsSinceProgress)
                     .reversed())
             .toList();
@@ -166,18 +166,27 @@ abstract class Inquiry {
         reports.get(Math.min(context.charter().getLyingKeepers(), reports.size() - 1));
     Progress freshest =
         reports.stream().filter(it -> !it.getIsLagging()).findFirst().orElse(furthest);
-    boolean isInTheDark =
-        freshest.getWaitReason().isEmpty()
-            && furthest.getIsLagging()
-            && furthest.getMsSinceProgress() >= Timings.TICK_MS
-            && reports.stream().filter(it -> !it.getIsLagging()).count() <= 1;
     return furthest.toBuilder()
-        .setWaitReason(
-            isInTheDark
-                ? "a keeper that follows its work has not answered, so these figures may lag"
-                : freshest.getWaitReason())
+        .setWaitReason(reasonFor(furthest, freshest, reports))
         .setMsSinceProgress(freshest.getMsSinceProgress())
         .build();
+  }
+
+  /** The figures that are shown may stand still although the freshest keeper sees no wait. */
+  private static String reasonFor(Progress shown, Progress freshest, List<Progress> reports) {
+    if (!freshest.getWaitReason().isEmpty()) {
+      return freshest.getWaitReason();
+    }
+    boolean mayLag = freshest.getIsLagging() || workOf(freshest) != workOf(shown);
+    long limitMs = Timings.EXPLAIN_MS + (mayLag ? -Timings.TICK_MS : Timings.TICK_MS);
+    return reports.stream()
+            .anyMatch(it -> workOf(it) == workOf(shown) && it.getMsSinceProgress() >= limitMs)
+        ? "some of its keepers have had no news of it lately, so these figures may lag"
+        : "";
+  }
+
+  private static long workOf(Progress report) {
+    return report.getCpuMicros() + report.getCheckCpuMicros();
   }
 
   private void note(Chain known, int seat, Tell tell) {
