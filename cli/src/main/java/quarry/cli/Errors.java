@@ -39,6 +39,8 @@ public final class Errors {
   }
 
   static int report(Throwable cause, CommandLine command, List<String> args) {
+    // Gains the stack trace; there is no figure or journal entry for that. Off, because the trace
+    // hides the message. Turn it on to report a bug.
     if (System.getenv("QUARRY_DEBUG") != null) {
       cause.printStackTrace(command.getErr());
     }

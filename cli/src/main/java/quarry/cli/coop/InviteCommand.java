@@ -37,11 +37,16 @@ public final class InviteCommand implements Callable<Integer> {
   @Option(names = "--campus", paramLabel = "CAMPUS", description = "Their site (default: main).")
   private @Nullable String campus;
 
+  // A right, with no gain to measure (journal/identity.md). Off, because each researcher takes a
+  // share of the grid and runs code on it. Turn it on for members who are to submit jobs.
   @Option(
       names = "--researcher",
       description = "They may submit jobs; --researcher=false ends that.")
   private @Nullable Boolean researcher;
 
+  // Gains keepers that no liar can pose as. With 4 pretenders beside 10 desktops among 200 peers,
+  // two or more sat in over half the committees without it, and none with it (journal/night.md).
+  // Off, because only the operator can know it. Turn it on for members whose machines stay on.
   @Option(
       names = "--always-on",
       description = "You know that they run a machine that stays on. Such machines keep the jobs.")

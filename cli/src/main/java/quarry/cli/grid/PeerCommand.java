@@ -51,6 +51,9 @@ public final class PeerCommand implements Callable<Integer> {
       description = "Steps to run at once (default: a modest share of the cores).")
   private @Nullable Integer slots;
 
+  // Gains all the cores, at all hours, and a worker that is already warm. The gain in work was not
+  // measured; the warm worker takes 54 MiB (journal/peer-cost.md). Off, because it would heat and
+  // drain a volunteer's laptop (journal/volunteer.md). Turn it on for a machine kept for the grid.
   @Option(
       names = "--dedicated",
       description = "Always willing to work: ignore the battery and other programs.")
@@ -68,6 +71,8 @@ public final class PeerCommand implements Callable<Integer> {
       description = "Submit HTTP jobs as this profile's member, and put the token in its folder.")
   private @Nullable Path httpFor;
 
+  // Gains one port fewer, and the server's memory, which was not measured. Off, because Python and
+  // the page need the server (journal/http-submission.md). Turn it on where nobody uses either.
   @Option(names = "--no-http", description = "Serve no page and no HTTP API.")
   private boolean noHttp;
 

@@ -18,5 +18,20 @@ public record Defences(
     int newcomerBatches,
     long outbreakMs,
     double sampleShare) {
+  /**
+   * The last three are off. The figures are from journal/agreeing-liars.md: wrong jobs in 40 seeds,
+   * with 10 agreeing liars among 200 peers, for each defence alone. With none they were 13 if the
+   * liars lie from the start, and 7 if from mid-job. {@code redo} gives 0 and 0 for under 1% more
+   * work. What one of these adds to {@code redo} was not measured.
+   *
+   * <ul>
+   *   <li>{@code newcomerBatches} = 2 gives 2 and 5. It is off because it costs up to 35% more work.
+   *       Turn it on if new machines share a bug and are not caught, which {@code redo} needs.
+   *   <li>{@code outbreakMs} = 3,000 gives 13 and 6, for up to 18% more work. It is off because the
+   *       false certificates come before the first proof. Turn it on only to compare defences.
+   *   <li>{@code sampleShare} = 0.1 gives 15 and 5, for up to 5% more work. It is off because it
+   *       removes only its own share of false certificates. Turn it on only to compare defences.
+   * </ul>
+   */
   public static final Defences DEFAULT = new Defences(true, true, true, 0, 0, 0);
 }

@@ -19,7 +19,14 @@ public record Preferences(
 
   private static final String NONE = "none";
 
-  /** Quiet and cool: a quarter of the cores, and only when nothing else wants them. */
+  /**
+   * Quiet and cool: a quarter of the cores, and only when nothing else wants them.
+   *
+   * <p>{@code onBattery} and {@code whenBusy} gain the hours in which the machine is unplugged or
+   * in use, and spare the steps that each stop drops. Neither gain was measured. They are off
+   * because a volunteer gives only idle capacity (journal/volunteer.md). Turn the first on if the
+   * battery does not matter, and the second if other programs keep a machine busy but can share it.
+   */
   public static Preferences volunteer(int machineCores) {
     return new Preferences(Math.max(1, machineCores / 4), 2048, 4096, 5000, false, false);
   }
