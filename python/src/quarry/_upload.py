@@ -80,7 +80,7 @@ def _libraries(jar: Path) -> list[str]:
     for line in manifest.replace(b"\r", b"").replace(b"\n ", b"").decode().splitlines():
         key, _, urls = line.partition(":")
         if key.lower() == "class-path":
-            return [Path(unquote(url)).as_posix() for url in urls.split()]
+            return [Path(unquote(url)).as_posix() for url in urls.split() if url not in (".", "./")]
     return []
 
 

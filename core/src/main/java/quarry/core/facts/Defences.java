@@ -25,8 +25,9 @@ public record Defences(
    * work. What one of these adds to {@code redo} was not measured.
    *
    * <ul>
-   *   <li>{@code newcomerBatches} = 2 gives 2 and 5. It is off because it costs up to 35% more work.
-   *       Turn it on if new machines share a bug and are not caught, which {@code redo} needs.
+   *   <li>{@code newcomerBatches} = 2 gives 2 and 5. It is off because it costs up to 35% more
+   *       work. Turn it on if new machines share a bug and are not caught, which {@code redo}
+   *       needs.
    *   <li>{@code outbreakMs} = 3,000 gives 13 and 6, for up to 18% more work. It is off because the
    *       false certificates come before the first proof. Turn it on only to compare defences.
    *   <li>{@code sampleShare} = 0.1 gives 15 and 5, for up to 5% more work. It is off because it

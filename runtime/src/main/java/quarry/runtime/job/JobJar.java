@@ -190,6 +190,8 @@ final class JobJar {
         throw new RefusedJob(jar + " has " + url + " in its Class-Path, which is no file's URL");
       }
     }
+    // Some editors name the jar's own folder in every manifest.
+    libraries.removeAll(List.of(jar.resolveSibling(""), jar.resolveSibling(".")));
     return libraries;
   }
 

@@ -11,8 +11,8 @@ import quarry.api.Measured;
 import quarry.runtime.codec.Names;
 import quarry.runtime.engine.LargeRoot;
 import quarry.runtime.engine.Program;
+import quarry.runtime.sandbox.MachineErrors;
 import quarry.runtime.sandbox.Refusal;
-import quarry.runtime.sandbox.StepStopped;
 import quarry.wire.Task;
 
 /**
@@ -83,7 +83,10 @@ public record JobPackage(
         double total = Double.isFinite(work) && work > 0 ? work : 0;
         return new JobPackage(jar, program.inputs(), program.root(root), Names.of(root), total);
       });
-    } catch (RuntimeException | StepStopped e) {
+    } catch (RuntimeException | Error e) {
+      if (MachineErrors.includes(e)) {
+        throw e;
+      }
       throw new RefusedJob(main.getSimpleName() + " cannot start: " + Arguments.reason(e));
     }
   }

@@ -48,7 +48,10 @@ final class SourceCompiler {
     }
     List<JavaFileObject> units = new ArrayList<>();
     for (Map.Entry<Path, byte[]> source : sources.entrySet()) {
-      units.add(new Source(source.getKey(), text(source.getKey(), source.getValue())));
+      // Some editors add this file to every project. A job has no use for modules.
+      if (!source.getKey().endsWith("module-info.java")) {
+        units.add(new Source(source.getKey(), text(source.getKey(), source.getValue())));
+      }
     }
     DiagnosticCollector<JavaFileObject> diagnostics = new DiagnosticCollector<>();
     try (StandardJavaFileManager files = javac.getStandardFileManager(null, Locale.ROOT, UTF_8)) {
@@ -63,7 +66,7 @@ final class SourceCompiler {
       task.generate();
       refuseIfErrors(diagnostics);
       return new JobJar.Contents(classes.written(), main);
-    } catch (IllegalStateException crash) {
+    } catch (RuntimeException crash) {
       // This is how javac reports whatever it throws itself.
       throw new RefusedJob(
           crash.getCause() instanceof StackOverflowError

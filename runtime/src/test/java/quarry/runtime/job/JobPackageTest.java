@@ -97,6 +97,41 @@ class JobPackageTest {
   }
 
   @Test
+  void whatAnEditorAddsToAProjectDoesNoHarm() throws Exception {
+    Path project = Files.createDirectory(folder.resolve("project"));
+    Files.copy(TestJobs.ROOT.resolve("examples/Fib.java"), project.resolve("Fib.java"));
+    Files.writeString(project.resolve("module-info.java"), "module fib {}");
+    JobPackage job = TestJobs.prepare(project, "10");
+    assertThat(answerOf(job)).isEqualTo(55L);
+
+    Path jar = folder.resolve("runnable.jar");
+    try (JarInputStream in = new JarInputStream(new ByteArrayInputStream(job.jar()))) {
+      Manifest manifest = in.getManifest();
+      manifest.getMainAttributes().putValue("Class-Path", ".");
+      try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(jar), manifest)) {
+        for (JarEntry entry; (entry = in.getNextJarEntry()) != null; in.transferTo(out)) {
+          out.putNextEntry(new JarEntry(entry.getName()));
+        }
+      }
+    }
+    assertThat(answerOf(TestJobs.prepare(jar, "10"))).isEqualTo(55L);
+  }
+
+  @Test
+  void anErrorFromTheRootsOwnCodeIsARefusal() {
+    String job =
+        """
+        public record Job() implements Task<Integer>, Measured {
+          public double work() { throw new AssertionError("no measure"); }
+          public Step<Integer> run() { return Step.done(1); }
+        }
+        """;
+    assertThatThrownBy(() -> TestJobs.source(job))
+        .isInstanceOf(RefusedJob.class)
+        .hasMessage("Job cannot start: no measure");
+  }
+
+  @Test
   void aCompileErrorReadsLikeJavacs() {
     assertThatThrownBy(() -> TestJobs.source("public record Job() {\n  static int n = m;\n}"))
         .isInstanceOf(RefusedJob.class)
