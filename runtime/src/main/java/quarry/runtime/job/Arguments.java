@@ -61,7 +61,7 @@ final class Arguments {
             .sorted(
                 Comparator.<Constructor<?>>comparingInt(Constructor::getParameterCount)
                     .thenComparing(c -> !isCanonical(c))
-                    .thenComparing(Arguments::texts)
+                    .thenComparingInt(Arguments::texts)
                     .thenComparing(Constructor::toString))
             .toList();
     List<RefusedJob> misfits = new ArrayList<>();
