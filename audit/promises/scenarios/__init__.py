@@ -41,6 +41,8 @@ from audit.promises.scenarios.keepers import (
     forgetful,
     last_five,
     restored_cancel,
+    slow_desertion,
+    slow_leave,
 )
 from audit.promises.scenarios.liars import stubborn
 from audit.promises.scenarios.limits import bulk, deepest, graphs, long_shared, true_bounds, widest
@@ -68,7 +70,7 @@ DEFAULT += [three_way, lossy, roam, full_disks, damage, farewell, blackout, attr
 EXTRA: Scenarios = [long_idle, needle, wake, lids, flapping, bridge, star, sieve, stale_address]
 EXTRA += [clocks, wrong_date, full_restart, large, setback, stranded, flood, night, late_night]
 EXTRA += [curfew, rot, cramped, no_room, shutdown, amnesia, queued_retry, stubborn]
-EXTRA += [crowded, exodus, desertion, last_five, forgetful]
+EXTRA += [crowded, exodus, desertion, slow_leave, slow_desertion, last_five, forgetful]
 EXTRA += [emptied_cancel, restored_cancel, faded_cancel]
 EXTRA += [evictions, cached_inputs, overfill, locked, roomless]
 EXTRA += [revoke, revoke_busy, revoke_researcher, renewal]
