@@ -45,7 +45,15 @@ from audit.promises.scenarios.keepers import (
     slow_leave,
 )
 from audit.promises.scenarios.liars import stubborn
-from audit.promises.scenarios.limits import bulk, deepest, graphs, long_shared, true_bounds, widest
+from audit.promises.scenarios.limits import (
+    bulk,
+    deepest,
+    graphs,
+    long_shared,
+    slow_links,
+    true_bounds,
+    widest,
+)
 from audit.promises.scenarios.members import renewal, revoke, revoke_busy, revoke_researcher
 from audit.promises.scenarios.neighbours import comb, glutton, heavy, overflow, rivals, snoop
 from audit.promises.scenarios.networks import (
@@ -75,5 +83,5 @@ EXTRA += [emptied_cancel, restored_cancel, faded_cancel]
 EXTRA += [evictions, cached_inputs, overfill, locked, roomless]
 EXTRA += [revoke, revoke_busy, revoke_researcher, renewal]
 EXTRA += [snoop, overflow, glutton, comb, rivals, heavy]
-EXTRA += [deepest, widest, graphs, bulk, long_shared, true_bounds]
+EXTRA += [deepest, widest, graphs, bulk, slow_links, long_shared, true_bounds]
 SCENARIOS = {scenario.__name__: scenario for scenario in DEFAULT + EXTRA}

@@ -1,6 +1,7 @@
 """Jobs near the limits of the manual, with no fault. Each takes seconds under `quarry run`."""
 
 from audit.promises.answers import best_move, moves_from
+from audit.promises.machines import each
 from audit.promises.run import Run
 
 
@@ -25,6 +26,13 @@ def graphs(run: Run) -> None:
 def bulk(run: Run) -> None:
     alone(run, "a value of 250 MiB", "bulk", 250)
     alone(run, "an input of 70 MiB", "upload", 70)
+
+
+def slow_links(run: Run) -> None:
+    """Each machine takes in 20 Mbit/s, so one copy of the result needs 13 s."""
+    each(run.peers, lambda peer: peer.throttle(20))
+    alone(run, "30 MiB of result on slow links", "text", 120, 150)
+    each(run.peers, lambda peer: peer.throttle(0))
 
 
 def long_shared(run: Run) -> None:

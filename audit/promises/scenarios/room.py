@@ -45,6 +45,7 @@ def overfill(run: Run) -> None:
     """One researcher's queued jobs have more results than the keepers have room."""
     greedy, other = run.pick(2)
     with quota(run, run.live(), 256):
+        run.expect_ends("P1", "a modest job fits the quota", [run.save("text", 16, 1, other)], 30)
         with run.paused():
             jobs = [run.job("text", 64, 1, greedy) for _ in range(16)]
             jobs = [job for job in jobs if run.settle(job) == "saved"]
