@@ -1,0 +1,11 @@
+# One researcher's results filled the keepers
+
+**How it showed.** Fifteen jobs were saved before any ended. Their results took all the room, and everyone else was told "busy" for the retention. It was on the round's list of known bugs.
+
+**Cause.** The share was checked only at submission.
+
+**Fix.** It is checked for each value, with those on their way in. A job beyond its researcher's share moves to peers with room, or waits and says why.
+
+**Test.** `RoomTest.jobsThatWereSavedTogetherFillOnlyTheirResearchersShare`.
+
+**Cost.** Such a job waits even if the other half of the room is free.

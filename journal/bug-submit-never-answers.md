@@ -1,0 +1,9 @@
+# A large submission never answered
+
+**How it showed.** With gateways that lacked room, `submit` uploaded again and again. In a split it took 17 s. When it did give up, it could say "no peer is known". It was on the round's list of known bugs.
+
+**Cause.** Each upload renewed the deadline. "No peer is known" was the reason that every call began with.
+
+**Fix.** There is one deadline. It stands still only while bytes really move, for at most two uploads and one copy by the keepers. The first reason is now that a peer did not answer in time.
+
+**Test.** `ClientLoopsTest`.
