@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import quarry.core.Peer;
 import quarry.core.blobs.Chunks;
+import quarry.core.keepers.Keepers;
 import quarry.core.kernel.Workers;
 import quarry.model.Hash;
 import quarry.peer.disk.FilePayloadDisk;
@@ -188,10 +189,15 @@ public final class Daemon implements AutoCloseable {
           return;
         }
       } while (!awaits(stopWanted, 1));
+      long failuresBefore = metrics.counter(Keepers.NOT_HANDED_OVER);
       CountDownLatch left = new CountDownLatch(1);
       loop.execute(() -> hosted.leave(() -> loop.after(LINGER_MS, left::countDown)));
-      boolean handedOver = awaits(left, HAND_OVER_SECONDS);
-      metrics.event("peer_stopped", handedOver ? "it handed over" : "handing over took too long");
+      boolean handedOver =
+          awaits(left, HAND_OVER_SECONDS)
+              && metrics.counter(Keepers.NOT_HANDED_OVER) == failuresBefore;
+      metrics.event(
+          "peer_stopped",
+          handedOver ? "it handed over" : "it could not hand everything over in time");
       tick();
     } finally {
       parts.push(volunteer::save);

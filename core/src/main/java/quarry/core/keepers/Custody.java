@@ -51,6 +51,7 @@ final class Custody implements Tenure.Holder {
   private final Context context;
   private final Store store;
   private final Vault vault;
+  private final Patrol patrol;
   private final Tokens tokens;
   private final Door door;
   private final Consumer<Hash> changed;
@@ -80,11 +81,13 @@ final class Custody implements Tenure.Holder {
     this.tokens = tokens;
     this.door = door;
     this.changed = changed;
+    patrol = new Patrol(context, vault, changed);
   }
 
   void start() {
     store.load();
     vault.start();
+    patrol.start();
     context.blobs().keepOnly(this::needsBlobs);
     for (Entry entry : List.copyOf(store.entries().values())) {
       if (entry.chain != null && seatIn(entry.chain) >= 0) {
@@ -171,6 +174,12 @@ final class Custody implements Tenure.Holder {
       return entry.failed ? Holding.NO_BLOBS : Holding.SAVING;
     }
     return Holding.WHOLE;
+  }
+
+  /** What to tell others of it. They count on a copy, and may drop their own. */
+  Holding vouchedFor(Entry entry) {
+    Holding holding = holding(entry);
+    return holding != Holding.NONE && patrol.doubts(entry.id) ? Holding.SAVING : holding;
   }
 
   /** Fetches an ended job's code and inputs. They are for a replay, so its record does not wait. */
@@ -431,7 +440,8 @@ final class Custody implements Tenure.Holder {
   private void tick() {
     for (Tenure tenure : tenures()) {
       Entry entry = store.find(tenure.chain().id());
-      if (entry != null && tenure.isSuperseded()) {
+      if (entry != null && tenure.isSuperseded() && store.hasOutlivedRetention(entry)) {
+        // Until then, peers still hold the signed decision, and only that counts.
         context.env().monitor().event("keepers_superseded", entry.id.toString());
         forget(entry, entry.rank + 2);
       } else if (entry != null && tenure.isDoomed() && !maySaveAnew(tenure.chain())) {

@@ -17,7 +17,10 @@ import quarry.wire.KeepersMessage.Item;
  */
 final class Departure {
   private static final long POLL_MS = 50;
-  private static final int POLLS = 60;
+  private static final long SHORTEST_WAIT_MS = 3_000;
+  private static final long LONGEST_WAIT_MS = 15_000;
+  private static final long MS_PER_JOB = 20;
+  private static final long COPIED_BYTES_PER_MS = 2 << 10;
   private static final int POLLS_PER_OFFER = 3;
 
   private final Context context;
@@ -28,6 +31,7 @@ final class Departure {
   private final Set<Hash> jobs = new LinkedHashSet<>();
   private final Set<Entry> offered = new HashSet<>();
   private int polls;
+  private long patienceMs;
 
   Departure(Context context, Store store, Custody custody, Exchange exchange, Runnable done) {
     this.context = context;
@@ -42,12 +46,25 @@ final class Departure {
     Map<PeerId, List<Item>> offers = new LinkedHashMap<>();
     jobs.removeIf(id -> isHandedOver(id, offers));
     offers.forEach(exchange::offer);
-    if (++polls > POLLS) {
+    patienceMs = Math.max(patienceMs, neededMs());
+    if (!jobs.isEmpty() && ++polls * POLL_MS > patienceMs) {
+      context.env().monitor().event(Keepers.NOT_HANDED_OVER, "jobs: " + jobs.size());
       done.run();
     } else {
       // This peer may be the first to see a decision. Its own last votes must still get out.
       context.env().clock().after(POLL_MS, jobs.isEmpty() ? done : this::poll);
     }
+  }
+
+  /** Heirs must copy each job's code and inputs, on a grid that is large enough to have any. */
+  private long neededMs() {
+    long copyingMs =
+        jobs.stream()
+            .map(store::find)
+            .filter(entry -> entry != null && entry.copies < context.members().size())
+            .mapToLong(entry -> MS_PER_JOB + entry.bytes / COPIED_BYTES_PER_MS)
+            .sum();
+    return Math.min(LONGEST_WAIT_MS, SHORTEST_WAIT_MS + copyingMs);
   }
 
   private boolean isHandedOver(Hash id, Map<PeerId, List<Item>> offers) {

@@ -70,7 +70,7 @@ final class Exchange {
 
   Item recordItem(Entry entry) {
     return Item.newBuilder()
-        .setHolding(door.isLeaving() ? Holding.NONE : custody.holding(entry))
+        .setHolding(door.isLeaving() ? Holding.NONE : custody.vouchedFor(entry))
         .setJobId(entry.id.bytes())
         .setRank(entry.rank)
         .setKibibytes(entry.recordBytes >> 10)

@@ -25,6 +25,9 @@ public final class Keepers {
   /** How long a gateway waits for receipts before it answers with those that it has. */
   public static final long SAVE_ANSWER_MS = Inquiry.LIMIT_MS;
 
+  /** The event of a {@link #leave} that stopped waiting for heirs. */
+  public static final String NOT_HANDED_OVER = "keepers_not_handed_over";
+
   private static final long JOINING_MS = 3_000;
 
   /** On a larger grid, a greeting is not worth the dials, and gossip alone tells of a restart. */
@@ -136,7 +139,9 @@ public final class Keepers {
     courier.unreachable(peer);
   }
 
-  /** Has its seats handed over. Calls back when they are, or after about three seconds. */
+  /**
+   * Has its seats handed over. Calls back when they are, or after 3 to 15 seconds, by their size.
+   */
   public void leave(Runnable done) {
     setLeaving(true);
     new Departure(context, store, custody, exchange, done).poll();

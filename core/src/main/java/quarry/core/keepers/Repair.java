@@ -146,11 +146,10 @@ final class Repair {
     boolean serves = tenure != null && tenure.status() != Stand.Status.BLANK;
     long wallMs = context.wallMs();
     boolean mayForget = !serves && nowMs >= entry.pinnedUntilMs && wallMs >= entry.owedUntilMs;
-    long ageMs = wallMs - entry.sinceMs;
     if (mayBeAwaited(entry)) {
       entry.awaitedUntilMs = tokens.horizonMs();
     }
-    if (mayForget && ageMs > context.charter().getRetentionMs() && nowMs >= entry.awaitedUntilMs) {
+    if (mayForget && store.hasOutlivedRetention(entry) && nowMs >= entry.awaitedUntilMs) {
       custody.forget(entry);
       return;
     }

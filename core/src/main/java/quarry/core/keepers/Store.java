@@ -65,7 +65,8 @@ final class Store {
   }
 
   void load() {
-    for (ByteString key : disk.keys(NOTES)) {
+    List<ByteString> keys = disk.keys(NOTES);
+    for (ByteString key : keys) {
       RecordNote note = read(context.env(), NOTES, key, RecordNote.parser());
       try {
         if (note != null) {
@@ -80,6 +81,9 @@ final class Store {
         context.env().monitor().event("keepers_damaged_rows", String.valueOf(e.getMessage()));
       }
     }
+    if (entries.size() < keys.size()) {
+      tokens.renameDisk();
+    }
   }
 
   @Nullable Entry find(Hash id) {
@@ -88,6 +92,11 @@ final class Store {
 
   boolean isLatest(Entry entry) {
     return entry.equals(entries.get(entry.id));
+  }
+
+  /** Counted from its end, or from when this peer learned of its committee. */
+  boolean hasOutlivedRetention(Entry entry) {
+    return context.wallMs() - entry.sinceMs > context.charter().getRetentionMs();
   }
 
   /** 0 if the job is unknown. */

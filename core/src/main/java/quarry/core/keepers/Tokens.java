@@ -3,6 +3,7 @@ package quarry.core.keepers;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import quarry.core.kernel.Disk;
 import quarry.model.Hasher;
@@ -36,16 +37,25 @@ public final class Tokens {
 
   private final Context context;
   private final long secret;
-  private final ByteString diskName;
+  private ByteString diskName;
 
   Tokens(Context context) {
     this.context = context;
     secret = context.env().random().nextLong();
-    byte[] newName = new byte[Long.BYTES];
-    context.env().random().nextBytes(newName);
     diskName =
-        Objects.requireNonNullElse(
-            context.env().disk().get(DISK_TABLE, NAME_KEY), ByteString.copyFrom(newName));
+        Objects.requireNonNullElse(context.env().disk().get(DISK_TABLE, NAME_KEY), newName());
+  }
+
+  private ByteString newName() {
+    byte[] name = new byte[Long.BYTES];
+    context.env().random().nextBytes(name);
+    return ByteString.copyFrom(name);
+  }
+
+  /** A database that has lost a record can no more vouch for its past than an empty one. */
+  void renameDisk() {
+    diskName = newName();
+    context.env().disk().write(List.of(naming()), _ -> {});
   }
 
   /** To be written before a token goes to a first committee. */

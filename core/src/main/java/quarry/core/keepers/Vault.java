@@ -99,6 +99,15 @@ final class Vault {
     return kept.containsKey(id);
   }
 
+  List<Hash> jobs() {
+    return kept.keySet().stream().sorted().toList();
+  }
+
+  List<Payload> keptFor(Hash id) {
+    Kept held = kept.get(id);
+    return held == null ? List.of() : List.copyOf(held.payloads());
+  }
+
   /** Whether these would outlast a power cut. */
   boolean has(Hash id, List<Payload> payloads) {
     Kept held = kept.get(id);
@@ -110,8 +119,7 @@ final class Vault {
 
   /** Whether a file that was kept for the job has gone, or was damaged. */
   boolean hasLost(Hash id) {
-    Kept held = kept.get(id);
-    return held != null && !has(id, List.copyOf(held.payloads()));
+    return !has(id, keptFor(id));
   }
 
   /** Fetches and keeps them. The callback runs once, and at once if there is nothing to try. */
@@ -164,8 +172,7 @@ final class Vault {
   }
 
   private long keptBytes(Hash id) {
-    Kept held = kept.get(id);
-    return held == null ? 0 : bytesOf(held.payloads());
+    return bytesOf(keptFor(id));
   }
 
   private long bytesFor(OwnerId researcher) {

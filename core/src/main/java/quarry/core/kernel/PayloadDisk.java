@@ -55,6 +55,9 @@ public interface PayloadDisk {
   /** Does that now, and says whether all of them are whole and synced. */
   void syncNow(List<Payload> payloads, Consumer<Boolean> done);
 
+  /** Reads them whole, with no hurry. The listener hears of damaged ones before the callback. */
+  void check(List<Payload> payloads, Runnable done);
+
   /** Deletes the parts that have come of a payload. Writes that are under way leave nothing. */
   void abandon(Payload payload);
 

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -60,6 +61,7 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
   private final ExecutorService small = threads("quarry-payloads-small", 1);
   private final ExecutorService large = threads("quarry-payloads", 3);
   private final ExecutorService chores = threads("quarry-payloads-chores", 1);
+  private final ExecutorService checks = threads("quarry-payloads-check", 1);
   private final ExecutorService syncs = threads("quarry-payloads-sync", 1);
   private final ExecutorService urgentSyncs = threads("quarry-payloads-keep", 4);
 
@@ -157,6 +159,24 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
     });
   }
 
+  @Override
+  public void check(List<Payload> payloads, Runnable done) {
+    checks.execute(() -> {
+      payloads.forEach(this::check);
+      loop.execute(done);
+    });
+  }
+
+  private void check(Payload payload) {
+    try {
+      files.open(payload).close();
+    } catch (NoSuchFileException _) {
+      // If it was here, the listener has been told.
+    } catch (IOException e) {
+      monitor.event("disk_reads_failed", e.toString());
+    }
+  }
+
   private boolean syncs(List<Payload> payloads) {
     try {
       files.syncAll(payloads);
@@ -199,7 +219,7 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
   @Override
   public void close() throws IOException {
     syncs.shutdownNow();
-    List.of(small, large, chores, syncs, urgentSyncs).forEach(ExecutorService::close);
+    List.of(small, large, chores, checks, syncs, urgentSyncs).forEach(ExecutorService::close);
     long startNanos = System.nanoTime();
     for (Payload payload : files.list()) {
       if (System.nanoTime() - startNanos < LAST_SYNC_NANOS) {

@@ -63,6 +63,7 @@ public final class SimPayloads implements PayloadDisk {
     final Map<Integer, ByteString> parts = new HashMap<>(2);
     long writtenMs;
     boolean synced;
+    boolean damaged;
   }
 
   private final Machine machine;
@@ -95,7 +96,12 @@ public final class SimPayloads implements PayloadDisk {
 
   /** Whether a worker here could read it. */
   public boolean has(Payload payload) {
-    return files.containsKey(payload);
+    return files.containsKey(payload) && !files.get(payload).damaged;
+  }
+
+  /** Spoils its file, which nobody notices until it is read. */
+  public void damage(Payload payload) {
+    Objects.requireNonNull(files.get(payload)).damaged = true;
   }
 
   /** Of whole payloads and of those that are coming. */
@@ -142,6 +148,7 @@ public final class SimPayloads implements PayloadDisk {
     later(
         part.getSize(),
         () -> {
+          dropIfDamaged(part.getWhole());
           File file = files.getOrDefault(part.getWhole(), drafts.get(part.getWhole()));
           done.accept(file == null ? null : file.parts.get(part.getNumber()));
         });
@@ -197,6 +204,23 @@ public final class SimPayloads implements PayloadDisk {
                   .forEach(file -> file.synced = true);
               done.accept(payloads.stream().allMatch(this::has));
             });
+  }
+
+  @Override
+  public void check(List<Payload> payloads, Runnable done) {
+    later(
+        payloads.stream().mapToLong(Payload::getSize).sum(),
+        () -> {
+          payloads.forEach(this::dropIfDamaged);
+          done.run();
+        });
+  }
+
+  private void dropIfDamaged(Payload payload) {
+    if (files.containsKey(payload) && !has(payload)) {
+      files.remove(payload);
+      Objects.requireNonNull(listener).lost(payload);
+    }
   }
 
   @Override

@@ -58,6 +58,17 @@ class LastFiveTest {
     bench.assertAnswer(job.id());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void fiveMembersOutliveOneLossAndRestartsAtOnce(int restarts) {
+    Bench bench = new Bench(1, 5).start();
+    Chain job = bench.save();
+    bench.stations.subList(0, restarts + 1).forEach(station -> station.machine.powerOff());
+    bench.stations.subList(1, restarts + 1).forEach(station -> station.machine.restart());
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
   /** A keeper cannot tell this from a backup of its disk, beside a liar that hides an end. */
   @Test
   @ExpectedToFail("with three of eight keepers silent at once, one that restarts cannot vote again")

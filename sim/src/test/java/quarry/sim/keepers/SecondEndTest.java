@@ -7,10 +7,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.client.Answer;
 import quarry.core.client.Client;
 import quarry.core.client.JobStatus;
 import quarry.core.keepers.Chain;
+import quarry.core.kernel.Disk;
 import quarry.sim.world.Machine;
 import quarry.sim.world.SimDisk;
 import quarry.sim.world.SimNetwork;
@@ -72,6 +74,57 @@ class SecondEndTest {
     assertNoValue(bench, job, keepers.subList(3, 5));
   }
 
+  /** The four cannot tell this from one lost machine and two restarts, which they must outlive. */
+  @Test
+  @ExpectedToFail("five keepers withstand only one disk that is restored from a backup")
+  void twoBackupsGiveNoSecondEndOnASmallGrid() {
+    restoreBackupsOnFiveMembers(2);
+  }
+
+  @Test
+  void oneBackupGivesNoSecondEndOnASmallGrid() {
+    restoreBackupsOnFiveMembers(1);
+  }
+
+  private static void restoreBackupsOnFiveMembers(int count) {
+    Bench bench = new Bench(1, 5).start();
+    Chain job = bench.save();
+    bench.world.runFor(2_000);
+    List<Station> keepers = bench.keepersOf(job);
+    List<SimDisk.Snapshot> backups =
+        keepers.stream().map(keeper -> keeper.machine.disk().snapshot()).toList();
+    SimNetwork.Undo split = split(bench, keepers.subList(3, 5));
+    cancel(bench, job, keepers.subList(0, 3));
+    split.undo();
+    split(bench, keepers.subList(count, 3));
+    for (int i = 0; i < count; i++) {
+      swapDisk(keepers.get(i), backups.get(i));
+    }
+    assertNoValue(bench, job, keepers.subList(3, 5));
+  }
+
+  /** The database opens and keeps its name, but the job's record no longer verifies. */
+  @Test
+  void twoDamagedRecordsGiveNoSecondEnd() {
+    Bench bench = new Bench(1, 5).start();
+    Chain job = bench.save();
+    bench.world.runFor(2_000);
+    List<Station> keepers = bench.keepersOf(job);
+    SimNetwork.Undo split = split(bench, keepers.subList(3, 5));
+    cancel(bench, job, keepers.subList(0, 3));
+    bench.world.runFor(2_000);
+    for (Station keeper : keepers.subList(0, 2)) {
+      var damage = new Disk.Change("keeper_notes_1", job.id().bytes(), Bench.ANSWER);
+      keeper.machine.disk().write(List.of(damage), _ -> {});
+      bench.world.runFor(100);
+      keeper.machine.crash();
+    }
+    split.undo();
+    split(bench, keepers.subList(2, 3));
+    keepers.subList(0, 2).forEach(keeper -> keeper.machine.restart());
+    assertNoValue(bench, job, keepers.subList(3, 5));
+  }
+
   /**
    * Beyond b, but worse than the stated limit: this needs no cancellation, and cannot be undone.
    */
@@ -113,6 +166,19 @@ class SecondEndTest {
     Chain job = bench.start().save();
     liars.addAll(bench.stations.subList(0, 3));
     bench.world.runFor(120_000);
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
+  @Test
+  void norCanAnyNumberOfLiarsWithinTheRetention() {
+    Bench bench = new Bench(1, 8);
+    Set<Station> liars = new HashSet<>();
+    bench.stations.forEach(station -> station.sayJobsAreOver(() -> liars.contains(station)));
+    Chain job = bench.start().save();
+    liars.addAll(bench.stations.subList(0, 7));
+    bench.world.runFor(120_000);
+    liars.clear();
     bench.finish(job.id());
     bench.assertAnswer(job.id());
   }
