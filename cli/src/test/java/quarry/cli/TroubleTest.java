@@ -70,6 +70,26 @@ class TroubleTest {
     }
   }
 
+  @Test
+  void theLastHolderOfAResultLeavesOnlyByForce() throws Exception {
+    quarry("grid", "up", "--peers", 2, "--dir", dir).expect(Exit.OK);
+    try {
+      Path researcher = dir.resolve("researcher");
+      String id =
+          quarry("submit", example("Fib"), "--profile", researcher, "--json", "--", 10)
+              .expect(Exit.OK)
+              .text("id");
+      quarry("leave", "--profile", dir.resolve("peer-0")).expect(Exit.OK);
+      Path last = dir.resolve("peer-1");
+      assertThat(quarry("leave", "--profile", last).expect(Exit.USAGE).err()).contains("--force");
+      assertThat(quarry("result", id, "--profile", researcher).out()).isEqualTo("55\n");
+      quarry("leave", "--force", "--profile", last).expect(Exit.OK);
+      assertThat(last).doesNotExist();
+    } finally {
+      quarry("grid", "down", "--dir", dir).expect(Exit.OK);
+    }
+  }
+
   /** Whether it had any. */
   private static boolean spoilRecords(Path data) throws Exception {
     if (!Files.exists(data.resolve("peer.db-wal"))) {

@@ -2,6 +2,7 @@ package quarry.core;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import quarry.core.blobs.BlobStore;
 import quarry.core.facts.Defences;
 import quarry.core.identity.Identity;
@@ -122,6 +123,21 @@ public final class Peer {
   public void leave(Runnable done) {
     membership.setGoing(true);
     work.leave(() -> keepers.leave(() -> membership.leave(done)));
+  }
+
+  /**
+   * Passes saved jobs and results on, before the disk is erased. Calls back with the number that
+   * still need this peer. If there are any, it goes on as before.
+   */
+  public void bequeath(IntConsumer done) {
+    membership.setGoing(true);
+    keepers.bequeath(left -> {
+      if (left > 0) {
+        membership.setGoing(false);
+        keepers.stay();
+      }
+      done.accept(left);
+    });
   }
 
   /** Hands over as for a shutdown, but stays a member: the machine is about to sleep. */

@@ -6,7 +6,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -49,6 +51,7 @@ public final class Daemon implements AutoCloseable {
   private final FilePayloadDisk payloadDisk;
   private final ProcessWorkers workers;
   private final Hosted hosted;
+  private final Queue<Integer> bequests = new ConcurrentLinkedQueue<>();
   private final Peer peer;
   private final Deque<AutoCloseable> parts;
   private final CountDownLatch stopWanted = new CountDownLatch(1);
@@ -70,6 +73,7 @@ public final class Daemon implements AutoCloseable {
             options.alwaysWilling(),
             Volunteer.Sensors.real(() -> workerCores));
     volunteer.controls().takeStopRequest();
+    volunteer.controls().takeLeaveRequest();
     offer = volunteer.tick(VolunteerStatus.Connection.getDefaultInstance(), 0);
     Loop loop = new Loop(metrics);
     this.loop = loop;
@@ -240,6 +244,16 @@ public final class Daemon implements AutoCloseable {
     try {
       if (volunteer.controls().takeStopRequest()) {
         stopWanted.countDown();
+      }
+      if (volunteer.controls().takeLeaveRequest()) {
+        loop.execute(() -> peer.bequeath(bequests::add));
+      }
+      Integer jobsLeft = bequests.poll();
+      if (jobsLeft != null) {
+        volunteer.controls().answerLeave(jobsLeft);
+        if (jobsLeft == 0) {
+          stopWanted.countDown();
+        }
       }
       if (hosted.charter().getBody().getSerial() > profile.charter().getBody().getSerial()) {
         profile.adopt(hosted.charter());

@@ -40,6 +40,8 @@ public final class DataFolder {
           Preferences.FILE_NAME,
           Controls.PAUSE_FILE_NAME,
           Controls.STOP_FILE_NAME,
+          Controls.LEAVE_FILE_NAME,
+          Controls.ANSWER_FILE_NAME,
           START_FAILURE_NAME,
           FolderLock.FILE_NAME,
           Access.URL_FILE_NAME,
@@ -67,6 +69,31 @@ public final class DataFolder {
 
   public static void clearStartFailure(Path folder) throws IOException {
     Files.deleteIfExists(folder.resolve(START_FAILURE_NAME));
+  }
+
+  /**
+   * Has the peer, if one is running, pass on the jobs and results that it keeps. Returns how many
+   * it could not.
+   */
+  public static int bequeath(Path folder) throws IOException, InterruptedException {
+    if (!FolderLock.isHeld(folder)) {
+      return 0;
+    }
+    Controls controls = new Controls(folder);
+    controls.requestLeave();
+    for (long polls = 0; FolderLock.isHeld(folder) && controls.leaveAnswer().isEmpty(); polls++) {
+      if (polls == STOP_TIME.dividedBy(POLL) && controls.takeLeaveRequest()) {
+        break;
+      }
+      Thread.sleep(POLL);
+    }
+    return controls
+        .leaveAnswer()
+        .orElseThrow(() ->
+            new IOException(
+                "the peer in "
+                    + folder
+                    + " did not say that it has handed over, so nothing was deleted"));
   }
 
   /** Has the peer hand over and exit, if one is running, and waits for that. */

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import quarry.cli.Exit;
 import quarry.cli.Output;
 import quarry.cli.ProfileOption;
@@ -15,12 +16,21 @@ import quarry.peer.DataFolder;
 /** {@code quarry leave}. */
 @Command(description = "Hand this machine's work over, stop its peer, and delete its key and data.")
 public final class LeaveCommand implements Callable<Integer> {
+  @Option(names = "--force", description = "Leave even if jobs or results are lost by it.")
+  private boolean force;
+
   @Mixin private ProfileOption profile;
   @Mixin private Output output;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path folder = profile.open(output).folder();
+    int needed = force ? 0 : DataFolder.bequeath(folder);
+    if (needed > 0) {
+      throw new IOException(
+          "too few other peers could take over the jobs and results that this machine keeps (%d), so it has not left. Try again when more peers with room are online, or give them up with --force"
+              .formatted(needed));
+    }
     if (Service.isInstalled(folder)) {
       new Service(ServiceManager.ofThisMachine(), folder).remove();
     }

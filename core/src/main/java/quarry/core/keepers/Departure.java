@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import quarry.core.identity.PeerId;
 import quarry.model.Hash;
 import quarry.wire.KeepersMessage.Holding;
@@ -27,13 +28,15 @@ final class Departure {
   private final Store store;
   private final Custody custody;
   private final Exchange exchange;
-  private final Runnable done;
+  private final Consumer<Set<Hash>> done;
   private final Set<Hash> jobs = new LinkedHashSet<>();
   private final Set<Entry> offered = new HashSet<>();
   private int polls;
   private long patienceMs;
 
-  Departure(Context context, Store store, Custody custody, Exchange exchange, Runnable done) {
+  /** Gives {@code done} the jobs that it could not hand over in time. */
+  Departure(
+      Context context, Store store, Custody custody, Exchange exchange, Consumer<Set<Hash>> done) {
     this.context = context;
     this.store = store;
     this.custody = custody;
@@ -49,10 +52,10 @@ final class Departure {
     patienceMs = Math.max(patienceMs, neededMs());
     if (!jobs.isEmpty() && ++polls * POLL_MS > patienceMs) {
       context.env().monitor().event(Keepers.NOT_HANDED_OVER, "jobs: " + jobs.size());
-      done.run();
+      done.accept(jobs);
     } else {
       // This peer may be the first to see a decision. Its own last votes must still get out.
-      context.env().clock().after(POLL_MS, jobs.isEmpty() ? done : this::poll);
+      context.env().clock().after(POLL_MS, jobs.isEmpty() ? () -> done.accept(jobs) : this::poll);
     }
   }
 
@@ -77,10 +80,7 @@ final class Departure {
       return false;
     }
     Placement placement = Placement.of(context, entry, Holding.NO_BLOBS);
-    List<PeerId> awaited =
-        placement.unconfirmed().stream()
-            .filter(peer -> entry.holders.of(peer) != Holding.NONE)
-            .toList();
+    List<PeerId> awaited = placement.awaited(entry);
     if (offered.add(entry) || polls % POLLS_PER_OFFER == 0) {
       Repair.offer(offers, awaited, exchange.recordItem(entry));
     }

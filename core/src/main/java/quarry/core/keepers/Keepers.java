@@ -3,6 +3,7 @@ package quarry.core.keepers;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.BlobStore;
 import quarry.core.identity.Identity;
@@ -36,6 +37,7 @@ public final class Keepers {
   private final Context context;
   private final Store store;
   private final Index index;
+  private final Vault vault;
   private final Door door;
   private final Custody custody;
   private final Heir heir;
@@ -60,7 +62,7 @@ public final class Keepers {
     Tokens tokens = new Tokens(context);
     store = new Store(context, tokens);
     index = new Index(context);
-    Vault vault = new Vault(context, store);
+    vault = new Vault(context, store);
     door = new Door(context, store, vault, tokens, limits);
     custody = new Custody(context, store, vault, tokens, door, this::changed);
     heir = new Heir(context, store, vault, tokens, door, custody);
@@ -144,7 +146,17 @@ public final class Keepers {
    */
   public void leave(Runnable done) {
     setLeaving(true);
-    new Departure(context, store, custody, exchange, done).poll();
+    new Departure(context, store, custody, exchange, _ -> done.run()).poll();
+  }
+
+  /**
+   * As {@link #leave}, and also passes its results on, for as long as that gets anywhere. Calls
+   * back with the number of jobs that still need this disk.
+   */
+  public void bequeath(IntConsumer done) {
+    setLeaving(true);
+    Bequest bequest = new Bequest(context, store, vault, custody, exchange, done);
+    new Departure(context, store, custody, exchange, bequest::begin).poll();
   }
 
   /** Takes seats again after {@link #leave}, and keeps those that it still has. */

@@ -46,6 +46,11 @@ record Placement(boolean belongsHere, List<PeerId> confirmed, List<PeerId> uncon
     return new Placement(belongsHere, confirmed, unconfirmed);
   }
 
+  /** The unconfirmed that have not refused. */
+  List<PeerId> awaited(Entry entry) {
+    return unconfirmed.stream().filter(peer -> entry.holders.of(peer) != Holding.NONE).toList();
+  }
+
   Placement without(List<PeerId> peers) {
     Predicate<PeerId> others = peer -> !peers.contains(peer);
     return new Placement(

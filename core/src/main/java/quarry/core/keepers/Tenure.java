@@ -171,6 +171,11 @@ final class Tenure {
     }
   }
 
+  /** Whether enough keepers are there, and have given no warning. */
+  boolean keepsItsQuorum() {
+    return question.size() - attendance.lost().cardinality() >= question.quorum();
+  }
+
   /** Whether it has found no room for the job's value. */
   boolean isCramped() {
     return anteroom.unstoredBytes() > 0;

@@ -1,0 +1,107 @@
+package quarry.core.keepers;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import quarry.core.identity.PeerId;
+import quarry.model.Hash;
+import quarry.wire.KeepersMessage.Holding;
+import quarry.wire.KeepersMessage.Item;
+
+/**
+ * What follows a {@link Departure} if the disk is to be erased: each result must be with peers that
+ * stay. One that confirms a copy and then leaves too will pass it on in its turn.
+ */
+final class Bequest {
+  private static final long POLL_MS = 200;
+  private static final int MAX_OPEN = 256;
+
+  /** How long to wait for one more job to be passed on, besides the time to copy. */
+  private static final long PATIENCE_MS = 20_000;
+
+  private static final long COPIED_BYTES_PER_MS = 1 << 10;
+
+  private final Context context;
+  private final Store store;
+  private final Vault vault;
+  private final Custody custody;
+  private final Exchange exchange;
+  private final IntConsumer done;
+  private final Deque<Hash> waiting = new ArrayDeque<>();
+  private final Set<Hash> open = new LinkedHashSet<>();
+  private long idleMs;
+
+  /** Tells {@code done} how many jobs would be lost or stranded with this disk. */
+  Bequest(
+      Context context,
+      Store store,
+      Vault vault,
+      Custody custody,
+      Exchange exchange,
+      IntConsumer done) {
+    this.context = context;
+    this.store = store;
+    this.vault = vault;
+    this.custody = custody;
+    this.exchange = exchange;
+    this.done = done;
+  }
+
+  void begin(Set<Hash> notHandedOver) {
+    waiting.addAll(notHandedOver);
+    store.entries().values().stream()
+        .filter(entry -> entry.hasEnded() && !notHandedOver.contains(entry.id))
+        .forEach(entry -> waiting.add(entry.id));
+    poll();
+  }
+
+  private void poll() {
+    while (open.size() < MAX_OPEN && !waiting.isEmpty()) {
+      Entry entry = store.find(waiting.remove());
+      if (entry != null) {
+        // Those who confirmed it earlier may be leaving by now.
+        entry.holders.clear();
+        open.add(entry.id);
+      }
+    }
+    Map<PeerId, List<Item>> offers = new LinkedHashMap<>();
+    idleMs = open.removeIf(id -> isSafe(id, offers)) ? 0 : idleMs + POLL_MS;
+    offers.forEach(exchange::offer);
+    int left = open.size() + waiting.size();
+    if (left == 0 || idleMs > PATIENCE_MS + largestBytes() / COPIED_BYTES_PER_MS) {
+      done.accept(left);
+    } else {
+      context.env().clock().after(POLL_MS, this::poll);
+    }
+  }
+
+  private long largestBytes() {
+    return open.stream()
+        .map(store::find)
+        .mapToLong(
+            entry -> entry == null ? 0 : entry.bytes + Vault.bytesOf(vault.keptFor(entry.id)))
+        .max()
+        .orElse(0);
+  }
+
+  private boolean isSafe(Hash id, Map<PeerId, List<Item>> offers) {
+    Entry entry = store.find(id);
+    Tenure tenure = custody.tenure(id);
+    if (tenure != null) {
+      return tenure.keepsItsQuorum();
+    }
+    if (entry == null || (entry.hasEnded() && store.hasOutlivedRetention(entry))) {
+      return true;
+    }
+    Holding own = custody.holding(entry);
+    Placement placement = Placement.of(context, entry, own);
+    Repair.offer(offers, placement.unconfirmed(), exchange.recordItem(entry));
+    int copies = placement.confirmed().size();
+    return copies >= context.survivors() || (copies > 0 && placement.awaited(entry).isEmpty());
+  }
+}

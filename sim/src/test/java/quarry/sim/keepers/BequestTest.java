@@ -1,0 +1,85 @@
+package quarry.sim.keepers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.core.keepers.Chain;
+import quarry.sim.world.SimPayloads.Content;
+import quarry.wire.Outcome;
+
+/** Machines that leave for good, and erase their disks once nothing needs them. */
+class BequestTest {
+  private static final Content VALUE = Content.synthetic(1, 20 << 20);
+
+  @ParameterizedTest(name = "all eight leave within {0} ms")
+  @ValueSource(ints = {1, 500, 3_000})
+  void resultsAndJobsOutliveAllTheirHolders(int withinMs) {
+    Bench bench = new Bench(withinMs, 20).start();
+    Chain large = endWithValue(bench);
+    List<Chain> small = Stream.generate(() -> bench.save()).limit(20).toList();
+    small.subList(0, 15).forEach(job -> bench.finish(job.id()));
+    bench.world.runFor(20_000);
+    assertThat(leave(bench, bench.keepersOf(large), withinMs)).containsOnly(0);
+
+    assertThat(bench.up())
+        .hasSize(12)
+        .filteredOn(it -> it.machine.disk().payloads().has(VALUE.payload()))
+        .hasSizeGreaterThanOrEqualTo(8);
+    assertThat(bench.end(large.id()).payloads()).containsExactly(VALUE.payload());
+    small.forEach(job -> bench.finish(job.id()));
+    small.forEach(job -> bench.assertAnswer(job.id()));
+  }
+
+  @Test
+  void holdersStayIfNobodyElseHasRoom() {
+    Bench bench = new Bench(1, 12).start();
+    Chain job = endWithValue(bench);
+    bench.strangersTo(job).forEach(it -> it.machine.disk().payloads().setRoomBytes(0));
+    assertThat(leave(bench, bench.keepersOf(job), 1)).contains(1);
+    assertThat(bench.up()).anyMatch(it -> it.machine.disk().payloads().has(VALUE.payload()));
+  }
+
+  @Test
+  void withNoHeirsKeepersGoOnlyWhileAQuorumStays() {
+    Bench bench = new Bench(1, 8).start();
+    Chain job = bench.save();
+    assertThat(IntStream.range(0, 4).mapToObj(_ -> leave(bench, bench.up().subList(0, 1), 1)))
+        .containsExactly(List.of(0), List.of(0), List.of(0), List.of(1));
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
+  private static Chain endWithValue(Bench bench) {
+    Chain job = bench.save();
+    bench.keepersOf(job).getFirst().machine.disk().payloads().make(VALUE);
+    bench.finish(
+        job.id(), Outcome.newBuilder().setValue(Bench.ANSWER).addPayloads(VALUE.payload()).build());
+    bench.world.runFor(20_000);
+    return job;
+  }
+
+  /** How many jobs each could not pass on. */
+  private static List<Integer> leave(Bench bench, List<Station> leavers, int withinMs) {
+    Random random = new Random(withinMs);
+    List<Integer> answers = new ArrayList<>();
+    for (Station leaver : leavers) {
+      bench.world.after(
+          random.nextInt(withinMs),
+          () ->
+              leaver.keepers.bequeath(left -> {
+                answers.add(left);
+                bench.world.after(0, left == 0 ? leaver.machine::powerOff : leaver.keepers::stay);
+              }));
+    }
+    bench.world.runFor(90_000);
+    assertThat(answers).hasSameSizeAs(leavers);
+    return answers;
+  }
+}
