@@ -16,8 +16,12 @@ Model-written programs, aimed at the mended rules, then showed more:
 - A memo that marks an entry before it works the value out, as a search of a cyclic graph does, remembered values that depend on where the first task entered the cycle. A miss that finds another's open entry now fails (`OpenEntries`).
 - A key changed after it was stored, a miss sorted its argument, or a sorted table took two keys for one (`KeyWatch`, `MemoKey`).
 
+A generated program, seed 700254, had a miss read a lazy field's value while the task had changed it for a while. What memos hold is now compared during a miss too.
+
 **Test.** `StaticsTest` and `SharedObjectsTest` have a case for each. `PlainJavaTest` holds generated programs against their unchanged classes.
 
-**Cost.** A memo's changeable keys and values are walked twice more. A cyclic memo fails even where each entry point would have given the same values.
+**Cost.** A memo's changeable keys and values are walked twice more. Four jobs that do nothing but fill large memos took 3 to 5 s under `quarry run`, against 1.6 to 2.8 s before, in single runs on a busy machine. A cyclic memo fails even where each entry point would have given the same values.
 
 **What failed.** Refusing every memo that stores early would have been simpler, but `seen[n] = true; return memo[n] = …` is everyday code, and is right without a cycle.
+
+**Left.** A task may change a large static object through a reference that the analysis lost sight of, let a miss read it, and put it back. That is seen only if a comparison falls in between, and a large object is compared for an eighth of the task's work at most. Comparing at every miss was tried: a memo over a constant graph of 10,000 nodes went from 2 s to over 40. Refusing whatever escapes would fail the same job once it also searched that graph. `StaticsTest.aMissNeverSeesALargeListThatIsChangedByAnUnseenWay` is expected to fail.

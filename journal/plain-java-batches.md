@@ -9,6 +9,8 @@ The differential tests compared the runtime with itself, so they could not see a
 `PlainRun` runs a job's unchanged classes by recursion, with no copies. `PlainJavaTest` generates programs that mix static state, memos,
 views, comparators, slots and `==`. Each must have the plain value inline, cut and decoded, or fail at a line.
 
+On 2,500 fresh seeds of each of its two generators, one program differed silently, and is mended.
+
 ## Written programs
 
 Generated programs only combine what their author thought of. So, after the fixes for the known cases, the model that finished them read
@@ -20,6 +22,8 @@ the sandbox and the codec and wrote programs aimed at each rule.
 | keys, cycles, a join's function | 63 | 17 | 9 | 8 came from the order in which `PlainRun` makes and runs steps |
 | the JDK's views, what static fields hold | 131 | 8 | 5 | 2 are shared and checked tasks; 1 is an `ArrayStoreException` that is not thrown |
 | putting back, a job's own collections | 50 | 14 | 6 | Java leaves 2 open; 1 is `any`; 5 see the class of a view or of a flattened collection |
+| ordinary programs that should run | 39 | 0 | | 6 failed that 0.2.0 had run; 3 of those run again, and 3 have an `==` that shows no types |
+| static objects that are put back around a miss | 5 | 2 | 0 | [open](bug-static-fields-guessed-harmless.md) |
 
 The manual states each of the rest but the exception: the list of an `Arrays.asList` that travels alone takes elements of any class.
 

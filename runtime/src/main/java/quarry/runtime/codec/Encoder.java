@@ -313,7 +313,7 @@ final class Encoder {
         || Route.growsAtItsFront(value)
         || (original != value && codec.constants.numberOf(original) >= 0)
         // An entry whose map the run neither was given nor gives may be a static map's.
-        || (Views.isLiveEntry(original) && codec.handover.copiesAny());
+        || (Views.isLiveEntry(original) && codec.handover.hasCopiedAMap());
   }
 
   private void put(ByteString marks) {

@@ -2,11 +2,12 @@ package quarry.runtime.codec;
 
 import java.lang.invoke.MethodHandle;
 import java.util.AbstractList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,8 +25,8 @@ final class Touches {
   /** For the bottom of each object that is watched, its first count of changes. */
   private final IdentityHashMap<Object, Integer> counts = new IdentityHashMap<>();
 
-  /** An entry does not say which map it is part of. */
-  private boolean wroteToAnEntry;
+  /** Those that were written to. An entry does not say which map it is part of. */
+  private final Set<Object> entries = Collections.newSetFromMap(new IdentityHashMap<>(0));
 
   void watch(Object object, Handover handover) {
     Object bottom = Views.bottom(object);
@@ -36,12 +37,16 @@ final class Touches {
   boolean include(Object object) {
     Object bottom = Views.bottom(object);
     return !Objects.equals(counts.get(bottom), changesOf(bottom))
-        || (wroteToAnEntry && !(object instanceof List || object.getClass().isArray()));
+        || (!entries.isEmpty()
+            && bottom instanceof Map<?, ?> map
+            && map.entrySet().stream().anyMatch(entries::contains));
   }
 
   private void writing(Object target) {
     counts.replace(Views.bottom(target), WRITTEN);
-    wroteToAnEntry |= Views.isLiveEntry(target);
+    if (Views.isLiveEntry(target)) {
+      entries.add(target);
+    }
   }
 
   /** How often elements were added or removed, where the JDK counts that. */

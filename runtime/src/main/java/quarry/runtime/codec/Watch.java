@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +27,15 @@ final class Watch {
   private record Given(
       byte mark, Object object, Object state, @Nullable JobType holder, int component) {}
 
+  private record Shape(Class<?> type, int size) {}
+
   private final Handover handover;
   private final Likeness likeness;
   private @Nullable Touches touches;
+
+  /** The shapes of the arrays that have arrived from other tasks' memos. */
+  private final SequencedSet<Shape> keptArrays = new LinkedHashSet<>();
+
   private final List<Given> given = new ArrayList<>();
   private @Nullable IdentityHashMap<Object, Byte> marks;
 
@@ -43,6 +51,7 @@ final class Watch {
     if (marks != null || !given.isEmpty()) {
       marks = null;
       touches = null;
+      keptArrays.clear();
       marksPrimitives = false;
       given.clear();
     }
@@ -71,6 +80,9 @@ final class Watch {
       marks.merge(Views.bottom(object), kept, Watch::stricter);
       marks.merge(object, kept, Watch::stricter);
       marksPrimitives |= isPrimitiveArray(object);
+    }
+    if (mark == Tag.KEPT && object.getClass().isArray()) {
+      keptArrays.add(shapeOf(object));
     }
     if (mark == Tag.TIED) {
       holdStill(object, holder, component);
@@ -103,7 +115,8 @@ final class Watch {
   }
 
   void failIfChanged() {
-    Set<List<Object>> inMemos = null;
+    failIfTwinsMayBeCompared();
+    Set<Shape> inMemos = null;
     for (int i = 0; i < given.size(); i++) {
       Given one = given.get(i);
       boolean isMissed =
@@ -127,17 +140,33 @@ final class Watch {
     }
   }
 
-  private Set<List<Object>> shapesInMemos() {
+  private void failIfTwinsMayBeCompared() {
+    if (keptArrays.isEmpty()) {
+      return;
+    }
+    keptArrays.removeIf(shape -> handover.placeThatEquates(shape.type) == null);
+    if (!keptArrays.isEmpty()) {
+      keptArrays.retainAll(shapesInMemos());
+    }
+    if (!keptArrays.isEmpty()) {
+      throw TaskFailure.mistake(
+          "a task is given an array from a static memo table and works such an array out anew, and "
+              + handover.placeThatEquates(keptArrays.getFirst().type)
+              + " may ask whether the two are one: pass on a copy, or make the arrays in a static"
+              + " initialiser");
+    }
+  }
+
+  private Set<Shape> shapesInMemos() {
     return Reading.allIn(handover.memoTables()).stream()
         .filter(Watch::canChange)
         .map(Watch::shapeOf)
         .collect(Collectors.toSet());
   }
 
-  /** Its class and size. */
-  private static List<Object> shapeOf(Object object) {
+  private static Shape shapeOf(Object object) {
     Kind kind = Kind.of(object);
-    return List.of(
+    return new Shape(
         object.getClass(), kind == null ? Array.getLength(object) : kind.parts(object).size());
   }
 

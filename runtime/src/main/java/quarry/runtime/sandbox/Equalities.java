@@ -3,7 +3,12 @@ package quarry.runtime.sandbox;
 import static java.lang.constant.ConstantDescs.CD_Object;
 
 import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ArrayLoadInstruction;
+import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.ConvertInstruction;
+import java.lang.classfile.instruction.IncrementInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.OperatorInstruction;
 import java.lang.constant.ClassDesc;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,9 +49,25 @@ final class Equalities {
       int receivers = call.opcode() == Opcode.INVOKESTATIC ? 0 : 1;
       int first = parameters.indexOf(CD_Object);
       for (int origin : first < 0 ? Set.<Integer>of() : operands.get(receivers + first)) {
-        add(site.method().castTypeOf(origin), site.place(), classes);
+        if (mayBeAnObject(site.method(), origin)) {
+          add(site.method().castTypeOf(origin), site.place(), classes);
+        }
       }
     }
+  }
+
+  /** A box has the origin of its number. */
+  private static boolean mayBeAnObject(JobClass.Method method, int origin) {
+    return origin < 0
+        || switch (method.values().instruction(origin)) {
+          case ArrayLoadInstruction load -> load.opcode() == Opcode.AALOAD;
+          case ConstantInstruction _,
+              OperatorInstruction _,
+              ConvertInstruction _,
+              IncrementInstruction _ ->
+              false;
+          default -> true;
+        };
   }
 
   private void add(ClassDesc type, String place, JobClasses classes) {
@@ -64,19 +85,18 @@ final class Equalities {
   }
 
   /**
-   * @param isInValue whether it is in a task's value, and so may meet those of other tasks in a
-   *     list
+   * @param evenUntyped whether code counts that does not show what it compares
    */
-  @Nullable String placeOf(Class<?> type, boolean isInValue) {
+  @Nullable String placeOf(Class<?> type, boolean evenUntyped) {
     if (!type.isArray()
         && (!Shape.isLambda(type) || Identity.Single.class.isAssignableFrom(type))) {
       return null;
     }
     return places.entrySet().stream()
         .filter(it ->
-            it.getKey().equals(CD_Object) ? isInValue : Comparands.isSubtype(type, it.getKey()))
+            it.getKey().equals(CD_Object) ? evenUntyped : Comparands.isSubtype(type, it.getKey()))
         .map(Map.Entry::getValue)
         .findFirst()
-        .orElse(isInValue ? placeOfElements : null);
+        .orElse(evenUntyped ? placeOfElements : null);
   }
 }

@@ -152,9 +152,10 @@ public final class Handover {
     return changing.contains(type.getName());
   }
 
-  /** Whether any static field holds something that tasks could change, and so copy. */
-  public boolean copiesAny() {
-    return !statics.survey.holdsCopied().isEmpty();
+  /** Whether the running task has its own copy of a map that a static field holds. */
+  public boolean hasCopiedAMap() {
+    Meter meter = statics.meterHere();
+    return meter != null && meter.own != null && meter.own.hasCopiedAMap();
   }
 
   public boolean isCopied(Object original) {
@@ -169,6 +170,11 @@ public final class Handover {
   /** The running task's versions of the static memo tables. */
   public List<@Nullable Object> memoTables() {
     return statics.memoTables();
+  }
+
+  /** Where the job may ask whether two arrays of that class are one, if anywhere. */
+  public @Nullable String placeThatEquates(Class<?> array) {
+    return statics.survey.comparands().equalities.placeOf(array, true);
   }
 
   /** See {@link Meter#watchWrites}. */

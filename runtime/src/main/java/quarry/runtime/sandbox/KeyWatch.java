@@ -116,12 +116,21 @@ public final class KeyWatch {
   /** Most keys are such, and need no snapshot. */
   private static boolean isFixed(@Nullable Object key) {
     if (key instanceof JobRecord record) {
-      return Arrays.stream(record.quarry$fields()).allMatch(KeyWatch::isLeaf);
+      return areLeaves(Arrays.asList(record.quarry$fields()));
     }
     return isLeaf(key)
         || (key instanceof List<?> list
             && StaticCopier.isImmutableCollection(list)
-            && list.stream().allMatch(KeyWatch::isLeaf));
+            && areLeaves(list));
+  }
+
+  private static boolean areLeaves(List<?> objects) {
+    for (Object object : objects) {
+      if (!isLeaf(object)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static boolean isLeaf(@Nullable Object object) {

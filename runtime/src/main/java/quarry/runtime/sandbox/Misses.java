@@ -1,6 +1,7 @@
 package quarry.runtime.sandbox;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -156,6 +157,11 @@ public final class Misses {
                 + OwnStatics.ADVICE);
       }
     }
+  }
+
+  boolean holdsAChangedValue() {
+    return Arrays.stream(remembered)
+        .anyMatch(table -> table != null && table.snapshot.hasChanged());
   }
 
   private boolean isChanged(int number) {

@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.StaticPlan.Discipline;
 import quarry.runtime.sandbox.StaticPlan.Slot;
@@ -46,13 +48,22 @@ final class OwnStatics {
   /** The real scratch objects whose copies the task has cleared or filled. */
   private final Set<Object> reset = Collections.newSetFromMap(new IdentityHashMap<>(0));
 
-  /** By slot, the last miss that found it unchanged, and the fuel from which to look again. */
+  /**
+   * By slot, the last miss that found it unchanged, and the fuel from which to look again. The last
+   * place stands for all that memos hold.
+   */
   private final long[] comparedIn;
 
   private final long[] compareFrom;
 
+  private int copiesSearched;
+  private boolean hasMap;
+
   /** What the task has done that is wrong, unless no other task follows. */
   private @Nullable String fault;
+
+  /** Where a miss ran while a remembered value was changed. */
+  private @Nullable String missAmidChange;
 
   OwnStatics(Meter meter) {
     this.meter = meter;
@@ -63,7 +74,7 @@ final class OwnStatics {
     isAssigned = new boolean[slots];
     numbers = new long[slots];
     objects = new Object[slots];
-    comparedIn = new long[statics.memos.isEmpty() ? 0 : slots];
+    comparedIn = new long[statics.memos.isEmpty() ? 0 : slots + 1];
     compareFrom = new long[comparedIn.length];
     misses = new Misses(this, statics);
   }
@@ -77,6 +88,14 @@ final class OwnStatics {
       copies.forEach((original, own) -> byCopy.put(own, original));
     }
     return byCopy.get(copy);
+  }
+
+  boolean hasCopiedAMap() {
+    if (copiesSearched < copies.size()) {
+      copiesSearched = copies.size();
+      hasMap = copies.keySet().stream().anyMatch(Map.class::isInstance);
+    }
+    return hasMap;
   }
 
   List<@Nullable Object> memoTables() {
@@ -158,6 +177,9 @@ final class OwnStatics {
               + ", which tasks change, for a value that a static memo table or a field that is set"
               + " on first use keeps for later tasks. Make it a part of the key, or work the value"
               + " out in each task");
+    } else if (missAmidChange == null
+        && compareIfDue(comparedIn.length - 1, misses::holdsAChangedValue)) {
+      missAmidChange = Guards.here();
     }
   }
 
@@ -192,6 +214,12 @@ final class OwnStatics {
       }
     }
     misses.end(isOnlyTask);
+    if (missAmidChange != null && !isOnlyTask) {
+      throw Guards.forbidden(
+          missAmidChange
+              + " works out a value to remember while the task has changed one that was remembered"
+              + " before: change a copy of that");
+    }
   }
 
   /** But for those of its parts that are scratch space or memo tables. */
@@ -207,16 +235,18 @@ final class OwnStatics {
 
   /** A task may change a constant by a way that the plan did not see, and later put it back. */
   private boolean isChangedNow(Slot slot, @Nullable Object real) {
-    int index = slot.index();
-    if (comparedIn[index] == misses.begun
-        || meter.used() < compareFrom[index]
-        || slot.discipline() != Discipline.RESTORE
-        || !copies.containsKey(real)) {
+    return slot.discipline() == Discipline.RESTORE
+        && copies.containsKey(real)
+        && compareIfDue(slot.index(), () -> differs(new Original(slot, real, false)));
+  }
+
+  private boolean compareIfDue(int index, BooleanSupplier comparison) {
+    if (comparedIn[index] == misses.begun || meter.used() < compareFrom[index]) {
       return false;
     }
     comparedIn[index] = misses.begun;
     long before = meter.used();
-    boolean isChanged = differs(new Original(slot, real, false));
+    boolean isChanged = comparison.getAsBoolean();
     long cost = meter.used() - before;
     compareFrom[index] = cost <= CHEAP_FUEL ? 0 : meter.used() + WORK_PER_COMPARISON * cost;
     return isChanged;

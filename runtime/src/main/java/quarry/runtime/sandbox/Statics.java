@@ -274,7 +274,12 @@ public final class Statics {
               + comparison
               + " may compare it with ==, though it arrives as a copy: compare with equals");
     }
-    String equality = survey.comparands().equalities.placeOf(object.getClass(), isInValue);
+    // Values meet in lists. A task that is given an array sees for itself whether it has a twin.
+    String equality =
+        survey
+            .comparands()
+            .equalities
+            .placeOf(object.getClass(), isInValue || !object.getClass().isArray());
     Memos.Table table = comparison == null && equality == null ? null : own.misses.tableOf(object);
     if (table != null && !survey.homes().containsKey(originalOf(object))) {
       own.blame(

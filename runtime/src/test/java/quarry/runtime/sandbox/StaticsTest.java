@@ -12,10 +12,12 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each job gives the value that it has in plain Java, or stops at the line that is marked. */
 class StaticsTest {
@@ -64,6 +66,35 @@ class StaticsTest {
     Jobs.Run first = Jobs.runAmongOthers(code, "", Jobs.FUEL);
     assertThat(first.text()).isEqualTo("1");
     assertThat(Jobs.runAmongOthers(code, "", Jobs.FUEL)).isEqualTo(first);
+  }
+
+  @Test
+  @ExpectedToFail("a large static object is compared only now and then, and the change is undone")
+  void aMissNeverSeesALargeListThatIsChangedByAnUnseenWay() throws Exception {
+    String source =
+        """
+        import java.util.*; import quarry.api.*;
+        public record Job() implements Task<String> {
+          static final List<Integer> ALL = new ArrayList<>(Collections.nCopies(1000, 1));
+          static final int[] MEMO = new int[2];
+          static int f(int n) { if (MEMO[n] == 0) MEMO[n] = ALL.size(); return MEMO[n]; }
+          record Box(List<Integer> list) {}
+          record Part(int i) implements Task<Integer> {
+            public Step<Integer> run() {
+              Box box = new Box(ALL);
+              f(1);
+              if (i > 0) box.list.add(i);
+              int size = f(0);
+              if (i > 0) box.list.removeLast();
+              return Step.done(size);
+            }
+          }
+          public Step<String> run() { return Step.all(2, Part::new).then(v -> Step.done("" + v)); }
+        }
+        """;
+    Path jar = Files.write(jars.resolve("Unseen.jar"), Jobs.jar(Jobs.compile(source), "Job"));
+    PlainJava.complaintAbout(jar, "a large list")
+        .ifPresent(complaint -> assertThat(complaint).contains("Job.java:"));
   }
 
   private static void check(String name, Map<String, byte[]> classes, List<String> complaint)
