@@ -4,6 +4,6 @@
 
 **Cause.** Each upload renewed the deadline. "No peer is known" was the reason that every call began with.
 
-**Fix.** There is one deadline. It stands still only while bytes really move, for at most two uploads and one copy by the keepers. The first reason is now that a peer did not answer in time.
+**Fix.** There is one deadline. It moves only once bytes have really been moving for half of the limit, and for at most two uploads and one copy by the keepers. Stopping the clock for all carrying was tried first: on real peers, half of them full, an input of 1.2 MB was then answered after 11 to 13 s. The first reason is now that a peer did not answer in time.
 
 **Test.** `ClientLoopsTest`.

@@ -41,6 +41,9 @@ final class Saving extends Errand<Submitted> {
   private final long bytes;
   private long deadlineMs;
 
+  /** The time spent on carrying, less the part of the limit that is meant for that. */
+  private long overtimeMs;
+
   // What is left of the carrying that comes on top of the time limit.
   private long uploadBytesLeft;
   private long copyingMsLeft;
@@ -72,9 +75,13 @@ final class Saving extends Errand<Submitted> {
     }
   }
 
-  /** The limit is for the grid's answer. It stands still while large data is really moving. */
+  /**
+   * The limit is for the grid's answer. Large data that is really moving can use up only half of
+   * it.
+   */
   void save(long limitMs) {
     deadlineMs = clock.nowMs() + limitMs;
+    overtimeMs = -limitMs / 2;
     start(limitMs);
   }
 
@@ -99,13 +106,13 @@ final class Saving extends Errand<Submitted> {
 
   private void resetDeadline(long pendingMs) {
     if (!isFinished()) {
-      allow(Math.max(0, deadlineMs + pendingMs - clock.nowMs()));
+      allow(Math.max(0, deadlineMs + Math.max(0, overtimeMs + pendingMs) - clock.nowMs()));
     }
   }
 
   /** Stops the clock for the upload that was under way, less the time that went on other things. */
   private void endUpload(long otherMs) {
-    deadlineMs += Math.clamp(clock.nowMs() - uploadedSinceMs - otherMs, 0, uploadMs);
+    overtimeMs += Math.clamp(clock.nowMs() - uploadedSinceMs - otherMs, 0, uploadMs);
     uploadMs = 0;
     resetDeadline(0);
   }
@@ -191,7 +198,7 @@ final class Saving extends Errand<Submitted> {
       long copiedMs =
           Math.min(copyingMsLeft, Math.min(clock.nowMs() - askedMs, 2 * PATIENCE_MS) + POLL_MS);
       copyingMsLeft -= copiedMs;
-      deadlineMs += copiedMs;
+      overtimeMs += copiedMs;
       wasCopying = true;
       resetDeadline(0);
       clock.after(POLL_MS, () -> send(List.of()));

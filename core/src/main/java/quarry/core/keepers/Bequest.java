@@ -93,7 +93,7 @@ final class Bequest {
     Entry entry = store.find(id);
     Tenure tenure = custody.tenure(id);
     if (tenure != null) {
-      return tenure.keepsItsQuorum();
+      return tenure.canDoWithoutHeirs();
     }
     if (entry == null || (entry.hasEnded() && store.hasOutlivedRetention(entry))) {
       return true;

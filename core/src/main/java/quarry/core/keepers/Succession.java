@@ -224,6 +224,10 @@ final class Succession {
         .build();
   }
 
+  boolean hasCandidates() {
+    return !candidates(attendance.lost(), 1).isEmpty();
+  }
+
   private int reach(BitSet lost) {
     return lost.cardinality() + skipped(proposingTicks);
   }

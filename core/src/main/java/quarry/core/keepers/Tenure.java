@@ -171,9 +171,10 @@ final class Tenure {
     }
   }
 
-  /** Whether enough keepers are there, and have given no warning. */
-  boolean keepsItsQuorum() {
-    return question.size() - attendance.lost().cardinality() >= question.quorum();
+  /** Whether there is no heir to wait for, and a quorum is there and has given no warning. */
+  boolean canDoWithoutHeirs() {
+    return !succession.hasCandidates()
+        && question.size() - attendance.lost().cardinality() >= question.quorum();
   }
 
   /** Whether it has found no room for the job's value. */

@@ -2,6 +2,7 @@ package quarry.sim.keepers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.keepers.Chain;
+import quarry.sim.world.SimNetwork;
 import quarry.sim.world.SimPayloads.Content;
 import quarry.wire.Outcome;
 
@@ -54,6 +56,24 @@ class BequestTest {
         .containsExactly(List.of(0), List.of(0), List.of(0), List.of(1));
     bench.finish(job.id());
     bench.assertAnswer(job.id());
+  }
+
+  @Test
+  void aKeeperWaitsForASlowHeir() {
+    Bench bench = new Bench(1, 8).start();
+    ByteString input = ByteString.copyFrom(new byte[2 << 20]);
+    Chain job = bench.save(bench.draft().addInputs(bench.blob("in", input)));
+    bench.join();
+    bench.world.runFor(5_000);
+    SimNetwork.Undo stall = bench.world.network().filter((_, _, message) -> !message.hasBlobs());
+    List<Integer> answers = new ArrayList<>();
+    bench.keepersOf(job).getFirst().keepers.bequeath(answers::add);
+    bench.world.runFor(10_000);
+    assertThat(answers).isEmpty();
+    stall.undo();
+    bench.world.runFor(30_000);
+    assertThat(answers).containsExactly(0);
+    assertThat(bench.seated(job.id()).epoch()).isOne();
   }
 
   private static Chain endWithValue(Bench bench) {

@@ -25,6 +25,17 @@ class ClientLoopsTest {
   }
 
   @Test
+  void keepersThatNeverFinishCopyingAnInputOfAMegabyteDelayNoAnswer() {
+    Bench bench = new Bench(1, 8).start();
+    List<Machine> slow = bench.stations.subList(0, 4).stream().map(it -> it.machine).toList();
+    bench.world.network().filter((_, to, message) -> !slow.contains(to) || !message.hasBlobs());
+    ByteString input = ByteString.copyFrom(new byte[1_200_000]);
+    Bench.Attempt attempt =
+        bench.submit(bench.client(), bench.draft().addInputs(bench.blob("in", input)));
+    assertThat(attempt.reply).isInstanceOf(Submitted.Unknown.class);
+  }
+
+  @Test
   void aLargeSubmissionIsAnsweredInTenSecondsWhenItsKeepersAreCutOffAfterTheSigning() {
     Bench bench = new Bench(1, 8).start();
     ByteString input = ByteString.copyFrom(new byte[2 << 20]);
