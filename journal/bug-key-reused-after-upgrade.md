@@ -10,4 +10,4 @@
 
 **Test.** `ApiTest.aKeyOutlastsTheReleaseThatSignedItsJob`.
 
-**Cost.** None. If a new JDK compiles the sources to other bytes, the reply is still 409, with the first job's ID.
+**Cost.** None. If the new release encodes the root differently, or a new JDK compiles other bytes, the reply is still 409, with the first job's ID. The old file has no hash of the request, and a title does not show a list's items, so ignoring the root could give another job's answer.

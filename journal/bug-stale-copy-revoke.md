@@ -6,6 +6,8 @@
 
 **Fix.** `revoke`, `lift` and `rotate` first read the charters of up to 32 peers and merge their revocations and lifts into the folder's. They succeed only when a peer shows a charter with the change. `revoke NAME` revokes the member's current key, which a copy may have given out.
 
-**Test.** `FoldersTest.aStaleCopyRevokesAndReadmitsNobody`.
+**What failed.** An independent tester (a model) found that the first fix signed the change before it noticed a profile of another cooperative, so a failed `rotate` still replaced the key. The root keys are now compared first.
+
+**Test.** `FoldersTest.aStaleCopyRevokesAndReadmitsNobody` and `anotherCooperativesProfileChangesNothing`.
 
 **Cost.** Nothing is signed while no peer answers, and a silent contact adds up to 10 s. Revoking one name twice adds a key to the charter. Two copies that are used at once on two sides of a split still make two charters, which the next change merges.

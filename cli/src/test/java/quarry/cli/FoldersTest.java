@@ -2,6 +2,7 @@ package quarry.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.cli.Shell.example;
 import static quarry.cli.Shell.quarry;
@@ -44,8 +45,12 @@ class FoldersTest {
     assertThat(quarry("result", id, "--profile", researcher).expect(Exit.OK).out())
         .isEqualTo("34\n");
 
-    Path copy = Files.createDirectory(dir.resolve("copy"));
-    Files.copy(dir.resolve("moved/peers.json"), copy.resolve("peers.json"));
+    Path copy = Files.createDirectories(dir.resolve("grid/researcher")).getParent();
+    for (String file : List.of("peers.json", "researcher/charter", "researcher/contacts.txt", "researcher/machine.key")) {
+      Files.copy(dir.resolve("moved").resolve(file), copy.resolve(file), COPY_ATTRIBUTES);
+    }
+    assertThat(quarry("grid", "up", "--peers=3", "--dir", copy).expect(Exit.USAGE).err())
+        .contains("a copy of this grid is running");
     quarry("grid", "down", "--dir", copy).expect(Exit.OK);
     quarry("result", id, "--profile", researcher).expect(Exit.OK);
   }
@@ -95,6 +100,16 @@ class FoldersTest {
     Profile annAgain = Profile.open(join(original, "ann"));
     quarry("revoke", "ann", "--dir", copy, "--profile", researcher).expect(Exit.OK);
     assertThat(Profile.open(researcher).trust().isRevoked(annAgain.identity())).isTrue();
+  }
+
+  @Test
+  void anotherCooperativesProfileChangesNothing() throws IOException {
+    Path researcher = up("grid").resolve("researcher");
+    Path other = dir.resolve("other");
+    quarry("init", "Other", "--dir", other).expect(Exit.OK);
+    byte[] before = Files.readAllBytes(other.resolve("cooperative.key"));
+    quarry("rotate", "--dir", other, "--profile", researcher).expect(Exit.USAGE);
+    assertThat(other.resolve("cooperative.key")).hasBinaryContent(before);
   }
 
   @Test

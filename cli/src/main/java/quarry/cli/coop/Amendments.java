@@ -31,6 +31,12 @@ record Amendments(Cooperative cooperative, GridOptions grid, Output output) {
 
   /** Returns once a peer has a charter with the change, and with all that came before it. */
   Charter publish(Change change, String ifNoAnswer) throws IOException {
+    Charter.Body grids = grid.profile(output).charter().getBody();
+    if (!grids.getRootKey().equals(cooperative.charter().getBody().getRootKey())) {
+      throw Problem.usage(
+          "nothing was changed: your profile belongs to \"%s\", which is another cooperative"
+              .formatted(grids.getName()));
+    }
     List<Charter> before = chartersOfTheGrid("nothing was changed");
     for (Charter theirs : before) {
       catchUp(theirs);

@@ -98,6 +98,7 @@ public final class LocalGrid {
     if (grid.peers.stream().anyMatch(peer -> peer.process().isPresent())) {
       throw Problem.usage("the grid in " + dir + " is running; `quarry grid down` stops it");
     }
+    grid.requireNoCopyRuns();
     if (grid.peers.size() != size) {
       throw Problem.usage(
           "%s holds a grid of %d peers; ask for as many, or use another folder"
@@ -113,6 +114,16 @@ public final class LocalGrid {
     } catch (IOException | RuntimeException e) {
       grid.down();
       throw e;
+    }
+  }
+
+  /** It has the same keys and addresses, so the two would become one grid. */
+  private void requireNoCopyRuns() throws IOException {
+    Profile member = Profile.open(researcher());
+    for (Contact peer : member.contacts()) {
+      if (!Ports.isFree(peer.address()) && steadyPeersKnown(member, peer) >= 0) {
+        throw Problem.usage("a copy of this grid is running at " + peer + "; stop it first");
+      }
     }
   }
 

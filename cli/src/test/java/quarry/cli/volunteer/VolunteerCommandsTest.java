@@ -147,7 +147,8 @@ class VolunteerCommandsTest {
     String path = "/home/zoë/R&D <100%> $HOME";
     List<String> command = List.of("/usr/bin/java", "--profile", path);
     assertThat(ServiceManager.SYSTEMD.definition("peer", command))
-        .contains(" \"/usr/bin/java\" \"--profile\" \"/home/zoë/R&D <100%%> $$HOME\"\n");
+        .contains(
+            " \"/usr/bin/java\" \"--profile\" \"/home/zoë/R&D <100%%> $$HOME\"\n", "RestartSec=30");
     for (ServiceManager manager : List.of(ServiceManager.LAUNCHD, ServiceManager.WINDOWS)) {
       byte[] xml = manager.definition("peer", command).getBytes(StandardCharsets.US_ASCII);
       var parser = DocumentBuilderFactory.newInstance().newDocumentBuilder();
