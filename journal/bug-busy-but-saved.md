@@ -6,6 +6,8 @@
 
 **Fix.** The key is claimed first. Once a job was signed under it, any "busy" becomes "no answer" with that job's ID. Uploads of up to 1 MiB have room of their own, so slow large ones do not hold them up.
 
+**What failed.** An independent tester (a model) had a job saved after its key was told busy: a try that the client had given up was still waiting for the key. A try now gets "no answer" while another waits (`ApiTest.aGridWithTooFewPeersSaysBusy`). A try that the network delivers only after the answer cannot be told from a new one.
+
 **Test.** `ApiTest.slowUploadsHoldUpNoSmallJobAndMakeNoSavedOneBusy`.
 
 **Cost.** Large uploads share 100 MiB, where all uploads shared 116.

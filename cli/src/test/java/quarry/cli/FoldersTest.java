@@ -46,7 +46,12 @@ class FoldersTest {
         .isEqualTo("34\n");
 
     Path copy = Files.createDirectories(dir.resolve("grid/researcher")).getParent();
-    for (String file : List.of("peers.json", "researcher/charter", "researcher/contacts.txt", "researcher/machine.key")) {
+    for (String file :
+        List.of(
+            "peers.json",
+            "researcher/charter",
+            "researcher/contacts.txt",
+            "researcher/machine.key")) {
       Files.copy(dir.resolve("moved").resolve(file), copy.resolve(file), COPY_ATTRIBUTES);
     }
     assertThat(quarry("grid", "up", "--peers=3", "--dir", copy).expect(Exit.USAGE).err())

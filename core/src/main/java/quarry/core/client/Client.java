@@ -1,9 +1,7 @@
 package quarry.core.client;
 
 import com.google.protobuf.ByteString;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -15,6 +13,7 @@ import quarry.core.job.Electorate;
 import quarry.core.job.Job;
 import quarry.core.keepers.Chain;
 import quarry.core.keepers.Committee;
+import quarry.core.keepers.ListParts;
 import quarry.core.keepers.Statements;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Parts;
@@ -25,6 +24,7 @@ import quarry.wire.ClientRequest;
 import quarry.wire.JobCard;
 import quarry.wire.JobListing;
 import quarry.wire.JobRecord;
+import quarry.wire.ListPart;
 import quarry.wire.Part;
 import quarry.wire.PeerListing;
 import quarry.wire.Seating;
@@ -176,7 +176,11 @@ public final class Client {
 
   /** This member's jobs, the newest first. The cards are verified; the states are as reported. */
   public void list(Consumer<Answer<List<JobListing>>> done) {
-    new Listing(rotation, trust, signer.identity().owner(), done).start(Errand.LIMIT_MS);
+    list(ListPart.getDefaultInstance(), done);
+  }
+
+  private void list(ListPart first, Consumer<Answer<List<JobListing>>> done) {
+    new JobList(rotation, trust, signer.identity().owner(), done).read(first);
   }
 
   /**
@@ -189,13 +193,15 @@ public final class Client {
       clock.after(0, () -> done.accept(new Answer.Got<>(Hash.fromHex(wanted))));
       return;
     }
-    list(answer ->
-        done.accept(
-            switch (answer) {
-              case Answer.Got<List<JobListing>> got -> pick(wanted, got.value());
-              case Answer.Refused<List<JobListing>> no -> new Answer.Refused<>(no.reason());
-              case Answer.Unknown<List<JobListing>> no -> new Answer.Unknown<>(no.reason());
-            }));
+    list(
+        ListPart.newBuilder().setMatching(wanted).build(),
+        answer ->
+            done.accept(
+                switch (answer) {
+                  case Answer.Got<List<JobListing>> got -> pick(wanted, got.value());
+                  case Answer.Refused<List<JobListing>> no -> new Answer.Refused<>(no.reason());
+                  case Answer.Unknown<List<JobListing>> no -> new Answer.Unknown<>(no.reason());
+                }));
   }
 
   /** The live peers, as one gateway reports them. */
@@ -303,23 +309,19 @@ public final class Client {
   private static Answer<Hash> pick(String wanted, List<JobListing> newestFirst) {
     List<JobCard.Body> cards = newestFirst.stream().map(job -> job.getCard().getBody()).toList();
     for (JobCard.Body card : cards) {
-      if (!wanted.isEmpty() && card.getName().equals(wanted)) {
+      if (ListParts.isNamed(card, wanted)) {
         return new Answer.Got<>(Hash.from(card.getJobId()));
       }
     }
-    String prefix = wanted.toLowerCase(Locale.ROOT);
-    List<String> ids =
-        cards.stream()
-            .map(card -> HexFormat.of().formatHex(card.getJobId().toByteArray()))
-            .filter(id -> !prefix.isEmpty() && id.startsWith(prefix))
-            .toList();
+    List<JobCard.Body> ids =
+        cards.stream().filter(it -> ListParts.startsItsId(it, wanted)).toList();
     if (ids.size() == 1) {
-      return new Answer.Got<>(Hash.fromHex(ids.getFirst()));
+      return new Answer.Got<>(Hash.from(ids.getFirst().getJobId()));
     }
     return new Answer.Refused<>(
         ids.isEmpty()
             ? "the peers in reach list no job of yours as '" + wanted + "'; try its whole ID"
-            : ids.size() + " of your jobs have an ID that starts with " + prefix);
+            : "several of your jobs have an ID that starts with " + wanted);
   }
 
   private <T> void ask(

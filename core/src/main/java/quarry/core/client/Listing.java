@@ -2,33 +2,44 @@ package quarry.core.client;
 
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.Trust;
+import quarry.core.keepers.ListParts;
 import quarry.core.keepers.Statements;
 import quarry.model.Malformed;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
 import quarry.wire.JobCard;
 import quarry.wire.JobListing;
+import quarry.wire.ListPart;
 
-/** Gets a researcher's jobs. A gateway can leave some out, so the lists of b + 1 are merged. */
-final class Listing extends Errand<Answer<List<JobListing>>> {
+/**
+ * Adds one part of a researcher's list to the listings, and gives how often the list must be
+ * halved. A gateway can leave some jobs out, so the lists of b + 1 are merged.
+ */
+final class Listing extends Errand<Answer<Integer>> {
   private static final long SECOND_OPINION_MS = 1_400;
 
   private final Trust trust;
   private final OwnerId self;
   private final BitSet answered = new BitSet();
-  private final Map<ByteString, JobListing> listings = new LinkedHashMap<>();
+  private final Map<ByteString, JobListing> listings;
+  private final ListPart part;
 
-  Listing(Rotation rotation, Trust trust, OwnerId self, Consumer<Answer<List<JobListing>>> done) {
+  Listing(
+      Rotation rotation,
+      Trust trust,
+      OwnerId self,
+      ListPart part,
+      Map<ByteString, JobListing> listings,
+      Consumer<Answer<Integer>> done) {
     super(rotation, done);
     this.trust = trust;
     this.self = self;
+    this.part = part;
+    this.listings = listings;
   }
 
   @Override
@@ -36,18 +47,26 @@ final class Listing extends Errand<Answer<List<JobListing>>> {
     int turn = turn();
     ask(
         gateway,
-        ClientRequest.newBuilder().setListJobs(ClientRequest.ListJobs.getDefaultInstance()).build(),
+        ClientRequest.newBuilder().setListJobs(part).build(),
         PATIENCE_MS,
         reply -> read(gateway, turn, reply));
   }
 
   @Override
-  Answer<List<JobListing>> giveUp(String lastTrouble) {
-    return answered.isEmpty() ? new Answer.Unknown<>(lastTrouble) : merged();
+  Answer<Integer> giveUp(String lastTrouble) {
+    return answered.isEmpty()
+        ? new Answer.Unknown<>(lastTrouble)
+        : new Answer.Got<>(part.getSplits());
   }
 
   private void read(int gateway, int turn, ClientReply reply) {
     expect(reply, reply.hasJobs());
+    int splits = reply.getJobs().getSplits();
+    ListParts.requireSplits(splits);
+    if (splits > part.getSplits()) {
+      finish(new Answer.Got<>(splits));
+      return;
+    }
     for (JobListing listing : reply.getJobs().getListingsList()) {
       JobCard card = listing.getCard();
       JobListing known = listings.get(card.getBody().getJobId());
@@ -66,15 +85,9 @@ final class Listing extends Errand<Answer<List<JobListing>>> {
     }
     answered.set(gateway);
     if (answered.cardinality() > trust.charter().getBody().getLyingKeepers() || hasTriedAll()) {
-      finish(merged());
+      finish(new Answer.Got<>(part.getSplits()));
     } else {
       moveOn(turn, "no other peer answers");
     }
-  }
-
-  private Answer<List<JobListing>> merged() {
-    Comparator<JobListing> byAge =
-        Comparator.comparingLong(listing -> listing.getCard().getBody().getCreatedMs());
-    return new Answer.Got<>(listings.values().stream().sorted(byAge.reversed()).toList());
   }
 }

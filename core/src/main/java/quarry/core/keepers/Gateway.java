@@ -19,6 +19,7 @@ import quarry.wire.Busy;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
 import quarry.wire.KeepersMessage;
+import quarry.wire.ListPart;
 import quarry.wire.PeerListing;
 
 /** Serves clients. Any peer does, and nothing that it keeps is needed by anyone. */
@@ -75,7 +76,7 @@ final class Gateway {
         case NOMINATE -> nominate(request.getNominate(), call);
         case SAVE -> save(client, request.getSave(), call);
         case FIND -> find(request.getFind(), call);
-        case LIST_JOBS -> listJobs(owner, call);
+        case LIST_JOBS -> listJobs(owner, request.getListJobs(), call);
         case LIST_PEERS -> listPeers(client, call);
         case GET_PART -> courier.serve(request.getGetPart(), call);
         case GET_CHUNK -> getChunk(request.getGetChunk(), call);
@@ -225,9 +226,11 @@ final class Gateway {
     });
   }
 
-  private void listJobs(OwnerId researcher, Call call) {
+  private void listJobs(OwnerId researcher, ListPart part, Call call) {
+    ListParts.requireSplits(part.getSplits());
+    Malformed.unless(part.getSerializedSize() <= Index.MAX_LISTING_BYTES, "a name is too long");
     long number = context.env().random().nextLong();
-    ListInquiry list = new ListInquiry(context, call, number, researcher);
+    ListInquiry list = new ListInquiry(context, call, number, researcher, part);
     lists.put(number, list);
     call.whenAnswered(() -> lists.remove(number));
     list.begin();

@@ -2,9 +2,11 @@ package quarry.core.keepers;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.Signatures;
@@ -13,15 +15,16 @@ import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.JobCard;
 import quarry.wire.JobListing;
+import quarry.wire.KeepersMessage;
+import quarry.wire.ListPart;
 import quarry.wire.StoredListing;
 
 /** Researchers' lists of jobs. Whoever holds a record sees to it that the list has its line. */
 final class Index {
-  static final int MAX_LISTED = 50_000;
-
+  private static final int MAX_LISTED = 50_000;
   private static final String TABLE = "keeper_listings_1";
   private static final int MAX_ROWS = 200_000;
-  private static final int MAX_LISTING_BYTES = 4 << 10;
+  static final int MAX_LISTING_BYTES = 4 << 10;
   private static final long SWEEP_EVERY_MS = 3_600_000;
   private static final int MAX_WAITING_PER_WRITE = 16;
 
@@ -102,16 +105,36 @@ final class Index {
         });
   }
 
-  List<JobListing> list(OwnerId owner) {
-    List<JobListing> listings = new ArrayList<>();
+  KeepersMessage.ListTell.Builder list(OwnerId owner, ListPart part) {
+    ListParts.requireSplits(part.getSplits());
     ByteString prefix = owner.bytes();
-    for (ByteString key : disk.keys(TABLE)) {
-      StoredListing row = key.startsWith(prefix) ? read(key) : null;
-      if (row != null && ageMs(row) <= retentionMs()) {
-        listings.add(row.getListing());
-      }
+    List<ByteString> keys = disk.keys(TABLE).stream().filter(it -> it.startsWith(prefix)).toList();
+    var tell =
+        KeepersMessage.ListTell.newBuilder().setSplits(ListParts.splitsFor(part, keys.size()));
+    if (tell.getSplits() > part.getSplits()) {
+      return tell;
     }
-    return listings;
+    List<JobListing> lines =
+        keys.stream()
+            .filter(key -> ListParts.holds(part, key.substring(Hash.BYTES)))
+            .limit(ListParts.mostLines(part))
+            .map(this::read)
+            .filter(row -> row != null && ageMs(row) <= retentionMs())
+            .map(StoredListing::getListing)
+            .toList();
+    return part.hasMatching()
+        ? tell.addAllListings(newest(lines, card -> ListParts.isNamed(card, part.getMatching())))
+            .addAllListings(newest(lines, card -> ListParts.startsItsId(card, part.getMatching())))
+        : tell.addAllListings(lines);
+  }
+
+  /** Two, which show whether one is the only one. */
+  private static List<JobListing> newest(List<JobListing> lines, Predicate<JobCard.Body> matches) {
+    return lines.stream()
+        .filter(line -> matches.test(line.getCard().getBody()))
+        .sorted(Comparator.comparingLong(line -> -line.getCard().getBody().getCreatedMs()))
+        .limit(2)
+        .toList();
   }
 
   /** Deletes old lines and counts the rest. Only a new line needs that, so it needs no timer. */

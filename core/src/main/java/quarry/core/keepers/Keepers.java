@@ -195,9 +195,7 @@ public final class Keepers {
         from,
         KeepersMessage.newBuilder()
             .setListTell(
-                KeepersMessage.ListTell.newBuilder()
-                    .setCall(ask.getCall())
-                    .addAllListings(index.list(OwnerId.from(ask.getOwnerKey())))));
+                index.list(OwnerId.from(ask.getOwnerKey()), ask.getPart()).setCall(ask.getCall())));
   }
 
   private void receive(Identity from, Stand stand) {

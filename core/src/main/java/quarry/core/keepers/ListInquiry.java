@@ -12,8 +12,12 @@ import quarry.wire.Busy;
 import quarry.wire.ClientReply;
 import quarry.wire.JobListing;
 import quarry.wire.KeepersMessage;
+import quarry.wire.ListPart;
 
-/** A gateway merges the lists that several peers hold of one researcher's jobs. */
+/**
+ * A gateway merges the lists that several peers hold of one researcher's jobs, or of a part of
+ * them.
+ */
 final class ListInquiry {
   private static final long RESEND_MS = 600;
 
@@ -25,12 +29,16 @@ final class ListInquiry {
   private final int holders;
   private final Map<ByteString, JobListing> listings = new LinkedHashMap<>();
 
-  ListInquiry(Context context, Call call, long number, OwnerId researcher) {
+  ListInquiry(Context context, Call call, long number, OwnerId researcher, ListPart part) {
     this.context = context;
     this.call = call;
     this.researcher = researcher;
     ask =
-        KeepersMessage.ListAsk.newBuilder().setCall(number).setOwnerKey(researcher.bytes()).build();
+        KeepersMessage.ListAsk.newBuilder()
+            .setCall(number)
+            .setOwnerKey(researcher.bytes())
+            .setPart(part)
+            .build();
     silent = new ArrayList<>(context.listHolders(researcher));
     holders = silent.size();
   }
@@ -45,7 +53,15 @@ final class ListInquiry {
     if (!silent.contains(from)) {
       return;
     }
-    Malformed.unless(tell.getListingsCount() <= Index.MAX_LISTED, "a list is too long");
+    ListParts.requireSplits(tell.getSplits());
+    Malformed.unless(
+        tell.getListingsCount() <= ListParts.mostLines(ask.getPart()), "a list is too long");
+    if (tell.getSplits() > ask.getPart().getSplits()) {
+      call.answer(
+          ClientReply.newBuilder()
+              .setJobs(ClientReply.Jobs.newBuilder().setSplits(tell.getSplits())));
+      return;
+    }
     for (JobListing listing : tell.getListingsList()) {
       ByteString id = listing.getCard().getBody().getJobId();
       JobListing known = listings.get(id);

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -39,6 +40,7 @@ public final class Retries {
 
   private final Path folder;
   private final Set<Path> inUse = new HashSet<>();
+  private final List<Path> waiting = new ArrayList<>();
   private final AtomicLong signed = new AtomicLong();
 
   Retries(Path profile) {
@@ -48,8 +50,13 @@ public final class Retries {
   /** Waits until no other request has the key. */
   synchronized Claim claim(String key) throws InterruptedException {
     Path file = folder.resolve(Hasher.of("retry 1").add(key.getBytes(UTF_8)).hash().hex());
-    while (!inUse.add(file)) {
-      wait();
+    waiting.add(file);
+    try {
+      while (!inUse.add(file)) {
+        wait();
+      }
+    } finally {
+      waiting.remove(file);
     }
     return new Claim(file);
   }
@@ -80,6 +87,13 @@ public final class Retries {
 
     private Claim(Path file) {
       this.file = file;
+    }
+
+    /** Whether another request waits for the key. Its sender may have given it up. */
+    boolean isAwaited() {
+      synchronized (Retries.this) {
+        return waiting.contains(file);
+      }
     }
 
     /** The job that was signed under this key before, if one was. */

@@ -45,19 +45,21 @@ final class Submitter implements AutoCloseable {
       try {
         return withUpload(request, bytes, (upload, share) -> sendOnce(upload, share, claim));
       } catch (GridException.Busy busy) {
-        throw toldOf(earlier, Router.explain(busy));
+        throw toldOf(claim, earlier, Router.explain(busy));
       } catch (Problem problem) {
-        throw toldOf(earlier, problem);
+        throw toldOf(claim, earlier, problem);
       }
     }
   }
 
-  /** "Busy" means that nothing was saved, which cannot be said once a job was signed and sent. */
-  private static Problem toldOf(@Nullable Hash earlier, Problem problem) {
-    return earlier == null || problem.kind() != Kind.BUSY
-        ? problem
-        : new Problem(Kind.NO_ANSWER, problem.getMessage() + "; an earlier try may have saved it")
-            .with("id", earlier.hex());
+  /** "Busy" means that nothing was or will be saved, which another try with the key may belie. */
+  private static Problem toldOf(Retries.Claim claim, @Nullable Hash earlier, Problem problem) {
+    if (problem.kind() != Kind.BUSY || (earlier == null && !claim.isAwaited())) {
+      return problem;
+    }
+    Problem unknown =
+        new Problem(Kind.NO_ANSWER, problem.getMessage() + "; another try may save it");
+    return earlier == null ? unknown : unknown.with("id", earlier.hex());
   }
 
   private Ticket withUpload(Request request, int bytes, Sending sending)

@@ -1,5 +1,8 @@
 package quarry.peer.keys;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -25,9 +28,9 @@ public final class WholeFiles {
   /** For a file that the user named. It keeps its permissions, and a link stays a link. */
   public static void write(Path file, Content content) throws IOException {
     boolean exists = Files.exists(file);
-    if (exists && !Files.isRegularFile(file)) {
-      // A pipe or a device has nothing to lose, and cannot be replaced.
-      try (OutputStream out = Files.newOutputStream(file)) {
+    if (exists ? !Files.isRegularFile(file) || isOpenElsewhere(file) : Files.isSymbolicLink(file)) {
+      // A pipe, a device or a link to no file has nothing to lose, and must not be replaced.
+      try (OutputStream out = Files.newOutputStream(file, CREATE, APPEND)) {
         content.writeTo(out);
       } catch (IOException e) {
         throw naming(file, e);
@@ -48,6 +51,11 @@ public final class WholeFiles {
           }
           content.writeTo(out);
         });
+  }
+
+  /** Such a name stands for a descriptor, like that of a script's log. */
+  private static boolean isOpenElsewhere(Path file) {
+    return file.toString().matches("/dev/std(out|err)|/(dev|proc/[^/]+)/fd/\\d+");
   }
 
   /** {@code draft} is an empty file in the same folder, and is gone afterwards. */

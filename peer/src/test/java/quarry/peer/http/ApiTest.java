@@ -21,6 +21,10 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
@@ -356,13 +360,23 @@ class ApiTest {
   }
 
   @Test
-  void aGridWithTooFewPeersSaysBusy() throws IOException {
+  void aGridWithTooFewPeersSaysBusy() throws Exception {
     Profile alone = TestCooperative.in(folder).join("alone");
     try (Daemon daemon =
             Daemon.start(alone.folder(), DaemonOptions.dedicated(WebServer.LOOPBACK, 0));
         WebServer lonely = WebServer.start(daemon, alone, WebServer.LOOPBACK, grid.cache)) {
       JsonNode busy = new Caller(lonely).submit(503, job("Fib", "", 1));
       assertThat(busy.get("retry_after_s").asInt()).isPositive();
+
+      // While one try compiles, the other waits for the key, and could still save the job.
+      Map<String, Object> job = job("Fib", "", 2);
+      Callable<Integer> send =
+          () -> new Caller(lonely).send("POST", "/v1/jobs", Json.write(job), KEY, "k").statusCode();
+      try (ExecutorService tries = Executors.newVirtualThreadPerTaskExecutor()) {
+        assertThat(tries.invokeAll(List.of(send, send)))
+            .map(Future::resultNow)
+            .containsExactlyInAnyOrder(504, 503);
+      }
     }
   }
 
