@@ -15,6 +15,8 @@ public final class Root {
   boolean oneStep;
   long progressedMs;
   private long certificates;
+  private long round;
+  private long servedMs = Long.MIN_VALUE;
   private long depositedMs = Long.MIN_VALUE;
   Path longest = Path.NONE;
 
@@ -55,6 +57,24 @@ public final class Root {
   /** Says that its lender will want a certificate if the outcome is true. */
   public void setDecisive(boolean decisive) {
     this.decisive = decisive;
+  }
+
+  /** Of one job's roots, those of the latest round get cores first. */
+  public long round() {
+    return round;
+  }
+
+  public void setRound(long round) {
+    this.round = round;
+  }
+
+  /** When a step of it last started here, or else when it came. */
+  public long servedMs() {
+    return Math.max(servedMs, sinceMs());
+  }
+
+  public void served(long nowMs) {
+    servedMs = nowMs;
   }
 
   /** How many outcomes have been certified under it. */

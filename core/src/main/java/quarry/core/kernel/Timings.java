@@ -91,6 +91,12 @@ public final class Timings {
   /** It then believes no notes in ledgers for so many, which outlasts their late news. */
   public static final int DISBELIEF_TICKS = 30;
 
+  /** A task that a peer holds goes first once the job's others there have had the cores so long. */
+  public static final long PASSED_OVER_MS = 5_000;
+
+  /** A peer asks this often whether a job has ended that has its cores while another waits. */
+  public static final int RIVAL_ASKED_TICKS = 120;
+
   /** How long a suspect stays one in a job. An honest one was unlucky, and is wanted back. */
   public static final int SUSPECT_S = 120;
 

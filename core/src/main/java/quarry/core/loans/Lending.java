@@ -157,6 +157,11 @@ public final class Lending {
     lent.due(Deadline.Due.NOTHING);
   }
 
+  /** It has no deadline while its hint is enough. Ledgers pass on when that began. */
+  public void park() {
+    placedMs = lender.nowMs();
+  }
+
   /** A parked task is needed after all, and its time starts now. */
   public void restart() {
     sinceMs = lender.nowMs();

@@ -214,6 +214,7 @@ final class Loans implements Lent {
       }
     } else if (node.outcome() == null && !node.isOpen()) {
       lending().keepOnly(loan);
+      lending().park();
       place.become(Place.State.LENT);
       believe(loan.holder(), hint.getOutcome());
       // The sooner a hint came, the likelier it is a guess. Nobody here timed an inherited loan.

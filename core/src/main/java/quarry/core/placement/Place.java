@@ -111,12 +111,13 @@ final class Place implements Turn.Errand {
       placement.recovery.readSoon(this);
     } else if (!movable || !node.isSpeculative()) {
       boolean isJoin = node.kind() != Vertex.Kind.SPAWN;
-      boolean isUrgent = isJoin || !movable;
+      boolean isOwed = placement.rota.owes(this);
+      boolean isUrgent = isJoin || !movable || isOwed;
       turn =
           new Turn(
               site.account(),
               isUrgent ? Turn.Kind.URGENT : Turn.Kind.ORDINARY,
-              isUrgent ? 0 : -node.task().getDepth(),
+              isOwed ? -1 : isUrgent ? 0 : Rota.orderOf(node),
               isJoin && !site.times().hasHeavyJoins() ? 0 : Long.MAX_VALUE,
               node.task().getPayloadsList(),
               this);
@@ -228,6 +229,7 @@ final class Place implements Turn.Errand {
   @Override
   public StepOrder start() {
     become(State.RUNNING);
+    placement.rota.started(this);
     // A proof that needs any of a step needs all of it, so the steps of a search stay short.
     int stretch = node.isWanted() ? site.account().stretch(site.nowMs()) : 1;
     StepOrder.Builder order = StepOrder.newBuilder().setTask(node.task()).setStretch(stretch);

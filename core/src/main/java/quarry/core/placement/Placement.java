@@ -39,6 +39,7 @@ public final class Placement implements Placer {
   final TaskGraph graph;
   final Shelf shelf;
   final Recovery recovery;
+  final Rota rota = new Rota(this);
   final Presence presence = new Presence();
   private final BiConsumer<Node, LoanMessage.GiveBack.Builder> giveUp;
   private final Map<Node, Place> places = new LinkedHashMap<>();
@@ -253,6 +254,11 @@ public final class Placement implements Placer {
     }
   }
 
+  /** {@code nodes} are the root's. */
+  public void reviewTurns(Root root, List<Node> nodes) {
+    rota.review(root, nodes);
+  }
+
   /** Limits how far a false hint can lead the tasks under a root before anyone checks it. */
   public void reviewHints(List<Node> nodes) {
     for (Node node : nodes) {
@@ -344,7 +350,7 @@ public final class Placement implements Placer {
     graph.accept(node, own);
     Node begun = report.hasBegun() ? node.child(report.getBegun()) : null;
     Place next = begun == null ? null : places.get(begun);
-    if (next != null && next.turn != null) {
+    if (next != null && next.turn != null && !rota.owesAny()) {
       site.services().scheduler().carryOn(next.turn);
     }
   }

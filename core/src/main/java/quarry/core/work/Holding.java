@@ -248,7 +248,8 @@ final class Holding {
   private void tend() {
     List<Node> nodes = root.nodes();
     share.placement.reviewHints(nodes);
-    standstill.tick(nodes);
+    share.placement.reviewTurns(root, nodes);
+    standstill.tick(nodes, depositor.ageMs());
     share.batcher.review(nodes);
     long doneMicros = progress().getCpuMicros();
     share.site.account().attained(doneMicros);

@@ -46,6 +46,7 @@ final class Holdings {
   /** Loans that have not had their first step started. */
   private final Set<Holding> arriving = new LinkedHashSet<>();
 
+  final EndedJobs endedJobs = new EndedJobs();
   private final Borrowed borrowed = new Borrowed();
   private int count;
 
@@ -112,6 +113,7 @@ final class Holdings {
             || (finder.claimAsked(lender.peer())
                 && borrowed.hasRoomFor(lender.owner(), MAX_HOLDINGS - count));
     if (job == null
+        || endedJobs.has(job)
         || !welcome
         || blind
         || !isAccepting()

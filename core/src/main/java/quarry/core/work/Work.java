@@ -276,6 +276,7 @@ public final class Work {
     ends.ifEnded(
         job.id(),
         end -> {
+          holdings.endedJobs.add(job);
           Share share = holdings.shareOf(job);
           if (share != null) {
             List.copyOf(share.holdings.values()).forEach(holding -> holding.end(false));
@@ -296,7 +297,8 @@ public final class Work {
     ticking = false;
     for (Share share : List.copyOf(holdings.shares())) {
       share.tick();
-      if (share.holdings.values().stream().anyMatch(Holding::doubtsItsJob)) {
+      if (share.holdings.values().stream().anyMatch(Holding::doubtsItsJob)
+          || (isInTheWay(share) && holdings.endedJobs.isDueAsking(share.job))) {
         stopIfEnded(share.job);
       }
       if (holdings.isAccepting()
@@ -308,6 +310,13 @@ public final class Work {
     FactStore.trim(holdings.shares().stream().map(share -> share.site.store()).toList());
     lender.tick();
     List.copyOf(roots.all()).forEach(KeptRoot::tick);
+  }
+
+  private boolean isInTheWay(Share share) {
+    return scheduler.slots().running().contains(share.site.account())
+        && (holdings.shares().size() > 1
+            || roots.all().stream()
+                .anyMatch(it -> it.tasks() > 0 && !it.job().id().equals(share.job.id())));
   }
 
   private Finder finder() {

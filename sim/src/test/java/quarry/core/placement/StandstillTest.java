@@ -1,0 +1,138 @@
+package quarry.core.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import quarry.core.Script;
+import quarry.core.checks.Scrutiny;
+import quarry.core.cores.Scheduler;
+import quarry.core.facts.Defences;
+import quarry.core.facts.FactStore;
+import quarry.core.facts.Own;
+import quarry.core.facts.Provenance;
+import quarry.core.graph.Node;
+import quarry.core.graph.Prover;
+import quarry.core.graph.Root;
+import quarry.core.graph.TaskGraph;
+import quarry.core.homes.Readings;
+import quarry.core.kernel.Timings;
+import quarry.core.loans.Lender;
+import quarry.core.loans.Suspects;
+import quarry.wire.Fact;
+import quarry.wire.LoanMessage;
+import quarry.wire.StepReport;
+import quarry.wire.Task;
+import quarry.wire.Vertex;
+
+/** A holder has lent all its four tasks. No deadline is kept here, so only the backstop acts. */
+class StandstillTest implements Prover {
+  private static final Task TOP = Script.task("top", 0);
+  private static final List<Task> PARTS =
+      IntStream.range(0, 4).mapToObj(i -> Script.task("part " + i, 1)).toList();
+
+  private final Script script = new Script();
+  private final Site site = newSite();
+  private final TaskGraph graph = new TaskGraph(script.job, script.env.clock());
+  private final Placement placement = new Placement(site, graph, (_, _) -> {});
+  private Root root;
+  private Standstill standstill;
+
+  @BeforeEach
+  void lendAll() {
+    graph.start(placement, this);
+    root = graph.hold(TOP, false, () -> {});
+    standstill = new Standstill(placement, root);
+    StepReport.Builder step = StepReport.newBuilder();
+    Vertex.Builder all = Vertex.newBuilder().setKind(Vertex.Kind.ALL);
+    for (Task part : PARTS) {
+      all.addInputs(step.getGraph().getVerticesCount());
+      step.getGraphBuilder().addVerticesBuilder().setKind(Vertex.Kind.SPAWN).setTask(part);
+    }
+    step.getGraphBuilder().addVertices(all);
+    graph.accept(root.node(), Own.ofStep(script.job, root.node().id(), TOP, step.build()));
+    PARTS.forEach(_ -> placement.offering().lend(script.who(1), false));
+  }
+
+  @Test
+  void itTakesTwoTasksBackAndThenWaitsTwiceAsLong() {
+    tick(Timings.STANDSTILL_TICKS - 1);
+    assertThat(keptHere()).isZero();
+    tick(1);
+    assertThat(keptHere()).isEqualTo(2);
+    assertThat(placement.offering().lend(script.who(1), true)).isFalse();
+
+    tick(2 * Timings.STANDSTILL_TICKS - 1);
+    assertThat(keptHere()).isEqualTo(2);
+    tick(1);
+    assertThat(keptHere()).isEqualTo(4);
+  }
+
+  @Test
+  void aCertificateStartsTheWaitAgain() {
+    tick(Timings.STANDSTILL_TICKS - 1);
+    Task done = PARTS.getFirst();
+    graph.accept(
+        graph.find(script.job.taskId(done)),
+        script.certified(done, Fact.newBuilder().setOutcome(Script.value("x"))));
+    tick(Timings.STANDSTILL_TICKS);
+    assertThat(keptHere()).isZero();
+  }
+
+  @Test
+  void itForgetsWhomOthersSuspectAndThenWhatLedgersSay() {
+    var name = LoanMessage.Suspect.newBuilder().setOwner(script.standing.ownerOf(script.id(2)));
+    site.suspects().hear(List.of(name.setBarred(true).setLeftS(100).build()));
+    assertThat(site.suspects().bars(script.id(2))).isTrue();
+    tick(Timings.STANDSTILL_TICKS);
+    assertThat(site.suspects().bars(script.id(2))).isFalse();
+
+    long task = script.job.id().a();
+    site.store().addTrouble(task, new FactStore.Trouble("no memory", 0));
+    tick(2 * Timings.STANDSTILL_TICKS);
+    assertThat(site.store().peek(script.job.id()).trouble()).isNull();
+  }
+
+  private void tick(int times) {
+    IntStream.range(0, times).forEach(_ -> standstill.tick(root.nodes(), 1));
+  }
+
+  private long keptHere() {
+    return root.nodes().stream()
+        .map(placement::placeOf)
+        .filter(place -> place != null && place.staysHere && place.loans.isEmpty())
+        .count();
+  }
+
+  private Site newSite() {
+    var lies = script.peer.work().lies();
+    var scheduler = new Scheduler(script.env, script.peer.payloads(), () -> {});
+    return new Site(
+        new Site.Services(
+            script.env,
+            script.standing,
+            scheduler,
+            script.peer.payloads(),
+            new Lender(script.env, script.standing),
+            new Readings(script.env, script.members),
+            new Scrutiny(script.env, lies, Defences.DEFAULT),
+            () -> 0),
+        scheduler.open(script.job),
+        new FactStore(script.job, new Provenance(script.standing, lies, Defences.DEFAULT)),
+        new Suspects(script.env, script.standing),
+        new StepTimes());
+  }
+
+  @Override
+  public void prove(Node node) {}
+
+  @Override
+  public boolean isAsked(Node node) {
+    return false;
+  }
+
+  @Override
+  public void withdraw(Node node) {}
+}

@@ -1,0 +1,104 @@
+package quarry.sim.liars;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.WorkMessages;
+import quarry.sim.grid.Fleet;
+import quarry.sim.grid.Grid;
+import quarry.sim.grid.Host;
+import quarry.sim.grid.Order;
+import quarry.sim.grid.Researcher;
+import quarry.sim.jobs.JobSpec;
+import quarry.sim.jobs.Shape;
+import quarry.wire.LoanMessage;
+import quarry.wire.Message;
+import quarry.wire.Task;
+
+/** A liar lends every thief a task of years, deeper than any real one, in a real job's name. */
+class EndlessLoansTest {
+  private static final Task ENDLESS = JobSpec.of(Shape.BINARY, 1 << 30, 200).root();
+
+  private record Lent(PeerId thief, LoanMessage.Renew.Entry renewal) {}
+
+  private final List<Lent> loans = new ArrayList<>();
+  private @Nullable Job job;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void theJobsOwnTasksStillGetCores(long seed) {
+    Grid grid = withLiar(seed);
+    Order order = grid.newResearcher(0).submit(JobSpec.of(Shape.ROUNDS, 200, 200), 1);
+    order.whenSaved(() -> job = order.chain().job());
+
+    boolean ended = grid.world().runUntil(order::isClosed, 900_000);
+    assertThat(loans).isNotEmpty();
+    assertThat(ended).as("a job of 40 s of CPU ends within 15 minutes").isTrue();
+  }
+
+  @Test
+  void anEndedJobOfAHigherPriorityStarvesNoOther() {
+    Grid grid = withLiar(1);
+    Researcher researcher = grid.newResearcher(0);
+    List<Job> ended = new ArrayList<>();
+    JobSpec small = JobSpec.of(Shape.BINARY, 64, 200);
+    UrgentJobs.submit(
+        researcher,
+        small,
+        it -> ended.add(Job.verify(it, grid.world().cooperative().signatures())));
+    grid.world().runFor(20_000);
+    job = ended.getFirst();
+    researcher.submit(small, 1);
+    grid.world().runFor(20_000);
+    assertThat(loans).isNotEmpty();
+
+    Order order = researcher.submit(JobSpec.of(Shape.BINARY, 512, 200), 1);
+    boolean done = grid.world().runUntil(order::isClosed, 900_000);
+    assertThat(done).as("a job of 100 s of CPU ends within 15 minutes").isTrue();
+  }
+
+  private Grid withLiar(long seed) {
+    Grid grid = new Grid(seed, Fleet.uniform(8));
+    Host liar = grid.hosts().getLast();
+    liar.markDishonest();
+    liar.machine()
+        .wrap(env -> env.withNetwork((to, truth) -> env.network().send(to, change(to, truth))));
+    renew(grid.start(), liar.machine().env());
+    return grid;
+  }
+
+  private Message change(PeerId thief, Message truth) {
+    if (job == null || !truth.getStealing().hasShortfall()) {
+      return truth;
+    }
+    Task task = ENDLESS.toBuilder().setDepth(1000 + 100 * loans.size()).build();
+    var terms = LoanMessage.Terms.newBuilder().setCertify(true);
+    var renewal = LoanMessage.Renew.Entry.newBuilder().setTicket(1 + loans.size()).setTerms(terms);
+    renewal.setJob(job.id().a()).setTaskId(job.taskId(task).bytes());
+    loans.add(new Lent(thief, renewal.build()));
+    LoanMessage.Builder lie = LoanMessage.newBuilder();
+    lie.getLendBuilder()
+        .setTicket(renewal.getTicket())
+        .setSubmission(job.submission())
+        .setTask(task)
+        .setTerms(terms);
+    return Liar.message(lie);
+  }
+
+  private void renew(Grid grid, Env liar) {
+    for (Lent lent : loans) {
+      LoanMessage.Builder renew = LoanMessage.newBuilder();
+      renew.getRenewBuilder().addEntries(lent.renewal());
+      WorkMessages.send(liar, lent.thief(), renew);
+    }
+    grid.world().after(1_000, () -> renew(grid, liar));
+  }
+}
