@@ -1,5 +1,6 @@
 package quarry.core.placement;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -17,7 +18,7 @@ final class Rota {
   private long rounds;
   private @Nullable Root lastServed;
 
-  /** It is to run before the job's other urgent steps, of which a chain is made. */
+  /** Its root is first already, and has still been passed over: by a chain's urgent steps. */
   private @Nullable Place owed;
 
   Rota(Placement placement) {
@@ -59,11 +60,11 @@ final class Rota {
             .filter(place -> place.state == Place.State.READY && place.turn != null)
             .toList();
     if (queued.stream().anyMatch(place -> nowMs - place.sinceMs >= Timings.PASSED_OVER_MS)) {
-      root.setRound(++rounds);
-      owed =
-          queued.stream()
-              .max(Comparator.comparingInt(it -> it.node.task().getDepth()))
-              .orElseThrow();
+      if (rounds > 0 && root.round() == rounds) {
+        owed = Collections.max(queued, Comparator.comparingInt(it -> it.node.task().getDepth()));
+      } else {
+        root.setRound(++rounds);
+      }
       queued.forEach(Place::makeReady);
     }
   }
