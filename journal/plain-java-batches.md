@@ -9,7 +9,8 @@ The differential tests compared the runtime with itself, so they could not see a
 `PlainRun` runs a job's unchanged classes by recursion, with no copies. `PlainJavaTest` generates programs that mix static state, memos,
 views, comparators, slots and `==`. Each must have the plain value inline, cut and decoded, or fail at a line.
 
-On 2,500 fresh seeds of each of its two generators, one program differed silently, and is mended.
+Of 11,000 programs from fresh seeds, two differed silently, and are mended: a miss read a lazy value that was changed for a while, and two tasks
+returned the same entry of a map.
 
 ## Written programs
 

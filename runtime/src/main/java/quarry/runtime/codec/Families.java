@@ -119,13 +119,30 @@ final class Families {
       Object original = labels.withLabel(label);
       List<@Nullable String> routes = new ArrayList<>();
       views.forEach(view -> routes.add(copies.getOrDefault(view, new Shown(label, null)).route));
-      if (!views.isEmpty() && (original != null || Route.overlap(routes))) {
+      if (!views.isEmpty()
+          && (original != null || Route.overlap(routes) || repeatsAnEntry(views))) {
         views.forEach(view -> action.accept(view, labels.isReleased(label)));
         if (original != null) {
           action.accept(original, labels.isReleased(label));
         }
       }
     });
+  }
+
+  /** Two tasks may each have copied the same entry of a map. */
+  private static boolean repeatsAnEntry(List<Object> views) {
+    Map<Integer, List<@Nullable Object>> keys = new HashMap<>();
+    Likeness likeness = new Likeness(false);
+    for (Object view : views) {
+      if (view instanceof Map.Entry<?, ?> entry) {
+        var rivals = keys.computeIfAbsent(Likeness.hash(entry.getKey()), _ -> new ArrayList<>());
+        if (rivals.stream().anyMatch(key -> likeness.test(key, entry.getKey()))) {
+          return true;
+        }
+        rivals.add(entry.getKey());
+      }
+    }
+    return false;
   }
 
   /** What other tasks hold of the object's elements under another label than its own, if any. */
