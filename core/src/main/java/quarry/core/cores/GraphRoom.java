@@ -9,6 +9,12 @@ final class GraphRoom {
   /** A researcher has this much whatever the others hold, which is plenty for a usual job. */
   private static final long ASSURED_BYTES = 4 << 20;
 
+  /** About the most that a step leaves when it is cut. */
+  private static final long SMALL_BYTES = 1 << 20;
+
+  /** Only small graphs may take this, or the tasks that would free the large ones could not run. */
+  private static final long SPARE_BYTES = 48 << 20;
+
   private GraphRoom() {}
 
   /** A researcher may take two thirds of what the others leave. */
@@ -22,6 +28,14 @@ final class GraphRoom {
         others += account.graphBytes.getAsLong();
       }
     }
-    return own <= Math.max(ASSURED_BYTES, (TOTAL_BYTES - others) * 2 / 3);
+    boolean fitsSpare =
+        bytes <= SMALL_BYTES
+            && own <= shareBeside(0) + SPARE_BYTES / 2
+            && own + others <= TOTAL_BYTES + SPARE_BYTES;
+    return fitsSpare || own <= Math.max(ASSURED_BYTES, shareBeside(others));
+  }
+
+  private static long shareBeside(long othersBytes) {
+    return (TOTAL_BYTES - othersBytes) * 2 / 3;
   }
 }

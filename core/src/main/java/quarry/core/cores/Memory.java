@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.job.Job;
 import quarry.core.kernel.Clock;
+import quarry.core.kernel.Timings;
 import quarry.core.kernel.Workers;
 import quarry.model.Hash;
 
@@ -17,8 +18,6 @@ import quarry.model.Hash;
  * it as other steps end, or smaller ones would take each piece as it came free.
  */
 final class Memory {
-  private static final long CRAMPED_MS = 5_000;
-
   private final Workers workers;
   private final Clock clock;
   private final Slots slots;
@@ -27,6 +26,18 @@ final class Memory {
   private final Lru<Hash, Account> turnedAway = new Lru<>(8);
 
   private @Nullable Account awaited;
+  private long awaitedSinceMs;
+
+  /** Whether several steps have to end for it. */
+  private boolean isDraining;
+
+  /**
+   * The last job for which they did. It has the room for as long as it waited, or each of its
+   * steps, however short, would wait for the heap to drain again.
+   */
+  private @Nullable Account tenant;
+
+  private long tenancyEndMs;
 
   Memory(Workers workers, Clock clock, Slots slots) {
     this.clock = clock;
@@ -58,17 +69,35 @@ final class Memory {
     if (awaited != null && (awaited.queue.isEmpty() || next.apply(awaited) == null)) {
       awaited = null;
     }
+    if (tenant != null && clock.nowMs() < tenancyEndMs) {
+      if (slots.isFullOf(tenant)) {
+        return;
+      } else if (workers.hasRoom(tenant.job)
+          && !tenant.queue.isEmpty()
+          && next.apply(tenant) != null) {
+        awaited = tenant;
+        isDraining = false;
+      }
+    }
     // A step of its own leaves just the room that the next needs.
     if (awaited == null
         && first != null
         && !workers.hasRoom(first.account.job)
         && !slots.isFullOf(first.account)) {
       awaited = first.account;
+      awaitedSinceMs = clock.nowMs();
+      isDraining = slots.takingRoom() > 1;
     }
   }
 
   void started(Account account) {
-    awaited = isKeptFor(account) ? null : awaited;
+    if (isKeptFor(account)) {
+      awaited = null;
+      if (isDraining) {
+        tenant = account;
+        tenancyEndMs = 2 * clock.nowMs() - awaitedSinceMs;
+      }
+    }
   }
 
   boolean isKeptFor(Account account) {
@@ -87,9 +116,9 @@ final class Memory {
     return workers.hasRoom(account.job) && !isKeptFrom(account);
   }
 
-  /** The disk had no room for a task's data, so for a while the job's tasks are left to others. */
+  /** This machine could not do a task of the job, so for a while it leaves them to others. */
   void cramp(Account account) {
-    account.crampedUntilMs = clock.nowMs() + CRAMPED_MS;
+    account.crampedUntilMs = clock.nowMs() + Timings.NO_ROOM_MS;
   }
 
   boolean isCramped(Account account) {

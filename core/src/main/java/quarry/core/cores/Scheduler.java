@@ -95,6 +95,11 @@ public final class Scheduler {
     return GraphRoom.fits(accounts.values(), account, bytes);
   }
 
+  /** This machine could not do a task of the job, and asks for no more for a while. */
+  public void cramp(Account account) {
+    memory.cramp(account);
+  }
+
   /** Those of the jobs here that have no room for another step. */
   public List<Job> withoutRoom() {
     return memory.withoutRoom(accounts.values());
@@ -276,6 +281,9 @@ public final class Scheduler {
     // Until those who need them have said so.
     Payloads.Hold hold = payloads.hold(turn.account.job, made);
     end(turn);
+    if (report.hasTrouble()) {
+      memory.cramp(turn.account);
+    }
     slots.charge(turn.account, report.getCpuMicros());
     try {
       turn.errand.done(report);

@@ -183,6 +183,11 @@ public final class Slots {
         && steps.stream().anyMatch(step -> step.account == account);
   }
 
+  /** How many of its steps hold a part of the heap that counts. */
+  long takingRoom() {
+    return steps.stream().filter(step -> workers.takesRoom(step.account.job)).count();
+  }
+
   /** A resting step keeps its memory, so it goes on to its end while another waits for that. */
   void setShortOfMemory(boolean isShort) {
     isShortOfMemory = isShort;

@@ -25,6 +25,9 @@ public interface PayloadDisk {
     void lost(Payload payload);
 
     void roomShrank();
+
+    /** A worker waits to write a value, for which so many bytes must go. */
+    void makeRoom(long bytes);
   }
 
   /** How a write ended. */

@@ -111,6 +111,12 @@ public final class Timings {
   /** A task whose payloads are being made again looks for them this often. */
   public static final long PAYLOAD_RETRY_MS = 1_000;
 
+  /** A task that has failed on a peer is on offer for this long before it runs there again. */
+  public static final long OTHERS_FIRST_MS = 2_000;
+
+  /** A peer that had no room for a job's task or result tries again after this long. */
+  public static final long NO_ROOM_MS = 5_000;
+
   // Homes.
 
   /** Homes are a cache: past this, computing again is better than waiting. */

@@ -37,6 +37,9 @@ final class Cache implements PayloadDisk.Listener {
   /** What is needed may take so many times the room of the rest, where new values first land. */
   private static final int NEEDED_PER_SPARE = 7;
 
+  /** A value that was dropped is missed within this long. */
+  private static final long OVERFULL_MS = 300_000;
+
   private record Fresh(Entry entry, long dueMs) {}
 
   private final Env env;
@@ -172,7 +175,7 @@ final class Cache implements PayloadDisk.Listener {
     Entry entry = entry(payload);
     arrived(entry);
     // Its hold comes with the step's report.
-    trimAllBut(entry);
+    trimTo(disk.roomBytes(), entry);
   }
 
   @Override
@@ -189,18 +192,26 @@ final class Cache implements PayloadDisk.Listener {
     trim();
   }
 
-  void trim() {
-    trimAllBut(null);
+  @Override
+  public void makeRoom(long bytes) {
+    trimTo(diskBytes - bytes, null);
   }
 
-  private void trimAllBut(@Nullable Entry newest) {
-    while (diskBytes > disk.roomBytes() || spare.size() > MAX_UNHELD) {
+  void trim() {
+    trimTo(disk.roomBytes(), null);
+  }
+
+  private void trimTo(long bytes, @Nullable Entry newest) {
+    while (diskBytes > bytes || spare.size() > MAX_UNHELD) {
       boolean hasSpare = !spare.isEmpty() && !spare.getFirst().equals(newest);
       boolean takesNeeded =
           spare.size() <= MAX_UNHELD && (!hasSpare || neededBytes > NEEDED_PER_SPARE * spareBytes);
       Entry next = takesNeeded ? oldestOfLargestJob(newest) : null;
       if (next != null) {
         env.monitor().count("payloads_evicted_though_needed", 1);
+        if (next.interest != null) {
+          next.interest.overfullUntilMs = env.clock().nowMs() + OVERFULL_MS;
+        }
       } else if (hasSpare) {
         next = spare.getFirst();
       } else {

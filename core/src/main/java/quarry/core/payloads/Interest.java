@@ -4,4 +4,7 @@ package quarry.core.payloads;
 final class Interest {
   long heardMs;
   int holds;
+
+  /** Until when the cache counts as too small for what the job's tasks wait for. */
+  long overfullUntilMs = Long.MIN_VALUE;
 }

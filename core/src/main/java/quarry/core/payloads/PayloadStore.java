@@ -118,6 +118,11 @@ public final class PayloadStore implements Payloads {
   }
 
   @Override
+  public boolean isOverfullWith(Job job) {
+    return env.clock().nowMs() < cache.interestOf(job.id()).overfullUntilMs;
+  }
+
+  @Override
   public void need(Job job, Collection<Payload> payloads) {
     needs.own(job.id(), payloads);
   }

@@ -39,6 +39,9 @@ public interface Payloads {
   /** Whether any of these is missing because this peer had no room for it. */
   boolean lackedRoomFor(List<Payload> payloads);
 
+  /** Whether this peer has lately dropped, for lack of room, a payload that the job needed. */
+  boolean isOverfullWith(Job job);
+
   /**
    * Says which payloads the job's tasks here wait to use, in place of the last such word. For some
    * seconds, those that are here outlast all that nobody needs.

@@ -265,12 +265,15 @@ final class Loans implements Lent {
       place.unread = passedOn;
     }
     place.staysHere |= back != null && back.getLacksPayloads();
-    if (back != null && !back.getTrouble().isEmpty()) {
+    if (back != null && !back.getTrouble().isEmpty() && back.getLacksPayloads()) {
+      placement.graph.retract(node);
+      place.lackedRoom(back.getTrouble(), false);
+    } else if (back != null && !back.getTrouble().isEmpty()) {
       placement.graph.retract(node);
       // Its holder has no result to report the time with.
       site.account()
           .attained(site.account().attainedMicros() + 1000 * (site.nowMs() - loan.sinceMs()));
-      place.troubled(back.getTrouble());
+      place.holderTroubled(back.getTrouble());
     } else if (node.isOpen()) {
       // Its children stay, since the same cut finds them again.
       place.cut = hintedCut;

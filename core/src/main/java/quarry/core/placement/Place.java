@@ -9,6 +9,7 @@ import quarry.core.facts.FactStore;
 import quarry.core.graph.Node;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Clock;
+import quarry.core.kernel.Timings;
 import quarry.core.payloads.Payloads;
 import quarry.wire.LoanMessage;
 import quarry.wire.Progress;
@@ -35,6 +36,8 @@ final class Place implements Turn.Errand {
     ASIDE
   }
 
+  private static final long NEVER = Long.MIN_VALUE;
+
   final Node node;
   final long serial;
   final Retries retries = new Retries();
@@ -59,6 +62,9 @@ final class Place implements Turn.Errand {
   private final Placement placement;
   private final Site site;
   private Clock.@Nullable Timer timer;
+
+  /** Once it has failed here, it is only on offer until then. */
+  private long othersFirstUntilMs = NEVER;
 
   Place(Placement placement, Node node, long serial) {
     this.placement = placement;
@@ -109,6 +115,8 @@ final class Place implements Turn.Errand {
     }
     if (!unread.isEmpty()) {
       placement.recovery.readSoon(this);
+    } else if (movable && site.nowMs() < othersFirstUntilMs) {
+      timer = site.env().clock().after(othersFirstUntilMs - site.nowMs(), this::makeReady);
     } else if (!movable || !node.isSpeculative()) {
       boolean isJoin = node.kind() != Vertex.Kind.SPAWN;
       boolean isOwed = placement.rota.owes(this);
@@ -170,9 +178,36 @@ final class Place implements Turn.Errand {
     return state == State.LENT && node.outcome() == null && node.isSpeculative();
   }
 
-  /** Holds a task that this machine or a holder could not finish. */
+  /** Holds a task that this machine could not finish. */
   void troubled(String reason) {
     long delayMs = retries.failed(reason);
+    othersFirstUntilMs = site.nowMs() + delayMs + Timings.OTHERS_FIRST_MS;
+    hold(delayMs, LoanMessage.GiveBack.newBuilder());
+  }
+
+  /** Peers that can do nothing are always idle, and would get every try. So one is made here. */
+  void holderTroubled(String reason) {
+    long delayMs = retries.failed(reason);
+    hold(delayMs, LoanMessage.GiveBack.newBuilder());
+    if (delayMs > 0 && state == State.ASIDE && othersFirstUntilMs == NEVER) {
+      takeBack();
+    }
+  }
+
+  /** A peer could not store what it needs. That cost no core, so the next try need not wait. */
+  void lackedRoom(String reason, boolean here) {
+    retries.missed(reason);
+    staysHere = false;
+    if (here) {
+      cut = null;
+      othersFirstUntilMs = site.nowMs() + Timings.NO_ROOM_MS;
+    }
+    hold(
+        isMovable() ? 0 : Timings.NO_ROOM_MS,
+        LoanMessage.GiveBack.newBuilder().setLacksPayloads(true));
+  }
+
+  private void hold(long delayMs, LoanMessage.GiveBack.Builder back) {
     // The fault may lie with this machine, or with a hint or a cut that it was only told.
     staysHere = false;
     if (delayMs > 0) {
@@ -182,7 +217,7 @@ final class Place implements Turn.Errand {
     site.env().monitor().event("work_troubles", "task " + node.id() + ": " + retries.reason());
     if (node.isRoot() && node.parent() == null) {
       become(State.NOWHERE);
-      placement.giveUp(node, LoanMessage.GiveBack.newBuilder().setTrouble(retries.reason()));
+      placement.giveUp(node, back.setTrouble(retries.reason()));
     } else if (loans.isEmpty()) {
       setAside(delayMs);
     } else {

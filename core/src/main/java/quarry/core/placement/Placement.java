@@ -319,6 +319,7 @@ public final class Placement implements Placer {
     long graphBytes = report.hasGraph() ? TaskGraph.bytesToOpen(report.getGraph()) : 0;
     if (graphBytes > 0
         && !site.services().scheduler().hasRoomForGraph(site.account(), graphBytes)) {
+      site.services().scheduler().cramp(site.account());
       place.cut = null;
       place.troubled(
           "a peer had no memory for the tasks that it spawns, until others that wait there end");

@@ -178,9 +178,10 @@ final class Recovery {
     Root root = place.node.root();
     place.staysHere = false;
     if (site.services().payloads().lackedRoomFor(missing)) {
-      place.troubled(
+      place.lackedRoom(
           "a peer had no room on its disk for the task's %d MB of data"
-              .formatted(Stalls.megabytes(place.node)));
+              .formatted(Stalls.megabytes(place.node.task().getPayloadsList())),
+          true);
       return;
     }
     int losses = place.losses++;

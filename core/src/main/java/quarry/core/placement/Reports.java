@@ -37,7 +37,7 @@ public final class Reports {
       sum.setRunning(sum.getRunning() + (place.state == Place.State.RUNNING ? 1 : 0));
       sum.setReady(sum.getReady() + (place.state == Place.State.READY ? 1 : 0));
       if (sum.getWaitReason().isEmpty()) {
-        sum.setWaitReason(Stalls.trouble(place));
+        sum.setWaitReason(Stalls.trouble(place, placement.site));
       }
       if (isStill && sum.getStall().isEmpty()) {
         sum.setStall(Stalls.of(place, placement.site));

@@ -21,6 +21,12 @@ public final class Retries {
         : Math.min(Timings.LAST_RETRY_MS, Timings.FIRST_RETRY_MS << Math.min(slowTries - 1, 10));
   }
 
+  /** Notes a failure that cost no core, and so adds nothing to the waits. */
+  void missed(String why) {
+    note(why);
+    tries = Math.max(1, tries);
+  }
+
   /** Notes why it waits, where no machine is to blame. */
   public void note(String why) {
     reason = Reasons.clipped(why);

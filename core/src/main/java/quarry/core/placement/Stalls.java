@@ -1,5 +1,6 @@
 package quarry.core.placement;
 
+import java.util.List;
 import quarry.core.graph.Node;
 import quarry.core.loans.Loan;
 import quarry.wire.Payload;
@@ -9,7 +10,14 @@ public final class Stalls {
   private Stalls() {}
 
   /** A fault, which is worth telling even while the rest of the job gets on. */
-  static String trouble(Place place) {
+  static String trouble(Place place, Site site) {
+    String trouble = trouble(place);
+    return !trouble.isEmpty() && site.services().payloads().isOverfullWith(site.job())
+        ? trouble + "; a peer had no room on its disk for all the values that tasks wait for"
+        : trouble;
+  }
+
+  private static String trouble(Place place) {
     if (place.state == Place.State.RUNNING || place.state == Place.State.LENT) {
       return place.retries.any()
           ? place.retries.describeTry(place.node.id(), place.node.task())
@@ -30,7 +38,7 @@ public final class Stalls {
       case READY -> place.turn == null ? "" : forCore(site);
       case FETCHING ->
           "task %s has waited %d s for %d MB of data"
-              .formatted(node.id(), waitedMs / 1000, megabytes(node));
+              .formatted(node.id(), waitedMs / 1000, megabytes(node.task().getPayloadsList()));
       case READING ->
           "task %s has changed hands, and what was done of it is being gathered"
               .formatted(node.id());
@@ -43,8 +51,8 @@ public final class Stalls {
     return loan.isSilent() ? "a peer that holds part of it has stopped answering" : "";
   }
 
-  static long megabytes(Node node) {
-    long bytes = node.task().getPayloadsList().stream().mapToLong(Payload::getSize).sum();
+  public static long megabytes(List<Payload> payloads) {
+    long bytes = payloads.stream().mapToLong(Payload::getSize).sum();
     return Math.ceilDiv(bytes, 1_000_000);
   }
 

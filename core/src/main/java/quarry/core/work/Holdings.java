@@ -234,8 +234,10 @@ final class Holdings {
     if (!loading.remove(holding)) {
       return;
     } else if (!hasCode) {
+      services.scheduler().cramp(share.site.account());
       holding.fail(
           LoanMessage.GiveBack.newBuilder()
+              .setLacksPayloads(true)
               .setTrouble("its code or inputs could not be fetched or stored"));
       return;
     } else if (lend.getAgeMs() != 0 || lend.getEarlierCount() > 0) {

@@ -29,6 +29,7 @@ import quarry.core.placement.Offering;
 import quarry.core.placement.Reports;
 import quarry.core.placement.Retries;
 import quarry.core.placement.Site;
+import quarry.core.placement.Stalls;
 import quarry.model.Hash;
 import quarry.wire.Discord;
 import quarry.wire.Fact;
@@ -63,6 +64,7 @@ final class KeptRoot implements Lent, Offering {
   private Payloads.@Nullable Hold payloads;
   private List<LoanMessage.Ticket> lost = List.of();
   private List<Payload> unserved = List.of();
+  private List<Payload> roomless = List.of();
   private Progress last = Progress.getDefaultInstance();
   private Deadline.Due due = Deadline.Due.NOTHING;
   private boolean onOffer;
@@ -368,20 +370,34 @@ final class KeptRoot implements Lent, Offering {
   }
 
   private void fetched(Certified fact, PeerId holder, Payloads.Fetched fetched) {
-    if (fetched.missing().isEmpty()) {
-      // Stamping it anew cuts padded sources down.
-      outcome = provenance.stamp(job(), fact, List.of(fact)).fact();
-      tellKeeper();
+    roomless = services.payloads().lackedRoomFor(fetched.missing()) ? fetched.missing() : List.of();
+    if (!roomless.isEmpty()) {
+      // Running the job again would make no room. The keeper looks for heirs that have some.
+      env.clock().after(Timings.NO_ROOM_MS, () -> fetchAgain(fact, holder));
+    }
+    if (fetched.missing().isEmpty() || !roomless.isEmpty()) {
+      if (outcome == null) {
+        // Stamping it anew cuts padded sources down.
+        outcome = provenance.stamp(job(), fact, List.of(fact)).fact();
+        tellKeeper();
+      }
     } else {
+      outcome = null;
       // A fact whose bytes nobody serves counts as absent. The next holder is told, or it would
       // find the same fact.
       unserved = fetched.missing();
       Objects.requireNonNull(payloads).release();
       payloads = null;
       lending.setHasHistory(true);
-      failed(
-          holder,
-          "the result's data was at no peer that answered, or there is no room for it here");
+      failed(holder, "the result's data was at no peer that answered");
+    }
+  }
+
+  private void fetchAgain(Certified fact, PeerId holder) {
+    if (!closed) {
+      Payloads.Hold earlier = Objects.requireNonNull(payloads);
+      end(fact, holder);
+      earlier.release();
     }
   }
 
@@ -440,7 +456,10 @@ final class KeptRoot implements Lent, Offering {
   }
 
   private String whyUnheld() {
-    if (outcome != null) {
+    if (!roomless.isEmpty()) {
+      return "it has its result, and the keeper that says so has no room on its disk for %d MB of it"
+          .formatted(Stalls.megabytes(roomless));
+    } else if (outcome != null) {
       return "it has its result, and its keepers have yet to agree on its end";
     } else if (payloads != null) {
       return "its keepers are fetching its result";

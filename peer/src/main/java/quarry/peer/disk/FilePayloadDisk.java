@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -38,6 +39,7 @@ import quarry.wire.Payload;
  */
 public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
   private static final long LAST_SYNC_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long ROOM_WAIT_S = 5;
 
   /** Workers write before the cache can evict, so it leaves them room for two largest values. */
   private static final long WORKERS_BYTES = 2 * PayloadHash.MAX_BYTES;
@@ -100,8 +102,19 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
               if (!files.has(lost)) {
                 cache.lost(lost);
               }
-            }));
+            }),
+        this::awaitRoomFor);
     return files.found();
+  }
+
+  /** On a worker's thread. The peer's may have stopped. */
+  private void awaitRoomFor(long sizeBytes) {
+    CompletableFuture<Boolean> made = new CompletableFuture<>();
+    tell(cache -> {
+      cache.makeRoom(files.lackingBytes(sizeBytes));
+      made.complete(true);
+    });
+    made.completeOnTimeout(false, ROOM_WAIT_S, TimeUnit.SECONDS).join();
   }
 
   @Override

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -71,6 +72,7 @@ public final class PayloadFiles {
   private volatile long limitBytes = Long.MAX_VALUE;
   private volatile Consumer<Payload> onMade = _ -> {};
   private volatile Consumer<Payload> onLost = _ -> {};
+  private volatile LongConsumer onShort = _ -> {};
 
   public PayloadFiles(Path dataFolder) throws IOException {
     folder = Files.createDirectories(dataFolder.toAbsolutePath().resolve(FOLDER_NAME));
@@ -105,7 +107,10 @@ public final class PayloadFiles {
    * full, part of them is left unread.
    */
   public Payload write(ReadableByteChannel in, long sizeBytes) throws IOException {
-    if (usedBytes.get() + sizeBytes > limitBytes) {
+    if (lackingBytes(sizeBytes) > 0 && sizeBytes <= limitBytes) {
+      onShort.accept(sizeBytes);
+    }
+    if (lackingBytes(sizeBytes) > 0) {
       throw new IOException("this machine's disk limit leaves no room for a large value");
     }
     Path draft = newDraft();
@@ -235,8 +240,14 @@ public final class PayloadFiles {
     limitBytes = Math.max(0, Math.min(quotaBytes, driveBytes));
   }
 
-  /** Both are called on the thread that wrote or read. */
-  void watch(Consumer<Payload> made, Consumer<Payload> lost) {
+  /** How much would have to go, for a new payload of this size. */
+  long lackingBytes(long sizeBytes) {
+    return Math.max(0, usedBytes.get() + sizeBytes - limitBytes);
+  }
+
+  /** All are called on the thread that wrote or read. */
+  void watch(Consumer<Payload> made, Consumer<Payload> lost, LongConsumer makeRoomFor) {
+    onShort = makeRoomFor;
     onMade = made;
     onLost = lost;
   }

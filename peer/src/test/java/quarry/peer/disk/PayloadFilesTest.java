@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -21,7 +22,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import quarry.core.kernel.PayloadDisk;
 import quarry.model.PayloadHash;
+import quarry.peer.Metrics;
 import quarry.wire.Payload;
 
 class PayloadFilesTest {
@@ -57,6 +60,37 @@ class PayloadFilesTest {
       assertThat(tail.array()).isEqualTo(Arrays.copyOfRange(bytes, size - 100, size));
     }
     assertThat(onDisk()).hasSize(4);
+  }
+
+  @Test
+  void aValueThatDoesNotFitBesideTheCacheHasRoomMadeForIt() throws IOException {
+    PayloadFiles files = new PayloadFiles(folder);
+    List<Long> asked = new ArrayList<>();
+    try (FilePayloadDisk disk = new FilePayloadDisk(files, Runnable::run, new Metrics(_ -> {}))) {
+      disk.setQuotaBytes(100_000);
+      Payload cached = write(files, bytes(70_000));
+      disk.start(
+          new PayloadDisk.Listener() {
+            @Override
+            public void makeRoom(long bytes) {
+              asked.add(bytes);
+              disk.delete(cached);
+            }
+
+            @Override
+            public void made(Payload payload) {}
+
+            @Override
+            public void lost(Payload payload) {}
+
+            @Override
+            public void roomShrank() {}
+          });
+      assertThatThrownBy(() -> write(files, bytes(100_001))).hasMessageContaining("no room");
+      Payload value = write(files, bytes(50_000));
+      assertThat(files.list()).containsExactly(value);
+      assertThat(asked).containsExactly(20_000L);
+    }
   }
 
   @Test

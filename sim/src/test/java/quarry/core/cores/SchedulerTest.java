@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import quarry.core.Script;
@@ -86,6 +87,27 @@ class SchedulerTest {
     scheduler.setResting(orphan, true);
     fill();
     assertThat(log).containsExactly("orphan", "next", "orphan pauses");
+  }
+
+  @Test
+  void graphsThatFillOneResearchersPartLeaveRoomForOthersAndForTheirOwnSmallSteps() {
+    Account other = open(2, 0);
+    long firstBytes = fillWithGraphs(large);
+    long secondBytes = fillWithGraphs(other);
+    assertThat(secondBytes).isGreaterThan(64 << 20);
+    assertThat(firstBytes + secondBytes).isLessThan(400 << 20);
+    assertThat(List.of(large, other, open(3, 0)))
+        .allMatch(account -> scheduler.hasRoomForGraph(account, 500_000));
+  }
+
+  /** Gives what they take. */
+  private long fillWithGraphs(Account account) {
+    AtomicLong bytes = new AtomicLong();
+    account.weighBy(bytes::get);
+    for (int i = 0; i < 1000 && scheduler.hasRoomForGraph(account, 2 << 20); i++) {
+      bytes.addAndGet(2 << 20);
+    }
+    return bytes.get();
   }
 
   private Account open(int owner, long attainedMicros) {

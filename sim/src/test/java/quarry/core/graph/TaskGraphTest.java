@@ -54,6 +54,25 @@ class TaskGraphTest {
   }
 
   @Test
+  void theTasksOfAHugeGraphArePlacedAFewAtATime() {
+    Task[] children = new Task[20_000];
+    Arrays.setAll(children, i -> Script.task("child " + i, 1));
+    spawn(TOP, Vertex.Kind.ALL, children);
+    assertThat(placed).hasSizeLessThan(100);
+
+    while (top.outcome() == null) {
+      graph.widen(100, true);
+      assertThat(placed).hasSizeBetween(1, 200);
+      List<Task> lot = List.copyOf(placed);
+      placed.clear();
+      lot.forEach(task -> step(task, StepReport.newBuilder().setOutcome(X)));
+    }
+    Outcome[] values = new Outcome[children.length];
+    Arrays.fill(values, X);
+    assertThat(top.outcome()).isEqualTo(list(values));
+  }
+
+  @Test
   void aFalseHintThatEndedASearchBringsItsSiblingsBack() {
     spawn(TOP, Vertex.Kind.ANY, LEFT, RIGHT);
     graph.hint(

@@ -66,6 +66,26 @@ class ReadingTest {
   }
 
   @Test
+  void aLongLedgerIsReadInManyEventsAndWhollyBeforeTheEnd() {
+    List<Task> tasks = IntStream.range(0, 1000).mapToObj(i -> Script.task("t" + i, 2)).toList();
+    Ledger.Builder ledger = ledger(1, entry()).toBuilder();
+    for (Task task : tasks) {
+      ledger
+          .addEntriesBuilder()
+          .setTask(script.job.taskId(task).a())
+          .setFact(script.fact(task, Script.value("x"), 1, 2));
+    }
+    answer(0, ledger.build());
+    IntStream.range(1, homes.size()).forEach(this::answer);
+    assertThat(tasks.stream().filter(this::isKnown)).hasSizeBetween(1, 200);
+    assertThat(heard).isEmpty();
+
+    script.pass(Timings.READ_MS);
+    assertThat(tasks).allMatch(this::isKnown);
+    assertThat(heard).containsExactly("over");
+  }
+
+  @Test
   void twoHomesThatAgreeLeaveATaskToItsHolder() {
     Ledger ledger = ledger(1, entry().setHolder(script.id(3).bytes()));
     answer(0, ledger);
@@ -115,6 +135,10 @@ class ReadingTest {
 
   private Ledger.Entry.Builder entry() {
     return Ledger.Entry.newBuilder().setTask(script.job.taskId(CHILD).a());
+  }
+
+  private boolean isKnown(Task task) {
+    return store.peek(script.job.taskId(task)) != null;
   }
 
   private FactStore.Known known() {

@@ -2,19 +2,16 @@ package quarry.sim.stealing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import quarry.core.client.Answer;
-import quarry.core.client.Client;
-import quarry.core.client.JobStatus;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Order;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
+import quarry.sim.work.Polls;
 
 /** A job whose every leaf kills the worker that runs it. */
 class TasksThatFitNowhereTest {
@@ -51,18 +48,7 @@ class TasksThatFitNowhereTest {
     Grid grid = grid(1);
     Order order = submitHungry(grid, Shape.BINARY, leaves);
     grid.world().runFor(10_000);
-    Client client = grid.newResearcher(0).client(List.of());
-    List<String> reasons = new ArrayList<>();
-    for (int poll = 0; poll < 600; poll++) {
-      client.status(
-          order.id(),
-          answer -> {
-            if (answer instanceof Answer.Got<JobStatus>(JobStatus status)) {
-              reasons.add(status.progress().getWaitReason());
-            }
-          });
-      grid.world().runFor(500);
-    }
+    List<String> reasons = Polls.reasons(grid, order, 300);
     assertThat(reasons).hasSizeGreaterThan(590);
     assertThat(reasons.stream().filter(reason -> !reason.contains("needs more memory"))).isEmpty();
   }

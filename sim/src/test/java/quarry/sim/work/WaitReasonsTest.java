@@ -78,6 +78,18 @@ class WaitReasonsTest {
         .anyMatch(reason -> reason.contains("busy with other jobs"));
   }
 
+  @Test
+  void aTaskThatIsPausedForAnotherJobIsNotSaidToRun() {
+    grid.start().hosts().stream().skip(2).forEach(host -> host.peer().work().setSlots(0));
+    Order order = submit(JobSpec.of(Shape.WIDE, 2, 600_000));
+    grid.world().runFor(20_000);
+    for (int job = 0; job < 6; job++) {
+      submit(JobSpec.of(Shape.WIDE, 1000, 400).withSalt(job));
+    }
+    grid.world().runFor(3000);
+    assertThat(reasons(order, 20)).anyMatch(reason -> reason.contains("paused one of its tasks"));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
   void noFaultLeavesAWaitUnexplained(int seed) {

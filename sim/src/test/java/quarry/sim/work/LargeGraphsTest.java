@@ -1,0 +1,62 @@
+package quarry.sim.work;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.core.job.Job;
+import quarry.sim.grid.Fleet;
+import quarry.sim.grid.Grid;
+import quarry.sim.grid.Order;
+import quarry.sim.jobs.JobSpec;
+import quarry.sim.jobs.Node;
+import quarry.sim.jobs.Shape;
+import quarry.sim.world.Engine;
+import quarry.wire.StepOrder;
+import quarry.wire.StepReport;
+
+/** Steps that leave graphs of many megabytes. Nobody lies or fails. */
+class LargeGraphsTest {
+  private final Grid grid = new Grid(1, Fleet.uniform(5));
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 16})
+  void aJobEndsWhateverItsGraphTakes(int mib) {
+    pad(Node.Op.ROUND, mib);
+    grid.start().newResearcher(0).submit(JobSpec.of(Shape.ROUNDS, 40, 1000).withDepth(1), 1);
+    assertThat(grid.finish(60_000)).isTrue();
+    assertThat(grid.report("graphs").violations()).isEmpty();
+  }
+
+  @Test
+  void aJobWhoseGraphsFitNowhereSaysSoAndLeavesOthersTheirShare() {
+    pad(Node.Op.SPINE, 16);
+    JobSpec deep = JobSpec.of(Shape.SPINE, 200, 400).withDepth(200);
+    Order order = grid.start().newResearcher(0).submit(deep, 1);
+    grid.world().runFor(60_000);
+    assertThat(Polls.reasons(grid, order, 15))
+        .isNotEmpty()
+        .allMatch(reason -> reason.contains("no memory for the tasks that it spawns"));
+
+    Order other = grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 200, 100), 1);
+    assertThat(grid.world().runUntil(other::isClosed, 20_000)).isTrue();
+    order.cancel();
+    assertThat(grid.world().runUntil(order::isClosed, 10_000)).isTrue();
+  }
+
+  /** The bytes go where only a failure would show them. */
+  private void pad(Node.Op op, int mib) {
+    String padding = "x".repeat(mib << 20);
+    grid.world()
+        .setEngine((Job job, StepOrder order, double speed, long eagerFromFuel) -> {
+          Engine.Step step = grid.engine().step(job, order, speed, eagerFromFuel);
+          StepReport.Builder report = step.report().toBuilder();
+          if (report.hasGraph() && Node.of(order.getTask()).op() == op) {
+            int last = report.getGraph().getVerticesCount() - 1;
+            report.getGraphBuilder().getVerticesBuilder(last).addPath(padding);
+          }
+          return new Engine.Step(report.build(), step.begunFuel(), step.ran());
+        });
+  }
+}
