@@ -1,0 +1,12 @@
+# A recursion 99,000 deep and a formula of 90,000 kept losing their progress
+
+**How it showed.** Both take seconds under `quarry run`. On a grid, peers seemed dead, loans were lost, and the jobs began again. From the round's list of known bugs.
+
+**Cause.** One event could cost seconds. A graph got a node for every ready task at once, and a hand-over verified all its facts at once.
+
+**Fix.** Tasks get their nodes a window at a time, and ledgers are read in slices. A ledger fits one message, and lists a large graph by its cut. One that comes after the reader has gone on is still used.
+
+**Test.** `TaskGraphTest.theTasksOfAHugeGraphArePlacedAFewAtATime`, `ReadingTest.aLongLedgerIsReadInManyEventsAndWhollyBeforeTheEnd`. On five real peers that shared three cores with a test run,
+the recursion ended in 315 s and a formula of 99,990 in 189 s, with no loan lost.
+
+**Cost.** They are slow: each tiny task is lent, signed and verified by itself, and a hand-over of the recursion does some of it again.

@@ -1,0 +1,11 @@
+# Idle peers waited far longer than two seconds for work
+
+Three cases, all from the round's list of known bugs.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| After steps of 30 s, a game took 22 s to fill 16 idle peers | A thief took no backup until it had idled for as long as its last step, and speculative tasks count as backups | It waits a second at most | `SpeculationAfterLongStepsTest` |
+| Peers held loans that they had no memory to start | A thief named its whole heap | It names what is free, and gives back what cannot start | `HungryJobsTest.sixteenTasksReachSixteenIdlePeers` |
+| A job that fitted 3 peers of 400 waited 11 s, and drew 115 requests a second | Boards and lenders ignored memory until the thief asked | Both know it, and some of the names that go up are those with most | `RareHeapsTest` |
+
+**Cost.** After long steps, idle cores take backups sooner, so more steps run twice.

@@ -1,0 +1,11 @@
+# A job whose step left a graph of over 4 MiB never ended
+
+**How it showed.** All 1,500 tasks of an `allOf` with 3 KB each ended, and the job did not. The manual allows 16 MiB. From the round's list of known bugs.
+
+**Cause.** A claim may fold 4 MiB of certificates. The spawn counted against that, so no child was ever folded into it.
+
+**Fix.** The cap is on what comes after the spawn. A graph is also made smaller once its finished tasks are half of it.
+
+**Test.** `LargeGraphsTest.aJobEndsWhateverItsGraphTakes`. On five real peers, graphs of 4.6, 16 and 17 MB end in under 30 s with the value of `quarry run`.
+
+**Cost.** One check may carry 21 MiB.
