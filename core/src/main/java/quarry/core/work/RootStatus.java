@@ -49,17 +49,19 @@ final class RootStatus {
       totalMicros = micros;
       changedMs = clock.nowMs() - Math.clamp(sum.getMsSinceProgress(), 0, oldestMs);
     }
+    boolean isBusy = sum.getRunning() > 0 && sum.getMsSinceProgress() < Timings.TICK_MS;
     sum.setMsSinceProgress(clock.nowMs() - changedMs);
     if (!sum.getWaitReason().isEmpty()) {
       lastTrouble = sum.getWaitReason();
     } else if (!lastTrouble.isEmpty()) {
       sum.setWaitReason("nothing has finished since this: " + lastTrouble);
     } else if (!hearsSeldom && sum.getMsSinceProgress() >= Timings.EXPLAIN_MS) {
-      String lost =
-          totalMicros - micros >= LEAST_PROGRESS_MICROS
-              ? "it is regaining work that changed hands; "
-              : "";
-      sum.setWaitReason(lost + steady(cause.get()));
+      if (totalMicros - micros < LEAST_PROGRESS_MICROS) {
+        sum.setWaitReason(steady(cause.get()));
+      } else {
+        sum.setWaitReason(
+            "it is regaining work that changed hands" + (isBusy ? "" : "; " + steady(cause.get())));
+      }
     }
     sum.clearStall().setIsLagging(hearsSeldom);
   }
