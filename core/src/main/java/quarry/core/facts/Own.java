@@ -31,6 +31,8 @@ public final class Own implements Evidence.Sound {
   /** What a step costs a checker beside its own time. */
   private static final long STEP_MICROS = 200;
 
+  private static final long VALUE_BYTES_PER_MICRO = 25;
+
   /** A step that ran here. */
   private record Step(
       Fact result, ByteString cut, ByteString advice, long fuel, long cpuMicros, boolean vouched) {}
@@ -77,9 +79,15 @@ public final class Own implements Evidence.Sound {
     return parts.cpuMicros;
   }
 
-  /** That time, with a microsecond for each byte to be sent. */
+  /**
+   * That time, with a microsecond for each byte to be sent, and the time to fetch the values that
+   * it rests on. Those stay in the caches until it is certified.
+   */
   public long weight() {
-    return parts.cpuMicros + parts.bytes + STEP_MICROS * parts.steps.size();
+    return parts.cpuMicros
+        + parts.bytes
+        + STEP_MICROS * parts.steps.size()
+        + parts.valueBytes / VALUE_BYTES_PER_MICRO;
   }
 
   public Collection<Certified> facts() {
@@ -125,6 +133,7 @@ public final class Own implements Evidence.Sound {
     private final List<CheckItem.Witness> witnesses = new ArrayList<>(0);
     private long cpuMicros;
     private long bytes;
+    private long valueBytes;
 
     public void add(Evidence.Sound evidence) {
       switch (evidence) {
@@ -173,6 +182,9 @@ public final class Own implements Evidence.Sound {
       if (isNew(fact.taskId())) {
         facts.put(fact.taskId(), fact);
         bytes += Facts.signedBytes(fact.fact());
+        for (Payload payload : fact.fact().getOutcome().getPayloadsList()) {
+          valueBytes += Math.clamp(payload.getSize(), 0, Integer.MAX_VALUE);
+        }
       }
     }
 

@@ -16,6 +16,7 @@ import quarry.model.Values;
 import quarry.wire.Fact;
 import quarry.wire.Graph;
 import quarry.wire.Outcome;
+import quarry.wire.Payload;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
 import quarry.wire.Vertex;
@@ -51,6 +52,15 @@ class TaskGraphTest {
     assertThat(own.item().getStepsCount()).as("the small step is folded in").isEqualTo(2);
     assertThat(own.item().getFactsCount()).isOne();
     assertThat(node(LEFT)).isNull();
+  }
+
+  @Test
+  void aQuickJoinOfLargeValuesIsWorthItsOwnCertificate() {
+    Payload large = Payload.newBuilder().setHash(node(TOP).id().bytes()).setSize(4 << 20).build();
+    spawn(TOP, Vertex.Kind.ALL, LEFT);
+    Outcome value = X.toBuilder().addPayloads(large).build();
+    graph.accept(node(LEFT), script.certified(LEFT, Fact.newBuilder().setOutcome(value)));
+    assertThat(((Own) top.evidence()).weight()).isGreaterThan(Timings.CRUMB_MICROS);
   }
 
   @Test

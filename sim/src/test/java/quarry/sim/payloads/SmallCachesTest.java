@@ -14,7 +14,7 @@ import quarry.sim.jobs.Shape;
 /** Jobs that need few values at a time, and make far more in all than the caches take. */
 class SmallCachesTest {
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 2, 3})
   void aValueStaysUntilItsJoinHasRun(int seed) {
     Grid grid = new Grid(seed, Fleet.uniform(8)).start();
     grid.hosts().forEach(host -> host.machine().disk().payloads().setRoomBytes(12 << 20));
