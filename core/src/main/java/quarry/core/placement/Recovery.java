@@ -176,6 +176,10 @@ final class Recovery {
   /** Nobody serves these payloads, so whatever made them runs again, here or further up. */
   void lacks(Place place, List<Payload> missing) {
     Root root = place.node.root();
+    // What a task was given was made above it, which may be held here too.
+    while (wasGiven(root.node(), missing) && root.node().parent() != null) {
+      root = root.node().parent().root();
+    }
     place.staysHere = false;
     if (site.services().payloads().lackedRoomFor(missing)) {
       place.lackedRoom(
@@ -188,15 +192,13 @@ final class Recovery {
     if (losses == 0) {
       site.env().monitor().event("work_payloads_lost", "task " + place.node.id());
     }
-    if (!Collections.disjoint(root.node().task().getPayloadsList(), missing)
-        && root.node().parent() == null) {
-      place.become(Place.State.NOWHERE);
+    place.setAside(Timings.PAYLOAD_RETRY_MS << Math.min(losses / 4, MAX_DOUBLINGS));
+    if (wasGiven(root.node(), missing)) {
       placement.giveUp(root.node(), LoanMessage.GiveBack.newBuilder().setLacksPayloads(true));
       return;
     }
     site.store().markLost(missing);
     place.retries.note("its data is at no peer that answers, and is being made again");
-    place.setAside(Timings.PAYLOAD_RETRY_MS << Math.min(losses / 4, MAX_DOUBLINGS));
     redo(
         root,
         node -> {
@@ -206,9 +208,12 @@ final class Recovery {
                   ? node.outcome().getPayloadsList()
                   : sound == null ? List.of() : Facts.payloads(sound.fact());
           // A task that was given them only passes them on.
-          return !Collections.disjoint(named, missing)
-              && Collections.disjoint(node.task().getPayloadsList(), missing);
+          return !Collections.disjoint(named, missing) && !wasGiven(node, missing);
         });
+  }
+
+  private static boolean wasGiven(Node node, List<Payload> payloads) {
+    return !Collections.disjoint(node.task().getPayloadsList(), payloads);
   }
 
   private void resume(Place place, @Nullable Ledger last, List<PeerId> silentHolders) {

@@ -56,9 +56,10 @@ class FullDisksTest {
     assertThat(grid.report("disks").violations()).isEmpty();
   }
 
-  @Test
-  void aResultThatNoPeerHasRoomForWaitsAndIsNotMadeAgain() {
-    Grid grid = new Grid(1, Fleet.uniform(SOUND_PEERS)).start();
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void aJobThatNoPeerHasRoomForWaitsQuietlyAndEndsOnceOneHas(int seed) {
+    Grid grid = new Grid(seed, Fleet.uniform(SOUND_PEERS)).start();
     Order order = saved(grid, JobSpec.of(Shape.BULKY, 1, 1000));
     setRoom(grid.hosts(), 0);
     grid.world().runFor(60_000);
@@ -66,7 +67,8 @@ class FullDisksTest {
     assertThat(order.books().totals().runsPerStep()).isLessThanOrEqualTo(3);
 
     setRoom(grid.hosts(), 1 << 30);
-    assertThat(grid.finish(60_000)).isTrue();
+    // Its loans are three minutes old, and their deadlines go by their age.
+    assertThat(grid.finish(300_000)).isTrue();
   }
 
   @Test
