@@ -10,7 +10,7 @@ The differential tests compared the runtime with itself, so they could not see a
 views, comparators, slots and `==`. Each must have the plain value inline, cut and decoded, or fail at a line.
 
 Of 11,000 programs from fresh seeds, two differed silently, and are mended: a miss read a lazy value that was changed for a while, and two tasks
-returned the same entry of a map.
+returned the same entry of a map. The next 5,000 showed none.
 
 ## Written programs
 
