@@ -4,8 +4,8 @@
 
 **Cause.** Only a repeat of the very last reason was left out, and contacts take turns.
 
-**Fix.** Each reason is logged once until a contact answers.
+**Fix.** Each reason is logged once until a contact answers. An independent tester (a model) found the same flood among the warnings, which are now logged once until there are none.
 
-**Test.** `FirstContactsTest`.
+**Test.** `FirstContactsTest`, `DaemonTest.warningsAboutContactsThatTakeTurnsAreLoggedOnce`.
 
 **Cost.** None.

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import quarry.core.Peer;
 import quarry.core.blobs.Chunks;
+import quarry.core.cache.Lru;
 import quarry.core.keepers.Keepers;
 import quarry.core.kernel.Workers;
 import quarry.model.Hash;
@@ -58,7 +60,9 @@ public final class Daemon implements AutoCloseable {
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private Volunteer.Offer offer;
   private double workerCores;
-  private List<String> warnings = List.of();
+
+  /** Since it last had none. Those about several contacts take turns. */
+  private final Map<String, Boolean> warned = new Lru<>(64);
 
   private Daemon(
       Profile profile, DaemonOptions options, Metrics metrics, Deque<AutoCloseable> parts)
@@ -204,7 +208,7 @@ public final class Daemon implements AutoCloseable {
           handedOver ? "it handed over" : "it could not hand everything over in time");
       tick();
     } finally {
-      parts.push(volunteer::save);
+      parts.push(this::saveStatus);
       closeAll(parts, metrics);
       stopped.complete(true);
     }
@@ -236,11 +240,13 @@ public final class Daemon implements AutoCloseable {
     payloadDisk.setQuotaBytes(disk.spareBytes());
     metrics.gauge("peer_slots", next.slots());
     for (String warning : status.getWarningsList()) {
-      if (!warnings.contains(warning)) {
+      if (warned.put(warning, true) == null) {
         metrics.event("peer_warnings", warning);
       }
     }
-    warnings = status.getWarningsList();
+    if (status.getWarningsCount() == 0) {
+      warned.clear();
+    }
     try {
       if (volunteer.controls().takeStopRequest()) {
         stopWanted.countDown();
@@ -261,6 +267,14 @@ public final class Daemon implements AutoCloseable {
       volunteer.saveIfDue();
     } catch (IOException e) {
       // Tried again at the next tick, so an event would fill the log.
+      metrics.count("peer_file_writes_failed", 1);
+    }
+  }
+
+  private void saveStatus() {
+    try {
+      volunteer.save();
+    } catch (IOException full) {
       metrics.count("peer_file_writes_failed", 1);
     }
   }

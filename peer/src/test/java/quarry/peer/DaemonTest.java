@@ -17,8 +17,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quarry.core.identity.PeerId;
 import quarry.core.identity.Successions;
 import quarry.core.members.Member;
+import quarry.model.Hasher;
 import quarry.peer.client.Draft;
 import quarry.peer.client.GridClient;
 import quarry.peer.disk.FolderLock;
@@ -28,6 +30,7 @@ import quarry.peer.keys.MessageFile;
 import quarry.peer.keys.Profile;
 import quarry.peer.net.ClientConnection;
 import quarry.peer.volunteer.Preferences;
+import quarry.peer.volunteer.Volunteer;
 import quarry.runtime.job.JobPackage;
 import quarry.wire.Charter;
 import quarry.wire.ClientRequest;
@@ -306,5 +309,43 @@ class DaemonTest {
       assertThat(Files.size(folder.resolve(name))).isLessThan(EventLog.MAX_FILE_BYTES + 5000);
     }
     assertThat(Files.readAllLines(folder.resolve("peer.log")).getLast()).endsWith("one [2Jforged");
+  }
+
+  @Test
+  void warningsAboutContactsThatTakeTurnsAreLoggedOnce() throws IOException {
+    Address other = start(cooperative.join("other")).address();
+    PeerId gone = PeerId.from(Hasher.of("gone").hash().bytes());
+    Profile profile = cooperative.join("offline");
+    Address second = start(cooperative.join("second")).address();
+    profile.setContacts(List.of(new Contact(other, gone), new Contact(second, gone)));
+    Daemon offline = start(profile);
+    List<List<String>> turns = new ArrayList<>(List.of(List.of()));
+    eventually(
+        "a warning has come back",
+        () -> {
+          List<String> now = offline.volunteer().status().getWarningsList();
+          if (!now.equals(turns.getLast())) {
+            turns.add(now);
+          }
+          return turns.size() > 3;
+        });
+    assertThat(offline.metrics().events())
+        .filteredOn(event -> event.name().equals("peer_warnings"))
+        .map(event -> event.detail())
+        .hasSize(2);
+  }
+
+  @Test
+  void aStatusThatCannotBeWrittenAtTheEndIsNoBug() throws IOException {
+    Profile profile = cooperative.join("cramped");
+    Daemon daemon = Daemon.start(profile.folder(), DaemonOptions.dedicated(ANY_PORT, 0));
+    Path status = profile.folder().resolve(Volunteer.STATUS_FILE_NAME);
+    synchronized (daemon.volunteer()) {
+      Files.deleteIfExists(status);
+      Files.createDirectories(status.resolve("in the way"));
+    }
+    daemon.close();
+    assertThat(daemon.metrics().counter("peer_file_writes_failed")).isPositive();
+    assertThat(daemon.metrics().events()).noneMatch(it -> it.name().equals("peer_stop_failed"));
   }
 }

@@ -9,6 +9,11 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,7 +102,18 @@ class UpgradeTest {
     Path again = folder.resolve(name + ".json");
     ExportedResult.write(exported, peers.getFirst().profile().charter(), again);
     // The one control that earlier releases wrote bare.
-    assertThat(again).hasContent(Files.readString(file).replace("\u009b", "\\u009B"));
+    String text = Files.readString(file).replace("\u009b", "\\u009B");
+    assertThat(again).hasContent(text.replaceFirst("quarry result [12]", "quarry result 3"));
+  }
+
+  @Test
+  void earlierReleasesAreToldThatWhatThisOneStoresIsNewer() throws SQLException {
+    try (Connection database =
+            DriverManager.getConnection("jdbc:sqlite:" + folder.resolve("peer-0/peer.db"));
+        Statement statement = database.createStatement();
+        ResultSet version = statement.executeQuery("PRAGMA user_version")) {
+      assertThat(version.getInt(1)).isEqualTo(3);
+    }
   }
 
   /** Its keepers had locked on its outcome, and none had heard another's commit. */

@@ -41,10 +41,9 @@ import tools.jackson.core.json.JsonFactory;
  * text of a value may take gigabytes, so it is never held in memory.
  */
 public record ExportedResult(Chain chain, Charter.Body charter) {
-  private static final String FORMAT = "quarry result 1";
-
-  /** Adds the key "payloads". */
-  private static final String FORMAT_WITH_PAYLOADS = "quarry result 2";
+  /** The second adds the key "payloads", and the third more signed fields in the record. */
+  private static final List<String> FORMATS =
+      List.of("quarry result 1", "quarry result 2", "quarry result 3");
 
   private static final String PAYLOADS = "payloads";
   private static final long MAX_FILE_BYTES = 64L << 30;
@@ -60,7 +59,7 @@ public record ExportedResult(Chain chain, Charter.Body charter) {
   private static Map<String, @Nullable Object> object(Chain chain, Charter charter) {
     List<Payload> payloads = chain.payloads();
     Map<String, @Nullable Object> object = new LinkedHashMap<>();
-    object.put("format", payloads.isEmpty() ? FORMAT : FORMAT_WITH_PAYLOADS);
+    object.put("format", FORMATS.getLast());
     object.put("job", chain.job().body().getTitle());
     object.putAll(JobJson.result(chain));
     object.put("cooperative", charter.getBody().getName());
@@ -93,7 +92,7 @@ public record ExportedResult(Chain chain, Charter.Body charter) {
             }
           });
       Malformed.unless(
-          List.of(FORMAT, FORMAT_WITH_PAYLOADS).contains(texts.getOrDefault("format", "")),
+          FORMATS.contains(texts.getOrDefault("format", "")),
           "it is not from `quarry result --export`, or is from a newer release");
       Charter charter = Charter.parseFrom(bytes(texts, "charter"));
       Signatures signatures =
@@ -109,6 +108,7 @@ public record ExportedResult(Chain chain, Charter.Body charter) {
       Malformed.unless(chain.isWhole(), "its payloads are not those that were signed");
       // Key by key, so that a file still verifies when later versions write more keys.
       Map<String, @Nullable Object> signed = object(chain, charter);
+      signed.put("format", texts.get("format"));
       forEachKey(
           file,
           (key, in) ->

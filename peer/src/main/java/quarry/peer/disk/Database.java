@@ -22,7 +22,7 @@ import quarry.core.kernel.Disk;
 
 /** One connection to a peer's SQLite file, for one thread. All the SQL is here. */
 final class Database implements AutoCloseable {
-  private static final int SCHEMA_VERSION = 2;
+  private static final int SCHEMA_VERSION = 3;
   private static final int LAST_LIKELY_VERSION = 31;
   private static final int PAGE_BYTES = 4096;
   private static final int SPARE_PAGES = 1024;
@@ -61,8 +61,11 @@ final class Database implements AutoCloseable {
     }
     if (version < SCHEMA_VERSION) {
       execute("BEGIN IMMEDIATE");
-      // Null in the rows of version 1.
-      execute("ALTER TABLE entries ADD COLUMN checksum INTEGER");
+      if (version < 2) {
+        // Null in the rows of version 1.
+        execute("ALTER TABLE entries ADD COLUMN checksum INTEGER");
+      }
+      // Version 3 has the same tables, with records that earlier releases would misread.
       execute("PRAGMA user_version = " + SCHEMA_VERSION);
       execute("COMMIT");
     }

@@ -118,7 +118,7 @@ class SqliteDiskTest {
 
   @Test
   void aFileFromANewerReleaseIsLeftAlone() throws Exception {
-    sql("PRAGMA user_version = 3");
+    sql("PRAGMA user_version = 4");
     assertThatThrownBy(() -> new SqliteDisk(folder, 1, loop, metrics))
         .hasMessageContaining("newer Quarry");
   }
