@@ -8,6 +8,6 @@
 
 **Fix.** The inputs of any waiting task are. A task that keeps giving trouble also has its inputs certified, and drops a cut that it was only told.
 
-**Test.** `UnreadableHintTest`.
+**Test.** `UnreadableHintTest`. The first reproduction, on real processes, now ends with the right value.
 
 **Cost.** A check that waits for over 10 s may have its solver run twice.

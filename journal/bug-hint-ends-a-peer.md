@@ -8,7 +8,7 @@
 
 **Fix.** A hinted graph is opened only if it is a tree of at most 1 MiB, and a hinted value is used only up to 64 KiB (`Hints`). The rest wait for their certificates. At f = 0 the joins of certified graphs may copy only a few times what was received (`CopyRoom`). Past that a holder runs the step itself, and a checker gives no vote.
 
-**Test.** `HintsTest`, `DoublingGraphTest`, and the lie `SWOLLEN_REPORTS` in `LiesTest`.
+**Test.** `HintsTest`, `DoublingGraphTest`, and the lie `SWOLLEN_REPORTS` in `LiesTest`. On real processes, the first reproduction's hint now ends no peer.
 
 **Cost.** Work on a large value starts one check later. At f = 0, a recovered graph that uses its values more than eight times over, and for over 64 MiB, is computed again.
 
