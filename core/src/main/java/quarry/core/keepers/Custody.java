@@ -323,6 +323,11 @@ final class Custody implements Tenure.Holder {
   }
 
   @Override
+  public void parked(Chain chain) {
+    stopRoot(chain.id());
+  }
+
+  @Override
   public void caughtUp(Chain chain) {
     context.env().monitor().count("keepers_catch_ups", 1);
     changed.accept(chain.id());

@@ -36,6 +36,9 @@ final class Tenure {
     /** A quorum holds the job, so it may run. */
     void started(Chain chain, boolean resumed);
 
+    /** Its value cannot be kept here, so it must not hold room meanwhile. It may start again. */
+    void parked(Chain chain);
+
     void caughtUp(Chain chain);
 
     void decided(Chain chain, Decision decision);
@@ -71,6 +74,7 @@ final class Tenure {
   private Stand told = Stand.getDefaultInstance();
   private ByteString receipt = ByteString.EMPTY;
   private boolean started;
+  private boolean parked;
   private boolean stopped;
   private boolean writing;
   private boolean leaving;
@@ -301,6 +305,7 @@ final class Tenure {
     if (started) {
       // Not at the start itself, where the write would delay a short job.
       agreement.noteQuorum();
+      parkIfCramped();
       int carryingTicks = (int) (motions.carryingBytes() / SENT_BYTES_PER_TICK);
       if (viewTimer.tick(agreement.view(), pending, carryingTicks)) {
         agreement.close();
@@ -314,6 +319,16 @@ final class Tenure {
       }
     }
     advance();
+  }
+
+  private void parkIfCramped() {
+    boolean wasParked = parked;
+    parked = unstoredBytes() > 0;
+    if (parked && !wasParked) {
+      holder.parked(chain);
+    } else if (wasParked && !parked) {
+      holder.started(chain, true);
+    }
   }
 
   private boolean hasTurnedAway(int seat) {

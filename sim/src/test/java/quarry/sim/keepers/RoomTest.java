@@ -36,8 +36,12 @@ class RoomTest {
       bench.world.runFor(1_000);
     }
     bench.world.runFor(60_000);
-    List<Chain> waiting = jobs.stream().filter(job -> bench.isRunning(job.id())).toList();
+    List<Chain> waiting =
+        jobs.stream().filter(job -> !bench.status(job.id()).chain().hasEnded()).toList();
     assertThat(waiting).hasSize(6);
+    assertThat(waiting)
+        .as("a root holds its value's room")
+        .noneMatch(job -> bench.isRunning(job.id()));
 
     Client other = new Laptop(bench).client(bench.stations);
     Chain small = Chain.verify(bench.submit(other, bench.draft()).ticket, bench.signatures());
