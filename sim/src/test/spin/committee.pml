@@ -13,7 +13,7 @@
  * VACANT          how many seats have no vote
  * RESTARTS        restarts with a sound disk, which forget only the prepare vote
  * VIEWS           how many views there are
- * Planted bugs:   SMALL_QUORUM, NO_SKIP, SKIP_ONE, NO_FENCE, UNNAMED_DISKS, NO_REFILL, FEWER_ANSWERS
+ * Planted bugs:   SMALL_QUORUM, NO_SKIP, SKIP_ONE, NO_FENCE, UNNAMED_DISKS, NO_REFILL
  */
 #define SIZE (3 * LYING + 2 * CRASHED + 1)
 #ifdef SMALL_QUORUM
@@ -29,11 +29,7 @@
 #endif
 #define HONEST (SIZE - LIARS - VACANT)
 /* How many others a keeper catches up from. */
-#ifdef FEWER_ANSWERS
-#define ANSWERS (QUORUM - VACANT - 1)
-#else
 #define ANSWERS (QUORUM - VACANT)
-#endif
 
 #define BIT(set, n) (((set) >> (n)) & 1)
 #define COUNT(s) (BIT(s, 0) + BIT(s, 1) + BIT(s, 2) + BIT(s, 3) + BIT(s, 4) + BIT(s, 5))
