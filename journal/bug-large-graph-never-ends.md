@@ -6,6 +6,6 @@
 
 **Fix.** The cap is on what comes after the spawn. A graph is also made smaller once its finished tasks are half of it.
 
-**Test.** `LargeGraphsTest.aJobEndsWhateverItsGraphTakes`. On five real peers, graphs of 4.6, 16 and 17 MB end in under 30 s with the value of `quarry run`.
+**Test.** `TaskGraphTest.aCertifiedGraphOfSixteenMiBIsFoldedWithItsTasks`. A whole simulated job with such a graph, in `LargeGraphsTest`, also passed before the fix. On five real peers, graphs of 4.6, 16 and 17 MB end in under 30 s with the value of `quarry run`, and one of 18 MB fails as it does there.
 
 **Cost.** One check may carry 21 MiB.

@@ -83,6 +83,17 @@ class TaskGraphTest {
   }
 
   @Test
+  void aCertifiedGraphOfSixteenMiBIsFoldedWithItsTasks() {
+    Task large = Script.task("x".repeat(16 << 20), 1);
+    Graph.Builder spawned = Graph.newBuilder();
+    spawned.addVerticesBuilder().setKind(Vertex.Kind.SPAWN).setTask(large);
+    spawned.addVerticesBuilder().setKind(Vertex.Kind.ALL).addInputs(0);
+    graph.accept(top, script.certified(TOP, Fact.newBuilder().setGraph(spawned)));
+    graph.accept(node(large), script.certified(large, Fact.newBuilder().setOutcome(X)));
+    assertThat(top.sound().fact().getOutcome()).isEqualTo(list(X));
+  }
+
+  @Test
   void aFalseHintThatEndedASearchBringsItsSiblingsBack() {
     spawn(TOP, Vertex.Kind.ANY, LEFT, RIGHT);
     graph.hint(
