@@ -82,17 +82,14 @@ public final class PlainRun {
 
   private static @Nullable Object valueOf(Object task, Clock clock) {
     if (task instanceof CheckedTask<?, ?> checked) {
-      return valueOf(checked.solve().then(solved -> Step.done(solved.value())), null, clock);
+      return evaluate(checked.solve().then(solved -> Step.done(solved.value())), null, clock);
     }
-    return valueOf(((Task<?>) task).run(), null, clock);
+    return evaluate(((Task<?>) task).run(), null, clock);
   }
 
   /** A step runs once, however many wait for it. Only below a slot or a formula can several. */
   private static @Nullable Object valueOf(
-      Step<?> step, @Nullable IdentityHashMap<Step<?>, Filled> known, Clock clock) {
-    if (known == null) {
-      return evaluate(step, null, clock);
-    }
+      Step<?> step, IdentityHashMap<Step<?>, Filled> known, Clock clock) {
     Filled filled = known.get(step);
     if (filled == null) {
       filled = new Filled(evaluate(step, known, clock), clock.read());
@@ -108,13 +105,14 @@ public final class PlainRun {
     if (step instanceof Form.Done<?> done) {
       return done.value;
     } else if (step instanceof Form.Then<?> then) {
-      Object input = valueOf(then.input, known, clock);
+      Object input =
+          known == null ? evaluate(then.input, null, clock) : valueOf(then.input, known, clock);
       Step<?> next =
           then.ofTwo && input instanceof List<?> pair
               ? ((Continuation.OfTwo<Object, Object, ?>) then.continuation)
                   .resume(pair.get(0), pair.get(1))
               : ((Continuation<Object, ?>) then.continuation).resume(input);
-      return valueOf(next, null, clock);
+      return evaluate(next, null, clock);
     } else if (step instanceof Form.Fork<?> fork) {
       return join(fork.gate, fork.tasks.length, clock, i -> valueOf(fork.tasks[i], clock));
     } else if (step instanceof Form.Spawn<?> spawn) {
