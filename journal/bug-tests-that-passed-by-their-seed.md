@@ -28,3 +28,10 @@ A [hung peer](bug-hung-peer-holds-an-old-task.md) and a [wait without a reason](
 0.98^100 is 13%. Catching it 999 times in 1,000 takes 7%, more than three times the cost that f = 0 is chosen for. Auditing every fiftieth
 item in turn would not help: a host is told which items were drawn, and spreads them over ten witnesses. Neither was built. The manual now gives
 the odds, and `LiesTest` demands a conviction where the cheat has some 400 items.
+
+**Left open.** Further shifts of the seeds, after the fixes, still showed these. None changes a result.
+
+- A job of rounds redid five certified rounds after a blackout or a resumption, in one seed of about 40 (`KeptWorkTest`, seed 1 shifted by
+  2,000). Its root had had two rival holders, twice. The guess is that of two certified graphs for one task the shorter was taken. Not confirmed.
+- In one healthy job, a keeper's totals dipped for some seconds, so status said that its figures may lag. `aJobThatGetsOnHasNoReason` forbids that.
+- One researcher got 0.75 of a fair share in `FairSharesTest`, against 0.8. Not traced.

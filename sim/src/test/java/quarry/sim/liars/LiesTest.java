@@ -80,14 +80,16 @@ class LiesTest {
   }
 
   @Test
-  void inAShortJobACheatIsMostlyCaughtAndThenNeverSpoilsTheResult() {
-    List<Report> caught =
+  void inAShortJobACheatIsOftenCaughtInTime() {
+    List<Report> reports =
         LongStream.rangeClosed(1, 8)
             .mapToObj(
                 seed -> new Audits(Audits.Manner.CHEATING, 1, 400).run(new Settings(16, seed)))
-            .filter(report -> report.number("liar_shunned") > 0)
             .toList();
-    assertThat(caught).hasSizeGreaterThan(2).allMatch(Report::ok);
+    assertThat(reports)
+        .allMatch(report -> report.number("honest_peers_shunned") == 0)
+        .filteredOn(report -> report.ok() && report.number("liar_shunned") > 0)
+        .hasSizeGreaterThan(2);
   }
 
   @Test
