@@ -40,6 +40,7 @@ from audit.promises.scenarios.keepers import (
     faded_cancel,
     forgetful,
     last_five,
+    leave_and_crash,
     restored_cancel,
     slow_desertion,
     slow_leave,
@@ -79,7 +80,7 @@ EXTRA: Scenarios = [long_idle, needle, wake, lids, flapping, bridge, star, sieve
 EXTRA += [clocks, wrong_date, full_restart, large, setback, stranded, flood, night, late_night]
 EXTRA += [curfew, rot, cramped, no_room, shutdown, amnesia, queued_retry, stubborn]
 EXTRA += [crowded, exodus, desertion, slow_leave, slow_desertion, last_five, forgetful]
-EXTRA += [emptied_cancel, restored_cancel, faded_cancel]
+EXTRA += [leave_and_crash, emptied_cancel, restored_cancel, faded_cancel]
 EXTRA += [evictions, cached_inputs, overfill, locked, roomless]
 EXTRA += [revoke, revoke_busy, revoke_researcher, renewal]
 EXTRA += [snoop, overflow, glutton, comb, rivals, heavy]

@@ -82,32 +82,43 @@ def desertion(run: Run) -> None:
         run.hold(APART_S)
 
 
-def leave_on_slow_links(run: Run, victims: list[Peer]) -> None:
+def leave_on_slow_links(run: Run, victims: list[Peer], then_lose: list[Peer]) -> None:
     each(run.peers, lambda peer: peer.throttle(20))
     run.fault("leave, with links of 20 Mbit/s", victims)
     for peer in victims:
         leave(run, peer)
+    destroy(run, then_lose)
     each(run.peers, lambda peer: peer.throttle(0))
 
 
-def slow_leave(run: Run) -> None:
-    """Half of a job's keepers leave in turn. The small input is the control. For 12 or more."""
+def lose_half(run: Run, leavers: int) -> None:
+    """Of four keepers, some leave in turn, and the rest crash. The small input is a control."""
     for mib in (1, 70):
         with run.paused():
             job = run.save("upload", mib, 1, client="cli")
             time.sleep(3)
             victims = run.keepers(job)[:4]
-            leave_on_slow_links(run, victims)
-        run.expect_ends("P13", f"a job with {mib} MiB of input outlives four who leave", [job], 45)
+            leave_on_slow_links(run, victims[:leavers], then_lose=victims[leavers:])
+        what = f"a job with {mib} MiB of input outlives {leavers} who leave and {4 - leavers} lost"
+        run.expect_ends("P13", what, [job], 45)
         replace(victims)
         wait_for(run.is_whole, 30)
+
+
+def slow_leave(run: Run) -> None:
+    """For 12 peers or more, like the next."""
+    lose_half(run, 4)
+
+
+def leave_and_crash(run: Run) -> None:
+    lose_half(run, 2)
 
 
 def slow_desertion(run: Run) -> None:
     """All keepers of a large result leave in turn. For 16 peers or more."""
     with run.quiet():
         job, keepers = ended_job(run, "text", 400)
-        leave_on_slow_links(run, keepers)
+        leave_on_slow_links(run, keepers, then_lose=[])
         time.sleep(5)
         expect_result(run, job, run.pick(2), "keepers who leave on slow links")
         replace(keepers)

@@ -1,0 +1,82 @@
+# Checking every promise of 0.3.0
+
+**The problem.** The check of 0.2.0 met only four of its known bugs. Its jobs were modest, its grids had 8 to 16 peers, and its faults fell on peers at random.
+
+**Method.** [`audit.promises`](../audit/README.md#every-promise-on-one-machine) now aims faults at one job's keepers, and adds quotas, slow links, renewals, bad neighbours and jobs near the limits.
+A model that wrote none of the product extended and ran it. These are all its runs, each with a fresh seed. Two to five ran at once on nine cores, which were mostly
+saturated. So a late job or answer is weak evidence, and a stranded job or a second end is not affected by that. Each table is in the order in which its runs began.
+
+## Release 0.2.0
+
+| Commit | Options | Saved | Calls | Violations |
+|---|---|---|---|---|
+| 5bc5b4b4 | `--seed 390923311 --peers 5 --no-load emptied_cancel restored_cancel` | 8 | 253 | Two ends, after backups. The emptied disks gave none: see below |
+| 5bc5b4b4 | `--seed 830405533 --peers 5 --no-load emptied_cancel restored_cancel` | 8 | 283 | Two ends, in both |
+| 5bc5b4b4 | `--seed 267862854 --peers 9 --no-load emptied_cancel restored_cancel last_five` | 13 | 238 | `last_five` strands its job |
+| 5bc5b4b4 | `--seed 111237829 --peers 12 --no-load revoke revoke_busy revoke_researcher renewal locked crowded` | 356 | 3,282 | 15 of 335 jobs of full keepers are stranded, and 16 in all never end. Revoked jobs stay `running`. `renewal` and `locked` passed. `revoke_busy` could not tell, so the status was 2 |
+| 5bc5b4b4 | `--seed 547906682 --peers 18 --no-load exodus desertion` | 20 | 243 | One of four jobs cannot be found while its keepers are shut down |
+| 5bc5b4b4 | `--seed 971669396 --peers 5 --slots 3 --heap 512 --no-load snoop glutton rivals stuck` | 18 | 279 | A wrong value beside `snoop`, two jobs `unrepeatable` with four alarms, and a starved small job. The 7 about `stuck` were the check's own mistake |
+| 5bc5b4b4 | `--seed 202853893 --peers 8 --no-load true_bounds long_shared graphs` | 25 | 426 | Both shared jobs and both graphs do not end. The games passed |
+| 5bc5b4b4 | `--seed 128392168 --peers 8 --no-load cached_inputs overfill evictions` | 29 | 612 | A cache keeps a result out, and a sweep leaves everyone busy. `evictions` came after that, so its job was never saved |
+| 5bc5b4b4 | `--seed 186697374 --peers 70 --no-load forgetful` | 16 | 432 | None, so it does not show the copies that 0.2.0 loses on a large grid |
+| 5bc5b4b4 | `--seed 834684770 --peers 12 --no-load true_bounds revoke_busy renewal` | 28 | 332 | 10 of 12 games give a wrong move. `revoke_busy` and `renewal` passed |
+
+## During the work on 0.3.0
+
+| Commit | Options | Saved | Calls | Violations |
+|---|---|---|---|---|
+| adb9d5b7 | `--seed 70531`, before the check was extended | 625 | 9,638 | None |
+| 9112ddce | `--seed 574144780 --peers 10 --liars 1 --no-load stubborn` | 88 | 1,424 | None. `LONG_BATCHES` took 79 s, and the other 12 lies 5 to 23 |
+| before 24b683a2 | `--seed 694591807 --peers 5 --no-load restored_cancel emptied_cancel` | 8 | 203 | **Two ends**, after backups |
+| 9112ddce | `--seed 756145529 --peers 8 --no-load true_bounds graphs bulk widest deepest` | 27 | 458 | **`widest` and `deepest` are late** |
+| a1a46999 | `--seed 1069579111 --peers 5 --slots 3 --heap 512 --no-load snoop overflow glutton rivals heavy comb` | 31 | 510 | None |
+| 11713786 | `--seed 436976843 --peers 12 --no-load revoke revoke_busy revoke_researcher renewal locked crowded` | 377 | 3,220 | `revoke` saw a step thread awake in 3 samples, against 278 before. Probably an idle thread that expired; not shown |
+| 11713786 | `--seed 776562662 --peers 9 --no-load emptied_cancel restored_cancel last_five` | 13 | 249 | None |
+| 11713786 | `--seed 945694686 --peers 8 --no-load deepest widest long_shared true_bounds` | 25 | 404 | **`widest` and `deepest` are late.** The second counted 5.7 million tasks, of 297,000 |
+| 11713786 | `--seed 226021459 --peers 13 --liars 1 --cancels 0.3 strike old_disks split flapping damage blackout shutdown` | 357 | 6,405 | None |
+| d41bd0e0 | `--seed 605478081 --peers 8 --no-load no_room cramped rot full_disks queued_retry amnesia` | 15 | 211 | None |
+| d41bd0e0 | `--seed 285242682 --peers 18 --no-load exodus desertion` | 20 | 302 | None |
+| d41bd0e0 | `--seed 318133343 --peers 12 --no-load slow_leave` | 14 | 147 | **A job is stranded for good** |
+| d41bd0e0 | `--seed 42763421 --peers 70 --no-load forgetful faded_cancel roomless` | 18 | 531 | None |
+| d41bd0e0 | `--seed 34555795 --peers 12 --no-load slow_leave` | 15 | 313 | **The same.** The control ends |
+| d41bd0e0 | `--seed 907894612 --peers 8 --no-load evictions cached_inputs overfill slow_links` | 32 | 670 | **A sweep stalls another researcher's job** |
+| d41bd0e0 | `--seed 292397651 --peers 18 --no-load slow_desertion` | 16 | 159 | None |
+| 3755cc72 | `--seed 289997365 --peers 8 --no-load overfill` | 27 | 674 | **The same**, and two of the sweep were late once they had room. The control ends |
+| 3755cc72 | `--seed 598943508` | 676 | 14,527 | One answer took 15.5 s. A chain of 20 rounds had not ended after 317 s; it was at 99% and advancing |
+| 0a98b7b0 | `--seed 357727028 --peers 12 --no-load slow_leave revoke` | 17 | 266 | The job now survives, but two `leave`s were refused with a false reason. One answer, with 70 MiB, took 11.6 s. `revoke` saw steps, but its first job had overrun, so the member still had work |
+| 0a98b7b0 | `--seed 640180185 --peers 12 --no-load leave_and_crash` | 15 | 259 | The job survives. One `leave` was refused likewise |
+| 0a98b7b0 | `--seed 499652419 --peers 7 --slots 2 --mix tricky --cancels 0.3 strike split old_disks damage blackout` | 399 | 8,839 | **12 jobs are stranded** after a blackout with two lost disks |
+| 0f532a49 | `--seed 47716782 --peers 8 --no-load overfill` | 27 | 651 | **The sweep still stalls the other job** |
+| 0f532a49 | `--seed 697427021 --peers 8 --no-load deepest revoke` | 12 | 289 | **`deepest` is late** |
+
+No run of 0.3.0 gave a wrong value, or shunned an honest member.
+
+## What it found
+
+| Fault | State at its last run |
+|---|---|
+| On five members, two restored backups and a split give a job two ends. The two count each other's answers when they catch up | open |
+| `quarry leave` erased a seat after 3 s, handed over or not. With 70 MiB of input and links of 20 Mbit/s, four who left in turn stranded a job | mended by 0a98b7b0, where half of such leavers are refused although peers have room |
+| One researcher's results that wait for room fill the caches, and another's job stalls | open at 0f532a49 |
+| A recursion 99,000 deep does not end in 150 s, and a formula of 90,000 tasks not in 90 | open at 0f532a49 and 11713786. Never run on idle cores |
+| On seven members, a blackout with two lost disks strands jobs. By reading, each of the three keepers that are left needs three others | seen once, at 0a98b7b0 |
+
+## Changes to the check after a run
+
+No time limit was raised.
+
+| Scenario | Change |
+|---|---|
+| `emptied_cancel`, and whatever empties a database and restarts at once | A killed peer's kernel still delivered the cancellation. Its sockets are now destroyed |
+| `true_bounds` | Random games seldom had a bad first move. It now draws only those that have |
+| `renewal` | It restarts all peers at once, so that no hand-over renews the seats. 0.2.0 still passes |
+| `revoke_busy` | Its rounds are shorter, and it waits until the other peers have worked for longer than a round. It had stopped as inconclusive |
+| `stuck` | Removed. Its initialiser passed the limit of 10 s, so the job was rightly refused |
+| `slow_leave`, `overfill` | Each gained a control |
+
+## Not shown
+
+- `renewal`, `locked`, `forgetful` and `glutton` pass on 0.2.0, so they do not reach the bugs that they were written for. `stubborn` needs liars that 0.2.0 lacks.
+- Not run on 0.2.0: `stubborn`, `overflow`, `comb`, `heavy`, `bulk`, `widest`, `deepest`, `faded_cancel`, `roomless`, and those with slow links.
+- Not run on 0.3.0: the README's lines with two liars, `--laptops`, `--mix searches` and `long_idle`. No one commit had the whole check.
+- No liar of the lab poisons a shared task or a constant. `Strain.java` has jobs for one.
