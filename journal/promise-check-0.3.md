@@ -48,6 +48,8 @@ saturated. So a late job or answer is weak evidence, and a stranded job or a sec
 | 0a98b7b0 | `--seed 499652419 --peers 7 --slots 2 --mix tricky --cancels 0.3 strike split old_disks damage blackout` | 399 | 8,839 | **12 jobs are stranded** after a blackout with two lost disks |
 | 0f532a49 | `--seed 47716782 --peers 8 --no-load overfill` | 27 | 651 | **The sweep still stalls the other job** |
 | 0f532a49 | `--seed 697427021 --peers 8 --no-load deepest revoke` | 12 | 289 | **`deepest` is late** |
+| 0f532a49 | `--seed 128979900 --peers 8 --no-load deepest` | 10 | 214 | **Late**, beside only one other run. It counted 7.3 million tasks |
+| 0f532a49 | `--seed 587913484 --peers 7 --mix tricky blackout` | 103 | 1,473 | **2 jobs are stranded** |
 
 No run of 0.3.0 gave a wrong value, or shunned an honest member.
 
@@ -59,7 +61,7 @@ No run of 0.3.0 gave a wrong value, or shunned an honest member.
 | `quarry leave` erased a seat after 3 s, handed over or not. With 70 MiB of input and links of 20 Mbit/s, four who left in turn stranded a job | mended by 0a98b7b0, where half of such leavers are refused although peers have room |
 | One researcher's results that wait for room fill the caches, and another's job stalls | open at 0f532a49 |
 | A recursion 99,000 deep does not end in 150 s, and a formula of 90,000 tasks not in 90 | open at 0f532a49 and 11713786. Never run on idle cores |
-| On seven members, a blackout with two lost disks strands jobs. By reading, each of the three keepers that are left needs three others | seen once, at 0a98b7b0 |
+| On seven members, a blackout with two lost disks strands jobs. By reading, each of the three keepers that are left needs three others | open at 0f532a49, in two runs of two |
 
 ## Changes to the check after a run
 
