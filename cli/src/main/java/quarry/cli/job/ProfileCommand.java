@@ -25,7 +25,7 @@ public final class ProfileCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (GridClient client = grid.connect(output)) {
-      JobStatus status = client.status(job.resolve(client));
+      JobStatus status = client.statusForProfile(job.resolve(client));
       if (!JobProfile.isKept(status)) {
         throw Problem.usage(JobProfile.NOT_KEPT);
       }

@@ -34,7 +34,7 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (GridClient client = grid.connect(output)) {
-      JobStatus status = client.status(job.resolve(client));
+      JobStatus status = client.statusForProfile(job.resolve(client));
       if (output.isJson()) {
         output.answerScripts(JobJson.status(client.withValue(status)));
       } else {
@@ -97,6 +97,8 @@ public final class StatusCommand implements Callable<Integer> {
           "Value",
           value.length() > MAX_VALUE_CHARS ? value.substring(0, MAX_VALUE_CHARS) + "..." : value);
     }
-    return table.row("", Results.assurance(chain));
+    // Keepers alone end a retired or revoked job, and nothing about it is certified.
+    boolean hasRun = chain.record().getEnd().getMotion().hasOutcome();
+    return hasRun ? table.row("", Results.assurance(chain)) : table;
   }
 }

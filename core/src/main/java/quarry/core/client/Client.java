@@ -151,6 +151,12 @@ public final class Client {
     result(id, 0, done);
   }
 
+  /** As {@link #status}, with the account of an ended job that every gateway gives. */
+  public void profile(Hash id, Consumer<Answer<JobStatus>> done) {
+    follow(
+        ClientRequest.Find.newBuilder().setJobId(id.bytes()).setForProfile(true).build(), 0, done);
+  }
+
   /**
    * Answers as soon as the job ends, or after {@code waitMs} with where it stands. To follow a job
    * with live progress, call this again and again with a wait of about a second. The answer is

@@ -28,6 +28,7 @@ final class Desk {
     @Nullable OwnerId savesFor;
 
     boolean toldReceipt;
+    boolean wantsAccount;
   }
 
   private final Context context;
@@ -53,6 +54,7 @@ final class Desk {
     Watch watch = new Watch();
     watch.untilMs = context.nowMs() + WATCH_MS;
     watch.knownRank = ask.getKnownRank();
+    watch.wantsAccount = ask.getKnownRank() == Chain.ENDED;
     if (ask.hasSave()) {
       watch.savesFor = OwnerId.from(ask.getSave().getSubmission().getBody().getOwnerKey());
     }
@@ -93,6 +95,9 @@ final class Desk {
     Tenure tenure = custody.tenure(id);
     if (entry != null) {
       tell.setRank(entry.rank);
+      if (watch.wantsAccount && entry.hasEnded()) {
+        tell.setAccount(store.record(entry).getEnd().getMotion().getAccount());
+      }
       if (entry.rank > watch.knownRank && (pull || entry.recordBytes <= MAX_UNASKED_BYTES)) {
         tell.setRecord(store.record(entry));
       }

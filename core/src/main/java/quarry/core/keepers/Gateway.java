@@ -18,6 +18,7 @@ import quarry.model.Malformed;
 import quarry.wire.Busy;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
+import quarry.wire.JobRecord;
 import quarry.wire.KeepersMessage;
 import quarry.wire.ListPart;
 import quarry.wire.PeerListing;
@@ -41,6 +42,7 @@ final class Gateway {
   private final Map<Long, Canvass> canvasses = new HashMap<>();
   private final Map<Long, ListInquiry> lists = new HashMap<>();
   private final Map<Hash, List<Inquiry>> inquiries = new HashMap<>();
+  private final Map<Hash, List<AccountInquiry>> accounts = new HashMap<>();
 
   /** Saves a polling client's gateway the search, and the keepers the sending of the record. */
   private final Lru<Hash, Chain> followed = new Lru<>(64);
@@ -96,6 +98,8 @@ final class Gateway {
   }
 
   void receive(PeerId from, KeepersMessage.Tell tell) {
+    List.copyOf(accounts.getOrDefault(Hash.from(tell.getJobId()), List.of()))
+        .forEach(inquiry -> inquiry.receive(from, tell));
     for (Inquiry inquiry :
         List.copyOf(inquiries.getOrDefault(Hash.from(tell.getJobId()), List.of()))) {
       inquiry.receive(from, tell);
@@ -200,6 +204,12 @@ final class Gateway {
 
   private void find(ClientRequest.Find request, Call call) {
     Hash id = Hash.from(request.getJobId());
+    if (request.getForProfile()) {
+      find(
+          request.toBuilder().clearForProfile().build(),
+          new Call(context.env().clock(), reply -> settleAccount(id, reply, call)));
+      return;
+    }
     Entry entry = store.find(id);
     if (entry != null && entry.hasEnded()) {
       ClientReply.Found.Builder found =
@@ -211,6 +221,22 @@ final class Gateway {
         new FindInquiry(context, call, request, entry != null ? entry.chain : followed.get(id));
     register(inquiry);
     inquiry.begin();
+  }
+
+  private void settleAccount(Hash id, ClientReply reply, Call call) {
+    JobRecord record = reply.getFound().getRecord();
+    if (!record.hasEnd()) {
+      call.answer(reply.toBuilder());
+      return;
+    }
+    AccountInquiry inquiry = new AccountInquiry(context, call, record);
+    List<AccountInquiry> ofJob = accounts.computeIfAbsent(id, _ -> new ArrayList<>());
+    ofJob.add(inquiry);
+    call.whenAnswered(() -> {
+      ofJob.remove(inquiry);
+      accounts.remove(id, List.of());
+    });
+    inquiry.begin(id);
   }
 
   private void register(Inquiry inquiry) {

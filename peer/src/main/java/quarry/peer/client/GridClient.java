@@ -140,7 +140,12 @@ public final class GridClient implements AutoCloseable {
 
   /** What a running or ended job has cost. */
   public JobProfile profile(Hash id) throws IOException {
-    return JobProfile.of(status(id));
+    return JobProfile.of(statusForProfile(id));
+  }
+
+  /** As {@link #status}, with figures that are the same through every peer once it has ended. */
+  public JobStatus statusForProfile(Hash id) throws IOException {
+    return answer(done -> client.profile(id, done));
   }
 
   /** Returns when the job ends, or after the wait with where it stands. A value comes whole. */

@@ -34,6 +34,10 @@ final class JobRoutes implements AutoCloseable {
   private static final int MAX_PART_LEVELS = 4;
   private static final int MAX_PARTS = 8;
 
+  private interface Lookup {
+    JobStatus of(Hash id) throws IOException;
+  }
+
   private final Daemon daemon;
   private final Profile member;
   private final Path cache;
@@ -98,7 +102,7 @@ final class JobRoutes implements AutoCloseable {
   }
 
   private Reply status(Request request) throws IOException {
-    JobStatus status = find(request, Duration.ZERO);
+    JobStatus status = find(request, client()::statusForProfile);
     Map<String, @Nullable Object> object = Values.statusWithPreview(status, client());
     if (JobProfile.isKept(status)) {
       object.put("profile", JobJson.profile(status));
@@ -126,7 +130,7 @@ final class JobRoutes implements AutoCloseable {
   }
 
   private Reply profile(Request request) throws IOException {
-    JobStatus status = find(request, Duration.ZERO);
+    JobStatus status = find(request, client()::statusForProfile);
     if (!JobProfile.isKept(status)) {
       throw new Problem(Kind.NOT_FOUND, JobProfile.NOT_KEPT);
     }
@@ -150,15 +154,23 @@ final class JobRoutes implements AutoCloseable {
 
   private JobStatus find(Request request, Duration wait) throws IOException {
     long endNanos = System.nanoTime() + wait.toNanos();
+    return find(
+        request,
+        id -> {
+          while (true) {
+            long leftMs = Duration.ofNanos(endNanos - System.nanoTime()).toMillis();
+            JobStatus status =
+                client().status(id, Duration.ofMillis(Math.clamp(leftMs, 0, POLL_MS)));
+            if (status.chain().hasEnded() || leftMs <= POLL_MS) {
+              return status;
+            }
+          }
+        });
+  }
+
+  private JobStatus find(Request request, Lookup lookup) throws IOException {
     try {
-      Hash id = resolve(request.job().strip());
-      while (true) {
-        long leftMs = Duration.ofNanos(endNanos - System.nanoTime()).toMillis();
-        JobStatus status = client().status(id, Duration.ofMillis(Math.clamp(leftMs, 0, POLL_MS)));
-        if (status.chain().hasEnded() || leftMs <= POLL_MS) {
-          return status;
-        }
-      }
+      return lookup.of(resolve(request.job().strip()));
     } catch (GridException.Refused e) {
       throw Problem.of(Kind.NOT_FOUND, e);
     }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,9 +16,11 @@ import quarry.core.client.JobStatus;
 import quarry.sim.faults.Faults;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
+import quarry.sim.grid.Host;
 import quarry.sim.grid.Order;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
+import quarry.wire.Motion;
 import quarry.wire.Progress;
 
 /** The figures that status and profiles show. */
@@ -62,6 +66,42 @@ class ProfileTest {
     assertThat(profile.getWaits().getRecoveryMs()).isLessThan(order.tookMs() / 20);
     assertThat(peers.stream().filter(count -> count > 5).count()).isLessThan(peers.size() / 20);
     assertThat(peers).anyMatch(count -> count >= 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void aCancelledJobHasOneProfileWithAllThatStatusShowed(int seed) {
+    Grid grid = new Grid(seed, Fleet.uniform(12)).start();
+    Order order = grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 4096, 100), 1);
+    grid.world().runFor(9_000 + 300L * seed);
+    grid.pick(2, _ -> true).forEach(host -> new Faults(grid).crash(host, true, 4_000));
+    grid.world().runFor(3_000);
+    long shownMicros =
+        read(
+                grid,
+                order,
+                grid.hosts().stream()
+                    .filter(it -> it.machine().isAwake())
+                    .findFirst()
+                    .orElseThrow())
+            .progress()
+            .getCpuMicros();
+    order.cancel();
+    grid.world().runFor(60_000);
+    Set<Motion.Account> accounts = new HashSet<>();
+    grid.hosts().forEach(via -> accounts.add(read(grid, order, via).chain().account()));
+    assertThat(accounts)
+        .singleElement()
+        .satisfies(
+            it -> assertThat(it.getProgress().getCpuMicros()).isGreaterThanOrEqualTo(shownMicros));
+    assertThat(shownMicros).isPositive();
+  }
+
+  private static JobStatus read(Grid grid, Order order, Host via) {
+    List<Answer<JobStatus>> answers = new ArrayList<>();
+    grid.newResearcher(0).client(List.of(via)).profile(order.id(), answers::add);
+    grid.world().runUntil(() -> !answers.isEmpty(), 20_000);
+    return ((Answer.Got<JobStatus>) answers.getFirst()).value();
   }
 
   private static Progress finish(Grid grid, Order order) {
