@@ -11,6 +11,6 @@ the recursion ended in 315 s and a formula of 99,990 in 189 s, with no loan lost
 
 **Cost.** They are slow: each tiny task is lent, signed and verified by itself.
 
-**Still open.** A tester's run of the recursion on eight peers counted 19 times its tasks in 150 s. On eight peers that shared three cores, it lost over half of its figures at some hand-overs.
+**Still open.** A tester's run of the recursion on eight peers counted 19 times its tasks in 150 s. On eight peers that shared three cores, it lost most of its figures at some hand-overs, and had not ended after ten minutes.
 Its graphs do not fit a message, so each new holder runs the way down again from the cuts. By reading, facts that it has not reached by the next hand-over are lost, and orphans below give up after 30 s.
 Hand-overs grow rarer with a job's age. In the simulator, a depth of 30,000 ends in 28 s with each leaf run 6.6 times. `DeepRecursionTest` shows it, and is expected to fail. No cure for this was tried.
