@@ -132,10 +132,15 @@ public final class GridClient implements AutoCloseable {
       Resumption.requireSame(body, same.body());
       return new Draft(body, same.chunks());
     }
+    return new Draft(body, files(status.chain()));
+  }
+
+  /** The chunks of a job's code and inputs, from its keepers. */
+  public Map<Hash, ByteString> files(Chain chain) throws IOException {
     Resumption.require(
-        status.chain().keepsBlobs(),
+        chain.keepsBlobs(),
         "the keepers no longer have that job's files; give its code, inputs and arguments again");
-    return new Draft(body, chunks(status.chain().job(), fetch -> fetch));
+    return chunks(chain.job(), fetch -> fetch);
   }
 
   /** What a running or ended job has cost. */

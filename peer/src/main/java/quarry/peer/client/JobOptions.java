@@ -2,11 +2,13 @@ package quarry.peer.client;
 
 import java.io.IOException;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.job.JobPackage;
+import quarry.wire.Submission;
 
 /**
  * What a user chose for a submission, on the command line or over HTTP. Null leaves the default,
@@ -43,11 +45,28 @@ public record JobOptions(
     Draft draft = job == null ? null : Draft.of(job, "", f);
     if (resume != null) {
       draft = client.resumption(client.resolve(resume), draft);
-      int kept = draft.body().getCollusion();
-      Resumption.require(
-          collusion == null || collusion == kept, "a resumed job keeps its collusion of " + kept);
     }
-    Objects.requireNonNull(draft, "there is no job");
+    return appliedTo(Objects.requireNonNull(draft, "there is no job"));
+  }
+
+  /**
+   * As {@link #draft}, for a resumption that is signed already, whatever has become of its
+   * ancestor. Without the job it has no chunks.
+   */
+  public Draft draftAgain(@Nullable JobPackage job, Submission.Body signed) throws IOException {
+    Submission.Body body = Draft.unsigned(signed).build();
+    if (job == null) {
+      return appliedTo(new Draft(body, Map.of()));
+    }
+    Draft given = Draft.of(job, "", body.getCollusion());
+    Resumption.requireSame(body, given.body());
+    return appliedTo(new Draft(body, given.chunks()));
+  }
+
+  private Draft appliedTo(Draft draft) throws IOException {
+    int kept = draft.body().getCollusion();
+    Resumption.require(
+        collusion == null || collusion == kept, "a resumed job keeps its collusion of " + kept);
     draft = name == null ? draft : draft.withName(name.strip());
     draft = priority == null ? draft : draft.withPriority(priority);
     return memoryMib == null ? draft : draft.withMemoryMib(memoryMib);

@@ -2,7 +2,6 @@ package quarry.peer.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.ByteString;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -101,13 +100,10 @@ public final class Retries {
       return Files.exists(file) ? Job.idOf(FILE.read(file).getSubmission().getBody()) : null;
     }
 
-    /** The job that was resumed under this key before, if one was. */
-    @Nullable Hash resumed() throws IOException {
-      ByteString id =
-          Files.exists(file)
-              ? FILE.read(file).getSubmission().getBody().getResumes()
-              : ByteString.EMPTY;
-      return id.isEmpty() ? null : Hash.from(id);
+    /** The resumption that was signed under this key before, if one was. */
+    Submission.@Nullable Body resumption() throws IOException {
+      Submission.Body body = Files.exists(file) ? FILE.read(file).getSubmission().getBody() : null;
+      return body == null || body.getResumes().isEmpty() ? null : body;
     }
 
     /** What was signed under this key before, if anything was. */
@@ -120,9 +116,8 @@ public final class Retries {
       if (draft.body().getLineage().isEmpty()) {
         body.clearLineage();
       }
-      // The same request may meet a later release, or resume a stranded job that has grown older.
-      body.setRuntimeVersion(draft.body().getRuntimeVersion())
-          .setEarlierMs(draft.body().getEarlierMs());
+      // The same request may meet a later release.
+      body.setRuntimeVersion(draft.body().getRuntimeVersion());
       Ticket ticket = new Ticket(record, draft.chunks());
       if (!body.build().equals(draft.body())) {
         throw new Problem(Problem.Kind.KEY_REUSED, "this Idempotency-Key belongs to another job")

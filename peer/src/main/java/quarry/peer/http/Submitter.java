@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import quarry.core.job.Job;
 import quarry.model.Hash;
 import quarry.peer.client.Draft;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.GridException;
 import quarry.peer.client.Ticket;
 import quarry.peer.http.Problem.Kind;
+import quarry.wire.Submission;
 
 /** Takes a submission from its request to its keepers' receipts. */
 final class Submitter implements AutoCloseable {
@@ -88,12 +90,11 @@ final class Submitter implements AutoCloseable {
 
   private Ticket sendOnce(Upload upload, UploadRoom.Share share, Retries.Claim claim)
       throws IOException, InterruptedException {
-    Hash resumed = claim.resumed();
-    if (resumed != null && upload.resume != null && !Hash.isHex(upload.resume)) {
-      // The first try's job took over its ancestor's name.
-      upload.resume = resumed.hex();
-    }
-    Draft draft = draft(upload, share);
+    Submission.Body signed = claim.resumption();
+    Draft draft =
+        signed != null && resumesTheSame(upload, signed)
+            ? draftAgain(upload, share, signed)
+            : draft(upload, share);
     Ticket ticket = claim.earlier(draft);
     if (ticket == null) {
       ticket = client.sign(draft);
@@ -107,9 +108,36 @@ final class Submitter implements AutoCloseable {
     }
   }
 
+  /** A name says nothing, since the first try's job took it over from its ancestor. */
+  private static boolean resumesTheSame(Upload upload, Submission.Body signed) {
+    return upload.resume != null
+        && (!Hash.isHex(upload.resume)
+            || Hash.fromHex(upload.resume).equals(Hash.from(signed.getResumes())));
+  }
+
+  /** The ancestor may have come back or ended since. If its files are gone, there are no chunks. */
+  private Draft draftAgain(Upload upload, UploadRoom.Share share, Submission.Body signed)
+      throws IOException, InterruptedException {
+    if (!upload.code.isEmpty()) {
+      return upload.options().draftAgain(packager.prepare(upload, share), signed);
+    }
+    Draft draft = upload.options().draftAgain(null, signed);
+    share.await(signed.getCode().getSize() + Job.bytesOf(signed.getInputsList()));
+    try {
+      return new Draft(
+          draft.body(), client.files(client.status(Hash.from(signed.getResumes())).chain()));
+    } catch (GridException.Refused gone) {
+      return draft;
+    }
+  }
+
   private Ticket send(Ticket ticket) throws IOException {
     try {
-      client.retry(ticket);
+      if (ticket.chunks().isEmpty()) {
+        client.retry(ticket.id());
+      } else {
+        client.retry(ticket);
+      }
       return ticket;
     } catch (GridException.NoAnswer e) {
       throw Router.explain(e).with("id", ticket.id().hex());

@@ -3,8 +3,6 @@ package quarry.peer.http;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import quarry.core.client.JobStatus;
 import quarry.core.keepers.Chain;
@@ -26,10 +24,9 @@ final class Values {
   private static final int MEDIUM_BYTES = 2 << 20;
 
   private static final int PREVIEW_CHARS = 300;
-  private static final long QUEUE_LIMIT_S = 60;
 
-  private final Semaphore mediumTurn = new Semaphore(1, true);
-  private final Semaphore largeTurn = new Semaphore(1, true);
+  private final Turns mediumTurns = new Turns();
+  private final Turns largeTurns = new Turns();
 
   /** Makes a reply's body from a result. */
   interface Form {
@@ -56,39 +53,27 @@ final class Values {
     if (chain.state() != JobListing.State.DONE) {
       return Reply.json(chain.hasEnded() ? 200 : 202, form.of(JobJson.result(chain)));
     } else if (isSmall(chain)) {
-      return Reply.streamedJson(
-          form.of(JobJson.result(client.whole(chain), Values::decode)), () -> {});
+      return decodedHere(chain, client, form);
     }
-    boolean large = chain.valueBytes() > MEDIUM_BYTES;
-    Semaphore turn = large ? largeTurn : mediumTurn;
-    if (!turn.tryAcquire(QUEUE_LIMIT_S, TimeUnit.SECONDS)) {
-      throw Problem.busy("this peer is sending other large results", 1);
-    }
-    try {
-      return large
-          ? throughWriter(chain, client, form)
-          : Reply.streamedJson(
-              form.of(JobJson.result(client.whole(chain), Values::decode)), turn::release);
-    } catch (IOException | RuntimeException | StackOverflowError e) {
-      turn.release();
-      throw e;
-    }
+    return chain.valueBytes() > MEDIUM_BYTES
+        ? largeTurns.take(() -> throughWriter(chain, client, form))
+        : mediumTurns.take(() -> decodedHere(chain, client, form));
   }
 
-  private Reply throughWriter(Chain chain, GridClient client, Form form) throws IOException {
+  private static Reply decodedHere(Chain chain, GridClient client, Form form) throws IOException {
+    return Reply.streamedJson(
+        form.of(JobJson.result(client.whole(chain), Values::decode)), () -> {});
+  }
+
+  private static Reply throughWriter(Chain chain, GridClient client, Form form) throws IOException {
     ValueWriter writer = new ValueWriter();
     try {
       writer.load(chain, client);
+      return Reply.streamedJson(form.of(JobJson.result(chain, _ -> writer)), writer::close);
     } catch (IOException | RuntimeException e) {
       writer.close();
       throw e;
     }
-    return Reply.streamedJson(
-        form.of(JobJson.result(chain, _ -> writer)),
-        () -> {
-          writer.close();
-          largeTurn.release();
-        });
   }
 
   private static boolean isSmall(Chain chain) {

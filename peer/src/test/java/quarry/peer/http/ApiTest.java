@@ -179,10 +179,7 @@ class ApiTest {
   void aValueThatIsCutOffBreaksTheConnection() throws Exception {
     String id = api.save(Map.of("sources", Map.of("Big.java", BIG_ROOT), "args", List.of(1 << 20)));
     assertThat(api.await(id).get("value").asString()).hasSize(15 << 20);
-    URLConnection reply =
-        URI.create(server.access().url() + "/v1/jobs/" + id + "/result").toURL().openConnection();
-    reply.setRequestProperty("Authorization", "Bearer " + server.access().token());
-    try (InputStream body = reply.getInputStream()) {
+    try (InputStream body = openResult(id)) {
       // The sockets cannot hold the rest, so its writer is still there.
       assertThat(body.readNBytes(1000)).hasSize(1000);
       ProcessHandle.current()
@@ -190,6 +187,54 @@ class ApiTest {
           .filter(ApiTest::isValueWriter)
           .forEach(ProcessHandle::destroyForcibly);
       assertThatIOException().isThrownBy(body::readAllBytes);
+    }
+    assertThat(api.await(id).get("value").asString()).hasSize(15 << 20);
+  }
+
+  @Test
+  void aReaderThatHangsUpOrStallsHoldsUpNoOtherLargeValue() throws Exception {
+    String id = api.save(Map.of("sources", Map.of("Big.java", BIG_ROOT), "args", List.of(1 << 20)));
+    api.await(id);
+    openResult(id).close();
+    try (InputStream stalled = openResult(id)) {
+      assertThat(stalled.readNBytes(1000)).hasSize(1000);
+      assertThat(api.await(id).get("value").asString()).hasSize(15 << 20);
+      assertThatIOException().isThrownBy(stalled::readAllBytes);
+    }
+  }
+
+  /** The ticket is what a first try leaves that met the ancestor while it was stranded. */
+  @Test
+  void aKeyedResumptionStaysOneJobWhenItsAncestorIsRunningOrDone() throws Exception {
+    Daemon daemon = grid.daemons.getFirst();
+    Map<String, Object> endless = job("Tree", "", "binary", 100_000, 20);
+    String running = api.save(endless);
+    String done = api.save(job("Fib", "", 6));
+    api.await(done);
+    try (GridClient client = GridClient.inside(daemon.profile(), daemon)) {
+      Chain first = client.status(Hash.fromHex(running)).chain();
+      for (String ancestor : List.of(running, done)) {
+        var body = Draft.unsigned(first.job().body()).setResumes(Hash.fromHex(ancestor).bytes());
+        Ticket ticket = client.sign(new Draft(body.build(), client.files(first)));
+        try (Retries.Claim claim = new Retries(daemon.profile().folder()).claim(ancestor)) {
+          claim.keep(ticket);
+        }
+        if (ancestor.equals(done)) {
+          // Its files are gone, so only a first try that was saved can be confirmed.
+          client.retry(ticket);
+        }
+        Map<String, Object> withFiles = new HashMap<>(endless);
+        withFiles.put("resume", ancestor);
+        for (Object again : List.of(Map.of("resume", ancestor), withFiles)) {
+          assertThat(api.save(again, KEY, ancestor)).isEqualTo(ticket.id().hex());
+        }
+        assertThat(
+                api.submit(409, Map.of("resume", ancestor, "priority", 7), KEY, ancestor)
+                    .toString())
+            .contains("belongs to another job");
+        client.cancel(ticket.id());
+      }
+      client.cancel(first.id());
     }
   }
 
@@ -518,6 +563,13 @@ class ApiTest {
             .redirectErrorStream(true)
             .start();
     assertThat(new String(java.getInputStream().readAllBytes(), UTF_8)).endsWith("92\n");
+  }
+
+  private static InputStream openResult(String id) throws IOException {
+    URLConnection reply =
+        URI.create(server.access().url() + "/v1/jobs/" + id + "/result").toURL().openConnection();
+    reply.setRequestProperty("Authorization", "Bearer " + server.access().token());
+    return reply.getInputStream();
   }
 
   private static WebServer serveFor(Profile member) throws IOException {

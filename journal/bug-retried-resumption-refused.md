@@ -1,0 +1,11 @@
+# A keyed retry of a resumption was refused though its job was saved
+
+**How it showed.** By reading, and then in a test. A stranded job is resumed over HTTP with an `Idempotency-Key`, and its keepers come back. The retry got 422, which means that nothing was saved.
+
+**Cause.** Each try drafted the job anew from its ancestor, which must be stranded, cancelled or failed. Only then was the key's job looked at.
+
+**Fix.** A retry starts from the job that the key holds. If the ancestor's files are gone too, it confirms that job from what the grid has.
+
+**Test.** `ApiTest.aKeyedResumptionStaysOneJobWhenItsAncestorIsRunningOrDone`.
+
+**Cost.** A retry that leaves out an option of the first try gets the first job, and no longer 409.
