@@ -12,4 +12,4 @@ If nobody can take a result, or a running job would lose its quorum, the peer go
 
 **Cost.** Leaving takes as long as the copying. The last machines of a cooperative need `--force`.
 
-**Left.** A peer that is not running hands nothing over. To the grid it is already one lost machine, and `leave` erases it as before.
+That fix left [four faults](bug-leave-misjudges.md).

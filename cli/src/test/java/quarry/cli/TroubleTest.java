@@ -83,6 +83,10 @@ class TroubleTest {
       Path last = dir.resolve("peer-1");
       assertThat(quarry("leave", "--profile", last).expect(Exit.USAGE).err()).contains("--force");
       assertThat(quarry("result", id, "--profile", researcher).out()).isEqualTo("55\n");
+      DataFolder.stopPeer(last);
+      assertThat(quarry("leave", "--profile", last).expect(Exit.USAGE).err())
+          .contains("no peer is running", "(1)", "--force");
+      assertThat(last.resolve("peer.db")).exists();
       quarry("leave", "--force", "--profile", last).expect(Exit.OK);
       assertThat(last).doesNotExist();
     } finally {

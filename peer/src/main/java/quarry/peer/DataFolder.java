@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import quarry.core.keepers.Keepers;
 import quarry.peer.client.KnownPeers;
 import quarry.peer.client.Ticket;
 import quarry.peer.disk.FolderLock;
@@ -71,14 +72,26 @@ public final class DataFolder {
     Files.deleteIfExists(folder.resolve(START_FAILURE_NAME));
   }
 
-  /**
-   * Has the peer, if one is running, pass on the jobs and results that it keeps. Returns how many
-   * it could not.
-   */
-  public static int bequeath(Path folder) throws IOException, InterruptedException {
-    if (!FolderLock.isHeld(folder)) {
-      return 0;
+  /** Has the peer pass on the jobs and results that it keeps. Throws unless it did. */
+  public static void bequeath(Path folder) throws IOException, InterruptedException {
+    if (FolderLock.isHeld(folder)) {
+      requireNone(
+          askToLeave(folder),
+          "other peers did not take over the jobs and results that this machine keeps (%d), so it has not left. Too few are online, have room or are fast enough. Try again later, or give them up with --force");
+    } else {
+      requireNone(
+          SqliteDisk.countRows(folder, Keepers.KEPT_TABLE),
+          "no peer is running to hand over the jobs and results that this machine keeps (%d), so it has not left. These may be the last copies. Start `quarry peer` and try again, or give them up with --force");
     }
+  }
+
+  private static void requireNone(int jobs, String refusal) throws IOException {
+    if (jobs > 0) {
+      throw new IOException(refusal.formatted(jobs));
+    }
+  }
+
+  private static int askToLeave(Path folder) throws IOException, InterruptedException {
     Controls controls = new Controls(folder);
     controls.requestLeave();
     for (long polls = 0; FolderLock.isHeld(folder) && controls.leaveAnswer().isEmpty(); polls++) {
@@ -109,7 +122,8 @@ public final class DataFolder {
 
   /**
    * Deletes the profile and the peer's files by name, since the folder may also hold a user's own.
-   * Returns the names of those. If there are none, the folder goes too.
+   * Returns the names of those. If there are none, the folder goes too, unless it is a mount point
+   * or the like.
    */
   public static List<String> erase(Path folder) throws IOException {
     List<String> names = new ArrayList<>(PEER_FILE_NAMES);
@@ -131,7 +145,8 @@ public final class DataFolder {
     try (Stream<Path> files = Files.list(folder)) {
       List<String> left = files.map(file -> folder.relativize(file).toString()).sorted().toList();
       if (left.isEmpty()) {
-        Files.delete(folder.toRealPath());
+        // An empty folder that must stay does no harm.
+        folder.toRealPath().toFile().delete();
       }
       return left;
     }

@@ -1,6 +1,7 @@
 package quarry.cli.volunteer;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -25,11 +26,8 @@ public final class LeaveCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path folder = profile.open(output).folder();
-    int needed = force ? 0 : DataFolder.bequeath(folder);
-    if (needed > 0) {
-      throw new IOException(
-          "too few other peers could take over the jobs and results that this machine keeps (%d), so it has not left. Try again when more peers with room are online, or give them up with --force"
-              .formatted(needed));
+    if (!force) {
+      DataFolder.bequeath(folder);
     }
     if (Service.isInstalled(folder)) {
       new Service(ServiceManager.ofThisMachine(), folder).remove();
@@ -39,7 +37,8 @@ public final class LeaveCommand implements Callable<Integer> {
     output.answer(
         Map.of("left", true, "files_kept", left),
         left.isEmpty()
-            ? "This machine has left, and " + folder + " is gone."
+            ? "This machine has left, and %s is %s."
+                .formatted(folder, Files.isDirectory(folder) ? "empty" : "gone")
             : "This machine has left. %s still holds what the peer did not write: %s."
                 .formatted(folder, String.join(", ", left)));
     return Exit.OK;

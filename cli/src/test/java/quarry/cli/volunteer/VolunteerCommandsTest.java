@@ -85,6 +85,13 @@ class VolunteerCommandsTest {
   }
 
   @Test
+  void aStoppedPeerThatKeepsNothingLeaves() throws IOException {
+    Daemon.start(profile.folder(), OPTIONS).close();
+    assertThat(quarry(0, "leave")).contains("is gone");
+    assertThat(profile.folder()).doesNotExist();
+  }
+
+  @Test
   void leavingKeepsFilesThatThePeerDidNotWrite() throws IOException {
     Path thesis = Files.writeString(profile.folder().resolve("thesis.txt"), "mine");
     assertThat(quarry(0, "leave")).contains("thesis.txt");

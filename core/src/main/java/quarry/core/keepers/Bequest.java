@@ -1,9 +1,10 @@
 package quarry.core.keepers;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,7 +34,10 @@ final class Bequest {
   private final Exchange exchange;
   private final IntConsumer done;
   private final Deque<Hash> waiting = new ArrayDeque<>();
-  private final Set<Hash> open = new LinkedHashSet<>();
+
+  /** With their ranks, since a hand-over is progress too. */
+  private final Map<Hash, Integer> open = new LinkedHashMap<>();
+
   private long idleMs;
 
   /** Tells {@code done} how many jobs would be lost or stranded with this disk. */
@@ -66,37 +70,44 @@ final class Bequest {
       if (entry != null) {
         // Those who confirmed it earlier may be leaving by now.
         entry.holders.clear();
-        open.add(entry.id);
+        open.put(entry.id, entry.rank);
       }
     }
     Map<PeerId, List<Item>> offers = new LinkedHashMap<>();
-    idleMs = open.removeIf(id -> isSafe(id, offers)) ? 0 : idleMs + POLL_MS;
+    Map<Hash, Integer> before = Map.copyOf(open);
+    open.keySet().removeIf(id -> isSafe(id, offers));
+    open.replaceAll((id, _) -> store.rank(id));
+    idleMs = open.equals(before) ? idleMs + POLL_MS : 0;
     offers.forEach(exchange::offer);
     int left = open.size() + waiting.size();
-    if (left == 0 || idleMs > PATIENCE_MS + largestBytes() / COPIED_BYTES_PER_MS) {
+    // All are copied at once, so even the first may take as long as all of them.
+    long copiedBytes = open.keySet().stream().mapToLong(this::bytesUnderWay).sum();
+    if (left == 0 || idleMs > PATIENCE_MS + copiedBytes / COPIED_BYTES_PER_MS) {
       done.accept(left);
     } else {
       context.env().clock().after(POLL_MS, this::poll);
     }
   }
 
-  private long largestBytes() {
-    return open.stream()
-        .map(store::find)
-        .mapToLong(
-            entry -> entry == null ? 0 : entry.bytes + Vault.bytesOf(vault.keptFor(entry.id)))
-        .max()
-        .orElse(0);
+  /** None if there is nobody who might be copying the job. */
+  private long bytesUnderWay(Hash id) {
+    Entry entry = requireNonNull(store.find(id));
+    Tenure tenure = custody.tenure(id);
+    boolean awaited =
+        tenure != null
+            ? tenure.hasHeirs()
+            : !Placement.of(context, entry, custody.holding(entry)).awaited(entry).isEmpty();
+    return awaited ? entry.bytes + Vault.bytesOf(vault.keptFor(id)) : 0;
   }
 
   private boolean isSafe(Hash id, Map<PeerId, List<Item>> offers) {
     Entry entry = store.find(id);
-    Tenure tenure = custody.tenure(id);
-    if (tenure != null) {
-      return tenure.canDoWithoutHeirs();
-    }
     if (entry == null || (entry.hasEnded() && store.hasOutlivedRetention(entry))) {
       return true;
+    }
+    if (custody.isSeated(id)) {
+      Tenure tenure = custody.tenure(id);
+      return tenure != null && !tenure.hasHeirs() && tenure.hasVoteToSpare();
     }
     Holding own = custody.holding(entry);
     Placement placement = Placement.of(context, entry, own);

@@ -29,6 +29,9 @@ public final class Keepers {
   /** The event of a {@link #leave} that stopped waiting for heirs. */
   public static final String NOT_HANDED_OVER = "keepers_not_handed_over";
 
+  /** The table that has a row for each job or result that a peer keeps. */
+  public static final String KEPT_TABLE = Store.NOTES;
+
   private static final long JOINING_MS = 3_000;
 
   /** On a larger grid, a greeting is not worth the dials, and gossip alone tells of a restart. */
@@ -155,6 +158,7 @@ public final class Keepers {
    */
   public void bequeath(IntConsumer done) {
     setLeaving(true);
+    custody.tenures().forEach(Tenure::callRoll);
     Bequest bequest = new Bequest(context, store, vault, custody, exchange, done);
     new Departure(context, store, custody, exchange, bequest::begin).poll();
   }

@@ -31,7 +31,7 @@ import quarry.wire.Votes;
  */
 final class Store {
   private static final String RECORDS = "keeper_records_1";
-  private static final String NOTES = "keeper_notes_1";
+  static final String NOTES = "keeper_notes_1";
   private static final String VOTES = "keeper_votes_1";
   private static final long REST_AFTER_FAILURE_MS = 30_000;
 

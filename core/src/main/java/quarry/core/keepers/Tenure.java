@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.identity.Identity;
@@ -175,10 +176,19 @@ final class Tenure {
     }
   }
 
-  /** Whether there is no heir to wait for, and a quorum is there and has given no warning. */
-  boolean canDoWithoutHeirs() {
-    return !succession.hasCandidates()
-        && question.size() - attendance.lost().cardinality() >= question.quorum();
+  /** Counts each of the others as voting only once it says so again. */
+  void callRoll() {
+    voting.clear();
+    IntStream.range(0, question.size()).forEach(attendance::doubt);
+  }
+
+  boolean hasHeirs() {
+    return succession.hasCandidates();
+  }
+
+  /** Whether more than a quorum of the others vote and stay. A bare one outlives no restart. */
+  boolean hasVoteToSpare() {
+    return voting.stream().filter(seat -> !attendance.isLost(seat)).count() > question.quorum();
   }
 
   /** Whether it has found no room for the job's value. */

@@ -2,6 +2,7 @@ package quarry.peer.disk;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -69,6 +70,24 @@ public final class SqliteDisk implements Disk, AutoCloseable {
       monitor.gauge("disk_bytes", usedBytes);
     } catch (SQLException e) {
       throw new IOException("cannot open " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** How many rows a table has, in a folder whose peer is not running. */
+  public static int countRows(Path folder, String table) throws IOException {
+    Path file = folder.resolve(FILE_NAME);
+    if (!Files.exists(file)) {
+      return 0;
+    }
+    SqliteLibrary.load();
+    try (Database database = new Database(file)) {
+      return database.keys(table).size();
+    } catch (SQLException e) {
+      if (Damage.preventsOpening(e)) {
+        // A peer would set it aside too.
+        return 0;
+      }
+      throw new IOException("cannot read " + file + ": " + e.getMessage(), e);
     }
   }
 

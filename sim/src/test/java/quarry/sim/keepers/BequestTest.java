@@ -10,8 +10,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.keepers.Chain;
+import quarry.sim.world.Machine;
 import quarry.sim.world.SimNetwork;
 import quarry.sim.world.SimPayloads.Content;
 import quarry.wire.Outcome;
@@ -49,13 +51,45 @@ class BequestTest {
   }
 
   @Test
-  void withNoHeirsKeepersGoOnlyWhileAQuorumStays() {
+  void withNoHeirsKeepersGoOnlyWhileTheRestOutliveARestart() {
     Bench bench = new Bench(1, 8).start();
     Chain job = bench.save();
-    assertThat(IntStream.range(0, 4).mapToObj(_ -> leave(bench, bench.up().subList(0, 1), 1)))
-        .containsExactly(List.of(0), List.of(0), List.of(0), List.of(1));
+    assertThat(IntStream.range(0, 3).mapToObj(_ -> leave(bench, bench.up().subList(0, 1), 1)))
+        .containsExactly(List.of(0), List.of(0), List.of(1));
+    Station restarted = bench.up().getLast();
+    restarted.machine.crash();
+    restarted.machine.restart();
     bench.finish(job.id());
     bench.assertAnswer(job.id());
+  }
+
+  @Test
+  void keepersThatHaveJustFallenSilentAreNotCountedOn() {
+    Bench bench = new Bench(1, 8).start();
+    bench.save();
+    bench.world.runFor(2_000);
+    bench.stations.subList(0, 2).forEach(it -> it.machine.pause(Machine.SleepClock.LEAPS));
+    assertThat(leave(bench, bench.stations.subList(7, 8), 1)).containsExactly(1);
+  }
+
+  /** Each input is worth 30 s of patience, besides the first 35. */
+  @ParameterizedTest(name = "{0} jobs, copied after {1} ms")
+  @CsvSource({"1, 40000", "3, 80000"})
+  void aHandOverThatTookLongIsNotRefused(int jobs, long copyingMs) {
+    Bench bench = new Bench(1, 8).start();
+    ByteString input = ByteString.copyFrom(new byte[30 << 20]);
+    for (int i = 0; i < jobs; i++) {
+      bench.save(bench.draft().addInputs(bench.blob("in", input)));
+    }
+    bench.join();
+    bench.world.runFor(5_000);
+    SimNetwork.Undo stall = bench.world.network().filter((_, _, message) -> !message.hasBlobs());
+    List<Integer> answers = new ArrayList<>();
+    bench.stations.getFirst().keepers.bequeath(answers::add);
+    bench.world.runFor(copyingMs);
+    stall.undo();
+    bench.world.runFor(60_000);
+    assertThat(answers).containsExactly(0);
   }
 
   @Test
