@@ -12,4 +12,4 @@
 
 **Cost.** Up to 64 KiB more on a fact that rests on shunned hosts.
 
-**What failed.** The first reproduction also demands that the machine is caught, which audits miss in 5 seeds of 60 of so short a job. The test's job is three times as long.
+**What failed.** The first reproduction also demands that the machine is caught, which audits often missed in so short a job. That was [a bug of its own](bug-frequent-cheat-goes-uncaught.md).

@@ -26,8 +26,8 @@ A [hung peer](bug-hung-peer-holds-an-old-task.md) and a [wait without a reason](
 
 **A cheat at f = 0.** One with about a hundred false values went uncaught in 4 seeds of 18. That is what auditing 2% of the items gives:
 0.98^100 is 13%. Catching it 999 times in 1,000 takes 7%, more than three times the cost that f = 0 is chosen for. Auditing every fiftieth
-item in turn would not help: a host is told which items were drawn, and spreads them over ten witnesses. Neither was built. The manual now gives
-the odds, and `LiesTest` demands a conviction where the cheat has some 400 items.
+item in turn would not help: a host is told which items were drawn, and spreads them over ten witnesses. Neither was built.
+[Auditing quick items more often](bug-frequent-cheat-goes-uncaught.md) was.
 
 **Left open.** Further shifts of the seeds, after the fixes, still showed these. None changes a result.
 

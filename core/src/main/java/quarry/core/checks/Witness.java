@@ -30,6 +30,11 @@ public final class Witness {
   private static final double AUDIT_RATE = 0.015;
   private static final double STRANGER_AUDIT_RATE = 0.03;
 
+  /** A quick item is drawn so often that its audit costs this on average, up to a highest rate. */
+  private static final double QUICK_AUDIT_MICROS = 4_000;
+
+  private static final double MAX_AUDIT_RATE = 0.25;
+
   /** Several seconds. A liar who claims too little fuel is still found out. */
   private static final long SPARE_FUEL = 30_000_000_000L;
 
@@ -110,7 +115,7 @@ public final class Witness {
       if (restsOnWitnessed(job, item)) {
         answer.setVote(votes.removeFirst());
       }
-      if (draws(host.owner())) {
+      if (draws(host.owner(), item)) {
         long fuel = Math.min(item.getFuel(), Long.MAX_VALUE / 2) + SPARE_FUEL;
         audit.addEntries(
             entry.toBuilder()
@@ -129,10 +134,12 @@ public final class Witness {
     return verdict.build();
   }
 
-  /** The chance does not depend on the item, whose cost is only what the host says. */
-  private boolean draws(OwnerId owner) {
-    boolean drawn =
-        env.random().nextDouble() < (known.containsKey(owner) ? AUDIT_RATE : STRANGER_AUDIT_RATE);
+  /** An item's cost is only what the host says, so no cost takes the chance below a floor. */
+  private boolean draws(OwnerId owner, CheckItem item) {
+    double least = known.containsKey(owner) ? AUDIT_RATE : STRANGER_AUDIT_RATE;
+    double affordable =
+        Items.payloads(item).isEmpty() ? QUICK_AUDIT_MICROS / Math.max(1, item.getCpuMicros()) : 0;
+    boolean drawn = env.random().nextDouble() < Math.clamp(affordable, least, MAX_AUDIT_RATE);
     if (drawn) {
       known.put(owner, true);
     }
