@@ -20,8 +20,8 @@ class CrewTest {
   private static final long HOP_MS = 40;
   private static final long TASK_MS = 100;
 
-  /** What the host's own time allows. */
-  private static final int MESSAGES_PER_MS = 4;
+  /** The host's own time for some 200 messages. */
+  private static final long SENDING_MS = 50;
 
   private final Field field = Field.campuses(PEERS, 1, Scheme.BOARDS);
   private final Pool host = field.pools().getFirst();
@@ -51,7 +51,7 @@ class CrewTest {
     gather(host, job);
     for (int round = 0; round < 5; round++) {
       host.submit(tasks(job, field.cores()));
-      field.world().runFor(HOP_MS + field.cores() / MESSAGES_PER_MS);
+      field.world().runFor(HOP_MS + SENDING_MS);
       assertThat(field.tally().busyCores()).isEqualTo(field.cores());
       field.world().runFor(TASK_MS + 250);
     }

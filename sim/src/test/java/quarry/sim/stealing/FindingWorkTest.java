@@ -79,12 +79,12 @@ class FindingWorkTest {
     return pair;
   }
 
-  /** Two peers of which neither holds a board above the first. */
+  /** Two peers of which neither holds a lowest board of the first. */
   private static List<Pool> holdingNoBoards(Field field) {
     List<Pool> pair = field.draw(2);
     for (int tree = 0; tree < 3; tree++) {
-      List<Machine> boards = field.boardsAbove(pair.get(0), tree);
-      if (pair.stream().map(Pool::machine).anyMatch(boards::contains)) {
+      Machine board = field.boardsAbove(pair.get(0), tree).getFirst();
+      if (pair.stream().map(Pool::machine).anyMatch(board::equals)) {
         return holdingNoBoards(field);
       }
     }

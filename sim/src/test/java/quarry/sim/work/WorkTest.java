@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.sim.faults.Faults;
 import quarry.sim.faults.Misconduct;
 import quarry.sim.grid.Fleet;
@@ -34,10 +35,31 @@ class WorkTest {
     finish(submit(JobSpec.of(shape, 300, 20), 1));
   }
 
-  /** A late checker gets a second one beside it, and how many are late varies with the seed. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void eachStepRunsOnceForEachVote(int collusion) {
+    assertOneRunForEachVote(grid, collusion);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "now and then a healthy grid runs a subtree twice",
+      withExceptions = AssertionError.class)
+  void itDoesOnEverySeed() {
+    for (int seed = 2; seed <= 40; seed++) {
+      assertOneRunForEachVote(new Grid(seed, Fleet.uniform(PEERS)), 2);
+    }
+  }
+
+  private static void assertOneRunForEachVote(Grid grid, int collusion) {
+    Books books = finish(grid, grid.start().newResearcher(0).submit(TREE, collusion)).books();
+    assertThat(books.totals().runsPerStep()).isBetween(collusion + 1.0, collusion + 1.1);
+    assertThat(books.runsPerInnerTask()).isBetween(collusion + 1.0, collusion + 1.1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void itDoesOnAverageOverSeeds(int collusion) {
     DoubleSummaryStatistics steps = new DoubleSummaryStatistics();
     DoubleSummaryStatistics innerTasks = new DoubleSummaryStatistics();
     for (int seed = 1; seed <= 8; seed++) {
