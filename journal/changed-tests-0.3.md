@@ -25,3 +25,5 @@ Changes that only add demands, or follow a new signature or version number, are 
 | `HungryRivalsTest`, `RareHeapsTest`, `ClientLoopsTest` | The simulator's own heap; shorter limits | Accepted | Read |
 | `OneFalseHintTest`, `HintedGraphTest`, `LargeGraphTest` | Not taken in | A gap | Read. Tests without real processes stand for them, such as `HintsTest` and `LargeGraphsTest` |
 | The lab's `retention`; both `Campus` scenarios | No second read of expired results; no `LONG_BATCHES` | Accepted | Read. Every other lab run now fails without that read, and the lie is new |
+| `FullDisksTest.aJobThatNoPeerHasRoomFor…` | 300 s for 60, and five seeds | **Hid a slow recovery. 60 s restored** on seed 1. Seed 2 is expected to fail | 4 seeds of 12 take 69 to 95 s, and seed 1 takes 56. No fix was tried |
+| [The promise check's scenarios](promise-check-0.3.md#changes-to-the-check-after-a-run) | Sharper faults and controls, `revoke_busy` with shorter rounds, `stuck` removed | Accepted | Read: their list, `renewal` and `revoke_busy`. `stuck` was a job that is rightly refused; only `IsolationTest` has that case now |
