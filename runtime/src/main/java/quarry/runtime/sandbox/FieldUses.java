@@ -5,10 +5,8 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.ConstantInstruction;
-import java.lang.classfile.instruction.ConvertInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.OperatorInstruction;
 import java.lang.constant.ClassDesc;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.DataFlow.Operand;
 
 /**
@@ -71,15 +70,6 @@ final class FieldUses {
           "(add|remove|append|put|set|compute|poll|offer|delete|replace|getAnd|next[A-Z]).*|.*AndGet"
               + "|merge|push|pop|compareAndSet|insert|reverse|sort|update|digest|flip|clear|reset"
               + "|and|andNot|or|xor|retainAll");
-
-  /**
-   * The methods, with their numbers of arguments, that show what their object holds only by their
-   * results and by what they pass to a function.
-   */
-  private static final Pattern BLIND =
-      Pattern.compile(
-          "(add|addAll|addFirst|addLast|offer|push|append|addAndGet|getAndAdd|updateAndGet)1"
-              + "|(clear|(in|de)crementAndGet|getAnd(In|De)crement)0|accumulateAndGet2|merge3");
 
   /** Its classes' {@code clear} and {@code setSeed} leave nothing of the old state. */
   private static final String COMMONS_MATH = "org/apache/commons/math3/";
@@ -140,79 +130,36 @@ final class FieldUses {
 
   /** Whether nothing that is written ever gets out again, as with a forgotten counter. */
   boolean isNeverRead() {
-    return all.stream()
-        .allMatch(
-            use -> isBlind(use) && (use.called().equals("append") || onlyFeedsItself(use.site())));
+    return new NeverRead(this, reach, callees).holds();
   }
 
-  /** Whether it is known to show the old contents by its result alone. */
-  private boolean isBlind(Use use) {
-    if (use.kind() == Kind.ESCAPE || use.kind() == Kind.READ) {
-      return false;
+  /** The method of the lambda that is the call's last operand, if that is made right there. */
+  static JobClass.@Nullable Method functionOf(Site call, Callees callees) {
+    DataFlow values = call.method().values();
+    List<Integer> origins = List.copyOf(values.operandsOf(call.at()).getLast());
+    if (origins.size() != 1
+        || origins.getFirst() < 0
+        || !(values.instruction(origins.getFirst()) instanceof InvokeInstruction maker)
+        || !maker.name().equalsString(Lambdas.FACTORY)) {
+      return null;
     }
-    if (!(use.site().instruction() instanceof InvokeInstruction call)) {
-      return true;
-    }
-    if (call.opcode() == Opcode.INVOKESTATIC || use.operand() != 0) {
-      return use.kind() == Kind.STORE && !use.called().contains("etAll");
-    }
-    boolean isKnown =
-        switch (use.kind()) {
-          case UPDATE -> BLIND.matcher(use.called() + (use.operands() - 1)).matches();
-          case LOOKUP -> call.owner().asInternalName().endsWith("Map");
-          default -> true;
-        };
-    return isKnown
-        && !call.owner().asInternalName().startsWith("java/nio/")
-        && keepsContracts(call)
-        && takesNoWitness(use.site(), call);
-  }
-
-  /** Whether a function that it takes has nowhere to keep what it is shown. */
-  private boolean takesNoWitness(Site site, InvokeInstruction call) {
-    List<ClassDesc> types = call.typeSymbol().parameterList();
-    if (types.isEmpty() || !types.getLast().descriptorString().contains("/function/")) {
-      return true;
-    }
-    DataFlow values = site.method().values();
-    var inside = new CodeWalk(reach, callees, CodeWalk.Scope.ALL);
-    for (int origin : values.operandsOf(site.at()).getLast()) {
-      if (origin < 0
-          || !(values.instruction(origin) instanceof InvokeInstruction maker)
-          || !maker.name().equalsString(Lambdas.FACTORY)
-          || !maker.typeSymbol().parameterList().stream().allMatch(ClassDesc::isPrimitive)) {
-        return false;
-      }
-      inside.visit(new Site(site.method(), origin), false);
-    }
-    return inside.accesses.keySet().stream().noneMatch(JobClass.Field::isStatic);
+    List<JobClass.Method> methods =
+        callees.possible(maker).stream()
+            .flatMap(factory -> factory.owner.methods.values().stream())
+            .filter(
+                method -> method.isVirtual() && !method.name.matches("equals|hashCode|toString"))
+            .toList();
+    return methods.size() == 1 ? methods.getFirst() : null;
   }
 
   /** Whether the method's name says what it does, as in the JDK and in a library's collections. */
-  private boolean keepsContracts(InvokeInstruction call) {
+  boolean keepsContracts(InvokeInstruction call) {
     JobClass own = reach.classes.find(call.owner().asInternalName());
     return own == null
         || own.name.startsWith(COMMONS_MATH)
         || reach.classes.ancestry(own).platform().stream()
             .anyMatch(type ->
                 Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type));
-  }
-
-  private boolean onlyFeedsItself(Site site) {
-    DataFlow values = site.method().values();
-    for (Operand user : values.usersOf(site.at())) {
-      var next = new Site(site.method(), user.at());
-      boolean computes =
-          (next.instruction() instanceof OperatorInstruction operator
-                  && !(operator.opcode().name().matches("[IL](DIV|REM)") && user.index() == 1))
-              || next.instruction() instanceof ConvertInstruction;
-      if (computes
-          ? user.at() <= site.at() || !onlyFeedsItself(next)
-          : writes().stream().noneMatch(use -> use.site().equals(next))) {
-        return false;
-      }
-    }
-    return true;
   }
 
   private void follow(Value value) {

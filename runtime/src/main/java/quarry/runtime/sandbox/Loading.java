@@ -23,8 +23,8 @@ final class Loading {
   /** Library classes whose initialisers failed. They are left out, and the load starts again. */
   private final Set<String> uninitialised = new TreeSet<>();
 
-  /** Fields whose objects turn out to be in reach by another way too. The load starts again. */
-  private final Set<String> aliased = new TreeSet<>();
+  /** Fields that turn out not to hold what the plan took them to. The load starts again. */
+  private final Set<String> doubted = new TreeSet<>();
 
   private long fuelLeft = INITIALISER_FUEL;
 
@@ -75,7 +75,7 @@ final class Loading {
   private @Nullable JobCode attempt() throws Refusal, ClassNotFoundException {
     var reach = new Reach(classes, new Checker(classes, Set.copyOf(uninitialised)));
     var callees = new Callees(reach);
-    var plan = new StaticPlan(reach, callees, aliased);
+    var plan = new StaticPlan(reach, callees, doubted);
     var initialisers = new InitialiserOrder(reach, callees, plan);
     List<JobClass> order = initialisers.classes();
     if (uninitialised.addAll(initialisers.spoilt)) {
@@ -104,8 +104,8 @@ final class Loading {
     var survey = new StaticSurvey(notes, reach, plan, initialisers.lateFields);
     Statics statics = survey.survey(loaded);
     meter.throwIfStopped();
-    boolean isAliased = aliased.addAll(survey.aliased);
-    if (uninitialised.addAll(initialisers.spoilt) || isAliased) {
+    boolean isDoubted = doubted.addAll(survey.doubted);
+    if (uninitialised.addAll(initialisers.spoilt) || isDoubted) {
       fuelLeft = fuelBefore;
       return null;
     }

@@ -103,8 +103,8 @@ final class StaticPlan {
   private final Map<String, List<Slot>> byId = new HashMap<>();
   private final Map<Site, Integer> readModes = new HashMap<>();
 
-  /** {@code aliased} names the fields whose objects tasks may also get at by another way. */
-  StaticPlan(Reach reach, Callees callees, Set<String> aliased) {
+  /** {@code doubted} names the fields for which {@link StaticSurvey} has refuted a first guess. */
+  StaticPlan(Reach reach, Callees callees, Set<String> doubted) {
     this.reach = reach;
     tasks = CodeWalk.ofTasks(reach, callees);
     for (JobClass type : reach.present()) {
@@ -118,7 +118,7 @@ final class StaticPlan {
     memos = new Memos(reach, callees, tasks, uses);
     memoSites = new MemoSites(reach);
     scratchSites = new ScratchSites(reach);
-    uses.values().forEach(of -> addSlots(of, aliased.contains(of.field.id())));
+    uses.values().forEach(of -> addSlots(of, doubted.contains(of.field.id())));
     memos.all.forEach(this::addTable);
   }
 
@@ -206,18 +206,18 @@ final class StaticPlan {
         new Memos.Table(field.id(), found.getFirst().store.site().place(), variables, isOfObjects));
   }
 
-  private void addSlots(FieldUses of, boolean isAliased) {
+  private void addSlots(FieldUses of, boolean isDoubted) {
     JobClass.Field field = of.field;
     boolean assigned = !field.is(AccessFlag.FINAL) && of.has(Kind.ASSIGN);
     List<Use> writes = memos.writesOf(of);
     boolean written = writes.stream().anyMatch(use -> use.kind() != Kind.ASSIGN);
     if (!assigned
         && !written
-        && !isAliased
+        && !isDoubted
         && !StaticTypes.mayBeMutable(field.type(), reach.classes)) {
       return;
     }
-    Discipline discipline = writes.isEmpty() ? Discipline.RESTORE : choose(of, isAliased);
+    Discipline discipline = writes.isEmpty() ? Discipline.RESTORE : choose(of, isDoubted);
     String place =
         Stream.concat(writes.stream().map(Use::site), tasks.accessesOf(field).stream())
             .findFirst()
@@ -253,7 +253,7 @@ final class StaticPlan {
         .count();
   }
 
-  private Discipline choose(FieldUses of, boolean isAliased) {
+  private Discipline choose(FieldUses of, boolean isDoubted) {
     List<Memo> found = memos.all.get(of.field);
     List<Memo> filling = memos.all.get(memos.companions.get(of.field));
     List<Site> reads = tasks.accessesOf(of.field);
@@ -266,7 +266,7 @@ final class StaticPlan {
       return Discipline.MEMO;
     } else if (filling != null) {
       return Discipline.COMPANION;
-    } else if (of.isNeverRead() && !isAliased) {
+    } else if (of.isNeverRead() && !isDoubted) {
       return Discipline.FREE;
     } else if (of.all.getFirst().kind() == Kind.ASSIGN) {
       return Discipline.ASSIGN_FIRST;

@@ -16,8 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.Vector;
 import java.util.function.Supplier;
@@ -38,8 +40,8 @@ final class StaticSurvey {
     }
   }
 
-  /** The fields that need a slot and have none, or that are read through another after all. */
-  final Set<String> aliased = new TreeSet<>();
+  /** The fields that need a slot and have none, or whose contents refute their discipline. */
+  final Set<String> doubted = new TreeSet<>();
 
   private final Reach reach;
   private final StaticPlan plan;
@@ -97,8 +99,8 @@ final class StaticSurvey {
     }
     // Any other array that a constant field holds is frozen, whatever else holds it.
     List<Root> rest = roots.stream().filter(root -> !shareAll(root)).toList();
-    rest.stream().filter(root -> root.slot() == null).forEach(root -> aliased.add(root.id()));
-    if (aliased.isEmpty()) {
+    rest.stream().filter(root -> root.slot() == null).forEach(root -> doubted.add(root.id()));
+    if (doubted.isEmpty()) {
       rest.forEach(root -> findScratch(root.value(), Objects.requireNonNull(root.slot())));
       rest.forEach(root -> classify(root, Objects.requireNonNull(root.slot())));
       rest.forEach(root -> review(root.value(), Objects.requireNonNull(root.slot())));
@@ -115,7 +117,12 @@ final class StaticSurvey {
     List<Slot> slots = plan.slotsOf(id);
     // This also refuses a hand-made constant whose ordinal would lead to another field's slot.
     Slot slot = slots.isEmpty() ? null : slots.get(constant == null ? 0 : constant.ordinal());
-    if (value != null) {
+    if (value == null
+        && slot != null
+        && slot.discipline() == Discipline.FREE
+        && Conversions.isBox(slot.field().type())) {
+      doubted.add(id);
+    } else if (value != null) {
       roots.add(new Root(value, id, slot));
       if (slot != null && slot.isWritten() && !slot.isAssigned()) {
         levelsOf(value, slot.dimensions()).forEach(writable::addAll);
@@ -149,11 +156,36 @@ final class StaticSurvey {
           && StaticCopier.writableArrayOf(value) instanceof byte[] bytes) {
         addScratch(bytes, slot, true);
       }
-    } else if (slot.discipline() == Discipline.FREE
-        && isAuthors(value)
-        && reach.classes.find(Platform.internalName(slot.field().type())) == null) {
-      aliased.add(slot.field().id());
+    } else if (slot.discipline() == Discipline.FREE && showsOldContents(value, slot)) {
+      doubted.add(slot.field().id());
     }
+  }
+
+  /** What {@link NeverRead} cannot see in the code: whose methods a write runs, and nulls. */
+  private boolean showsOldContents(Object value, Slot slot) {
+    boolean isDeclared = reach.classes.find(Platform.internalName(slot.field().type())) != null;
+    return walk(List.of(value)).objects.stream()
+        .anyMatch(object ->
+            (isAuthors(object)
+                    && (Identity.same(object, value)
+                        ? !isDeclared
+                        : object instanceof Collection || object instanceof Map))
+                || (isSorted(object)
+                    && (StaticCopier.comparatorOf(object) != null || hasOwnOrders()))
+                || (object instanceof Map<?, ?> map
+                    && isQuiet(map)
+                    && map.values().stream().anyMatch(Objects::isNull)));
+  }
+
+  private static boolean isSorted(Object object) {
+    return object instanceof SortedMap
+        || object instanceof SortedSet
+        || object instanceof PriorityQueue;
+  }
+
+  private boolean hasOwnOrders() {
+    return reach.present().stream()
+        .anyMatch(type -> type.methods.containsKey("compareTo(Ljava/lang/Object;)I"));
   }
 
   /** Behind one of the JDK's types, its methods may do more or less than their names say. */
@@ -227,7 +259,7 @@ final class StaticSurvey {
   /** Settles what depends on all the other fields. */
   private void review(Object value, Slot slot) {
     if (slot.discipline() == Discipline.FREE && survey.entangled().get(slot.index())) {
-      aliased.add(slot.field().id());
+      doubted.add(slot.field().id());
     }
     if (slot.discipline() == Discipline.MEMO && !survey.entangled().get(slot.index())) {
       addMemoTable(value, Math.max(1, slot.dimensions()), slot.field().id());

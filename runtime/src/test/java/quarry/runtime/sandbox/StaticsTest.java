@@ -28,7 +28,18 @@ class StaticsTest {
 
   @TestFactory
   List<DynamicTest> staticFieldsMeanWhatTheyMeanInPlainJava() {
-    String source = Jobs.resource("statics.java.txt");
+    List<DynamicTest> tests = testsIn("statics.java.txt");
+    assertThat(tests).hasSizeGreaterThan(50);
+    return tests;
+  }
+
+  @TestFactory
+  List<DynamicTest> whatIsNeverReadNeverShows() {
+    return testsIn("never-read.java.txt");
+  }
+
+  private static List<DynamicTest> testsIn(String resource) {
+    String source = Jobs.resource(resource);
     Map<String, byte[]> classes = Jobs.compile(source);
     List<DynamicTest> tests = new ArrayList<>();
     List<String> lines = source.lines().toList();
@@ -46,7 +57,7 @@ class StaticsTest {
         tests.add(dynamicTest(name, () -> check(name, classes, expected)));
       }
     }
-    assertThat(tests).hasSizeGreaterThan(50);
+    assertThat(tests).isNotEmpty();
     return tests;
   }
 
