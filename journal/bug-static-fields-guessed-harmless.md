@@ -24,4 +24,4 @@ A generated program, seed 700254, had a miss read a lazy field's value while the
 
 **What failed.** Refusing every memo that stores early would have been simpler, but `seen[n] = true; return memo[n] = …` is everyday code, and is right without a cycle.
 
-**Left.** A task may change a large static object through a reference that the analysis lost sight of, let a miss read it, and put it back. That is seen only if a comparison falls in between, and a large object is compared for an eighth of the task's work at most. Comparing at every miss was tried: a memo over a constant graph of 10,000 nodes went from 2 s to over 40. Refusing whatever escapes would fail the same job once it also searched that graph. `StaticsTest.aMissNeverSeesALargeListThatIsChangedByAnUnseenWay` is expected to fail.
+**Later.** A task could still change a large static object by an unseen way, let a miss read it, and put it back: [mended too](bug-undone-changes-unseen.md).

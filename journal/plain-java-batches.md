@@ -24,9 +24,28 @@ the sandbox and the codec and wrote programs aimed at each rule.
 | the JDK's views, what static fields hold | 131 | 8 | 5 | 2 are shared and checked tasks; 1 is an `ArrayStoreException` that is not thrown |
 | putting back, a job's own collections | 50 | 14 | 6 | Java leaves 2 open; 1 is `any`; 5 see the class of a view or of a flattened collection |
 | ordinary programs that should run | 39 | 0 | | 6 failed that 0.2.0 had run; 3 of those run again, and 3 have an `==` that shows no types |
-| static objects that are put back around a miss | 5 | 2 | 0 | [open](bug-static-fields-guessed-harmless.md) |
+| static objects that are put back around a miss | 5 | 2 | 2 | [mended later](bug-undone-changes-unseen.md) |
 
 The manual states each of the rest but the exception: the list of an `Arrays.asList` that travels alone takes elements of any class.
 
 `PlainRun` calls a join's function between the tasks, as it must to time a search over a billion of them. A job calls it before them. The two differ
 only if the function shares changing state with the tasks or is cut short, and the manual gives the job's order. `PlainRun` also ran a step once for each use, which was its own mistake.
+
+## An independent tester's programs
+
+Another model then wrote 422 programs with an interpreter of its own as the oracle. Its later batches aimed at holes that it had seen. Release 0.2.0 was wrong in 75 of the same 76.
+
+| Batch | Programs | Same value | Failed fairly | Failed, but should run | Silent differences |
+|---|---|---|---|---|---|
+| statics, memos | 56 | 32 | 18 | 6 | 0 |
+| travel, views, slots, searches | 58 | 37 | 16 | 1 | 4 |
+| memo keys, initialisers, joins' functions | 62 | 19 | 19 | 3 | 21 |
+| aliases of statics, searches | 57 | 25 | 12 | 3 | 17 |
+| follow-ups and controls | 49 | 24 | 10 | 1 | 14 |
+| scale, several slots, regressions | 50 | 40 | 4 | 6 | 0 |
+| identity, putting back | 50 | 20 | 20 | 3 | 7 |
+| fields that are never read | 17 | 1 | 6 | 2 | 8 |
+| scratch space | 23 | 0 | 17 | 0 | 5 |
+
+One more program of the last batch differed by the oracle's mistake. No independent batch has been written since the fixes, so none has yet come out clean on all the rules.
+For memos, see [keys](bug-memo-keys-lost-something.md), [undone changes](bug-undone-changes-unseen.md), [twins](bug-memo-twins-compared.md) and [false refusals](bug-memos-refused.md).

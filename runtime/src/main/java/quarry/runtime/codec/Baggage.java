@@ -48,6 +48,7 @@ public final class Baggage implements JobRecord.Copier {
   long repeatedBytes;
 
   private @Nullable Set<Object> remembered;
+  private @Nullable Set<Object> staticEntries;
 
   private @Nullable Crates crates;
   private @Nullable Families families;
@@ -68,6 +69,7 @@ public final class Baggage implements JobRecord.Copier {
     tables = null;
     packed = null;
     remembered = null;
+    staticEntries = null;
     crates = null;
     watch.clear();
     labels.begin(runDepth);
@@ -229,6 +231,14 @@ public final class Baggage implements JobRecord.Copier {
       remembered = Reading.allIn(tables);
     }
     return remembered.contains(object);
+  }
+
+  /** Whether the entry may be a part of a map that a static field or a memo holds. */
+  boolean isStaticEntry(Object entry) {
+    if (staticEntries == null) {
+      staticEntries = Twins.entriesOfStaticMaps(codec.handover);
+    }
+    return staticEntries.contains(entry) || staticEntries.contains(Twins.ANY_ENTRY);
   }
 
   private boolean mayWrite(Object object) {

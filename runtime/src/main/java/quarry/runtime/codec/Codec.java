@@ -193,9 +193,9 @@ public final class Codec {
   }
 
   /** See {@link Handover#leaves}. */
-  void leaves(Object object, Style style) {
+  void leaves(Object object) {
     if (watchesWhatLeaves && constants.numberOf(object) < 0) {
-      handover.leaves(object, style != Style.TASK);
+      handover.leaves(object);
     }
   }
 

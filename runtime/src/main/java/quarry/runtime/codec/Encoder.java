@@ -155,7 +155,7 @@ final class Encoder {
   /** Writes a value that has an identity. */
   @SuppressWarnings("ReferenceEquality")
   private void object(Object value, Class<?> declared) {
-    codec.leaves(value, style);
+    codec.leaves(value);
     if (style == Style.CONTENTS) {
       contents(value, declared);
       return;
@@ -312,8 +312,7 @@ final class Encoder {
         || baggage.isRemembered(original)
         || Route.growsAtItsFront(value)
         || (original != value && codec.constants.numberOf(original) >= 0)
-        // An entry whose map the run neither was given nor gives may be a static map's.
-        || (Views.isLiveEntry(original) && codec.handover.hasCopiedAMap());
+        || (Views.isLiveEntry(original) && baggage.isStaticEntry(original));
   }
 
   private void put(ByteString marks) {

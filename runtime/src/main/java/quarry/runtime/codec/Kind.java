@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.api.BestMove;
 import quarry.api.Solution;
 import quarry.runtime.sandbox.HashTables;
+import quarry.runtime.sandbox.JdkViews;
 import quarry.runtime.sandbox.JobFields;
 
 /**
@@ -254,7 +255,7 @@ enum Kind {
       } else if (JobFields.canMake(type) && OwnObjects.fieldsTravel(type)) {
         return OWN_COLLECTION;
       } else if (type.getClassLoader() == null
-          && !(Modifier.isPublic(type.getModifiers()) || readOnly || Views.showsAnother(type))) {
+          && !(Modifier.isPublic(type.getModifiers()) || readOnly || JdkViews.showsAnother(type))) {
         // It is a view, and nothing says of what.
         return null;
       }

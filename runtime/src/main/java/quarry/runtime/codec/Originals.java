@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import quarry.runtime.sandbox.JdkViews;
 import quarry.runtime.sandbox.JobFields;
 import quarry.runtime.sandbox.JobObject;
 
@@ -110,7 +111,7 @@ final class Originals {
     }
     for (Object object : Reading.allIn(roots)) {
       reached.add(object);
-      if (object instanceof TreeSet && Views.inside(object) instanceof TreeMap<?, ?> inside) {
+      if (object instanceof TreeSet && JdkViews.inside(object) instanceof TreeMap<?, ?> inside) {
         owners.put(inside, object);
       } else if ((object instanceof HashMap || object instanceof TreeMap)
           && !(object instanceof JobObject)) {

@@ -23,7 +23,7 @@ final class SmallTrees {
     if (value == null) {
       return 1;
     } else if (value instanceof JobRecord record) {
-      codec.leaves(record, style);
+      codec.leaves(record);
       return recordBytes(record, style, seen);
     }
     int bytes = Codec.boxBytes(value);
@@ -56,7 +56,7 @@ final class SmallTrees {
   }
 
   private int otherBytes(Object value, Style style, @Nullable Numbering seen) {
-    codec.leaves(value, style);
+    codec.leaves(value);
     if (value instanceof Enum<?> constant && codec.owns(constant.getDeclaringClass())) {
       return style == Style.TASK
           ? Codec.COMPACT_ENUM_BYTES

@@ -11,8 +11,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.Handover;
 import quarry.runtime.sandbox.JdkFields;
+import quarry.runtime.sandbox.JdkViews;
+import quarry.runtime.sandbox.JobObject;
 
 /** Tells whether a run has written to an array or collection, even if it has put all back. */
 final class Touches {
@@ -28,22 +31,58 @@ final class Touches {
   /** Those that were written to. An entry does not say which map it is part of. */
   private final Set<Object> entries = Collections.newSetFromMap(new IdentityHashMap<>(0));
 
-  void watch(Object object, Handover handover) {
+  private final Handover handover;
+
+  /** The static and remembered objects that were written to, if they count. */
+  private @Nullable Set<Object> lasting;
+
+  Touches(Handover handover) {
+    this.handover = handover;
+    handover.watchWrites(this::writing);
+  }
+
+  void watch(Object object) {
     Object bottom = Views.bottom(object);
     counts.putIfAbsent(bottom, changesOf(bottom));
-    handover.watchWrites(bottom, this::writing);
+    handover.watchArraysOf(bottom);
+  }
+
+  void includeLasting() {
+    lasting = Collections.newSetFromMap(new IdentityHashMap<>(0));
+  }
+
+  /** In no fixed order. */
+  Set<Object> lasting() {
+    Set<Object> written = Objects.requireNonNull(lasting);
+    if (!entries.isEmpty()) {
+      Stream.concat(handover.staticCopies().stream(), Reading.allIn(handover.memoTables()).stream())
+          .filter(it ->
+              !(it instanceof JobObject)
+                  && handover.outlastsTheTask(it)
+                  && hasWrittenEntry(Views.bottom(it)))
+          .forEach(written::add);
+    }
+    return written;
+  }
+
+  private boolean hasWrittenEntry(Object bottom) {
+    return !entries.isEmpty()
+        && bottom instanceof Map<?, ?> map
+        && map.entrySet().stream().anyMatch(entries::contains);
   }
 
   boolean include(Object object) {
     Object bottom = Views.bottom(object);
-    return !Objects.equals(counts.get(bottom), changesOf(bottom))
-        || (!entries.isEmpty()
-            && bottom instanceof Map<?, ?> map
-            && map.entrySet().stream().anyMatch(entries::contains));
+    return counts.containsKey(bottom)
+        && (!Objects.equals(counts.get(bottom), changesOf(bottom)) || hasWrittenEntry(bottom));
   }
 
   private void writing(Object target) {
-    counts.replace(Views.bottom(target), WRITTEN);
+    Object bottom = Views.bottom(target);
+    counts.replace(bottom, WRITTEN);
+    if (lasting != null && handover.outlastsTheTask(bottom)) {
+      lasting.add(bottom);
+    }
     if (Views.isLiveEntry(target)) {
       entries.add(target);
     }
@@ -51,7 +90,7 @@ final class Touches {
 
   /** How often elements were added or removed, where the JDK counts that. */
   private static int changesOf(Object bottom) {
-    Object counter = Objects.requireNonNullElse(Views.inside(bottom), bottom);
+    Object counter = Objects.requireNonNullElse(JdkViews.inside(bottom), bottom);
     return CHANGE_COUNTS.entrySet().stream()
         .filter(it -> it.getKey().isInstance(counter))
         .mapToInt(it -> (int) JdkFields.read(it.getValue(), counter))

@@ -1,16 +1,12 @@
 package quarry.runtime.codec;
 
-import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.SequencedSet;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.Handover;
 import quarry.runtime.sandbox.JobFields;
@@ -27,14 +23,14 @@ final class Watch {
   private record Given(
       byte mark, Object object, Object state, @Nullable JobType holder, int component) {}
 
-  private record Shape(Class<?> type, int size) {}
-
   private final Handover handover;
   private final Likeness likeness;
   private @Nullable Touches touches;
 
-  /** The shapes of the arrays that have arrived from other tasks' memos. */
-  private final SequencedSet<Shape> keptArrays = new LinkedHashSet<>();
+  private @Nullable Twins twins;
+
+  /** What others hold too, in a job whose memos could keep it. */
+  private final List<Object> held = new ArrayList<>();
 
   private final List<Given> given = new ArrayList<>();
   private @Nullable IdentityHashMap<Object, Byte> marks;
@@ -48,10 +44,11 @@ final class Watch {
   }
 
   void clear() {
+    held.clear();
     if (marks != null || !given.isEmpty()) {
       marks = null;
       touches = null;
-      keptArrays.clear();
+      twins = null;
       marksPrimitives = false;
       given.clear();
     }
@@ -81,14 +78,17 @@ final class Watch {
       marks.merge(object, kept, Watch::stricter);
       marksPrimitives |= isPrimitiveArray(object);
     }
-    if (mark == Tag.KEPT && object.getClass().isArray()) {
-      keptArrays.add(shapeOf(object));
+    if (mark == Tag.KEPT && canChange(object)) {
+      twins = twins == null ? new Twins(handover, touches()) : twins;
+      twins.arrived(object);
+    } else if (handover.hasMemos() && canChange(object)) {
+      held.add(object);
     }
     if (mark == Tag.TIED) {
       holdStill(object, holder, component);
     } else if (mayBeWritten && canChange(object)) {
       if (mark == Tag.KEPT) {
-        watchTouches(object);
+        touches().watch(object);
       }
       given.add(
           new Given(mark, object, source != null ? source : stateOf(object), holder, component));
@@ -100,14 +100,14 @@ final class Watch {
    */
   void holdStill(Object object, @Nullable JobType holder, int component) {
     if (canChange(object)) {
-      watchTouches(object);
+      touches().watch(object);
       given.add(new Given(Tag.TIED, object, stateOf(object), holder, component));
     }
   }
 
-  private void watchTouches(Object object) {
-    touches = touches == null ? new Touches() : touches;
-    touches.watch(object, handover);
+  private Touches touches() {
+    touches = touches == null ? new Touches(handover) : touches;
+    return touches;
   }
 
   private static byte stricter(byte old, byte mark) {
@@ -115,19 +115,17 @@ final class Watch {
   }
 
   void failIfChanged() {
-    failIfTwinsMayBeCompared();
-    Set<Shape> inMemos = null;
+    held.forEach(handover::mustNotBeRemembered);
+    if (twins != null) {
+      twins.failIfCompared();
+    }
+    Set<Object> parted = twins == null ? Set.of() : twins.parted();
     for (int i = 0; i < given.size(); i++) {
       Given one = given.get(i);
       boolean isMissed =
-          (one.mark == Tag.TIED || one.mark == Tag.KEPT)
-              && touches != null
-              && touches.include(one.object);
-      if (isMissed && one.mark == Tag.KEPT) {
-        // The task's own memo may hold its twin, which did not change along with it.
-        inMemos = inMemos != null ? inMemos : shapesInMemos();
-        isMissed = inMemos.contains(shapeOf(one.object));
-      }
+          one.mark == Tag.TIED
+              ? touches().include(one.object)
+              : one.mark == Tag.KEPT && parted.contains(one.object);
       if (isMissed || !matches(one.state, one.object, likeness)) {
         throw TaskFailure.mistake(
             "a task changes "
@@ -138,36 +136,6 @@ final class Watch {
                 + adviceFor(one.mark));
       }
     }
-  }
-
-  private void failIfTwinsMayBeCompared() {
-    if (keptArrays.isEmpty()) {
-      return;
-    }
-    keptArrays.removeIf(shape -> handover.placeThatEquates(shape.type) == null);
-    if (!keptArrays.isEmpty()) {
-      keptArrays.retainAll(shapesInMemos());
-    }
-    if (!keptArrays.isEmpty()) {
-      throw TaskFailure.mistake(
-          "a task is given an array from a static memo table and works such an array out anew, and "
-              + handover.placeThatEquates(keptArrays.getFirst().type)
-              + " may ask whether the two are one: pass on a copy, or make the arrays in a static"
-              + " initialiser");
-    }
-  }
-
-  private Set<Shape> shapesInMemos() {
-    return Reading.allIn(handover.memoTables()).stream()
-        .filter(Watch::canChange)
-        .map(Watch::shapeOf)
-        .collect(Collectors.toSet());
-  }
-
-  private static Shape shapeOf(Object object) {
-    Kind kind = Kind.of(object);
-    return new Shape(
-        object.getClass(), kind == null ? Array.getLength(object) : kind.parts(object).size());
   }
 
   private static String adviceFor(byte mark) {
@@ -225,7 +193,7 @@ final class Watch {
     return kind != null ? kind.canChange() : object.getClass().isArray();
   }
 
-  private static boolean isPrimitiveArray(Object object) {
+  static boolean isPrimitiveArray(Object object) {
     return object.getClass().isArray() && !(object instanceof Object[]);
   }
 

@@ -37,6 +37,9 @@ final class CodeWalk {
   /** The reads and writes of each field, in order. */
   final Map<JobClass.Field, List<Site>> accesses = new LinkedHashMap<>();
 
+  /** Whether the JDK may be asked for the text of an object of the job's. */
+  boolean makesTexts;
+
   private final Reach reach;
   private final Callees callees;
   private final Scope scope;
@@ -143,6 +146,9 @@ final class CodeWalk {
   }
 
   private void call(InvokeInstruction call, Site site, boolean certain) {
+    makesTexts |=
+        call.name().stringValue().matches("append|valueOf|toString|deepToString|format(ted)?")
+            && call.type().stringValue().matches(".*Ljava/lang/Object;\\).*|\\(\\).*");
     List<JobClass.Method> targets = callees.possible(call);
     for (JobClass.Method target : targets) {
       touch(call.opcode() == Opcode.INVOKESTATIC ? target.owner : null, site, certain);

@@ -6,6 +6,8 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.reflect.AccessFlag;
 import java.math.BigDecimal;
@@ -46,8 +48,11 @@ final class Comparands {
             add(new Site(method, at), reach);
           } else if (method.code().get(at) instanceof InvokeInstruction call) {
             interns |= call.name().equalsString("intern");
-            if (reach.classes.isAuthors(type.name) && !method.name.startsWith(Desugar.HELPER)) {
-              equalities.add(new Site(method, at), call, reach.classes);
+            if (reach.classes.isAuthors(type.name)
+                && !(method.name.startsWith(Desugar.HELPER)
+                    && type.isRecord()
+                    && call.owner().name().equalsString("java/util/Objects"))) {
+              equalities.add(new Site(method, at), call, reach);
             }
           }
         }
@@ -97,7 +102,7 @@ final class Comparands {
     boolean isContainers =
         !reach.classes.isAuthors(method.owner.name)
             && sides.stream().allMatch(side -> side.contains(CD_Object));
-    if (!sides.isEmpty() && !isContainers && !isShortCut(method, operands)) {
+    if (!sides.isEmpty() && !isContainers && !isShortCut(test, operands, reach)) {
       all.add(new Comparison(test.place(), sides));
     }
   }
@@ -112,18 +117,54 @@ final class Comparands {
   }
 
   /** Whether the method also compares the two by their contents. */
-  private static boolean isShortCut(JobClass.Method method, List<Set<Integer>> sides) {
+  private static boolean isShortCut(Site test, List<Set<Integer>> sides, Reach reach) {
+    JobClass.Method method = test.method();
     DataFlow values = method.values();
+    boolean isLibrarys = !reach.classes.isAuthors(method.owner.name);
     boolean isComparison = method.name.matches("equals|compare|compareTo");
     return sides.stream()
         .flatMap(Set::stream)
         .allMatch(origin ->
             values.usersOf(origin).stream()
-                .map(user -> values.instruction(user.at()))
                 .anyMatch(user ->
-                    user instanceof InvokeInstruction call
-                        ? isComparison || call.name().equalsString("equals")
-                        : isComparison && user.opcode() == Opcode.GETFIELD));
+                    values.instruction(user.at()) instanceof InvokeInstruction call
+                        ? isComparison
+                            || (call.name().equalsString("equals")
+                                && (isLibrarys || endsAlike(test, user.at())))
+                        : isComparison
+                            && values.instruction(user.at()).opcode() == Opcode.GETFIELD));
+  }
+
+  /** Whether the method goes on in one way if the two are the same, and if that call says true. */
+  private static boolean endsAlike(Site test, int equals) {
+    DataFlow values = test.method().values();
+    Flow flow = values.flow;
+    int ifSame =
+        flow.successors(test.at()).get(test.instruction().opcode() == Opcode.IF_ACMPEQ ? 0 : 1);
+    int next = flow.following(equals);
+    Opcode use = values.instruction(next).opcode();
+    if (use == Opcode.IFEQ || use == Opcode.IFNE) {
+      return courseFrom(flow.successors(next).get(use == Opcode.IFNE ? 0 : 1), values)
+          .equals(courseFrom(ifSame, values));
+    }
+    return values.instruction(ifSame).opcode() == Opcode.ICONST_1
+        && courseFrom(flow.following(ifSame), values).equals(courseFrom(next, values));
+  }
+
+  /** Two places have one course if they lead to one instruction, or return one value. */
+  private static String courseFrom(int at, DataFlow values) {
+    Instruction instruction = values.instruction(at);
+    if (values.flow.isGoto(at) && values.flow.successors(at).getFirst() > at) {
+      return courseFrom(values.flow.successors(at).getFirst(), values);
+    } else if (instruction instanceof ConstantInstruction
+        || instruction instanceof LoadInstruction) {
+      return (instruction instanceof LoadInstruction load
+              ? "local " + load.slot()
+              : Formulas.describe(instruction))
+          + ", "
+          + courseFrom(values.flow.following(at), values);
+    }
+    return instruction instanceof ReturnInstruction ? "return" : "at " + at;
   }
 
   private static boolean mayBe(Set<ClassDesc> declared, Class<?> type) {

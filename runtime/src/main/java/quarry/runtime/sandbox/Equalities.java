@@ -2,19 +2,24 @@ package quarry.runtime.sandbox;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
 
+import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.ConvertInstruction;
 import java.lang.classfile.instruction.IncrementInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.OperatorInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,38 +27,114 @@ import org.jspecify.annotations.Nullable;
  * one object. A record's {@code equals} asks that of its components.
  */
 final class Equalities {
-  /** These compare their first argument. */
-  private static final Pattern OF_ARGUMENT =
+  /** The calls in {@code java.util} that are known to compare nothing. */
+  private static final Pattern NEVER =
       Pattern.compile(
-          "java/.*\\.(equals|contains(Key|Value)?|(lastI|i)ndexOf|remove|frequency)"
-              + "|java/util/\\w*(Map\\.(get|put|merge|compute|replace).*|Set\\.add)");
+          "(function|regex|random)/.*|(?!Set\\.|\\w*Set\\.|\\w*Map\\.).*\\.(<init>|of(Nullable)?|copyOf(Range)?)"
+              + "|(Tree(Set|Map)|Enum(Set|Map))\\.(?!equals|containsValue|remove).*|\\w*(List|Queue|Deque|Stack|Vector|Iterator)\\.add.*"
+              + "|.*\\.(set\\w*|offer.*|push|add(First|Last)|toArray|entry|orElse|requireNonNull.*|isNull|nonNull|compare"
+              + "|(deep)?(h|H)ash(Code)?|(deepT|t)oString|asList|stream|fill|(parallelS|s)ort|binarySearch|min|max"
+              + "|swap|reverse|rotate|shuffle|copy|nCopies|singletonList|(unmodifiable|synchronized).*)");
 
-  /** These compare elements, of which the code does not show the type. */
-  private static final Pattern OF_ELEMENTS =
+  /** These compare a stream's elements, or what a function makes of them. */
+  private static final Pattern UNSEEN =
       Pattern.compile(
-          "java/util/(.*\\.(distinct|to(Unmodifiable)?(Set|Map)|groupingBy|(contains|remove|retain)All"
-              + "|disjoint)\\(|\\w*Set\\.(copyOf|addAll|<init>)\\(Ljava).*");
+          "java/util/stream/(Stream.distinct|Collectors.(to\\w*(Set|Map)|groupingBy.*|toCollection))");
+
+  private static final Pattern NO_SET =
+      Pattern.compile("java/util/\\w*(List|Queue|Deque|Stack|Vector|TreeSet)");
+
+  private static final int MAX_BRIDGES = 3;
 
   /** The first place for each declared type. */
   private final Map<ClassDesc, String> places = new LinkedHashMap<>();
 
   private @Nullable String placeOfElements;
 
-  void add(Site site, InvokeInstruction call, JobClasses classes) {
-    String name = call.owner().asInternalName() + "." + call.name().stringValue();
-    if (placeOfElements == null && OF_ELEMENTS.matcher(name + call.type()).matches()) {
-      placeOfElements = site.place();
-    } else if (call.name().equalsString("equals") || OF_ARGUMENT.matcher(name).matches()) {
-      List<Set<Integer>> operands = site.method().values().operandsOf(site.at());
-      List<ClassDesc> parameters = call.typeSymbol().parameterList();
-      int receivers = call.opcode() == Opcode.INVOKESTATIC ? 0 : 1;
-      int first = parameters.indexOf(CD_Object);
-      for (int origin : first < 0 ? Set.<Integer>of() : operands.get(receivers + first)) {
+  void add(Site site, InvokeInstruction call, Reach reach) {
+    List<Set<Integer>> operands = site.method().values().operandsOf(site.at());
+    boolean isUntyped = comparesUnseen(site, reach);
+    for (int operand : operands.isEmpty() ? List.<Integer>of() : operandsCompared(call, reach)) {
+      isUntyped |= !Spill.typesOf(call).get(operand).equals(CD_Object);
+      for (int origin : operands.get(operand)) {
         if (mayBeAnObject(site.method(), origin)) {
-          add(site.method().castTypeOf(origin), site.place(), classes);
+          add(site.method().castTypeOf(origin), site.place(), reach.classes);
         }
       }
     }
+    if (isUntyped && placeOfElements == null) {
+      placeOfElements = site.place();
+    }
+  }
+
+  /** The operands that the call may compare, or whose elements it may. If in doubt, it does. */
+  static List<Integer> operandsCompared(InvokeInstruction call, Reach reach) {
+    List<ClassDesc> types = Spill.typesOf(call);
+    String name = call.name().stringValue();
+    if (name.matches("equals|deepEquals|isEqual") && !types.isEmpty()) {
+      return mayHoldAny(types.getLast()) ? List.of(types.size() - 1) : List.of();
+    }
+    if (!(reach.checker.check(call) instanceof Checker.Call jdk)
+        || !jdk.owner().getName().startsWith("java.util.")
+        || jdk.owner().getName().startsWith("java.util.stream.")
+        || NEVER
+            .matcher(
+                jdk.owner().getName().substring("java.util.".length()).replace('.', '/')
+                    + "."
+                    + name)
+            .matches()) {
+      return List.of();
+    }
+    int first = call.opcode() == Opcode.INVOKESTATIC ? 0 : 1;
+    // A map only stores the value that follows a key.
+    boolean skipsValues =
+        Map.class.isAssignableFrom(jdk.owner()) && name.matches("of|put.*|merge|getOrDefault");
+    return IntStream.range(first, types.size())
+        .filter(i -> mayHoldAny(types.get(i)) && !(skipsValues && (i - first) % 2 == 1))
+        .filter(i -> !(i == 0 && name.equals("addAll")))
+        .boxed()
+        .toList();
+  }
+
+  private static boolean mayHoldAny(ClassDesc type) {
+    return type.descriptorString()
+        .matches("\\[?Ljava/(lang/Object|util/\\w*(Collection|List|Set|Map|Map.Entry|Optional));");
+  }
+
+  /** Whether the call may compare objects that none of its operands holds. */
+  static boolean comparesUnseen(Site site, Reach reach) {
+    var call = (InvokeInstruction) site.instruction();
+    DataFlow values = site.method().values();
+    return UNSEEN.matcher(call.owner().asInternalName() + "." + call.name()).matches()
+        && !(call.name().equalsString("toCollection")
+            && values.operandsOf(site.at()).stream()
+                .flatMap(Set::stream)
+                .allMatch(
+                    origin -> origin >= 0 && makesNoSet(values.instruction(origin), reach, 0)));
+  }
+
+  /** Whether it makes a list or the like, or a lambda that does nothing else. */
+  private static boolean makesNoSet(Instruction maker, Reach reach, int nesting) {
+    if (maker instanceof NewObjectInstruction creation) {
+      return NO_SET.matcher(creation.className().asInternalName()).matches();
+    }
+    return nesting < MAX_BRIDGES
+        && reach.checker.check(maker) instanceof Checker.OwnCall(JobClass.Method callee)
+        && (callee.name.equals(Lambdas.FACTORY)
+                ? callee.owner.methods.values().stream().filter(method -> method.name.equals("get"))
+                : Stream.of(callee))
+            .anyMatch(body -> returnsNoSet(body, reach, nesting + 1));
+  }
+
+  private static boolean returnsNoSet(JobClass.Method body, Reach reach, int nesting) {
+    DataFlow values = body.values();
+    return !body.code().isEmpty()
+        && IntStream.range(0, body.code().size())
+            .filter(at -> body.code().get(at) instanceof ReturnInstruction)
+            .boxed()
+            .flatMap(at -> values.operandsOf(at).stream().flatMap(Set::stream))
+            .allMatch(
+                origin -> origin >= 0 && makesNoSet(values.instruction(origin), reach, nesting));
   }
 
   /** A box has the origin of its number. */
@@ -73,6 +154,9 @@ final class Equalities {
   private void add(ClassDesc type, String place, JobClasses classes) {
     if (type.isPrimitive() || places.putIfAbsent(type, place) != null || type.isArray()) {
       return;
+    }
+    if (placeOfElements == null && !type.equals(CD_Object) && mayHoldAny(type)) {
+      placeOfElements = place;
     }
     JobClass own = classes.find(Platform.internalName(type));
     if (own != null && own.isRecord() && !Comparisons.hasOwnEquals(own)) {

@@ -18,7 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the codec needs to know of a job's code, to hand objects from one task to another. */
@@ -44,6 +46,12 @@ public final class Handover {
   /** The names of the classes with a field that is written after construction. */
   private final Set<String> changing = new HashSet<>();
 
+  /** The classes of primitive array that any task may write to. */
+  private final Set<Class<?>> arraysWritten = new HashSet<>();
+
+  /** Bit {@code n % 64} is set if tasks copy a static array of {@code n} references. */
+  private final long copiedLengthBits;
+
   private final boolean comparesObjects;
   private final Statics statics;
 
@@ -67,6 +75,12 @@ public final class Handover {
       }
       type.methods.values().stream().filter(reach::isReached).forEach(this::read);
     }
+    footprints.values().forEach(footprint -> arraysWritten.addAll(footprint.arraysWritten()));
+    copiedLengthBits =
+        statics.survey.homes().keySet().stream()
+            .filter(Object[].class::isInstance)
+            .mapToLong(Meter::lengthBitOf)
+            .reduce(0, (a, b) -> a | b);
     Set<String> rootsOwn = new HashSet<>();
     for (JobClass type : reach.present()) {
       type.fields.values().stream()
@@ -152,10 +166,58 @@ public final class Handover {
     return changing.contains(type.getName());
   }
 
-  /** Whether the running task has its own copy of a map that a static field holds. */
-  public boolean hasCopiedAMap() {
+  /** The running task's copies of what static fields hold, in no fixed order. */
+  public Collection<Object> staticCopies() {
     Meter meter = statics.meterHere();
-    return meter != null && meter.own != null && meter.own.hasCopiedAMap();
+    return meter == null || meter.own == null ? List.of() : meter.own.copies();
+  }
+
+  /** Whether the object is a part of a memo's value, or the task's copy of a static constant. */
+  public boolean outlastsTheTask(Object object) {
+    Meter meter = statics.meterHere();
+    OwnStatics own = meter == null ? null : meter.own;
+    return own != null && (own.misses.mustStay(object) || own.isConstantsCopy(object));
+  }
+
+  /** The elements of each static array or collection that a view could write to. */
+  public Stream<List<@Nullable Object>> staticElements() {
+    return Stream.concat(statics.survey.homes().keySet().stream(), statics.survey.shared().stream())
+        .filter(it ->
+            it instanceof Object[]
+                || (StaticCopier.isMutableJdk(it) && statics.survey.homes().containsKey(it)))
+        .map(it ->
+            it instanceof Object[] elements ? Arrays.asList(elements) : StaticCopier.contents(it));
+  }
+
+  public boolean hasMemos() {
+    return !statics.memos.isEmpty();
+  }
+
+  /** Fails the running task if one of its memos relies on this object, which others hold too. */
+  public void mustNotBeRemembered(Object object) {
+    Meter meter = statics.meterHere();
+    if (meter != null
+        && meter.own != null
+        && (!isPrimitiveArray(object) || arraysWritten.contains(object.getClass()))) {
+      meter.own.misses.keys.mustNotKeep(object);
+    }
+  }
+
+  private static boolean isPrimitiveArray(Object object) {
+    return object.getClass().isArray() && !(object instanceof Object[]);
+  }
+
+  /** See {@link Meter#comparisonWatcher}. */
+  public void watchComparisons(BiConsumer<@Nullable Object, String> watcher) {
+    Meter meter = statics.meterHere();
+    if (meter != null) {
+      meter.comparisonWatcher = watcher;
+    }
+  }
+
+  /** Whether the object, which is no plain value, equals no other. */
+  public boolean equalsOnlyItself(Object object) {
+    return statics.keyClasses.equalsOnlyItself(object);
   }
 
   public boolean isCopied(Object original) {
@@ -178,10 +240,18 @@ public final class Handover {
   }
 
   /** See {@link Meter#watchWrites}. */
-  public void watchWrites(Object object, Consumer<Object> watcher) {
+  public void watchWrites(Consumer<Object> watcher) {
     Meter meter = statics.meterHere();
     if (meter != null) {
-      meter.watchWrites(object, watcher);
+      meter.watchWrites(watcher);
+    }
+  }
+
+  /** Has writes reported to this array, or else to the static arrays that it may be a view of. */
+  public void watchArraysOf(Object object) {
+    Meter meter = statics.meterHere();
+    if (meter != null) {
+      meter.watchLengths(object instanceof List ? copiedLengthBits : Meter.lengthBitOf(object));
     }
   }
 
@@ -196,8 +266,8 @@ public final class Handover {
   }
 
   /** The running task passes the object on, and fails if the job could tell it from a memo's. */
-  public void leaves(Object object, boolean isInValue) {
-    statics.leaves(object, isInValue);
+  public void leaves(Object object) {
+    statics.leaves(object);
   }
 
   /** What the running task would find in that object's place. */

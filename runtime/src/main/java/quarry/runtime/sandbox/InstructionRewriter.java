@@ -65,8 +65,8 @@ final class InstructionRewriter {
    */
   void watch(int at, int line, Runnable itself) {
     var site = new Site(method, at);
-    if (!isInitialiser && site.instruction() instanceof InvokeInstruction call) {
-      Overwrites.writeBefore(call, code, firstFreeSlot);
+    if (!isInitialiser) {
+      report(site);
     }
     staticPlan.memoSites.write(
         site,
@@ -74,6 +74,28 @@ final class InstructionRewriter {
         code,
         firstFreeSlot,
         () -> staticPlan.scratchSites.write(site, code, firstFreeSlot, itself));
+  }
+
+  /** Lets those who watch see what the instruction may write to, or compare. */
+  private void report(Site site) {
+    Checker.Use use = reach.checker.check(site.instruction());
+    boolean hasMemos = !staticPlan.tables.isEmpty();
+    if (use instanceof Checker.Call jdk) {
+      Overwrites.writeBefore(site, jdk, code, firstFreeSlot);
+      if (hasMemos) {
+        Compared.writeBefore(site, reach, code, firstFreeSlot);
+      }
+    } else if (hasMemos
+        && use instanceof Checker.OwnField(JobClass.Field field)
+        && site.instruction().opcode() == Opcode.PUTFIELD
+        && !field.is(AccessFlag.FINAL)
+        && !staticPlan.memos.isMemo(field)
+        && !(method.name.equals(INIT_NAME)
+            && method.values().operandsOf(site.at()).stream()
+                .limit(1)
+                .allMatch(o -> o.contains(DataFlow.parameter(0))))) {
+      Overwrites.writeReport(site, code, firstFreeSlot);
+    }
   }
 
   void write(Instruction instruction, int at, int line) {

@@ -2,9 +2,15 @@ package quarry.runtime.sandbox;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +24,13 @@ public final class KeyWatch {
   private final OwnStatics own;
   private final Statics statics;
   private final List<Source> sources = new ArrayList<>();
+  private final Map<Class<?>, Boolean> tellingEnums = new HashMap<>();
 
   /** By table, the keys that could change. */
   private final @Nullable Snapshot[] kept;
+
+  /** The tables in which a key that has changed would still be found. */
+  private final BitSet byIdentity = new BitSet();
 
   KeyWatch(OwnStatics own, Statics statics) {
     this.own = own;
@@ -38,12 +48,43 @@ public final class KeyWatch {
     }
   }
 
+  /** For rewritten code: adds the object to a note, or to a new one. Gives the note. */
+  public static @Nullable Object note(@Nullable Object note, @Nullable Object object) {
+    Misses misses = Misses.here();
+    if (misses == null || isFixed(object)) {
+      return note;
+    }
+    Snapshot snapshot = note == null ? misses.newSnapshot() : (Snapshot) note;
+    snapshot.add(object);
+    return snapshot;
+  }
+
+  /** For rewritten code: a miss starts, and the note was taken when its key was made. */
+  public static void mustBeAsNoted(@Nullable Object note, int table) {
+    if (note instanceof Snapshot snapshot && snapshot.hasChanged()) {
+      Statics.own(Meter.current())
+          .misses
+          .keys
+          .blame(
+              table,
+              " changes its key, or what that was made from, before it works the value out: work the"
+                  + " value out from the key alone, and make the key last");
+    }
+  }
+
   /** A miss may start with a loop. */
   private boolean isNoted(@Nullable Object object, int table) {
     return object != null
         && sources.reversed().stream()
             .takeWhile(source -> source.table == table && source.depth == own.misses.depth)
             .anyMatch(source -> source.snapshot.contains(object));
+  }
+
+  /** A throw has ended the misses from that depth on, so no later task skips what they did. */
+  void abandon(int depth) {
+    while (!sources.isEmpty() && sources.getLast().depth >= depth) {
+      sources.removeLast();
+    }
   }
 
   /** The table's misses at that depth are over. */
@@ -65,33 +106,86 @@ public final class KeyWatch {
    * are the caller's own, and that {@code ==} may be given.
    */
   List<Object> take(@Nullable Object key, @Nullable Object value, Snapshot remembered, int table) {
-    if (key != null
-        && (key.getClass() == LinkedHashSet.class || key.getClass() == LinkedHashMap.class)) {
-      blame(table, " takes two orders of a linked set or map for one key: use a list as the key");
+    List<Object> loose = new ArrayList<>();
+    if (!isFixed(key) || !statics.keyClasses.loose.isEmpty()) {
+      statics.keyClasses.forEachPart(key, true, part -> mustCountWhole(part, table, loose));
     }
     if (!isFixed(key)) {
       Snapshot keys = kept[table] == null ? own.misses.newSnapshot() : kept[table];
       kept[table] = keys;
       keys.add(key);
+      if (!byIdentity.get(table)) {
+        statics.keyClasses.forEachPart(
+            key,
+            false,
+            part ->
+                byIdentity.set(
+                    table, byIdentity.get(table) || statics.keyClasses.equalsOnlyItself(part)));
+      }
     }
     Comparands comparands = statics.survey.comparands();
     if (comparands.isEmpty() || own.isBlamed() || !remembered.isNew(value)) {
-      return List.of();
+      return loose;
     }
     Snapshot parts = own.misses.newSnapshot();
     parts.add(key);
-    return parts
+    parts
         .objects()
         .filter(part -> comparands.mayCompare(part.getClass()))
         .filter(part -> !remembered.contains(part) && own.originalOf(part) == null)
-        .toList();
+        .forEach(loose::add);
+    return loose;
+  }
+
+  /** Adds the part to {@code loose} if it has a field that only other code than the miss reads. */
+  private void mustCountWhole(Object part, int table, List<Object> loose) {
+    String type = part.getClass().getName();
+    String field = statics.memos.get(table).looseKeys().get(type);
+    if (part.getClass() == LinkedHashSet.class
+        || part.getClass() == LinkedHashMap.class
+        || ((part instanceof Set || part instanceof Map)
+            && StaticCopier.comparatorOf(part) != null)) {
+      blame(
+          table,
+          " takes two orders of a linked or sorted set or map for one key: use a list as the key");
+    } else if (field != null) {
+      blameForEquals(table, field);
+    } else if (statics.keyClasses.loose.containsKey(type)) {
+      loose.add(part);
+    }
+  }
+
+  private void blameForEquals(int table, String field) {
+    blame(
+        table,
+        " may take two keys for one though they differ in "
+            + field
+            + ": use a record with no equals of its own, or compare each field with == or equals");
+  }
+
+  /** Whether the constants of that enum have texts of their own, which is asked once. */
+  boolean isTelling(Enum<?> constant, Predicate<Class<?>> test) {
+    Boolean known = tellingEnums.get(constant.getDeclaringClass());
+    if (known == null) {
+      known = test.test(constant.getDeclaringClass());
+      tellingEnums.put(constant.getDeclaringClass(), known);
+    }
+    return known;
   }
 
   /** The value is now remembered. A later caller would get the first one's objects in it. */
   void mustNotShow(List<Object> callers, Snapshot remembered, int table) {
     callers.stream()
         .filter(remembered::contains)
+        .map(part -> statics.keyClasses.loose.get(part.getClass().getName()))
+        .filter(Objects::nonNull)
+        .sorted()
+        .findFirst()
+        .ifPresent(field -> blameForEquals(table, field));
+    callers.stream()
+        .filter(remembered::contains)
         .map(part -> statics.survey.comparands().placeOf(part.getClass()))
+        .filter(Objects::nonNull)
         .sorted()
         .findFirst()
         .ifPresent(comparison ->
@@ -101,6 +195,22 @@ public final class KeyWatch {
                     + comparison
                     + " may compare that with ==, which would show which task came first: compare"
                     + " with equals, or make the table a local variable"));
+  }
+
+  /** Other tasks hold the object too, and one of them may change it later. */
+  void mustNotKeep(Object object) {
+    for (int table = 0; table < kept.length; table++) {
+      Snapshot keys = kept[table];
+      if ((keys != null && byIdentity.get(table) && keys.contains(object))
+          || statics.memos.get(table).equals(own.misses.tableOf(object))) {
+        Memos.Table memo = statics.memos.get(table);
+        throw Guards.forbidden(
+            memo.place()
+                + " keeps an array or collection in "
+                + memo.id()
+                + " that another task holds too, and may change later: keep a copy, and use a list as the key");
+      }
+    }
   }
 
   boolean haveChanged(int table) {

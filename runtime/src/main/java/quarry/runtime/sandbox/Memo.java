@@ -1,11 +1,14 @@
 package quarry.runtime.sandbox;
 
 import java.lang.classfile.Instruction;
+import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.IncrementInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
@@ -44,6 +47,12 @@ final class Memo {
   /** See {@link MemoKey#sortsCoarsely}. */
   boolean sortsCoarsely;
 
+  /** Whether it fills an empty collection, all at once. */
+  final boolean fillsOnce;
+
+  /** For a list that grows: the call of {@code size} at which its loop's variable starts, or -1. */
+  int length = -1;
+
   /** What runs only on a miss or only on a hit. */
   private final BitSet region = new BitSet();
 
@@ -55,14 +64,21 @@ final class Memo {
   /** The branch between hit and miss, or the call of {@code computeIfAbsent}. */
   private int test;
 
-  private Memo(Use store, CodeWalk reached, Reach reach, CodeWalk tasks, boolean checked) {
+  private Memo(
+      Use store,
+      CodeWalk reached,
+      Reach reach,
+      CodeWalk tasks,
+      MemoKey.Proof proof,
+      boolean fillsOnce) {
+    this.fillsOnce = fillsOnce;
     this.store = store;
     this.reached = reached;
     this.reach = reach;
     method = store.site().method();
     values = method.values();
     formulas = new Formulas(values, Set.of());
-    key = new MemoKey(method, formulas, reach, checked);
+    key = new MemoKey(method, formulas, reach, proof);
     inputs = new MemoInputs(method, region, key, reach, tasks);
   }
 
@@ -79,8 +95,14 @@ final class Memo {
       Reach reach,
       CodeWalk tasks,
       Supplier<CodeWalk> walks) {
-    for (boolean checked : List.of(false, true)) {
-      var memo = new Memo(store, walks.get(), reach, tasks, checked);
+    boolean fillsOnce =
+        field.isStatic()
+            && store.kind() != Kind.ASSIGN
+            && store.kind() != Kind.FILL
+            && lookups.stream().anyMatch(use -> isBehind(use, store));
+    for (MemoKey.Proof proof :
+        List.of(MemoKey.Proof.WHOLE, MemoKey.Proof.BUT_RANGES, MemoKey.Proof.BUT_CHANGES)) {
+      var memo = new Memo(store, walks.get(), reach, tasks, proof, fillsOnce);
       if (memo.matches(field, lookups) && !memo.key.ignoresFieldOf(memo.reached, walks)) {
         memo.sortsCoarsely = memo.key.sortsCoarsely(memo.reached, walks);
         return memo;
@@ -89,11 +111,22 @@ final class Memo {
     return null;
   }
 
-  private boolean matches(JobClass.Field field, List<Use> lookups) {
-    keyOperands(store.site()).forEach(key::add);
-    if (!field.isStatic()) {
-      key.addHolder(holderOf(store.site().at()));
+  /** Whether the store is on the true side alone of a test of {@code isEmpty}. */
+  private static boolean isBehind(Use lookup, Use store) {
+    if (!lookup.called().equals("isEmpty")) {
+      return false;
     }
+    Flow flow = store.site().method().values().flow;
+    int test = flow.following(lookup.site().at());
+    Opcode opcode = ((Instruction) flow.code.get(test)).opcode();
+    return (opcode == Opcode.IFEQ || opcode == Opcode.IFNE)
+        && !flow.reachable(flow.first(), test).get(store.site().at())
+        && !flow.reachable(flow.successors(test).get(opcode == Opcode.IFEQ ? 0 : 1), test)
+            .get(store.site().at());
+  }
+
+  private boolean matches(JobClass.Field field, List<Use> lookups) {
+
     if (store.kind() == Kind.FILL) {
       test = store.site().at();
       miss.set(test);
@@ -102,12 +135,52 @@ final class Memo {
     } else if (!findRegion(lookups)) {
       return false;
     }
+    keyOperands(store.site()).forEach(operand -> key.addKey(operand, test));
+    if (!field.isStatic()) {
+      key.addHolder(holderOf(store.site().at()));
+    }
+    if (grows()) {
+      followLength(lookups);
+    }
     if (!inputs.followFromKey(test)) {
       return false;
     }
     Stream.concat(sitesIn(region), sitesIn(inputs.early))
         .forEach(site -> reached.visit(site, false));
-    return true;
+    return !(fillsOnce && reached.covers(method));
+  }
+
+  /** Finds the loop's variable, if it starts at the list's size and rises with each element. */
+  private void followLength(List<Use> lookups) {
+    for (Set<Integer> index : values.operandsOf(test)) {
+      int size = index.size() == 2 ? Collections.min(index) : -1;
+      int step = size < 0 ? -1 : Collections.max(index);
+      if (lookups.stream().anyMatch(use -> use.site().at() == size && use.called().equals("size"))
+          && values.instruction(step) instanceof IncrementInstruction increment
+          && increment.constant() == 1
+          && runsOnceATurn(step)
+          && runsOnceATurn(store.site().at())
+          && sitesIn(miss)
+                  .filter(site ->
+                      Formulas.describe(site.instruction())
+                          .equals(Formulas.describe(store.site().instruction())))
+                  .count()
+              == 1
+          && after(values.flow.following(size), test).stream()
+              .allMatch(at -> !(values.instruction(at) instanceof InvokeInstruction))
+          && index.stream()
+              .flatMap(origin -> values.usersOf(origin).stream())
+              .allMatch(user -> user.at() == test || miss.get(user.at()))) {
+        length = size;
+        key.addHolder(index);
+      }
+    }
+  }
+
+  private boolean runsOnceATurn(int at) {
+    return miss.get(at)
+        && after(start().at(), at).stream().allMatch(miss::get)
+        && !after(values.flow.following(at), test).get(at);
   }
 
   /** The object in whose field that instruction finds its table. It is a part of the key. */
@@ -126,6 +199,15 @@ final class Memo {
 
   boolean isInMiss(Site site) {
     return site.method() == method && miss.get(site.at());
+  }
+
+  /** Whether that handler's {@code try} begins within the miss. */
+  boolean catchesAt(Label handler) {
+    return method.code().stream()
+        .anyMatch(it ->
+            it instanceof ExceptionCatch clause
+                && clause.handler().equals(handler)
+                && miss.get(values.flow.indexOf(clause.tryStart())));
   }
 
   /** The instructions that work the value out. */
@@ -205,6 +287,11 @@ final class Memo {
     return at > test ? followsTest(at) : onlyLeadsToTest(at);
   }
 
+  /** Whether that read of the field serves only to tell a hit from a miss. */
+  boolean testsWith(Site read) {
+    return read.method() == method && read.at() < test && onlyLeadsToTest(read.at());
+  }
+
   /** Whether just one side of that branch can lead to the store. */
   boolean decidesOnMiss(int branch) {
     return values.flow.successors(branch).stream()
@@ -269,20 +356,30 @@ final class Memo {
               row >= 0 && row < site.at() && values.instruction(row).opcode() == Opcode.AALOAD)
           .forEach(row -> keys.addAll(keyOperands(new Site(method, row))));
       keys.add(operands.get(1));
-    } else if (instruction instanceof InvokeInstruction && operands.size() > 1 && !grows()) {
+    } else if (instruction instanceof InvokeInstruction
+        && operands.size() > 1
+        && !grows()
+        && !fillsOnce) {
+      operands.getFirst().stream()
+          .map(row -> new Site(method, row))
+          .filter(row -> row.at() >= 0 && row.at() < site.at() && MemoRows.fetchesRow(row, reach))
+          .forEach(row -> keys.addAll(keyOperands(row)));
       keys.add(operands.get(1));
     }
     return keys;
   }
 
   boolean grows() {
-    return store.called().equals("add");
+    return store.called().equals("add") && !fillsOnce;
   }
 
   private boolean findRegion(List<Use> lookups) {
     Set<Integer> found =
         lookups.stream()
-            .filter(use -> grows() ? use.called().equals("size") : hasKeyOf(use.site()))
+            .filter(use ->
+                fillsOnce
+                    ? isBehind(use, store)
+                    : grows() ? use.called().equals("size") : hasKeyOf(use.site()))
             .map(use -> use.site().at())
             .collect(Collectors.toSet());
     Set<Integer> stored = values.operandsOf(store.site().at()).getLast();
@@ -330,7 +427,7 @@ final class Memo {
     region.or(hit);
     // A second table may hold the value, while the first says whether it is there.
     Set<Integer> remembered = new HashSet<>(found);
-    remembered.addAll(stored);
+    remembered.addAll(fillsOnce ? Set.of() : stored);
     for (int at : region.stream().toArray()) {
       var site = new Site(method, at);
       if (site.instruction() instanceof ArrayLoadInstruction && hit.get(at) && hasKeyOf(site)) {
@@ -340,7 +437,9 @@ final class Memo {
       }
     }
     Set<Integer> alike = new HashSet<>(remembered);
-    region.stream().filter(at -> formulas.of(at) == formulas.of(stored)).forEach(alike::add);
+    region.stream()
+        .filter(at -> !fillsOnce && formulas.of(at) == formulas.of(stored))
+        .forEach(alike::add);
     var results = new Formulas(values, alike);
     Set<Integer> onHit = new HashSet<>(remembered);
     onHit.removeIf(origin ->

@@ -43,12 +43,39 @@ final class MemoKey {
     void writeBefore(CodeBuilder code, int freeSlot, String place);
   }
 
+  /** How much of the proof may be left to checks as the task runs. */
+  enum Proof {
+    WHOLE,
+    /** All but that objects have telling texts, which {@link KeyTexts} sees to. */
+    BUT_TEXTS,
+    /** Also that the parts fit, which {@link KeyChecks} sees to. */
+    BUT_RANGES,
+    /** Also that a copy and its source stay as they are until the miss. */
+    BUT_CHANGES
+  }
+
+  /** A key or a part of one, with what it copies and the instruction that completes it. */
+  record Piece(int origin, int madeAt, List<Integer> sources) {}
+
   /** The JDK's methods whose result says all that their operands do. */
   private static final Pattern FAITHFUL =
       Pattern.compile(
-          "java/util/(List.(of|copyOf)|Map.entry|Optional.of|Arrays.(asList|toString|deepToString))"
-              + "|java/.*\\.(valueOf|toString|toBinaryString|toHexString|clone|doubleToLongBits)"
-              + "|.*\\.(ordinal|name)");
+          "java/util/(List.(of|copyOf)|Map.entry|Optional.of|Arrays.asList)\\(.*"
+              + "|java/.*\\.(valueOf|to(Binary|Hex)?String|doubleToLongBits)\\(([ZBCSIJFD]|\\[C|JI|II)\\).*"
+              + "|java/util/Arrays.toString\\(\\[.\\).*"
+              + "|java/(lang/(String|StringBuilder|Integer|Long)|math/Big\\w+|util/BitSet).toString\\(\\).*"
+              + "|.*\\.(clone|ordinal|name)\\(\\).*");
+
+  /** These do if their one operand has a telling text. */
+  private static final Pattern SHOWING =
+      Pattern.compile(
+          "java/(lang/String.valueOf|util/(Objects.toString|Arrays.(toString|deepToString)))"
+              + "\\(\\[?Ljava/lang/Object;\\).*|.*\\.toString\\(\\).*");
+
+  /** The JDK's constructors that keep all that they are given. */
+  private static final Pattern KEEPING =
+      Pattern.compile(
+          "java/lang/String\\((\\[C|Ljava/lang/String(Builder)?;)\\)V|java/util/(ArrayList\\(L|.*Entry\\().*");
 
   private static final int MAX_HELPERS = 4;
   private static final int MAX_FIXED = 16;
@@ -58,20 +85,26 @@ final class MemoKey {
   /** The origins of what the key shows the contents of, without holding it. */
   final Set<Integer> copied = new TreeSet<>();
 
+  /** The pieces that other code may change before the miss, or whose sources it may. */
+  final List<Piece> unsettled = new ArrayList<>();
+
   private final JobClass.Method method;
   private final DataFlow values;
   private final Formulas formulas;
   private final Reach reach;
-  private final boolean mayCheck;
+  private final Proof proof;
   private final Set<Integer> determined = new HashSet<>();
   private final Set<ClassDesc> types = new HashSet<>();
   private int helpers;
 
-  MemoKey(JobClass.Method method, Formulas formulas, Reach reach, boolean mayCheck) {
+  /** The instruction that uses the key. */
+  private int usedAt;
+
+  MemoKey(JobClass.Method method, Formulas formulas, Reach reach, Proof proof) {
     this.method = method;
     this.formulas = formulas;
     this.reach = reach;
-    this.mayCheck = mayCheck;
+    this.proof = proof;
     values = method.values();
   }
 
@@ -84,13 +117,22 @@ final class MemoKey {
     return determined.contains(formulas.of(origins));
   }
 
+  /** Takes in a key that the instruction at {@code at} looks up or returns. */
+  void addKey(Set<Integer> origins, int at) {
+    usedAt = at;
+    add(origins);
+  }
+
   /** Takes in a key, or a part of one. */
-  void add(Set<Integer> origins) {
+  private void add(Set<Integer> origins) {
     origins.forEach(origin -> types.add(method.typeOf(origin)));
     // Of a value that may have been made in several ways, it is not known how it was.
     int origin = origins.size() == 1 ? origins.iterator().next() : -1;
     if (determined.add(formulas.of(origins)) && origin >= 0) {
       List<Set<Integer>> parts = partsDeterminedBy(origin);
+      if (!parts.isEmpty() && !staysAsMade(origin)) {
+        parts = List.of();
+      }
       if (copiesItsParts(origin)) {
         parts.forEach(copied::addAll);
       }
@@ -99,6 +141,71 @@ final class MemoKey {
     if (origins.size() == 2) {
       addFlag(Collections.min(origins), Collections.max(origins));
     }
+  }
+
+  /** The origins of the values that are worked out as this one is. */
+  List<Integer> likesOf(int origin) {
+    return origin < 0
+        ? List.of(origin)
+        : IntStream.range(0, method.code().size())
+            .filter(at -> !values.usersOf(at).isEmpty() && formulas.of(at) == formulas.of(origin))
+            .boxed()
+            .toList();
+  }
+
+  /** Whether the piece still says what its parts do when the key is used. */
+  private boolean staysAsMade(int origin) {
+    for (int like : likesOf(origin)) {
+      List<Integer> sources =
+          formulas.partsOf(like).stream()
+              .flatMap(Set::stream)
+              .filter(part -> copiesItsParts(like) && mayChange(method, part, reach.classes))
+              .sorted()
+              .toList();
+      var piece = new Piece(like, madeAt(method, like), sources);
+      if ((!sources.isEmpty() || mayChange(method, like, reach.classes))
+          && Writes.mayLieBetween(method, piece.madeAt(), usedAt, reach)) {
+        if (proof != Proof.BUT_CHANGES || helpers > 0) {
+          return false;
+        }
+        unsettled.add(piece);
+      }
+    }
+    return true;
+  }
+
+  /** Whether the value is an object that may change, or hold what may. */
+  static boolean mayChange(JobClass.Method method, int origin, JobClasses classes) {
+    Instruction maker = origin < 0 ? null : method.values().instruction(origin);
+    if (maker != null && maker.opcode().name().endsWith("NEWARRAY")) {
+      return true;
+    }
+    ClassDesc type = method.typeOf(origin);
+    return (maker == null
+            || maker instanceof InvokeInstruction
+            || maker instanceof FieldInstruction
+            || maker.opcode() == Opcode.AALOAD
+            || maker.opcode() == Opcode.NEW)
+        && (type.isArray() || StaticTypes.mayBeMutable(type, classes));
+  }
+
+  /** The instruction after which the value is whole, and on top of the stack. */
+  static int madeAt(JobClass.Method method, int origin) {
+    DataFlow values = method.values();
+    Opcode maker = values.instruction(origin).opcode();
+    int at = origin;
+    for (DataFlow.Operand user : values.usersOf(origin)) {
+      Instruction use = values.instruction(user.at());
+      if (user.index() == 0 && maker == Opcode.NEW && use.opcode() == Opcode.INVOKESPECIAL) {
+        return user.at();
+      } else if (user.index() == 0
+          && maker == Opcode.ANEWARRAY
+          && use.opcode() == Opcode.AASTORE
+          && values.instruction(values.flow.following(at)).opcode() == Opcode.DUP) {
+        at = user.at();
+      }
+    }
+    return at;
   }
 
   private boolean copiesItsParts(int origin) {
@@ -116,13 +223,20 @@ final class MemoKey {
 
   /** Whether that code reads a field of a key which the key's {@code equals} leaves out. */
   boolean ignoresFieldOf(CodeWalk miss, Supplier<CodeWalk> walks) {
-    return ignoresFieldOf(miss, walks, "equals(Ljava/lang/Object;)Z");
+    return ignoresFieldOf(miss, walks, KeyClasses.EQUALS);
   }
 
   /** Whether a sorted map would take two keys for one, though that code tells them apart. */
   boolean sortsCoarsely(CodeWalk miss, Supplier<CodeWalk> walks) {
     return types.contains(Platform.describe(BigDecimal.class))
-        || ignoresFieldOf(miss, walks, "compareTo(Ljava/lang/Object;)I");
+        || ignoresFieldOf(miss, walks, KeyClasses.COMPARE_TO)
+        || types.stream()
+            .filter(ClassDesc::isClassOrInterface)
+            .map(type -> reach.classes.find(Platform.internalName(type)))
+            .anyMatch(type ->
+                type != null
+                    && KeyClasses.leftOut(type, KeyClasses.COMPARE_TO, reach).stream()
+                        .anyMatch(miss.accesses::containsKey));
   }
 
   private boolean ignoresFieldOf(CodeWalk miss, Supplier<CodeWalk> walks, String comparison) {
@@ -172,12 +286,14 @@ final class MemoKey {
           default -> instruction instanceof OperatorInstruction && packs(at, parts);
         };
     if (instruction instanceof InvokeInstruction call) {
-      if (reach.checker.check(call) instanceof Checker.OwnCall(JobClass.Method callee)) {
+      if (reach.checker.check(call) instanceof Checker.OwnCall(JobClass.Method callee)
+          && !KeyClasses.isGeneratedText(callee)) {
         return throughHelper(callee, parts);
       }
       String name = call.owner().asInternalName() + "." + call.name().stringValue();
       all =
-          FAITHFUL.matcher(name).matches()
+          FAITHFUL.matcher(name + call.type()).matches()
+              || (SHOWING.matcher(name + call.type()).matches() && shown(new Site(method, at)))
               || (name.matches("java/lang/String.format(ted)?") && isSeparating(parts));
     }
     return all ? parts : List.of();
@@ -368,7 +484,20 @@ final class MemoKey {
         });
   }
 
+  /** Has the text of the call's last operand checked. */
+  private boolean shown(Site site) {
+    var call = (InvokeInstruction) site.instruction();
+    String check =
+        !call.owner().name().equalsString("java/util/Arrays")
+            ? "shown"
+            : call.name().equalsString("toString") ? "elementsShown" : "deeplyShown";
+    return proof == Proof.BUT_TEXTS
+        || checked(
+            site, (code, _, place) -> Support.call(code.dup().ldc(place), KeyTexts.class, check));
+  }
+
   private boolean checked(Site site, Check check) {
+    boolean mayCheck = proof.compareTo(Proof.BUT_RANGES) >= 0;
     if (mayCheck) {
       checks.put(site, check);
     }
@@ -383,8 +512,7 @@ final class MemoKey {
           && call.name().equalsString("<init>")) {
         return reach.checker.check(call) instanceof Checker.OwnCall(JobClass.Method constructor)
             ? storesEachParameter(constructor)
-            : call.owner().asInternalName().matches(".*/(String|ArrayList|.*Entry)")
-                && !call.type().stringValue().contains("I");
+            : KEEPING.matcher(call.owner().asInternalName() + call.type()).matches();
       }
     }
     return false;
@@ -408,18 +536,10 @@ final class MemoKey {
     if (callee.name.startsWith(Desugar.HELPER) && callee.type.returnType().equals(CD_String)) {
       return keepsPartsApart(callee) ? arguments : List.of();
     }
-    List<Integer> returns = new ArrayList<>();
-    for (int at = 0; at < callee.code().size(); at++) {
-      if (callee.code().get(at) instanceof ReturnInstruction) {
-        returns.add(at);
-      }
-    }
-    if (returns.size() != 1 || helpers == MAX_HELPERS) {
+    MemoKey inner = helpers == MAX_HELPERS ? null : ofResult(callee, reach, proof, helpers + 1);
+    if (inner == null) {
       return List.of();
     }
-    var inner = new MemoKey(callee, new Formulas(callee.values(), Set.of()), reach, mayCheck);
-    inner.helpers = helpers + 1;
-    callee.values().operandsOf(returns.getFirst()).forEach(inner::add);
     checks.putAll(inner.checks);
     types.addAll(inner.types);
     List<Set<Integer>> kept = new ArrayList<>();
@@ -430,6 +550,27 @@ final class MemoKey {
       }
     }
     return kept;
+  }
+
+  private static @Nullable MemoKey ofResult(
+      JobClass.Method callee, Reach reach, Proof proof, int helpers) {
+    int[] returns =
+        IntStream.range(0, callee.code().size())
+            .filter(at -> callee.code().get(at) instanceof ReturnInstruction)
+            .toArray();
+    if (returns.length != 1) {
+      return null;
+    }
+    var inner = new MemoKey(callee, new Formulas(callee.values(), Set.of()), reach, proof);
+    inner.helpers = helpers;
+    callee.values().operandsOf(returns[0]).forEach(result -> inner.addKey(result, returns[0]));
+    return inner;
+  }
+
+  /** Whether a {@code toString} tells its object's fields apart, if their own texts are telling. */
+  static boolean showsAllFields(JobClass.Method toString, Reach reach) {
+    MemoKey text = ofResult(toString, reach, Proof.BUT_TEXTS, 1);
+    return text != null && text.determinesAllFields();
   }
 
   /** As a position's {@code key()} does that packs all of its fields. */
@@ -451,6 +592,12 @@ final class MemoKey {
       Object element = concatenation.code().get(at);
       if (element instanceof LoadInstruction load) {
         ClassDesc type = concatenation.typeOf(DataFlow.parameter(load.slot()));
+        if (!type.isPrimitive()
+            && !type.equals(CD_String)
+            && !Conversions.isBox(type)
+            && !shown(new Site(concatenation, at + 1))) {
+          return false;
+        }
         if (open >= 0 && !type.equals(CD_boolean) && !(type.equals(CD_char) && oneText)) {
           return false;
         }

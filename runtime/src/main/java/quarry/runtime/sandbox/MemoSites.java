@@ -2,21 +2,19 @@ package quarry.runtime.sandbox;
 
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Instruction;
+import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
-import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
-import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.constant.ClassDesc;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.FieldUses.Kind;
 import quarry.runtime.sandbox.FieldUses.Use;
 
@@ -24,9 +22,6 @@ import quarry.runtime.sandbox.FieldUses.Use;
 final class MemoSites {
   /** {@code isOfObject} if only some objects with that field outlast the task. */
   private record Store(int table, Kind kind, boolean isOfObject) {}
-
-  /** A parameter, or a field of one. */
-  private record Source(int table, int parameterSlot, @Nullable FieldInstruction field) {}
 
   private final Reach reach;
   private final Map<Site, MemoKey.Check> keyChecks = new HashMap<>();
@@ -45,11 +40,37 @@ final class MemoSites {
 
   private final Map<Site, Set<Integer>> lookups = new HashMap<>();
 
-  /** Where a miss starts: how to load each object that its key was copied from. */
-  private final Map<Site, List<Source>> sources = new HashMap<>();
+  private final KeySources sources;
+  private final List<Memo> all = new ArrayList<>();
 
   MemoSites(Reach reach) {
     this.reach = reach;
+    sources = new KeySources(reach);
+  }
+
+  /** How many local variables the method needs for this. They lie just below the free ones. */
+  int slotsOf(JobClass.Method method) {
+    return sources.slotsOf(method) + (catches(method) ? 1 : 0);
+  }
+
+  private boolean catches(JobClass.Method method) {
+    return !all.isEmpty() && method.code().stream().anyMatch(ExceptionCatch.class::isInstance);
+  }
+
+  void writeEntry(JobClass.Method method, CodeBuilder code, int freeSlot) {
+    sources.writeEntry(method, code, freeSlot);
+    if (catches(method)) {
+      Support.call(code, Misses.class, "depthHere").istore(freeSlot - slotsOf(method));
+    }
+  }
+
+  void writeCatch(JobClass.Method method, Label handler, CodeBuilder code, int freeSlot) {
+    if (catches(method)) {
+      boolean isInMiss =
+          all.stream().anyMatch(memo -> memo.method == method && memo.catchesAt(handler));
+      code.iload(freeSlot - slotsOf(method)).loadConstant(isInMiss ? 1 : 0);
+      Support.call(code, Misses.class, "caught");
+    }
   }
 
   /** {@code writes} are the stores whose values must stay as the miss leaves them. */
@@ -58,38 +79,12 @@ final class MemoSites {
     List<Use> own = writes.stream().filter(use -> memo.isInMiss(use.site())).toList();
     own.forEach(use -> stores.put(use.site(), new Store(table, use.kind(), isOfObject)));
     memo.work().filter(this::mayUseStatics).forEach(site -> add(working, site, table));
-    List<Source> found =
-        memo.key.copied.stream().flatMap(origin -> sourceOf(origin, memo.method, table)).toList();
-    if (!found.isEmpty()) {
-      sources.put(memo.start(), found);
-    }
+    all.add(memo);
+    boolean hasSources = sources.add(memo, table);
     if (own.stream().anyMatch(use -> use.kind() != Kind.FILL)
-        || (!found.isEmpty() && memo.store.kind() != Kind.FILL)) {
+        || (hasSources && memo.store.kind() != Kind.FILL)) {
       memo.miss.stream().forEach(at -> addEnds(memo, at, table));
     }
-  }
-
-  private Stream<Source> sourceOf(int origin, JobClass.Method method, int table) {
-    ClassDesc type = method.typeOf(origin);
-    if (!type.isArray() && !StaticTypes.mayBeMutable(type, reach.classes)) {
-      return Stream.empty();
-    }
-    DataFlow values = method.values();
-    FieldInstruction field =
-        origin >= 0
-                && values.instruction(origin) instanceof FieldInstruction read
-                && read.opcode() == Opcode.GETFIELD
-                && !reach.classes.isEnum(read.owner().asSymbol())
-            ? read
-            : null;
-    Set<Integer> holder = field == null ? Set.of(origin) : values.operandsOf(origin).getFirst();
-    return IntStream.range(0, method.operandCount())
-        .map(method::slotOfOperand)
-        .filter(slot -> holder.equals(Set.of(DataFlow.parameter(slot))))
-        .filter(slot ->
-            method.code().stream()
-                .noneMatch(it -> it instanceof StoreInstruction store && store.slot() == slot))
-        .mapToObj(slot -> new Source(table, slot, field));
   }
 
   /** Lets {@link OpenEntries} see the table's entries, if a miss stores one early. */
@@ -103,7 +98,7 @@ final class MemoSites {
             .map(Use::site)
             .filter(store -> memos.stream().anyMatch(memo -> isEarly(store, memo)))
             .toList();
-    if (early.isEmpty()) {
+    if (early.isEmpty() || memos.getFirst().fillsOnce) {
       return;
     }
     early.forEach(store -> add(opening, store, table));
@@ -142,13 +137,7 @@ final class MemoSites {
     if (check != null) {
       check.writeBefore(code, freeSlot, place.get());
     }
-    for (Source source : sources.getOrDefault(site, List.of())) {
-      code.aload(source.parameterSlot());
-      if (source.field() != null) {
-        code.with(source.field());
-      }
-      Support.call(code.loadConstant(source.table()), KeyWatch.class, "copiedFrom");
-    }
+    sources.writeBefore(site, code, freeSlot);
     callWithEntry(lookups, site, code, freeSlot, "looksUp");
     callWithEntry(opening, site, code, freeSlot, "opens");
     Store store = stores.get(site);
@@ -162,6 +151,7 @@ final class MemoSites {
       Support.call(code.dup_x2().loadConstant(store.table()), Misses.class, "stored");
       Support.call(code.loadConstant(store.table()), Misses.class, "ends");
     }
+    sources.writeAfter(site, code, freeSlot);
   }
 
   /** The value of {@code computeIfAbsent} is known only afterwards, so the rest stays behind. */

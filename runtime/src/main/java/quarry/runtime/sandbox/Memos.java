@@ -27,13 +27,21 @@ final class Memos {
    *
    * @param variables the slots that its miss sets, if it sets more than the field itself
    * @param isOfObjects whether only some objects with that field outlast a task
+   * @param looseKeys see {@link KeyClasses#looseFor}
    */
-  record Table(String id, String place, List<Integer> variables, boolean isOfObjects) {}
+  record Table(
+      String id,
+      String place,
+      List<Integer> variables,
+      boolean isOfObjects,
+      Map<String, String> looseKeys) {}
 
   /** By field, in the order of the tables' numbers. */
   final Map<JobClass.Field, List<Memo>> all = new LinkedHashMap<>();
 
-  /** For each field that is filled only along with a memo, that memo's field. */
+  /**
+   * For each field that is filled only along with a memo, that memo's field, which may be itself.
+   */
   final Map<JobClass.Field, JobClass.Field> companions = new LinkedHashMap<>();
 
   private final Reach reach;
@@ -64,6 +72,11 @@ final class Memos {
       List.copyOf(all.keySet()).stream().filter(field -> !standsAlone(field)).forEach(all::remove);
     }
     all.forEach(this::markCompanions);
+    all.forEach((field, found) -> {
+      if (found.getFirst().fillsOnce) {
+        companions.put(field, field);
+      }
+    });
   }
 
   /** Whether a change to the field itself is none that shows. */
@@ -143,6 +156,19 @@ final class Memos {
   }
 
   private void find(FieldUses of) {
+    List<Use> asRead = List.copyOf(of.all);
+    if (of.field.isStatic() && MemoRows.flatten(of.all, reach)) {
+      findAsItIs(of);
+      if (all.containsKey(of.field)) {
+        return;
+      }
+      of.all.clear();
+      of.all.addAll(asRead);
+    }
+    findAsItIs(of);
+  }
+
+  private void findAsItIs(FieldUses of) {
     boolean isVariable = of.has(Kind.ASSIGN);
     // Only companions need the walk of a library, which is long. Misses sees the rest.
     boolean isLibrarys = !isAuthors(of.field) && uses.containsKey(of.field);
@@ -180,7 +206,9 @@ final class Memos {
 
   private static boolean fits(Use use, List<Memo> memos, boolean isVariable) {
     Site site = use.site();
-    if (!use.kind().writes() && (isVariable || !use.direct())) {
+    if (memos.getFirst().fillsOnce) {
+      return !use.kind().writes() || memos.getFirst().isInMiss(site);
+    } else if (!use.kind().writes() && (isVariable || !use.direct())) {
       return true;
     } else if (use.direct() && (forgets(use) || decidesToClear(use))) {
       return true;
@@ -224,6 +252,7 @@ final class Memos {
     return site.method() == memo.method
         && (memo.isInMiss(site)
             || use.kind() == Kind.LOOKUP
+            || site.at() == memo.length
             || (use.called().equals("size")
                 && values.usersOf(site.at()).stream()
                     .allMatch(user ->

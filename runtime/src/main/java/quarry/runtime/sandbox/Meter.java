@@ -2,6 +2,7 @@ package quarry.runtime.sandbox;
 
 import java.io.PrintStream;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.StepStopped.Reason;
@@ -65,6 +66,9 @@ public final class Meter {
 
   @Nullable Consumer<Object> writeWatcher;
   private long watchedLengthBits;
+
+  /** Hears where the step may compare an object that equals only itself; null stands for any. */
+  @Nullable BiConsumer<@Nullable Object, String> comparisonWatcher;
 
   /** The task has made a NaN that carries bits of its own. */
   boolean madeOddNan;
@@ -136,6 +140,7 @@ public final class Meter {
       watchedLengthBits = 0;
       updateFrozenLengths();
     }
+    comparisonWatcher = null;
     madeOddNan = false;
     isFirstTask = false;
     stopped = null;
@@ -147,13 +152,19 @@ public final class Meter {
     updateFrozenLengths();
   }
 
-  /** Until the step ends, the watcher hears of each write to the object, among others. */
-  void watchWrites(Object object, Consumer<Object> watcher) {
-    writeWatcher = watcher;
-    if (object.getClass().isArray()) {
-      watchedLengthBits |= 1L << Costs.arrayLength(object);
-      updateFrozenLengths();
-    }
+  /** Until the step ends, the watcher hears of the writes to collections and the like. */
+  void watchWrites(Consumer<Object> watcher) {
+    writeWatcher = writeWatcher == null ? watcher : writeWatcher.andThen(watcher);
+  }
+
+  /** The watchers then hear of writes to arrays too, if bit {@code length % 64} is set. */
+  void watchLengths(long bits) {
+    watchedLengthBits |= bits;
+    updateFrozenLengths();
+  }
+
+  static long lengthBitOf(Object object) {
+    return object.getClass().isArray() ? 1L << Costs.arrayLength(object) : 0;
   }
 
   private void updateFrozenLengths() {

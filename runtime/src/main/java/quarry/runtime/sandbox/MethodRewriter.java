@@ -37,6 +37,8 @@ final class MethodRewriter {
   private final int depthSlot;
   private final int usedSlot;
   private final int frames;
+  private final MemoSites memos;
+  private final int freeSlot;
 
   /** For each handler, the code that runs before it. */
   private final Map<Label, Label> gates = new LinkedHashMap<>();
@@ -65,8 +67,9 @@ final class MethodRewriter {
     depthSlot = method.operands().firstFreeSlot();
     usedSlot = depthSlot + 1;
     tab = new Tab(method, reach.checker, plan, code, usedSlot + 2);
-    instructions =
-        new InstructionRewriter(method, reach, statics, staticPlan, code, usedSlot + 2 + Tab.SLOTS);
+    memos = staticPlan.memoSites;
+    freeSlot = usedSlot + 2 + Tab.SLOTS + memos.slotsOf(method);
+    instructions = new InstructionRewriter(method, reach, statics, staticPlan, code, freeSlot);
     int stack = method.model.code().map(c -> ((CodeAttribute) c).maxStack()).orElse(0);
     frames =
         !plan.countsDepth()
@@ -132,6 +135,7 @@ final class MethodRewriter {
     if (hashesCollection) {
       Support.call(code, Hashes.class, "collectionBegins").istore(usedSlot);
     }
+    memos.writeEntry(method, code, freeSlot);
     if (!plan.isMetered()) {
       return;
     }
@@ -181,7 +185,9 @@ final class MethodRewriter {
   private void writeGates() {
     gates.forEach((handler, gate) -> {
       Support.meter(code.labelBinding(gate).dup()).swap();
-      callMeter(code.iload(depthSlot).loadConstant(frames).isub(), "caught").goto_(handler);
+      callMeter(code.iload(depthSlot).loadConstant(frames).isub(), "caught");
+      memos.writeCatch(method, handler, code, freeSlot);
+      code.goto_(handler);
     });
   }
 

@@ -2,6 +2,7 @@ package quarry.runtime.sandbox;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -42,6 +43,12 @@ public final class Misses {
   /** Counts the calls from an outermost miss. */
   long begun;
 
+  /** The table of each running call, by its depth. */
+  private int[] entered = {};
+
+  /** The tables in which a throw has left an entry that its miss had not finished. */
+  private final BitSet halfMade = new BitSet();
+
   private final OwnStatics own;
   private final Statics statics;
   private final int[] running;
@@ -62,17 +69,50 @@ public final class Misses {
     Misses misses = here();
     if (misses != null) {
       misses.running[table]++;
+      if (misses.depth == misses.entered.length) {
+        misses.entered = Arrays.copyOf(misses.entered, 2 * misses.depth + 8);
+      }
+      misses.entered[misses.depth] = table;
       misses.begun += misses.depth++ == 0 ? 1 : 0;
     }
   }
 
-  /** For rewritten code: follows it. After a throw the miss goes on counting as running. */
+  /** For rewritten code: follows it. */
   public static void leave(int table) {
     Misses misses = here();
     if (misses != null) {
       misses.running[table]--;
       misses.depth--;
     }
+  }
+
+  /** For rewritten code: what a method's handlers pass to {@link #caught}. */
+  public static int depthHere() {
+    OwnStatics own = Meter.current().own;
+    return own == null ? 0 : own.misses.depth;
+  }
+
+  /**
+   * For rewritten code: precedes a handler. The misses that the throw has left are over.
+   *
+   * @param isInMiss whether the handler is a part of one of its own method's misses
+   */
+  public static void caught(int depth, boolean isInMiss) {
+    OwnStatics own = Meter.current().own;
+    if (own != null) {
+      own.misses.unwind(depth, isInMiss ? depth + 1 : depth);
+    }
+  }
+
+  private void unwind(int toDepth, int endedFrom) {
+    while (depth > toDepth) {
+      running[entered[--depth]]--;
+    }
+    while (!unfinished.isEmpty() && unfinished.getLast().depth() >= endedFrom) {
+      halfMade.set(unfinished.removeLast().table());
+    }
+    open.abandon(endedFrom, halfMade);
+    keys.abandon(endedFrom);
   }
 
   /**
@@ -137,6 +177,16 @@ public final class Misses {
     return null;
   }
 
+  /** Whether the object is a part of a remembered value. */
+  boolean mustStay(Object object) {
+    for (Remembered table : remembered) {
+      if (table != null && table.snapshot.holdsStill(object)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Fails the task if it has changed what a memo holds, and so what a later hit would give. */
   void end(boolean isOnlyTask) {
     for (int number = 0; number < remembered.length; number++) {
@@ -166,7 +216,8 @@ public final class Misses {
 
   private boolean isChanged(int number) {
     Remembered table = remembered[number];
-    return unfinished.stream().anyMatch(value -> value.table() == number)
+    return halfMade.get(number)
+        || unfinished.stream().anyMatch(value -> value.table() == number)
         || open.hasAny(number)
         || (table != null
             && (table.snapshot.hasChanged() || table.variables.stream().anyMatch(this::differs)));
@@ -205,7 +256,7 @@ public final class Misses {
     if (value != null && !StaticCopier.isImmutableLeaf(value) && !table.snapshot.contains(value)) {
       values.add(value);
     }
-    table.snapshot.add(value);
+    table.snapshot.add(value, own.writes::addRemembered);
   }
 
   private void addVariable(int slot, Remembered table) {

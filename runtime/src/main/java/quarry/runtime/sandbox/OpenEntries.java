@@ -1,6 +1,7 @@
 package quarry.runtime.sandbox;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -70,6 +71,14 @@ public final class OpenEntries {
       if (entry.among != null) {
         entry.among.remove(entry.key);
       }
+    }
+  }
+
+  /** A throw has ended the misses from that depth on. Sets the bits of their tables. */
+  void abandon(int depth, BitSet tables) {
+    while (!open.isEmpty() && open.getLast().depth >= depth) {
+      tables.set(open.getLast().table);
+      close(open.getLast().table, depth);
     }
   }
 

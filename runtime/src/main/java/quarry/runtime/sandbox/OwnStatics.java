@@ -2,10 +2,10 @@ package quarry.runtime.sandbox;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,7 @@ final class OwnStatics {
   /** A comparison that costs no more than this is made for every miss. */
   private static final int CHEAP_FUEL = 2_000;
 
-  /** A costlier one waits until the task has done this many times as much other work. */
+  /** A costlier one waits for a write, or until the task has done this many times as much work. */
   private static final int WORK_PER_COMPARISON = 8;
 
   /** What a real field holds, which the task has copied or replaced. */
@@ -33,6 +33,7 @@ final class OwnStatics {
   final @Nullable Object[] objects;
   final WrittenElements elements = new WrittenElements();
   final Misses misses;
+  final LastingWrites writes;
 
   /** The strings that the task has interned, if {@code ==} could tell them from their copies. */
   final Set<Object> interned = Collections.newSetFromMap(new IdentityHashMap<>(0));
@@ -56,8 +57,8 @@ final class OwnStatics {
 
   private final long[] compareFrom;
 
-  private int copiesSearched;
-  private boolean hasMap;
+  /** The count of {@link #writes} at that time. */
+  private final long[] writesBefore;
 
   /** What the task has done that is wrong, unless no other task follows. */
   private @Nullable String fault;
@@ -76,7 +77,9 @@ final class OwnStatics {
     objects = new Object[slots];
     comparedIn = new long[statics.memos.isEmpty() ? 0 : slots + 1];
     compareFrom = new long[comparedIn.length];
+    writesBefore = new long[comparedIn.length];
     misses = new Misses(this, statics);
+    writes = new LastingWrites(meter, misses);
   }
 
   @Nullable Object copyIfAny(@Nullable Object real) {
@@ -90,12 +93,15 @@ final class OwnStatics {
     return byCopy.get(copy);
   }
 
-  boolean hasCopiedAMap() {
-    if (copiesSearched < copies.size()) {
-      copiesSearched = copies.size();
-      hasMap = copies.keySet().stream().anyMatch(Map.class::isInstance);
-    }
-    return hasMap;
+  /** In no fixed order. */
+  Collection<Object> copies() {
+    return copies.values();
+  }
+
+  /** Whether it is the task's copy of a static object that tasks must put back. */
+  boolean isConstantsCopy(Object object) {
+    Object original = originalOf(object);
+    return original != null && statics.survey.homes().containsKey(original);
   }
 
   List<@Nullable Object> memoTables() {
@@ -237,13 +243,25 @@ final class OwnStatics {
   private boolean isChangedNow(Slot slot, @Nullable Object real) {
     return slot.discipline() == Discipline.RESTORE
         && copies.containsKey(real)
-        && compareIfDue(slot.index(), () -> differs(new Original(slot, real, false)));
+        && compareIfDue(slot.index(), () -> watchAndCompare(slot, real));
+  }
+
+  private boolean watchAndCompare(Slot slot, @Nullable Object real) {
+    var changes = new StaticChanges(statics.survey, copies, !statics.isCache[slot.index()]);
+    boolean differs = changes.differ(real, copyIfAny(real));
+    if (!statics.isCache[slot.index()]) {
+      changes.compared().map(copies::get).forEach(writes::addCopy);
+    }
+    return differs;
   }
 
   private boolean compareIfDue(int index, BooleanSupplier comparison) {
-    if (comparedIn[index] == misses.begun || meter.used() < compareFrom[index]) {
+    if (writesBefore[index] == writes.count
+        && (comparedIn[index] == misses.begun || meter.used() < compareFrom[index])) {
       return false;
     }
+    writes.begin();
+    writesBefore[index] = writes.count;
     comparedIn[index] = misses.begun;
     long before = meter.used();
     boolean isChanged = comparison.getAsBoolean();

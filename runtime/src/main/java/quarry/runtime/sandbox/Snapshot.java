@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ final class Snapshot {
   private final Map<Field, Integer> memos;
   private final Map<Object, Object[]> composedParts;
   private final Comparands comparands;
+  private @Nullable Set<Object> tables;
   private boolean isBlind;
 
   /**
@@ -48,9 +50,15 @@ final class Snapshot {
 
   /** An object that is in it already stays as it was first noted. */
   void add(@Nullable Object root) {
+    add(root, _ -> {});
+  }
+
+  /** The listener gets each new object that could change. */
+  void add(@Nullable Object root, Consumer<Object> listener) {
     if (!isNew(root)) {
       return;
     }
+    int known = noted.size();
     List<@Nullable Object> open = new ArrayList<>(Collections.singletonList(root));
     while (!open.isEmpty()) {
       Object next = open.removeLast();
@@ -59,6 +67,14 @@ final class Snapshot {
         note(next, open);
       }
     }
+    for (int i = known; i < noted.size(); i++) {
+      listener.accept(noted.get(i).object());
+    }
+  }
+
+  /** Whether the object is in it, and is no table that may grow. */
+  boolean holdsStill(Object object) {
+    return seen.contains(object) && (tables == null || !tables.contains(object));
   }
 
   boolean contains(Object object) {
@@ -106,6 +122,8 @@ final class Snapshot {
     if (depth == 0 || table == null) {
       open.add(table);
     } else if (seen.add(table) && ObjectState.canBeRead(table)) {
+      tables = tables == null ? StaticSurvey.identitySet() : tables;
+      tables.add(table);
       stateOf(table).parts().forEach(part -> addTable(part, depth - 1, open));
     }
   }

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells whether a task has changed its copy of what a static field holds. */
@@ -57,6 +58,11 @@ final class StaticChanges {
       }
     }
     return false;
+  }
+
+  /** The originals that were compared with their copies, in no fixed order. */
+  Stream<Object> compared() {
+    return seen.stream().filter(old -> !survey.overwritten().contains(old));
   }
 
   /** False if the two differ, whatever their parts do. */

@@ -96,6 +96,7 @@ final class StaticPlan {
   final Comparands comparands;
   final Memos memos;
   final MemoSites memoSites;
+  final KeyClasses keyClasses;
   final ScratchSites scratchSites;
 
   private final Reach reach;
@@ -117,6 +118,7 @@ final class StaticPlan {
     comparands = new Comparands(reach, tasks);
     memos = new Memos(reach, callees, tasks, uses);
     memoSites = new MemoSites(reach);
+    keyClasses = memos.all.isEmpty() ? new KeyClasses() : new KeyClasses(reach, tasks);
     scratchSites = new ScratchSites(reach);
     uses.values().forEach(of -> addSlots(of, doubted.contains(of.field.id())));
     memos.all.forEach(this::addTable);
@@ -203,7 +205,12 @@ final class StaticPlan {
             .flatMap(each -> slotsOf(each.id()).stream().map(Slot::index))
             .toList();
     tables.add(
-        new Memos.Table(field.id(), found.getFirst().store.site().place(), variables, isOfObjects));
+        new Memos.Table(
+            field.id(),
+            found.getFirst().store.site().place(),
+            variables,
+            isOfObjects,
+            keyClasses.looseFor(found.getFirst().reached)));
   }
 
   private void addSlots(FieldUses of, boolean isDoubted) {
@@ -257,7 +264,12 @@ final class StaticPlan {
     List<Memo> found = memos.all.get(of.field);
     List<Memo> filling = memos.all.get(memos.companions.get(of.field));
     List<Site> reads = tasks.accessesOf(of.field);
-    if (found != null && of.has(Kind.ASSIGN)) {
+    if (found != null && found.getFirst().fillsOnce) {
+      reads.stream()
+          .filter(found.getFirst()::testsWith)
+          .forEach(read -> readModes.put(read, Statics.TESTS));
+      return Discipline.COMPANION;
+    } else if (found != null && of.has(Kind.ASSIGN)) {
       reads.stream()
           .filter(read -> found.stream().anyMatch(memo -> memo.hides(read)))
           .forEach(read -> readModes.put(read, Statics.TESTS));

@@ -98,6 +98,7 @@ public final class Statics {
   final List<Slot> slots;
   final List<Memos.Table> memos;
   final Survey survey;
+  final KeyClasses keyClasses;
   final StaticCopier copier;
   final boolean watchesBytes;
 
@@ -126,6 +127,7 @@ public final class Statics {
     this.survey = survey;
     slots = plan.slots;
     memos = plan.tables;
+    keyClasses = plan.keyClasses;
     watchesBytes = plan.scratchSites.watchesBytes;
     copier = new StaticCopier(survey.shared(), survey.composedParts());
     shared = new boolean[slots.size()];
@@ -261,7 +263,7 @@ public final class Statics {
    * An object leaves the running task. If a memo or {@code intern} gave it, the same gives another
    * task an object of its own, which the job might tell from this one.
    */
-  void leaves(Object object, boolean isInValue) {
+  void leaves(Object object) {
     Meter meter = meterHere();
     OwnStatics own = meter == null ? null : meter.own;
     if (own == null) {
@@ -274,12 +276,11 @@ public final class Statics {
               + comparison
               + " may compare it with ==, though it arrives as a copy: compare with equals");
     }
-    // Values meet in lists. A task that is given an array sees for itself whether it has a twin.
+    // A task that is given an array sees for itself whether it has a twin.
     String equality =
-        survey
-            .comparands()
-            .equalities
-            .placeOf(object.getClass(), isInValue || !object.getClass().isArray());
+        object.getClass().isArray()
+            ? null
+            : survey.comparands().equalities.placeOf(object.getClass(), true);
     Memos.Table table = comparison == null && equality == null ? null : own.misses.tableOf(object);
     if (table != null && !survey.homes().containsKey(originalOf(object))) {
       own.blame(
@@ -289,7 +290,7 @@ public final class Statics {
               + " that the task passes on, and "
               + (comparison != null
                   ? comparison + " may compare it with =="
-                  : equality + " may ask whether it is the same array or lambda as another")
+                  : equality + " may ask whether it is the same lambda as another")
               + ": each task fills that field anew, with objects of its own. Compare contents, pass"
               + " on a copy, or make the objects in a static initialiser");
     }

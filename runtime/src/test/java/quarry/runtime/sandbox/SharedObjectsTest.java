@@ -15,19 +15,25 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
-import quarry.runtime.job.TestJobs;
 
 /** Ordinary programs that pass objects between tasks have their plain value, or fail at a line. */
 class SharedObjectsTest {
-  private static final Path CASES =
-      TestJobs.ROOT.resolve("runtime/src/test/resources/sandbox/sharing.java.txt");
 
   @TempDir static Path folder;
 
-  /** A case starts with its name, and with what its failure says if it has no value on a grid. */
   @TestFactory
-  List<DynamicTest> written() throws IOException {
-    String[] parts = Files.readString(CASES).split("(?m)^=== ", -1);
+  List<DynamicTest> written() {
+    return casesIn("sharing.java.txt");
+  }
+
+  @TestFactory
+  List<DynamicTest> withMemos() {
+    return casesIn("memos.java.txt");
+  }
+
+  /** A case starts with its name, and with what its failure says if it has no value on a grid. */
+  private static List<DynamicTest> casesIn(String resource) {
+    String[] parts = Jobs.resource(resource).split("(?m)^=== ", -1);
     List<String[]> cases = Arrays.stream(parts).skip(1).map(it -> it.split("[ \\n]", 2)).toList();
     StringBuilder source = new StringBuilder(parts[0]);
     for (String[] each : cases) {

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each job gives the value that it has in plain Java, or stops at the line that is marked. */
 class StaticsTest {
@@ -80,7 +79,6 @@ class StaticsTest {
   }
 
   @Test
-  @ExpectedToFail("a large static object is compared only now and then, and the change is undone")
   void aMissNeverSeesALargeListThatIsChangedByAnUnseenWay() throws Exception {
     String source =
         """
