@@ -35,6 +35,9 @@ public final class Cuts {
    */
   public static final int FAN_OUT = 8;
 
+  /** A host stops at half of this, which is as much as one task may use. */
+  private static final long MAX_STAKE = 300 * MAX_FUEL;
+
   private Cuts() {}
 
   /**
@@ -51,14 +54,23 @@ public final class Cuts {
     return isCheck ? 0 : usedFuel;
   }
 
+  /**
+   * The fuel that counts against a step's limits. Its stake is the most work that it has had under
+   * way on a cycle or in unfinished shared tasks. No table holds that, so a step that gave up for
+   * it would leave the next no better off.
+   */
+  public static long beyondStake(long fuel, long stake) {
+    return fuel - Math.min(stake, MAX_STAKE);
+  }
+
   /** Whatever its order allows, a check of a search ends here, unless it made few, long calls. */
   public static boolean isTooLongToCheck(long fuel, long calls) {
     return fuel > 16 * MAX_FUEL && calls > 50_000;
   }
 
   /** A host ends its step here at any cost. One whose clock stands still has no checker. */
-  public static boolean isNearlyTooLongToCheck(long ageNanos, long fuel, long calls) {
-    return ageNanos > 0 && isTooLongToCheck(2 * fuel, 2 * calls);
+  public static boolean isNearlyTooLongToCheck(long ageNanos, long fuel, long stake, long calls) {
+    return ageNanos > 0 && isTooLongToCheck(beyondStake(2 * fuel, 2 * stake), 2 * calls);
   }
 
   /** The cut just before the call that follows so many. */

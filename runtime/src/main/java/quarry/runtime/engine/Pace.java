@@ -20,6 +20,9 @@ final class Pace {
   /** How often the stack is searched for a task to spare. */
   private static final long SEARCH_NANOS = EAGER_NANOS / 8;
 
+  /** A deep stack is searched less often, or the search would take longer than the work. */
+  private static final long SEARCH_NANOS_PER_FRAME = 250;
+
   /** A join that has burnt less only seems old: the thread was not running, or loaded a class. */
   private static final long LEAST_OPEN_FUEL = 250_000;
 
@@ -40,6 +43,7 @@ final class Pace {
   private long callNanos;
   private long nextReadFuel;
   private long nextSearchNanos;
+  private int searchedFrames;
 
   /** Since when there has been a task to spare that someone may want. */
   private long sparedNanos;
@@ -138,15 +142,17 @@ final class Pace {
 
   private void lookIfDue(@Nullable Node top, long fuel, long calls) {
     if (nowNanos >= nextSearchNanos && nowNanos - startNanos >= leftAloneNanos) {
-      nextSearchNanos = nowNanos + SEARCH_NANOS;
       sparedNanos = canSpare(top, fuel, calls) ? Math.min(sparedNanos, nowNanos) : NEVER;
+      nextSearchNanos = nowNanos + Math.max(SEARCH_NANOS, searchedFrames * SEARCH_NANOS_PER_FRAME);
       ripe = sparedNanos != NEVER || nowNanos - startNanos >= Cuts.STEP_MS * lazyMs;
     }
   }
 
   private boolean canSpare(@Nullable Node top, long fuel, long calls) {
     boolean wanted = eager || host.isHurried();
+    searchedFrames = 0;
     for (Node node = top; node != null; node = node.parent) {
+      searchedFrames++;
       long openNanos = nowNanos - node.openedNanos;
       if ((wanted || node.woven)
           && openNanos >= EAGER_NANOS

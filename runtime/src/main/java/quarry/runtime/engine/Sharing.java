@@ -64,6 +64,7 @@ final class Sharing {
   /** The step's fuel that has gone into kept values. */
   long savedFuel;
 
+  private long stake;
   private final Trail trail = new Trail();
   private @Nullable Open innermost;
 
@@ -82,6 +83,7 @@ final class Sharing {
     }
     misses = 0;
     savedFuel = 0;
+    stake = 0;
     missed = running;
     if (running != null) {
       running.fuelBefore = 0;
@@ -138,11 +140,18 @@ final class Sharing {
 
   /** Ends a task and all within it. Its outcome has taken so many levels. */
   void end(Open task, int height, long fuel) {
+    stake(fuel);
     while (innermost != task.below && innermost != null) {
       leave(innermost);
     }
     deepest = Math.max(task.depth + height, task.deepestBefore);
     savedFuel = task.savedBefore + fuel - task.fuelBefore;
+  }
+
+  /** Ends a task that has no outcome. None of its work is saved. */
+  void abandon(Open task, long fuel) {
+    end(task, 0, fuel);
+    savedFuel = task.savedBefore;
   }
 
   /** The outermost task whose outcome can be given in place of all that is under way in it. */
@@ -156,6 +165,14 @@ final class Sharing {
 
   boolean isWithinTask() {
     return innermost != null;
+  }
+
+  /** The most fuel so far that a stop inside a shared task would have lost. */
+  long stake(long fuel) {
+    if (innermost != null && innermost.isWhole) {
+      stake = Math.max(stake, fuel - savedFuel);
+    }
+    return stake;
   }
 
   /**

@@ -134,6 +134,11 @@ public final class StepRunner {
     meter.cancel();
   }
 
+  /** Whether the latest step has left a shared task unfinished, and so out of the table. */
+  public boolean hasCutSharedTask() {
+    return sharing != null && sharing.isWithinTask();
+  }
+
   /** Changes with each call. */
   public long callNumber() {
     return caller.number;
@@ -221,7 +226,7 @@ public final class StepRunner {
           line != null ? cutOnLine(node, line) : mustStop(node) ? reportAt(node) : null;
       if (cut != null) {
         return cut;
-      } else if (fuel > maxFuel) {
+      } else if (beyondStake() > maxFuel) {
         return outOfFuel(fuel);
       }
       node.inputNanos = pace.nowNanos;
@@ -261,7 +266,7 @@ public final class StepRunner {
     if (line.endsAt(node, frames)) {
       return reportAt(node);
     } else if (isCheck) {
-      return isStuck(node) || Cuts.isTooLongToCheck(fuel, calls) ? outOfFuel(fuel) : null;
+      return isStuck(node) || Cuts.isTooLongToCheck(beyondStake(), calls) ? outOfFuel(fuel) : null;
     }
     boolean isOverdue = line.isOverdue(frames, isCrowded(), fuel);
     return isStuck(node) || ((isOverdue || isDue(node)) && !mustStayWhole())
@@ -284,7 +289,15 @@ public final class StepRunner {
   }
 
   private boolean isNearlyTooLongToCheck() {
-    return Cuts.isNearlyTooLongToCheck(pace.ageNanos(), fuel, calls);
+    return Cuts.isNearlyTooLongToCheck(pace.ageNanos(), fuel, stake(), calls);
+  }
+
+  private long beyondStake() {
+    return Cuts.beyondStake(fuel, stake());
+  }
+
+  private long stake() {
+    return sharing == null ? 0 : sharing.stake(fuel);
   }
 
   /** Only a job's root turns to rounds, since several chains of them would not meet. */
@@ -349,7 +362,7 @@ public final class StepRunner {
     if (verdict == Verdict.STOPPED) {
       return UNFINISHED;
     } else if (verdict == Verdict.UNSURE) {
-      sharing.end(task, 0, fuel);
+      sharing.abandon(task, fuel);
       return untie(null, sharing);
     }
     for (boolean isLeft = task == closing; !isLeft; ) {
@@ -388,7 +401,7 @@ public final class StepRunner {
     public boolean givesUp() {
       pace.readIfDue(fuel);
       return isCheck
-          ? fuel > maxFuel || Cuts.isTooLongToCheck(fuel, calls)
+          ? beyondStake() > maxFuel || Cuts.isTooLongToCheck(beyondStake(), calls)
           : isNearlyTooLongToCheck();
     }
   }
@@ -488,7 +501,8 @@ public final class StepRunner {
   private StepReport timed(StepReport.Builder report, double share) {
     long cpuNanos = (long) (share * (host.cpuNanos() - startCpuNanos));
     startCpuNanos += cpuNanos;
-    double spanShare = (double) spanFuel / Math.max(1, fuel);
+    // A step of a search or a round counts no calls here, and is one chain.
+    double spanShare = fuel == 0 ? 1 : (double) spanFuel / fuel;
     return report
         .setCpuMicros(cpuNanos / 1000)
         .setSpanMicros((long) (spanShare * cpuNanos) / 1000)
@@ -503,7 +517,7 @@ public final class StepRunner {
               + " smaller tasks");
     }
     // The margin is for an equals method that throws, which leaves less used than was seen here.
-    if (fuel + usedFuel - Caller.POLL_FUEL > maxFuel) {
+    if (beyondStake() + usedFuel - Caller.POLL_FUEL > maxFuel) {
       outOfFuel = true;
       throw new StepStopped(StepStopped.Reason.CANCELLED, "out of fuel");
     }

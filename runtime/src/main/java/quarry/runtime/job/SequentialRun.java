@@ -60,6 +60,6 @@ public final class SequentialRun {
     tasks += report.getTasks();
     fuel += report.getFuel();
     steps++;
-    walk.take(report);
+    walk.take(report, runner.hasCutSharedTask() ? task : null);
   }
 }

@@ -24,18 +24,23 @@ final class Walk {
     final Join join;
     int running;
 
-    Level(Graph graph) {
+    /** The task that left it, if its outcome is to be recalled. */
+    final @Nullable Task keptAs;
+
+    Level(Graph graph, @Nullable Task keptAs) {
+      this.keptAs = keptAs;
       join = new Join(graph, ready);
     }
   }
 
   private final ArrayDeque<Level> levels = new ArrayDeque<>();
+  private final Recall recall = new Recall();
   private @Nullable Outcome outcome;
 
-  /** Takes the outcome or graph of the running step. */
-  void take(StepReport report) {
+  /** Takes the outcome or graph of the running step, and its task if that is to be recalled. */
+  void take(StepReport report, @Nullable Task keptAs) {
     if (report.hasGraph()) {
-      levels.addLast(new Level(report.getGraph()));
+      levels.addLast(new Level(report.getGraph(), keptAs));
     } else {
       deliver(report.getOutcome());
     }
@@ -49,9 +54,16 @@ final class Walk {
       if (result == null) {
         Map.Entry<Integer, Task> next = level.ready.takeFirst();
         level.running = next.getKey();
-        return next.getValue();
+        result = recall.of(next.getValue());
+        if (result == null) {
+          return next.getValue();
+        }
+      } else {
+        levels.removeLast();
+        if (level.keptAs != null) {
+          recall.keep(level.keptAs, result);
+        }
       }
-      levels.removeLast();
       deliver(result);
     }
     return null;
@@ -60,6 +72,7 @@ final class Walk {
   /** The payloads that this running step, or one after it, may still need. */
   Set<Payload> payloadsFrom(Task running) {
     Set<Payload> needed = new HashSet<>(running.getPayloadsList());
+    recall.payloads().forEach(needed::add);
     for (Level level : levels) {
       List<Vertex> vertices = level.join.graph().getVerticesList();
       for (int v = 0; v < vertices.size(); v++) {

@@ -2,11 +2,8 @@ package quarry.runtime.search;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Join;
@@ -21,6 +18,11 @@ import quarry.wire.SearchTask;
 final class Circuit {
   private static final Object[] NONE = {};
 
+  /** With no table, it keeps so many of the latest answers that are easily found again. */
+  private static final int MAX_EASY = 1 << 18;
+
+  private static final int EASY_VISITS = 64;
+
   private record Key(long high, long low, int above) {}
 
   private final SearchStep step;
@@ -29,8 +31,10 @@ final class Circuit {
   private final Answers answers;
   private final BooleanSupplier stops;
   private final Map<Key, Question> questions = new HashMap<>();
+  private final ArrayDeque<Key> easy = new ArrayDeque<>();
   private @Nullable Question root;
   private boolean usesTables;
+  private boolean isRetracing;
 
   /** The number nearest to 0 for which every question so far would have gone the same way. */
   private int nearestAlike;
@@ -53,6 +57,7 @@ final class Circuit {
 
   /** For a probe of a game's first position. It uses no table, so all peers find the same. */
   Verdict retrace(Object start, SearchTask.Probe probe) {
+    isRetracing = true;
     nearestAlike = probe.getAbove() < 0 ? -1 : 0;
     root = begin(start, probe.getAbove(), false);
     if (probe.getTo() > 0) {
@@ -73,23 +78,10 @@ final class Circuit {
     return Objects.requireNonNull(root);
   }
 
-  /** If the root is endless: the failure of a position that might have ended it. */
-  @Nullable Outcome nearestFailure() {
-    Set<Goal> seen = new HashSet<>();
-    ArrayDeque<Goal> open = new ArrayDeque<>(List.of(root()));
-    while (!open.isEmpty()) {
-      Question question = (Question) open.pop();
-      if (question.failure != null) {
-        return question.failure;
-      }
-      question.inputs.stream().filter(seen::add).forEach(open::addLast);
-    }
-    return null;
-  }
-
   private Question begin(Object position, int above, boolean mayUseTables) {
     usesTables = mayUseTables;
     questions.clear();
+    easy.clear();
     root = about(position, above);
     return root;
   }
@@ -107,17 +99,22 @@ final class Circuit {
 
     @Nullable Outcome failure;
 
+    final int above;
+
     /** Null if it asks about some of the moves only. */
     private final @Nullable Key key;
 
     private final Object position;
-    private final int above;
     private Object[] moves = NONE;
     private int first;
     private int end = Integer.MAX_VALUE;
     private int taken;
     private long fuelBefore;
+    private long visitsBefore;
     private boolean isWorthKeeping;
+
+    /** It has its answer, and met no cycle on the way. */
+    private boolean isPlain;
 
     private Question(@Nullable Key key, Object position, int above) {
       this.key = key;
@@ -138,6 +135,7 @@ final class Circuit {
     @Override
     protected boolean open() {
       fuelBefore = step.calls.fuel;
+      visitsBefore = step.calls.visits;
       if (!visit.bounds(position)) {
         return fail();
       } else if (key != null && decides(visit.least, visit.most)) {
@@ -223,12 +221,25 @@ final class Circuit {
         return;
       } else if (usesTables) {
         questions.remove(key);
+      } else if (isRetracing) {
+        forgetIfEasy(key);
       }
       long fuel = step.calls.fuel - fuelBefore;
       if (isWorthKeeping && failure != null) {
         answers.put(key.high, key.low, above, failure, height, fuel);
       } else if (isWorthKeeping) {
         answers.put(key.high, key.low, above, bound > above, height, fuel);
+      }
+    }
+
+    /** What is forgotten follows from the walk alone, so all peers still find the same. */
+    private void forgetIfEasy(Key own) {
+      isPlain = inputs.stream().allMatch(input -> ((Question) input).isPlain);
+      if (isPlain && step.calls.visits - visitsBefore <= EASY_VISITS) {
+        easy.addLast(own);
+      }
+      if (easy.size() > MAX_EASY) {
+        questions.remove(easy.removeFirst());
       }
     }
 

@@ -1,9 +1,11 @@
 package quarry.runtime.search;
 
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.api.BestMove;
 import quarry.api.Minimax;
+import quarry.model.Join;
 import quarry.model.Malformed;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.search.Fixpoint.Verdict;
@@ -110,8 +112,8 @@ final class Narrowing {
       SearchTask.Probe asked, Visit visit, Object start) {
     Probing.validate(asked);
     Timer timer = new Timer(step, order);
-    Circuit circuit =
-        new Circuit(step, visit, () -> timer.ticks() && order.hasMaxFuel() && timer.isSpent());
+    BooleanSupplier isSpent = timer.beginCircuit();
+    Circuit circuit = new Circuit(step, visit, () -> order.hasMaxFuel() && isSpent.getAsBoolean());
     Verdict verdict = circuit.retrace(start, asked);
     if (verdict == Verdict.STOPPED) {
       return StepReport.newBuilder().setOutOfFuel(true).setFuel(calls.fuel);
@@ -124,14 +126,14 @@ final class Narrowing {
       round.setLeast(Math.min(round.getMost(), circuit.nearestAlike() + 1));
       bordersOnDraw = round.getLeast() == 0;
     }
-    if (verdict != Verdict.ENDLESS || (bordersOnDraw && round.getDrawn())) {
+    Outcome failure = circuit.root().isResolved ? Join.ENDLESS : Doubt.about(circuit.root());
+    if (Join.ENDLESS.equals(failure) || (bordersOnDraw && round.getDrawn())) {
       calls.begin();
       throw TaskFailure.limit(
           "the score depends on a line of more than 1,000 moves: if positions can repeat, count"
               + " the moves in the position and end the game at some number");
     }
     round.setDrawn(round.getDrawn() || bordersOnDraw);
-    Outcome failure = circuit.nearestFailure();
     return failure == null ? null : report().setOutcome(failure);
   }
 

@@ -3,6 +3,7 @@ package quarry.runtime.search;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Minimax;
 import quarry.model.Cuts;
@@ -166,7 +167,7 @@ final class Probing {
     int ply = probe.getPly() + level;
     long lineFuel = calls.fuel;
     if (ply > Visit.MAX_PLIES) {
-      return circuit(position, above, level, outermost(level));
+      return circuit(position, above, level, outermost(level), timer.beginCircuit());
     } else if (!visit.bounds(position)) {
       return failed(position, above);
     }
@@ -198,7 +199,7 @@ final class Probing {
       failure = answers.failure;
       return failure != null ? FAILED : answers.isAbove ? above + 1 : above;
     } else if (!onLine && trail.has(high, Answers.asked(low, above))) {
-      return circuit(position, above, level, level);
+      return circuit(position, above, level, level, timer.beginCircuit());
     }
     long visitsBefore = calls.visits;
     long fuelBefore = calls.fuel;
@@ -247,9 +248,9 @@ final class Probing {
    * Has the position at the level {@code goal} answered whole. If the limit on plies has a say, it
    * takes the outermost position instead, whose answer then stands for the frames within it.
    */
-  private int circuit(Object position, int above, int level, int goal) {
+  private int circuit(Object position, int above, int level, int goal, BooleanSupplier stops) {
     boolean isOutermost = goal == outermost(level);
-    Circuit circuit = new Circuit(step, visit, () -> timer.ticks() && timer.isSpent());
+    Circuit circuit = new Circuit(step, visit, stops);
     Verdict verdict =
         circuit.answer(
             goal == level ? position : frames[goal].position,
@@ -260,7 +261,7 @@ final class Probing {
       cutPlies = line == null ? Math.min(level, MAX_CUT_PLIES) : 0;
       return STOPPED;
     } else if (verdict == Verdict.UNSURE) {
-      return circuit(position, above, level, outermost(level));
+      return circuit(position, above, level, outermost(level), stops);
     }
     failure = verdict == Verdict.RESOLVED ? circuit.root().failure : Join.ENDLESS;
     height = verdict == Verdict.RESOLVED ? circuit.root().plies() : 0;

@@ -1,5 +1,6 @@
 package quarry.runtime.search;
 
+import java.util.function.BooleanSupplier;
 import quarry.model.Cuts;
 import quarry.wire.StepOrder;
 
@@ -19,6 +20,9 @@ final class Timer {
   private final long delayNanos;
   private long startNanos;
   private long nextReadFuel;
+
+  /** The fuel of the step's longest {@link Circuit}. */
+  private long stake;
 
   /** At the latest reading. */
   long ageNanos;
@@ -50,18 +54,28 @@ final class Timer {
     return order.getEager() || engine.isHurried();
   }
 
+  /** Gives what says whether a circuit that begins now has to be given up. */
+  BooleanSupplier beginCircuit() {
+    long fuelBefore = calls.fuel;
+    return () -> {
+      stake = Math.max(stake, calls.fuel - fuelBefore);
+      return ticks() && isSpent();
+    };
+  }
+
   /** Whether work that cannot be cut has to be given up. */
   boolean isSpent() {
     return order.hasMaxFuel()
         ? givesUp(true)
-        : Cuts.isNearlyTooLongToCheck(ageNanos, calls.fuel, calls.visits);
+        : Cuts.isNearlyTooLongToCheck(ageNanos, calls.fuel, stake, calls.visits);
   }
 
   /** Whether following a given cut has taken more than a check may, or than a host should. */
   boolean givesUp(boolean hasTable) {
+    long fuel = Cuts.beyondStake(calls.fuel, stake);
     return order.hasMaxFuel()
-        ? calls.fuel > (hasTable ? Cuts.maxFuelWithTable(order) : order.getMaxFuel())
-            || Cuts.isTooLongToCheck(calls.fuel, calls.visits)
+        ? fuel > (hasTable ? Cuts.maxFuelWithTable(order) : order.getMaxFuel())
+            || Cuts.isTooLongToCheck(fuel, calls.visits)
         : ageNanos > 4 * Cuts.LONGEST_MS * MS;
   }
 }

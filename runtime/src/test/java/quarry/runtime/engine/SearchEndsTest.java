@@ -2,11 +2,17 @@ package quarry.runtime.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.runtime.job.JobPackage;
+import quarry.runtime.job.SequentialRun;
 import quarry.runtime.job.TestJobs;
 import quarry.wire.Outcome;
+import quarry.wire.StepReport;
 
 /** Searches that are small as plain memoised programs stay small when they are cut and checked. */
 class SearchEndsTest {
@@ -28,6 +34,14 @@ class SearchEndsTest {
           DeepChain     | 5000 100000    | 1000  | 15000 | 41343136625
           ManyMazes     | 1100           | 100   | 200   | 1100
           ThrowUnderAny | 60 151 true    | 1000  | 200   | !a bug in one state
+          SideLine      | true false     | 100   | 100   | 1
+          SideLine      | false false    | 100   | 100   | 1
+          SideLine      | true true      | 100   | 100   | !the side line
+          SideLine      | false true     | 100   | 100   | !more than 1,000 moves
+          Costly        | tree           | 10    | 2000000 | true
+          Costly        | ring           | 10    | 2000000 | !does a shared task need itself?
+          Costly        | chain          | 10    | 500000 | 60000
+          Costly        | game           | 10    | 2000000 | 1
           """)
   void itEndsWithinItsBudget(String name, String args, long tickMicros, long maxFuel, String answer)
       throws Exception {
@@ -47,5 +61,29 @@ class SearchEndsTest {
     } else {
       assertThat(TestJobs.answerOf(outcome)).hasToString(answer);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThreadSharesTasksAboveASearchOrACheckedTask(boolean searches) throws Exception {
+    JobPackage job = TestJobs.resource("Lattice", "8", "8", "" + searches);
+    SequentialRun.Result result = SequentialRun.run(job, TestJobs.SILENT);
+    assertThat(TestJobs.answerOf(result.outcome())).isEqualTo(12_870L);
+    assertThat(result.steps()).isLessThan(2000);
+  }
+
+  @Test
+  void aStepOfASearchIsAllSpan() throws Exception {
+    JobPackage job = TestJobs.resource("Wilderness", "1000");
+    Program program = TestJobs.load(job);
+    Crowd crowd = new Crowd(program, 1, 100_000).withoutLiars();
+    List<StepReport> reports = new ArrayList<>();
+    crowd.watcher = (_, report) -> reports.add(report);
+    TestJobs.with(program, _ -> crowd.solveInOrder(job.root()));
+    assertThat(reports)
+        .anyMatch(report -> report.getCpuMicros() > 100)
+        .filteredOn(report -> report.getTasks() > 1)
+        .isNotEmpty()
+        .allMatch(report -> report.getSpanMicros() == report.getCpuMicros());
   }
 }
