@@ -94,7 +94,7 @@ which would be a guard on every array load. The message says what to write.
 
 The task model defines three things that plain Java has no reading of:
 
-- **Shared tasks, checked tasks and searches know only contents.** Equal ones are one task, and a liar must not pick a sharing that a check accepts.
+- **Shared tasks, checked tasks and searches know only contents.** Equal ones are one task, and a liar must not pick a sharing that a check accepts. ([Mended since](bug-search-copies-the-problem.md).)
 - **`any` has no order.** A sibling that fails for its write does not stop a true one, which is the plain run that takes that one first.
 - **A slot sends its value to each waiter,** in no order. A bare array or collection is watched all the same. A record of several is not: the
   wavefront among the real jobs works on its edges in place, each neighbour on another, and one lambda reads them all. Two waiters that change

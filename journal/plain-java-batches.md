@@ -26,10 +26,10 @@ the sandbox and the codec and wrote programs aimed at each rule.
 | ordinary programs that should run | 39 | 0 | | 6 failed that 0.2.0 had run; 3 of those run again, and 3 have an `==` that shows no types |
 | static objects that are put back around a miss | 5 | 2 | 2 | [mended later](bug-undone-changes-unseen.md) |
 
-The manual states each of the rest but the exception: the list of an `Arrays.asList` that travels alone takes elements of any class.
+Later, [shared and checked tasks](bug-search-copies-the-problem.md) were mended, as were [the exception and the classes](bug-collections-arrive-as-others.md).
 
-`PlainRun` calls a join's function between the tasks, as it must to time a search over a billion of them. A job calls it before them. The two differ
-only if the function shares changing state with the tasks or is cut short, and the manual gives the job's order. `PlainRun` also ran a step once for each use, which was its own mistake.
+`PlainRun` calls a join's function between the tasks, as it must to time a search over a billion of them. A job takes each task as it is then, which
+[comes to the same](bug-function-of-a-join.md). `PlainRun` also ran a step once for each use, which was its own mistake.
 
 ## An independent tester's programs
 

@@ -7,8 +7,8 @@ import java.util.List;
  * runtime splits the search, and tells every machine of the best solution so far.
  *
  * <p>Write it as a record that holds the problem's data. That data is read-only: it may hold
- * arrays, but no collection that can change. Each call gets its own copy of the node, so keep nodes
- * small. A record of numbers is the fastest.
+ * arrays, but no collection that can change. Each call gets its own copy of the node, but for the
+ * problem's objects in it, so keep nodes small. A record of numbers is the fastest.
  *
  * @param <N> the type of a node
  */

@@ -8,8 +8,8 @@ import java.util.List;
  * its negative. The runtime does the alpha-beta search, and keeps a table of positions.
  *
  * <p>Write it as a record, whose data is read-only: it may hold arrays, but no collection that can
- * change. Each call gets its own copy of the position, so keep positions small. A record of numbers
- * is the fastest.
+ * change. Each call gets its own copy of the position, but for the game's objects in it, so keep
+ * positions small. A record of numbers is the fastest.
  *
  * @param <P> the type of a position
  */

@@ -47,7 +47,7 @@ public abstract sealed class Step<T>
   /**
    * Like {@link #all(List)} for the tasks numbered 0 to {@code count - 1}. Each is made only where
    * it runs, so this is the cheaper way to write a very wide join. If the function changes what it
-   * captures, they are all made at once, in order.
+   * captures, they are all made at once, in order, and each is taken as it is when it is returned.
    */
   public static <A> Step<List<A>> all(int count, IntFunction<? extends Task<A>> task) {
     return new Form.Indexed<>(Form.Gate.ALL, count, task);

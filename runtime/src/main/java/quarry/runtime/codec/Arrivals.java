@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,10 @@ final class Arrivals {
     if (byObject != null) {
       byObject.put(object, arrival);
     }
+  }
+
+  Stream<Arrival> stream() {
+    return all.stream();
   }
 
   @Nullable Object withLabel(long label) {

@@ -1,5 +1,6 @@
 package quarry.runtime.codec;
 
+import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import quarry.model.Malformed;
 import quarry.runtime.sandbox.JobRecord;
 
 /**
@@ -30,7 +32,15 @@ public final class Baggage implements JobRecord.Copier {
   /** Whether the running code has the mark of {@link Parcel#markAsLast}. */
   public boolean isLast;
 
+  private boolean isRoot;
+
+  /** The one whose nodes it packs and unpacks. */
+  @Nullable Problem problem;
+
   private final Codec codec;
+
+  /** The objects of the {@link Loan} that the run ends. */
+  private List<?> lent = List.of();
 
   /** The class of the running code, once that is known. */
   private @Nullable Class<?> running;
@@ -59,6 +69,57 @@ public final class Baggage implements JobRecord.Copier {
     watch = new Watch(codec);
   }
 
+  /** For one node of a search. */
+  public Baggage(Codec codec, Problem problem) {
+    this(codec);
+    this.problem = problem;
+  }
+
+  /** Whether no task gets a value that the run gives. */
+  boolean givesTheResult() {
+    return isLast || isRoot;
+  }
+
+  /** Unpacks a search's problem, which must be of that type. */
+  public Problem beginSearch(Parcel parcel, Class<?> type) {
+    Decoder decoder = new Decoder(codec, Style.TASK, parcel, 0, this);
+    Object value = decoder.readWhole();
+    if (!type.isInstance(value)) {
+      throw new Malformed("a search has no problem");
+    }
+    problem = new Problem(value, decoder.built, codec);
+    return problem;
+  }
+
+  @SuppressWarnings("NullAway") // A job's nodes may be null.
+  public Object node(ByteString bytes) {
+    return new Decoder(codec, Style.TASK, Parcel.of(bytes), 0, this).readWhole();
+  }
+
+  /** The run's input is the value of a task that was lent these. */
+  public void takesBack(List<?> objects) {
+    lent = objects;
+  }
+
+  /** The object that was lent with that label, if any. */
+  @Nullable Object lentAs(long label) {
+    long number = label - Labels.lent(0);
+    return number >= 0 && number < lent.size() ? lent.get((int) number) : null;
+  }
+
+  /** What other tasks hold of the object's elements: its original, or else itself. */
+  Families.@Nullable Shown shownThrough(Object object) {
+    Families.Shown shown = shownBy(object, originals.of(object));
+    long label = labels.labelOf(labels.arrivalOf(object));
+    return shown != null || label == Labels.NONE ? shown : new Families.Shown(label, "");
+  }
+
+  /** Packs objects for one of the runtime's continuations, which has no problem. */
+  public Parcel packOwn(List<Object> objects) {
+    problem = null;
+    return pack(objects, Style.TASK);
+  }
+
   /**
    * Forgets the last run, and unpacks the code of the next.
    *
@@ -77,6 +138,9 @@ public final class Baggage implements JobRecord.Copier {
     originals.clear();
     families = null;
     isLast = false;
+    isRoot = runDepth == 0;
+    problem = null;
+    lent = List.of();
     if (!(held instanceof Parcel parcel)) {
       running = held.getClass();
       return ((JobRecord) held).quarry$copy(this);

@@ -146,9 +146,11 @@ public final class Codec {
 
   /** The same for bytes that a liar may have made, which must be the value's only encoding. */
   public @Nullable Object decodeUntrusted(ByteString bytes, Style style) {
-    Object value = new Decoder(this, style, Parcel.of(bytes), 0, new Baggage(this)).readUntrusted();
+    Baggage baggage = new Baggage(this);
+    Object value = new Decoder(this, style, Parcel.of(bytes), 0, baggage).readUntrusted();
     try {
-      Malformed.unless(encode(value, style).equals(bytes), Reader.NOT_CANONICAL);
+      Malformed.unless(
+          baggage.pack(value, style).rope().bytes().equals(bytes), Reader.NOT_CANONICAL);
     } catch (TaskFailure noEncodingAtAll) {
       throw new Malformed(Reader.NOT_CANONICAL);
     }
@@ -161,6 +163,11 @@ public final class Codec {
    */
   public int smallBytes(@Nullable Object value, Style style) {
     return small.bytes(value, style, null);
+  }
+
+  /** Whether a shared or checked task needs a {@link Loan}. */
+  public boolean mayGiveBack(JobRecord task) {
+    return typeOf(task).mayGiveBack;
   }
 
   /** Whether a copy of it is as good as itself, to {@code ==} too. */

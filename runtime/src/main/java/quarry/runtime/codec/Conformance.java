@@ -57,6 +57,11 @@ public final class Conformance {
     return fits(value, supertype(new Declared(owner, Map.of()), generic).argument(index));
   }
 
+  /** The first such argument, which may be a variable. */
+  static Type valueType(Class<?> owner, Class<?> generic) {
+    return supertype(new Declared(owner, Map.of()), generic).argument(0).type;
+  }
+
   private static Declared supertype(Declared subtype, Class<?> wanted) {
     Class<?> raw = subtype.raw();
     if (raw == wanted) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
@@ -46,8 +47,11 @@ final class Constants {
     handover = code.handover();
     List<@Nullable Object> roots = new ArrayList<>();
     Collections.addAll(roots, "", List.of(), Collections.emptyList());
-    Collections.addAll(roots, BigDecimal.ZERO, BigDecimal.ONE, BigDecimal.TWO, BigDecimal.TEN);
-    Collections.addAll(roots, BigInteger.ZERO, BigInteger.ONE, BigInteger.TWO, BigInteger.TEN);
+    Collections.addAll(roots, "true", "false", "null", MathContext.UNLIMITED);
+    Collections.addAll(roots, MathContext.DECIMAL32, MathContext.DECIMAL64, MathContext.DECIMAL128);
+    // The JDK has one object for each of these.
+    IntStream.rangeClosed(0, 10).mapToObj(BigDecimal::valueOf).forEach(roots::add);
+    IntStream.rangeClosed(-16, 16).mapToObj(BigInteger::valueOf).forEach(roots::add);
     roots.addAll(handover.lastingObjects());
 
     // Without recursion, since a static field may hold a long chain.
@@ -81,6 +85,10 @@ final class Constants {
   /** Whether all tasks get the one object, and not each its copy. */
   boolean isShared(int number) {
     return !handover.isCopied(all.get(number));
+  }
+
+  int size() {
+    return all.size();
   }
 
   boolean hasAny(Class<?> type) {

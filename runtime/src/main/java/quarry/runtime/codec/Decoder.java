@@ -16,6 +16,8 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import quarry.api.CheckedTask;
+import quarry.api.SharedTask;
 import quarry.api.Witnessed;
 import quarry.model.Malformed;
 
@@ -26,7 +28,7 @@ class Decoder extends Reader {
   private final Codec codec;
   private final Style style;
   private final Baggage baggage;
-  private final List<Object> built = new ArrayList<>();
+  final List<Object> built = new ArrayList<>();
 
   /** The innermost record and component, to tell the author where an object is. */
   private @Nullable JobType holder;
@@ -34,6 +36,11 @@ class Decoder extends Reader {
   private int component;
   private boolean inCrate;
   private boolean isUntrusted;
+
+  /** The task's bytes have no labels, so each object that other tasks hold gets one here. */
+  private boolean isKnownByContents;
+
+  private int watchedCount;
 
   /** The innermost that is being read. */
   private @Nullable SlotValue slot;
@@ -69,6 +76,13 @@ class Decoder extends Reader {
 
   @Override
   @Nullable Object watched(byte mark, @Nullable Object object) {
+    Malformed.unless(!isUntrusted, NOT_CANONICAL);
+    return mark == Tag.WATCHED && isKnownByContents
+        ? labelled(Labels.watched(watchedCount++), object)
+        : watch(mark, object);
+  }
+
+  private @Nullable Object watch(byte mark, @Nullable Object object) {
     if (object != null) {
       baggage.watch(mark, object, placeOf(object), holder, component);
     }
@@ -77,15 +91,17 @@ class Decoder extends Reader {
 
   @Override
   @Nullable Object labelled(long label, @Nullable Object copy) {
+    Malformed.unless(!isUntrusted || Labels.isLent(label), NOT_CANONICAL);
     Object first = firstCopy(label, Objects.requireNonNull(copy));
     return first != null
         ? first
-        : baggage.labels.isReleased(label) ? copy : watched(Tag.LABELLED, copy);
+        : baggage.labels.isReleased(label) ? copy : watch(Tag.LABELLED, copy);
   }
 
   /** The copy with that label that came before the one just read, if any, takes its place. */
   private @Nullable Object firstCopy(long label, Object copy) {
-    Object first = baggage.labels.earlierCopy(label, copy);
+    Object lent = baggage.lentAs(label);
+    Object first = lent != null ? lent : baggage.labels.earlierCopy(label, copy);
     if (first == null) {
       if (Views.shownBy(copy) != null) {
         baggage.families().noteFront(copy);
@@ -101,11 +117,16 @@ class Decoder extends Reader {
 
   @Override
   @Nullable Object showing(long label, @Nullable String route, @Nullable Object copy) {
-    Malformed.unless(route == null || Route.isWellFormed(route), NOT_CANONICAL);
-    var shown = new Families.Shown(label, route);
+    Malformed.unless(!isUntrusted && (route == null || Route.isWellFormed(route)), NOT_CANONICAL);
+    Object lent = baggage.lentAs(label);
+    Families.Shown outer = lent == null ? null : baggage.shownThrough(lent);
+    var shown =
+        outer == null
+            ? new Families.Shown(label, route)
+            : new Families.Shown(outer.label(), Route.then(outer.route(), route));
     Object view = baggage.families().arrived(Objects.requireNonNull(copy), shown);
     built.set(built.size() - 1, view);
-    return baggage.labels.isReleased(label) ? view : watched(Tag.WATCHED, view);
+    return baggage.labels.isReleased(label) ? view : watch(Tag.WATCHED, view);
   }
 
   @Override
@@ -197,6 +218,9 @@ class Decoder extends Reader {
   @Override
   @Nullable Object compactConstant(int number) {
     Malformed.unless(style == Style.TASK, WRONG_TYPE);
+    if (baggage.problem != null && number >= codec.constants.size() && !inCrate) {
+      return baggage.problem.at(number - codec.constants.size());
+    }
     Object constant = codec.constants.at(number);
     Malformed.unless(!inCrate || codec.constants.isShared(number), NOT_CANONICAL);
     return constant;
@@ -212,13 +236,18 @@ class Decoder extends Reader {
   Object parts(Kind kind, List<@Nullable Object> parts) {
     try {
       Malformed.unless(!isUntrusted || Presorted.isInOrder(kind, parts), NOT_CANONICAL);
+      if (kind == Kind.TYPED_LIST) {
+        String name = (String) Objects.requireNonNull(parts.getFirst());
+        parts.set(0, array(name, List.of()));
+      }
       if (kind != Kind.LINK) {
         return kind.build(parts);
       }
       String route = (String) Objects.requireNonNull(parts.get(0));
       Malformed.unless(Route.isWellFormed(route), NOT_CANONICAL);
       return baggage.families().link(Objects.requireNonNull(parts.get(2)), route, parts.get(1));
-    } catch (ClassCastException
+    } catch (ArrayStoreException
+        | ClassCastException
         | IllegalArgumentException
         | IndexOutOfBoundsException
         | NoSuchElementException
@@ -319,7 +348,12 @@ class Decoder extends Reader {
   @Override
   Object compactRecord(int classIndex) {
     Malformed.unless(style == Style.TASK, WRONG_TYPE);
-    return build(codec.record(codec.classAt(classIndex)));
+    Class<?> type = codec.classAt(classIndex);
+    if (isAtRoot()) {
+      isKnownByContents =
+          SharedTask.class.isAssignableFrom(type) || CheckedTask.class.isAssignableFrom(type);
+    }
+    return build(codec.record(type));
   }
 
   private Object build(JobType type) {

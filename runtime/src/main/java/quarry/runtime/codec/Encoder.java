@@ -25,7 +25,9 @@ import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Witnessed;
 import quarry.runtime.codec.Arrivals.Arrival;
+import quarry.runtime.sandbox.JobObject;
 import quarry.runtime.sandbox.JobRecord;
+import quarry.runtime.sandbox.Lookalikes;
 
 /** Writes one value. Whatever it accepts, the {@link Decoder} can build again. */
 final class Encoder {
@@ -161,11 +163,14 @@ final class Encoder {
       return;
     }
     int constant = codec.constants.numberOf(value);
-    if (inCrate && !fitsInCrate(value, constant)) {
+    Problem problem = style == Style.TASK ? baggage.problem : null;
+    int inProblem = problem == null ? -1 : problem.numberOf(value);
+    if (inCrate && (inProblem >= 0 || !fitsInCrate(value, constant))) {
       unfit = true;
       return;
-    } else if (constant >= 0 && style == Style.TASK) {
-      out.tag(Tag.COMPACT_CONSTANT, 4).putInt(constant);
+    } else if ((constant >= 0 && style == Style.TASK) || inProblem >= 0) {
+      out.tag(Tag.COMPACT_CONSTANT, 4)
+          .putInt(constant >= 0 ? constant : codec.constants.size() + inProblem);
       return;
     }
     Arrival arrival = baggage.labels.arrivalOf(value);
@@ -205,6 +210,9 @@ final class Encoder {
       contents(value, declared);
     }
     out.ended(from, wholeFrom);
+    if (draft != null && draft.written != null) {
+      draft.written.add(value);
+    }
     if (arrival != null) {
       arrival.writtenIn = written;
       arrival.number = written.skip();
@@ -287,6 +295,10 @@ final class Encoder {
       @Nullable String route,
       long label,
       Families.@Nullable Shown shown) {
+    if (draft != null && draft.loan != null) {
+      put(label != Labels.NONE || shown != null ? draft.loan.markOf(value) : ByteString.EMPTY);
+      return;
+    }
     boolean isUnlabelled = draft != null && draft.use == Holders.Use.UNLABELLED;
     if (isUnlabelled && !Codec.mayChange(value)) {
       return;
@@ -374,8 +386,39 @@ final class Encoder {
     mustFit(value, declared);
     if (kind == Kind.OWN_COLLECTION) {
       face(value);
+    } else if (kind == Kind.TYPED_LIST && !codec.knows(Views.bottom(value).getClass())) {
+      kind = Kind.FIXED_SIZE_LIST;
+    }
+    if (Originals.isFlattened(value) || Views.isView(value)) {
+      mustPassFor(value, kind);
     }
     parts(kind, value, kind.parts(value));
+  }
+
+  /** A view or a job's own collection goes as one of that kind, which no task may see. */
+  private void mustPassFor(Object value, Kind kind) {
+    if (style == Style.VALUE && draft == null && baggage.givesTheResult()) {
+      return;
+    }
+    Lookalikes lookalikes = codec.handover.lookalikes;
+    String override = lookalikes.overrideIn(value.getClass());
+    String place =
+        override == null && lookalikes.asksForClasses() && kind != Kind.TYPED_LIST
+            ? lookalikes.placeThatTells(value.getClass(), kind.build(kind.parts(value)).getClass())
+            : null;
+    if (override != null || place != null) {
+      throw TaskFailure.mistake(
+          "a "
+              + stableName(value.getClass())
+              + place()
+              + " can travel only as a copy of its elements, "
+              + (override != null
+                  ? "without its own method " + override
+                  : "in another class, which " + place + " may ask for")
+              + (value instanceof JobObject
+                  ? ": give its fields types that travel, or copy it into one of the JDK's collections"
+                  : ": copy it yourself, or make the view in the task that uses it"));
+    }
   }
 
   @SuppressWarnings("EnumOrdinal") // Kinds are only ever added at the end.

@@ -1,8 +1,11 @@
 package quarry.runtime.codec;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -127,6 +130,34 @@ final class Families {
         }
       }
     });
+    forEachAlike(action);
+  }
+
+  /** The same for the copies that have the route {@link Route#ALIKE}. */
+  private void forEachAlike(BiConsumer<Object, Boolean> action) {
+    Set<List<?>> outlines = new HashSet<>();
+    byLabel.values().stream()
+        .flatMap(List::stream)
+        .filter(copy -> copies.containsKey(copy) && Route.ALIKE.equals(copies.get(copy).route))
+        .forEach(copy -> outlines.add(outlineOf(copy)));
+    if (!outlines.isEmpty()) {
+      labels
+          .arrivals()
+          .filter(it -> Watch.canChange(it.object) && outlines.contains(outlineOf(it.object)))
+          .forEach(it -> action.accept(it.object, labels.isReleased(it.label)));
+    }
+  }
+
+  /** It is the same for objects of equal contents. */
+  private static List<?> outlineOf(Object object) {
+    int summary =
+        switch (object) {
+          case Object[] elements -> elements.length;
+          case Collection<?> elements -> elements.size();
+          case Map<?, ?> map -> map.size();
+          default -> object.getClass().isArray() ? Arrays.deepHashCode(new Object[] {object}) : 0;
+        };
+    return List.of(Labels.groupOf(object), summary);
   }
 
   /** Two tasks may each have copied the same entry of a map. */

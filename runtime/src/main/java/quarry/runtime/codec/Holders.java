@@ -38,6 +38,14 @@ public final class Holders {
     final List<Parcel.Insertion> marks = new ArrayList<>();
     @Nullable Parcel parcel;
 
+    /** If it has one, that marks its objects, and the run does not count as giving them away. */
+    @Nullable Loan loan;
+
+    private int lentBefore;
+
+    /** If it is set, it gets each object as the encoding counts it. */
+    @Nullable List<Object> written;
+
     /** The objects that were first written in it. */
     private final List<Held> firsts = new ArrayList<>();
 
@@ -51,8 +59,20 @@ public final class Holders {
       this.waiter = waiter;
     }
 
+    Draft(Loan loan) {
+      this(Use.UNLABELLED, null);
+      this.loan = loan;
+      lentBefore = loan.objects.size();
+    }
+
     /** It is written again from its start. */
     void restart() {
+      if (loan != null) {
+        loan.objects.subList(lentBefore, loan.objects.size()).clear();
+      }
+      if (written != null) {
+        written.clear();
+      }
       firsts.forEach(held -> held.place = null);
       firsts.clear();
     }

@@ -3,6 +3,8 @@ package quarry.runtime.codec;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
+import quarry.api.CheckedTask;
+import quarry.api.SharedTask;
 import quarry.runtime.sandbox.Handover;
 import quarry.runtime.sandbox.Shape;
 
@@ -21,6 +23,9 @@ final class JobType {
   final Handover.Footprint footprint;
   final String line;
 
+  /** For a shared or checked task: see {@link Returns}. */
+  final boolean mayGiveBack;
+
   /** The components whose size depends on their value. An enum's does only when it is named. */
   private final int[] varyingInValue;
 
@@ -32,6 +37,9 @@ final class JobType {
     this.hasConstants = hasConstants;
     footprint = handover.footprintOf(type);
     line = handover.lineOf(type);
+    mayGiveBack =
+        (SharedTask.class.isAssignableFrom(type) || CheckedTask.class.isAssignableFrom(type))
+            && Returns.mayGiveBack(type, handover.comparesObjects());
     this.type = type;
     this.index = index;
     shape = Shape.of(type);

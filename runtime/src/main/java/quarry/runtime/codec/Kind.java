@@ -1,5 +1,6 @@
 package quarry.runtime.codec;
 
+import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Array;
 import java.lang.reflect.Modifier;
 import java.math.MathContext;
@@ -43,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.api.BestMove;
 import quarry.api.Solution;
 import quarry.runtime.sandbox.HashTables;
+import quarry.runtime.sandbox.JdkFields;
 import quarry.runtime.sandbox.JdkViews;
 import quarry.runtime.sandbox.JobFields;
 
@@ -145,7 +147,20 @@ enum Kind {
         map.putAll(Presorted.map(order(parts), rest(parts), false));
         map.replaceAll((_, _) -> true);
         return set;
-      });
+      }),
+  /** What {@code List.of} makes, which may not be asked about null. */
+  NULL_FREE_LIST(List.class, List::copyOf),
+  SINGLETON_LIST(List.class, parts -> Collections.singletonList(parts.getFirst())),
+  COPIES(
+      List.class,
+      parts -> Collections.nCopies(parts.size(), parts.isEmpty() ? null : parts.getFirst())),
+  NULL_FREE_SET(Set.class, parts -> filled(new HashTables.WithoutNulls<>(), parts, 0)),
+  NULL_FREE_MAP(Map.class, parts -> filled(new HashTables.WithoutNullKeys<>(), parts, 0)),
+  /**
+   * A list over an array that is no {@code Object[]}. The name of its element class comes first,
+   * and the {@link Decoder} puts an empty array in its place.
+   */
+  TYPED_LIST(List.class, parts -> Arrays.asList(rest(parts).toArray((Object[]) parts.getFirst())));
 
   static final List<Kind> ALL = List.of(values());
 
@@ -158,6 +173,23 @@ enum Kind {
   private static final String WRAPPERS = "java.util.Collections$Unmodifiable";
 
   private static final Pattern VIEW_OF_MAP = Pattern.compile("java\\.util\\.\\w+Map(View)?\\$.+");
+
+  private static final Class<?> LIST_N = List.of().getClass();
+  private static final MethodHandle ALLOWS_NULLS = JdkFields.getter(LIST_N, "allowNulls");
+
+  /** The classes that have kinds of their own, though they are not public. */
+  private static final Map<Class<?>, Kind> EXACTLY =
+      Map.of(
+          List.of(0).getClass(),
+          NULL_FREE_LIST,
+          Collections.singletonList(0).getClass(),
+          SINGLETON_LIST,
+          Collections.nCopies(0, 0).getClass(),
+          COPIES,
+          HashTables.WithoutNulls.class,
+          NULL_FREE_SET,
+          HashTables.WithoutNullKeys.class,
+          NULL_FREE_MAP);
 
   /** The kinds that are one class each, the most specific first. */
   private static final List<Kind> CLASSES =
@@ -204,6 +236,8 @@ enum Kind {
   static @Nullable Kind of(Object object) {
     if (object.getClass() == ArrayList.class) {
       return ARRAY_LIST;
+    } else if (object.getClass() == LIST_N) {
+      return (boolean) JdkFields.read(ALLOWS_NULLS, object) ? READ_ONLY_LIST : NULL_FREE_LIST;
     }
     Kind kind = BY_CLASS.get(object.getClass());
     Object shown = kind == null || kind == WRAPPER ? null : Views.shownBy(object);
@@ -214,7 +248,12 @@ enum Kind {
   private Kind over(Object shown, Object view) {
     Kind ofShown = of(shown);
     Kind kind = this;
-    if (this == ARRAY_LIST && ofShown == FIXED_SIZE_LIST) {
+    if (this == FIXED_SIZE_LIST) {
+      return shown.getClass() == Object[].class ? this : TYPED_LIST;
+    } else if (this == ARRAY_LIST && (ofShown == FIXED_SIZE_LIST || ofShown == TYPED_LIST)) {
+      return ofShown;
+    } else if (ofShown == NULL_FREE_LIST && view instanceof List<?> list && !list.isEmpty()) {
+      // The JDK has only one such list that is empty.
       return ofShown;
     } else if (this == LINKED_SET && ofShown == HASH_MAP) {
       return HASH_SET;
@@ -244,6 +283,9 @@ enum Kind {
 
   private static @Nullable Kind find(Class<?> type) {
     boolean readOnly = READ_ONLY.matcher(type.getName()).matches();
+    if (EXACTLY.containsKey(type)) {
+      return EXACTLY.get(type);
+    }
     for (Kind kind : CLASSES) {
       if (kind.arrivesAs.isAssignableFrom(type)) {
         return kind;
@@ -281,7 +323,7 @@ enum Kind {
     } else if (type == Arrays.asList().getClass()) {
       return FIXED_SIZE_LIST;
     } else if (Collection.class.isAssignableFrom(type)) {
-      return readOnly ? READ_ONLY_LIST : ARRAY_LIST;
+      return readOnly ? READ_ONLY_LIST : List.class.isAssignableFrom(type) ? ARRAY_LIST : VALUES;
     } else if (Map.Entry.class.isAssignableFrom(type)) {
       return readOnly ? READ_ONLY_ENTRY : ENTRY;
     }
@@ -305,9 +347,13 @@ enum Kind {
     return switch (this) {
       case READ_ONLY_LIST, READ_ONLY_SET, READ_ONLY_TREE_SET, READ_ONLY_MAP -> false;
       case READ_ONLY_TREE_MAP, READ_ONLY_ENTRY, PRECISION, COMPARATOR, WRAPPER -> false;
-      case SOLUTION, BEST_MOVE -> false;
+      case SOLUTION, BEST_MOVE, NULL_FREE_LIST, SINGLETON_LIST, COPIES -> false;
       default -> true;
     };
+  }
+
+  boolean isReadOnlyList() {
+    return arrivesAs == List.class && !canChange();
   }
 
   /** Whether its parts are the fields of one of the job's classes. */
@@ -333,7 +379,7 @@ enum Kind {
     return switch (this) {
       case HEAP, TREE_SET, READ_ONLY_TREE_SET, TREE_MAP, READ_ONLY_TREE_MAP, ENUM_SET, ENUM_MAP ->
           1;
-      case SORTED_KEYS, SET_FROM_TREE -> 1;
+      case SORTED_KEYS, SET_FROM_TREE, TYPED_LIST -> 1;
       default -> 0;
     };
   }
@@ -393,6 +439,7 @@ enum Kind {
     return switch (collection) {
       case SortedSet<?> set -> Bounds.of(set, set.comparator());
       case SortedMap<?, ?> map -> Bounds.of(map, map.comparator());
+      case List<?> list -> new String(Views.bottom(list).getClass().componentType().getTypeName());
       case PriorityQueue<?> queue -> queue.comparator();
       case EnumSet<?> set when !set.isEmpty() ->
           Array.newInstance(set.iterator().next().getDeclaringClass(), 0);

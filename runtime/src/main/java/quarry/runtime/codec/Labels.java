@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ final class Labels {
   private static final int NUMBER_BITS = 29;
   private static final int SLOT_BITS = 17;
   private static final int DEPTH_SHIFT = SLOT_BITS + NUMBER_BITS;
+  private static final int LENT_DEPTH = (1 << (Long.SIZE - 1 - DEPTH_SHIFT)) - 1;
 
   private @Nullable Map<Class<?>, Arrivals> arrived;
 
@@ -40,6 +42,20 @@ final class Labels {
 
   static long of(int depth, int number) {
     return (long) depth << DEPTH_SHIFT | number;
+  }
+
+  /** The label of an object in a {@link Loan}. No task is as deep as it says. */
+  static long lent(int number) {
+    return of(LENT_DEPTH, number);
+  }
+
+  /** The same for a task that cannot give it back, in whose bytes it is only watched. */
+  static long watched(int number) {
+    return ofSlot(LENT_DEPTH, 1) + number;
+  }
+
+  static boolean isLent(long label) {
+    return label >= lent(0);
   }
 
   /** The label of the first object in the value of that slot, which counts from 1. */
@@ -90,6 +106,10 @@ final class Labels {
     return arrived == null;
   }
 
+  Stream<Arrivals.Arrival> arrivals() {
+    return arrived == null ? Stream.empty() : arrived.values().stream().flatMap(Arrivals::stream);
+  }
+
   /** The object with that label, if this run has it. */
   @Nullable Object withLabel(long label) {
     return arrived == null
@@ -123,7 +143,7 @@ final class Labels {
   }
 
   /** A real view and a copy of it are of two classes. */
-  private static Class<?> groupOf(Object object) {
+  static Class<?> groupOf(Object object) {
     Class<?> type = object.getClass();
     return !type.isArray()
             && !(object instanceof Record)

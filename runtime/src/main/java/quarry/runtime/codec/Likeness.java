@@ -131,8 +131,12 @@ record Likeness(boolean byIdentity) {
   }
 
   private static boolean isOfOneKind(Object a, Object b) {
-    return a.getClass() == b.getClass()
-        || (Kind.of(a) == Kind.READ_ONLY_LIST && Kind.of(b) == Kind.READ_ONLY_LIST);
+    return a.getClass() == b.getClass() || (isReadOnlyList(a) && isReadOnlyList(b));
+  }
+
+  private static boolean isReadOnlyList(Object object) {
+    Kind kind = Kind.of(object);
+    return kind != null && kind.isReadOnlyList();
   }
 
   private static boolean isAtom(Object object) {

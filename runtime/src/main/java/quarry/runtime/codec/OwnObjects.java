@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.JobFields;
 
@@ -16,7 +17,8 @@ final class OwnObjects {
 
   /** Whether the declared types of its fields let it go whole. A transient one may hold a cycle. */
   static boolean fieldsTravel(Class<?> type) {
-    return Arrays.stream(type.getDeclaredFields())
+    return Stream.<Class<?>>iterate(type, it -> it.getClassLoader() != null, Class::getSuperclass)
+        .flatMap(it -> Arrays.stream(it.getDeclaredFields()))
         .filter(field -> !Modifier.isStatic(field.getModifiers()))
         .allMatch(OwnObjects::travels);
   }

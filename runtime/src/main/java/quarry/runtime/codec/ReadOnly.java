@@ -10,19 +10,17 @@ import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.JobFields;
 
 /** Finds all that could change in a search's problem, which many calls share. */
-public final class ReadOnly {
+final class ReadOnly {
   private ReadOnly() {}
 
-  /** The arrays in a decoded value. Throws {@link TaskFailure} if anything else can change. */
-  public static List<Object> arraysOf(Object problem, Codec codec) {
-    List<Object> arrays = new ArrayList<>();
+  /** All in a decoded value. Throws {@link TaskFailure} if anything but an array can change. */
+  static Set<Object> objectsOf(Object problem, Codec codec) {
     Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     ArrayDeque<Object> open = new ArrayDeque<>(List.of(problem));
+    seen.add(problem);
     while (!open.isEmpty()) {
       Object object = open.pop();
-      if (object.getClass().isArray()) {
-        arrays.add(object);
-      } else if (Watch.canChange(object)) {
+      if (!object.getClass().isArray() && Watch.canChange(object)) {
         mustBeFixed(object, problem, codec);
       }
       for (Object part : partsOf(object)) {
@@ -31,7 +29,7 @@ public final class ReadOnly {
         }
       }
     }
-    return arrays;
+    return seen;
   }
 
   /** One of the JDK's collections cannot be changed through a wrapper. A job's own may do that. */

@@ -156,6 +156,11 @@ abstract class Reader {
     return value;
   }
 
+  /** Whether what is being read is the whole value. */
+  final boolean isAtRoot() {
+    return depth == 1;
+  }
+
   private boolean startsSlot(byte tag) {
     return tag == Tag.LIST
         && in.remaining() > Integer.BYTES

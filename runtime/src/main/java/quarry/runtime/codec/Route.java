@@ -28,6 +28,9 @@ final class Route {
   static final String ENTRY = "entry;";
   static final String ENTRY_SET = "entrySet;";
 
+  /** Leads nowhere: the copy may stand for the original, or for any object that is like that. */
+  static final String ALIKE = "alike;";
+
   private static final int MAX_CHARS = 2000;
   private static final String RANGE = "range;";
   private static final String REVERSED = "reversed;";

@@ -16,14 +16,16 @@ public final class SimpleNodes {
   private static final int MAX_PARTS = 40;
 
   private final Codec codec;
+  private final Problem problem;
   private final Object[] parts = new Object[MAX_PARTS];
   private final JobRecord.Copier checking = this::copyIfSimple;
   private int partCount;
   private int elements;
   private boolean isSimple;
 
-  public SimpleNodes(Codec codec) {
+  public SimpleNodes(Codec codec, Problem problem) {
     this.codec = codec;
+    this.problem = problem;
   }
 
   /** A copy, if it is such a record and holds any array or list. */
@@ -79,7 +81,9 @@ public final class SimpleNodes {
       return false;
     }
     elements += part instanceof ArrayList<?> list ? list.size() : Array.getLength(part);
-    if (elements > MAX_ELEMENTS) {
+    if (elements > MAX_ELEMENTS
+        || problem.numberOf(part) >= 0
+        || codec.constants.numberOf(part) >= 0) {
       return false;
     } else if (part instanceof ArrayList<?> list) {
       return list.stream().allMatch(each -> each != null && isAtom(each));

@@ -141,8 +141,8 @@ final class Watch {
   private static String adviceFor(byte mark) {
     return switch (mark) {
       case Tag.TIED ->
-          " that travelled with a view of the same elements: change a copy of it, or make the view"
-              + " in the task that uses it";
+          " that travelled with a view of the same elements, or that a checked task may have"
+              + " given back: change a copy of it, or make the view in the task that uses it";
       case Tag.KEPT ->
           " that a static memo table holds too, or that stands for part of a static collection,"
               + " for a reversed set or map, or for one of the job's own class: change a copy of it";

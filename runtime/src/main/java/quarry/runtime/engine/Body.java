@@ -43,11 +43,20 @@ record Body(byte kind, Parcel parcel) {
   /** Two numbers by which the task's depth is overstated, and then its body. See {@link Cargo}. */
   static final byte LIFTED = 13;
 
+  /** See {@link Lending}. */
+  static final byte LEND = 14;
+
   /** A continuation that gives what it gets, and ends the labels of a step that has no other. */
   static final byte SETTLE = 20;
 
   /** The continuation of a vertex that {@linkplain quarry.wire.Vertex#getProofreads proofreads}. */
   static final byte PROOFREAD = 21;
+
+  /** The continuation that ends a {@link #LEND}. */
+  static final byte TAKE_BACK = 22;
+
+  /** The same for a checked task. */
+  static final byte TAKE_CONTENTS = 23;
 
   static final Rope PACKING = Rope.of(ByteString.copyFrom(new byte[] {PACK}));
 

@@ -13,6 +13,7 @@ import quarry.model.Packing;
 import quarry.model.Rope;
 import quarry.model.Values;
 import quarry.runtime.codec.Baggage;
+import quarry.runtime.codec.CheckedValue;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Conformance;
 import quarry.runtime.codec.Parcel;
@@ -172,8 +173,8 @@ final class Caller {
   }
 
   /**
-   * The runtime's own tasks: ranges, tasks that could not be made, packing, settling, proofreading,
-   * and a checked task that is a job's root.
+   * The runtime's own tasks: ranges, tasks that could not be made, packing, settling, lending,
+   * proofreading, and a checked task that is a job's root.
    */
   private @Nullable Object expand(Object call, byte use, int childDepth, @Nullable Object input) {
     planner.start(childDepth);
@@ -183,6 +184,12 @@ final class Caller {
     if (use == Body.SETTLE) {
       baggage.begin(((Body) call).parcel(), childDepth - 1);
       return planner.holdValue(Held.open(input, baggage));
+    }
+    if (use == Body.LEND) {
+      return Lending.lend((Body) call, childDepth, planner);
+    }
+    if (use == Body.TAKE_BACK || use == Body.TAKE_CONTENTS) {
+      return Lending.takeBack((Body) call, input, childDepth, planner);
     }
     if (use == Body.PROOFREAD) {
       Parcel value = Parcel.of(Held.rope(input, codec));
@@ -215,17 +222,26 @@ final class Caller {
   /** The input may come from a liar. Its value is the outcome; only the check can vouch for it. */
   @SuppressWarnings({"unchecked", "NullAway"}) // A job's values may be null.
   private Object check(@Nullable Object code, @Nullable Object input) {
+    // No label of a liar's may stand for one of the task's own objects.
     if (!(code instanceof CheckedTask<?, ?> task
-        && Held.open(input, baggage) instanceof Witnessed<?, ?> claim)) {
+        && Held.open(input, new Baggage(codec)) instanceof Witnessed<?, ?> claim)) {
       throw TaskFailure.mistake("solve() must give a Witnessed value");
     }
     // The check sees what is passed on, and cannot change that.
     ByteString value = codec.encode(claim.value(), Style.CONTENTS);
     planner.bytes = value.size();
     planner.encodedBytes = Held.rope(input, codec).size();
+    Parcel outcome = Parcel.of(Packing.of(Rope.of(value)));
+    Object contents;
+    try {
+      contents = codec.decodeUntrusted(value, Style.CONTENTS);
+    } catch (Throwable rejected) {
+      Failures.rethrowIfLocal(meter.causeOf(rejected));
+      return outcome;
+    }
+    new CheckedValue(contents, codec).mustNotPassForAConstant();
     try {
       codec.decodeUntrusted(Held.rope(input, codec).bytes(), Style.VALUE);
-      Object contents = codec.decodeUntrusted(value, Style.CONTENTS);
       boolean accepted =
           Conformance.fits(contents, task.getClass(), CheckedTask.class, 0)
               && ((CheckedTask<Object, Object>) task).check(contents, claim.witness());
@@ -234,7 +250,7 @@ final class Caller {
     } catch (Throwable rejected) {
       Failures.rethrowIfLocal(meter.causeOf(rejected));
     }
-    return Parcel.of(Packing.of(Rope.of(value)));
+    return outcome;
   }
 
   private Held.Failed fail(

@@ -17,6 +17,7 @@ import quarry.runtime.codec.Holders;
 import quarry.runtime.codec.Parcel;
 import quarry.runtime.codec.Style;
 import quarry.runtime.codec.TaskFailure;
+import quarry.runtime.sandbox.JobRecord;
 import quarry.wire.Vertex;
 
 /**
@@ -194,7 +195,7 @@ final class Planner {
     return node;
   }
 
-  private long frontierBytes() {
+  long frontierBytes() {
     return graphBytes + bytes / Limits.DATA_PER_FRONTIER_BYTE;
   }
 
@@ -295,7 +296,7 @@ final class Planner {
       }
       return formula(kind(formula.gate), inputs);
     } else if (step instanceof Form.Search<?> search) {
-      Body body = Searches.first(search, this);
+      Body body = Lending.ofSearch(search, this);
       return new Node(Vertex.Kind.SPAWN, new Object[] {body}, depth);
     } else if (step instanceof Slot<?> slot) {
       Step<?> source = Form.source(slot);
@@ -349,7 +350,12 @@ final class Planner {
   }
 
   Object holdTask(@Nullable Object task) {
-    if (task instanceof CheckedTask) {
+    boolean isChecked = task instanceof CheckedTask;
+    if ((isChecked || (codec.hasSharedTasks && task instanceof SharedTask))
+        && task instanceof JobRecord record
+        && codec.mayGiveBack(record)) {
+      return Lending.ofTask(task, this);
+    } else if (isChecked) {
       Body body = encode(task, Body.CHECKED, Holders.Use.UNLABELLED);
       // Both its solver and its check carry it.
       add(body.size() - baggage.repeatedBytes(), 2L * (body.parcel().namedSize() + VERTEX_BYTES));
@@ -387,6 +393,12 @@ final class Planner {
   /** Packs code without counting it among the holders of its objects. */
   Body snapshot(@Nullable Object code, byte use) {
     return counted(new Body(use, baggage.pack(code, Style.TASK)));
+  }
+
+  /** Counts what one of the runtime's own tasks has packed. */
+  Body spawned(Body body) {
+    add(body.size(), body.parcel().namedSize() + VERTEX_BYTES);
+    return counted(body);
   }
 
   private Body counted(Body body) {

@@ -6,10 +6,9 @@ import org.jspecify.annotations.Nullable;
 import quarry.api.Form;
 import quarry.model.Rope;
 import quarry.runtime.codec.Baggage;
-import quarry.runtime.codec.Holders;
+import quarry.runtime.codec.Loan;
 import quarry.runtime.codec.Parcel;
 import quarry.runtime.codec.Style;
-import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.search.Engine;
 import quarry.runtime.search.SearchStep;
 import quarry.wire.Outcome;
@@ -36,15 +35,10 @@ final class Searches implements Engine {
   }
 
   /** The task that does the whole of a search that a run returned. */
-  static Body first(Form.Search<?> search, Planner planner) {
-    if (!(search.problem instanceof Record)) {
-      throw TaskFailure.mistake("a search's problem or game cannot travel unless it is a record");
-    }
-    Parcel problem = planner.encode(search.problem, Body.RUN, Holders.Use.UNLABELLED).parcel();
-    SearchTask task = SearchStep.first(search, planner.codec);
-    int size = task.getSerializedSize();
-    planner.add(size + problem.size(), size + problem.namedSize());
-    return body(task, problem.rope());
+  static Body first(
+      Form.Goal goal, Object problem, @Nullable Object start, double limit, Loan loan) {
+    Rope packed = loan.packProblem(problem).rope();
+    return body(SearchStep.first(goal, loan.pack(start), limit), packed);
   }
 
   StepReport.Builder run(Body body, StepOrder order) {
@@ -61,13 +55,8 @@ final class Searches implements Engine {
   }
 
   @Override
-  public @Nullable Object problem() {
-    return new Baggage(program.codec()).begin(Parcel.of(problem), 0);
-  }
-
-  @Override
-  public int problemBytes() {
-    return problem.size();
+  public Parcel problem() {
+    return Parcel.of(problem);
   }
 
   @Override
@@ -88,7 +77,12 @@ final class Searches implements Engine {
 
   @Override
   public Outcome outcome(@Nullable Object value) {
-    return cargo.outcome(program.codec().pack(value, Style.VALUE));
+    return packedOutcome(program.codec().pack(value, Style.VALUE));
+  }
+
+  @Override
+  public Outcome packedOutcome(Parcel value) {
+    return cargo.outcome(value);
   }
 
   @Override

@@ -29,16 +29,18 @@ public final class PlainRun {
     void set(long time);
   }
 
-  private static final Clock UNTIMED =
-      new Clock() {
-        @Override
-        public long read() {
-          return 0;
-        }
+  /**
+   * @param makesAll whether a join that is decided still calls its function for the rest
+   */
+  private record Untimed(boolean makesAll) implements Clock {
+    @Override
+    public long read() {
+      return 0;
+    }
 
-        @Override
-        public void set(long time) {}
-      };
+    @Override
+    public void set(long time) {}
+  }
 
   private record Filled(@Nullable Object value, long time) {}
 
@@ -71,7 +73,15 @@ public final class PlainRun {
 
   /** The root task's value. */
   public @Nullable Object run() {
-    return run(UNTIMED);
+    return run(new Untimed(false));
+  }
+
+  /**
+   * The same, but {@code any} and {@code first} make all their tasks, as in a job whose function
+   * changes what it captures. A job's value is held against this one.
+   */
+  public @Nullable Object runMakingAll() {
+    return run(new Untimed(true));
   }
 
   public @Nullable Object run(Clock clock) {
@@ -122,7 +132,9 @@ public final class PlainRun {
           "only the runtime can search: time a plain solver instead");
     } else if (step instanceof Form.Indexed<?> range) {
       IntFunction<?> maker = (IntFunction<?>) range.maker;
-      return join(range.gate, range.count, clock, i -> valueOf(maker.apply(i), clock));
+      return clock instanceof Untimed untimed && untimed.makesAll
+          ? joinMakingAll(range, maker, clock)
+          : join(range.gate, range.count, clock, i -> valueOf(maker.apply(i), clock));
     }
     IdentityHashMap<Step<?>, Filled> slots = known != null ? known : new IdentityHashMap<>();
     if (step instanceof Form.Formula<?> formula) {
@@ -131,6 +143,21 @@ public final class PlainRun {
           formula.gate, steps.length, clock, i -> valueOf((Step<?>) steps[i], slots, clock));
     }
     return valueOf(Objects.requireNonNull(Form.source((Slot<?>) step)), slots, clock);
+  }
+
+  private static @Nullable Object joinMakingAll(
+      Form.Indexed<?> range, IntFunction<?> maker, Clock clock) {
+    int[] made = {0};
+    Object value =
+        join(range.gate, range.count, clock, _ -> valueOf(maker.apply(made[0]++), clock));
+    try {
+      while (made[0] < range.count) {
+        var _ = maker.apply(made[0]++);
+      }
+    } catch (RuntimeException ofATaskThatIsNotNeeded) {
+      // It fails only that task.
+    }
+    return value;
   }
 
   private static @Nullable Object join(

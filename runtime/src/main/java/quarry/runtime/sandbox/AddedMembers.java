@@ -121,12 +121,7 @@ final class AddedMembers {
       writeHashAndText(out);
     }
     if (travelsWhole()) {
-      ClassDesc superclass = Platform.describe(platformSuperclass);
-      out.withMethodBody(
-          INIT_NAME,
-          MethodTypeDesc.of(CD_void, Platform.describe(Shape.class)),
-          ClassFile.ACC_PRIVATE | ClassFile.ACC_SYNTHETIC,
-          code -> code.aload(0).invokespecial(superclass, INIT_NAME, MTD_void).return_());
+      writeBlankConstructor(out);
     }
     if (isCopiable()) {
       MethodTypeDesc toObject = MethodTypeDesc.of(CD_Object);
@@ -150,8 +145,34 @@ final class AddedMembers {
     }
   }
 
-  /** Whether it is a comparator or a collection whose state is all in its own fields. */
+  /** It runs none of the author's code. */
+  private void writeBlankConstructor(ClassBuilder out) {
+    MethodTypeDesc blank = MethodTypeDesc.of(CD_void, Platform.describe(Shape.class));
+    out.withMethodBody(
+        INIT_NAME,
+        blank,
+        ClassFile.ACC_PROTECTED | ClassFile.ACC_SYNTHETIC,
+        code -> {
+          if (isRoot) {
+            code.aload(0).invokespecial(Platform.describe(platformSuperclass), INIT_NAME, MTD_void);
+          } else {
+            code.aload(0)
+                .aload(1)
+                .invokespecial(ClassDesc.ofInternalName(type.superName), INIT_NAME, blank);
+          }
+          code.return_();
+        });
+  }
+
+  /**
+   * Whether it is a comparator or a collection whose state is all in the job's fields. A subclass
+   * is only if it is the author's, since a library's hierarchy may hold much that cannot travel.
+   */
   private boolean travelsWhole() {
+    JobClass parent = classes.find(type.superName);
+    if (parent != null) {
+      return classes.isAuthors(type.name) && new AddedMembers(parent, classes).travelsWhole();
+    }
     return isCopiable()
         && !Map.Entry.class.isAssignableFrom(platformSuperclass)
         && classes.ancestry(type).platform().stream()

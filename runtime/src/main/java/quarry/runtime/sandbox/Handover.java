@@ -52,6 +52,8 @@ public final class Handover {
   /** Bit {@code n % 64} is set if tasks copy a static array of {@code n} references. */
   private final long copiedLengthBits;
 
+  public final Lookalikes lookalikes;
+
   private final boolean comparesObjects;
   private final Statics statics;
 
@@ -63,13 +65,15 @@ public final class Handover {
       Reach reach, StaticPlan plan, StaticTypes types, Statics statics, List<Class<?>> classes) {
     this.statics = statics;
     guarded = types.tableKinds;
+    lookalikes = new Lookalikes(reach);
     Footprints all = new Footprints(reach);
     comparesObjects = Comparisons.anyOfObjects(reach);
     for (JobClass type : reach.present()) {
       if (type.isRecord()) {
         footprints.put(type.displayName(), all.of(type));
       }
-      if (type.instanceFields().stream()
+      if (reach.classes.ancestry(type).own().stream()
+          .flatMap(own -> own.instanceFields().stream())
           .anyMatch(it -> reach.isWrittenAfterConstruction(it.id()))) {
         changing.add(type.displayName());
       }
@@ -161,7 +165,7 @@ public final class Handover {
         : Arrays.asList(statics.survey.composedParts().getOrDefault(object, new Object[0]));
   }
 
-  /** Whether the job's code may write to a field that this class declares, once it is made. */
+  /** Whether the job's code may write to a field of this class, once it is made. */
   public boolean changesFieldsOf(Class<?> type) {
     return changing.contains(type.getName());
   }
@@ -237,6 +241,12 @@ public final class Handover {
   /** Where the job may ask whether two arrays of that class are one, if anywhere. */
   public @Nullable String placeThatEquates(Class<?> array) {
     return statics.survey.comparands().equalities.placeOf(array, true);
+  }
+
+  /** The same for any class, and for {@code ==} too. */
+  public @Nullable String placeThatTellsApart(Class<?> type) {
+    String place = statics.survey.comparands().placeOf(type);
+    return place != null ? place : placeThatEquates(type);
   }
 
   /** See {@link Meter#watchWrites}. */

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,37 @@ public final class HashTables {
 
     public OfElements(Collection<? extends E> elements) {
       super(elements);
+    }
+  }
+
+  /** What lies behind a job's {@code Map.of}, which may not be asked about null. */
+  public static final class WithoutNullKeys<K, V> extends LinkedHashMap<K, V> {
+    @Override
+    public @Nullable V get(Object key) {
+      return super.get(Objects.requireNonNull(key));
+    }
+
+    @Override
+    public V getOrDefault(Object key, V absent) {
+      return super.getOrDefault(Objects.requireNonNull(key), absent);
+    }
+
+    @Override
+    public boolean containsKey(Object key) {
+      return super.containsKey(Objects.requireNonNull(key));
+    }
+
+    @Override
+    public boolean containsValue(Object value) {
+      return super.containsValue(Objects.requireNonNull(value));
+    }
+  }
+
+  /** The same for {@code Set.of}. */
+  public static final class WithoutNulls<E> extends LinkedHashSet<E> {
+    @Override
+    public boolean contains(Object element) {
+      return super.contains(Objects.requireNonNull(element));
     }
   }
 

@@ -4,8 +4,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,12 +33,13 @@ public final class Ordered {
   }
 
   public static <E> Set<E> copyOf(Collection<E> elements) {
-    Set<E> set = new LinkedHashSet<>(List.copyOf(elements));
+    Set<E> set = new HashTables.WithoutNulls<>();
+    set.addAll(List.copyOf(elements));
     return readOnly(Collections::unmodifiableSet, set);
   }
 
   public static Map<Object, Object> mapOf(Object[] keysAndValues) {
-    Map<Object, Object> map = new LinkedHashMap<>();
+    Map<Object, Object> map = new HashTables.WithoutNullKeys<>();
     for (int i = 0; i < keysAndValues.length; i += 2) {
       putOnce(map, keysAndValues[i], keysAndValues[i + 1]);
     }
@@ -48,7 +47,7 @@ public final class Ordered {
   }
 
   public static Map<Object, Object> ofEntries(Map.Entry<?, ?>[] entries) {
-    Map<Object, Object> map = new LinkedHashMap<>();
+    Map<Object, Object> map = new HashTables.WithoutNullKeys<>();
     for (Map.Entry<?, ?> entry : entries) {
       putOnce(map, entry.getKey(), entry.getValue());
     }
@@ -56,7 +55,7 @@ public final class Ordered {
   }
 
   public static <K, V> Map<K, V> copyOf(Map<K, V> entries) {
-    Map<K, V> map = new LinkedHashMap<>();
+    Map<K, V> map = new HashTables.WithoutNullKeys<>();
     entries.forEach((key, value) -> putOnce(map, key, value));
     return readOnly(Collections::unmodifiableMap, map);
   }

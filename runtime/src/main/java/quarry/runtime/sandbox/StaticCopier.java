@@ -89,6 +89,8 @@ final class StaticCopier {
           blank(LinkedHashMap.class, _ -> new LinkedHashMap<>()),
           blank(HashTables.OfElements.class, _ -> new HashTables.OfElements<>()),
           blank(HashTables.OfKeys.class, _ -> new HashTables.OfKeys<>()),
+          blank(HashTables.WithoutNulls.class, _ -> new HashTables.WithoutNulls<>()),
+          blank(HashTables.WithoutNullKeys.class, _ -> new HashTables.WithoutNullKeys<>()),
           blank(TreeSet.class, _ -> new TreeSet<>()),
           blank(TreeMap.class, _ -> new TreeMap<>()),
           blank(PriorityQueue.class, _ -> new PriorityQueue<>()),

@@ -243,10 +243,9 @@ final class Bounding {
       return report.setOutcome(
           engine.failure(descent.thrown, descent.node, task.toBuilder().setExplore(alone).build()));
     }
-    calls.begin();
-    nodes.replaceAll(calls::open);
+    List<Object> path = step.path(nodes, claim.path(), descent::branchesOf);
     return report.setOutcome(
-        engine.outcome(Optional.of(new Solution<>(descent.unsigned(leaf.cost()), nodes))));
+        step.answer(Optional.of(new Solution<>(descent.unsigned(leaf.cost()), path))));
   }
 
   /** A leaf with an empty path and no cost has no bytes, so it is wrapped. */

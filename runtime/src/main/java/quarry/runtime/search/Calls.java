@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 import quarry.runtime.codec.Baggage;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Fingerprint;
+import quarry.runtime.codec.Parcel;
+import quarry.runtime.codec.Problem;
 import quarry.runtime.codec.SimpleNodes;
 import quarry.runtime.codec.Style;
 import quarry.runtime.codec.TaskFailure;
@@ -16,8 +18,9 @@ import quarry.runtime.sandbox.StepStopped;
 
 /**
  * Runs the author's code on one node at a time. Each visit is like a task: it has its own fuel,
- * static fields and copy of the node, so it cannot tell which nodes were visited before it. Between
- * visits a node is held as itself if it cannot change, and otherwise as a copy or an encoding.
+ * static fields and copy of the node, but for the {@link Problem}'s objects, so it cannot tell
+ * which nodes were visited before it. Between visits a node is held as itself if it cannot change,
+ * and otherwise as a copy or an encoding.
  */
 final class Calls {
   private static final long FIRST_ALLOWANCE = 250_000;
@@ -36,13 +39,14 @@ final class Calls {
   long visits;
 
   private final Codec codec;
-  private final SimpleNodes simple;
   private final JobRecord.Copier copier;
   private final Meter meter = Meter.current();
+  private Problem problem;
+  private SimpleNodes simple;
 
+  @SuppressWarnings("NullAway.Init") // A step that has nodes has a problem.
   Calls(Codec codec, Memory memory) {
     this.codec = codec;
-    simple = new SimpleNodes(codec);
     Baggage baggage = new Baggage(codec);
     copier =
         part -> {
@@ -50,6 +54,12 @@ final class Calls {
           return copy == null ? baggage.copy(part) : copy;
         };
     print = memory.fingerprint(codec);
+  }
+
+  /** Precedes all that is done with nodes. */
+  void serve(Problem unpacked) {
+    problem = unpacked;
+    simple = new SimpleNodes(codec, unpacked);
   }
 
   void begin() {
@@ -62,7 +72,7 @@ final class Calls {
   Object open(Object held) {
     return held instanceof JobRecord record
         ? record.quarry$copy(copier)
-        : codec.decode((ByteString) held, Style.TASK);
+        : new Baggage(codec, problem).node((ByteString) held);
   }
 
   Object[] holdAll(@Nullable List<?> nodes) {
@@ -71,7 +81,7 @@ final class Calls {
     }
     Object[] held = nodes.toArray(new Object[nodes.size()]);
     for (int i = 0; i < held.length; i++) {
-      if (!print.isFlat(held[i])) {
+      if (!print.isFlat(held[i]) || problem.has(held[i])) {
         held[i] = hold(held[i]);
       }
     }
@@ -80,14 +90,17 @@ final class Calls {
 
   /** Holds a node in the one way that its contents call for. */
   Object hold(@Nullable Object node) {
-    JobRecord snapshot = node instanceof JobRecord record ? simple.snapshot(record) : null;
+    JobRecord snapshot =
+        node instanceof JobRecord record && !problem.has(node) ? simple.snapshot(record) : null;
     if (snapshot != null) {
       meter.charge(2L * simple.elements());
       return snapshot;
-    } else if (node instanceof JobRecord && codec.smallBytes(node, Style.TASK) >= 0) {
+    } else if (node instanceof JobRecord
+        && codec.smallBytes(node, Style.TASK) >= 0
+        && !problem.isIn(node)) {
       return node;
     }
-    ByteString bytes = encode(node, codec);
+    ByteString bytes = bytesOfNode(new Baggage(codec, problem).pack(node, Style.TASK));
     meter.charge(bytes.size());
     return bytes;
   }
@@ -96,8 +109,17 @@ final class Calls {
     return held instanceof ByteString bytes ? bytes : codec.encode(held, Style.TASK);
   }
 
-  static ByteString encode(@Nullable Object node, Codec codec) {
-    ByteString bytes = codec.encode(node, Style.TASK);
+  boolean isHeldAs(@Nullable Object node, Object held) {
+    return bytesOf(hold(node)).equals(bytesOf(held));
+  }
+
+  /** Whether no code can tell the held node, or any part of it, from a copy. */
+  boolean hasNothingToShare(Object held) {
+    return !codec.comparesObjects && print.isFlat(held);
+  }
+
+  static ByteString bytesOfNode(Parcel node) {
+    ByteString bytes = node.rope().bytes();
     if (bytes.size() > MAX_NODE_BYTES) {
       throw TaskFailure.limit(
           "a search's node or position takes more than 64 KiB: keep fixed data in the problem");

@@ -81,6 +81,13 @@ final class Descent {
     }
   }
 
+  /** Makes the calls of a visit to a node that has branches. */
+  List<?> branchesOf(Object inner) {
+    problem.bound(inner);
+    problem.isSolution(inner);
+    return problem.branches(inner);
+  }
+
   /** Goes down to the first node that is not before {@code from}, ready to {@link #walk} on. */
   void enter(int[] from) {
     found = null;

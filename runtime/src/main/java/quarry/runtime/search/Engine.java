@@ -1,16 +1,15 @@
 package quarry.runtime.search;
 
 import org.jspecify.annotations.Nullable;
+import quarry.runtime.codec.Parcel;
 import quarry.wire.Outcome;
 import quarry.wire.SearchTask;
 import quarry.wire.Task;
 
 /** What one step of a search needs from the engine that runs it. */
 public interface Engine {
-  /** A new copy of the author's problem. It needs a meter. */
-  @Nullable Object problem();
-
-  int problemBytes();
+  /** The author's problem. */
+  Parcel problem();
 
   /** Whether the task waited for a value, and got one. */
   boolean hasInput();
@@ -22,6 +21,8 @@ public interface Engine {
   Task task(SearchTask task, int deeper);
 
   Outcome outcome(@Nullable Object value);
+
+  Outcome packedOutcome(Parcel value);
 
   /**
    * Throws what says something about this machine, and nothing about the job.

@@ -1,5 +1,6 @@
 package quarry.runtime.search;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -76,12 +77,12 @@ final class Narrowing {
       return probe();
     }
     move = move == root.moves.length ? 0 : move;
-    calls.begin();
-    Optional<Object> next =
-        move >= 0 && move < root.moves.length
-            ? Optional.ofNullable(calls.open(root.moves[move]))
-            : Optional.empty();
-    return report().setOutcome(engine.outcome(new BestMove<>(score, next)));
+    Optional<Object> next = Optional.empty();
+    if (move >= 0 && move < root.moves.length) {
+      List<Object> line = List.of(start, root.moves[move]);
+      next = Optional.ofNullable(step.path(line, new int[] {move}, game::moves).getLast());
+    }
+    return report().setOutcome(step.answer(new BestMove<>(score, next)));
   }
 
   /** What is asked next, and so in the round after that, what was asked. */

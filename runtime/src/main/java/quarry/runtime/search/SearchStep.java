@@ -1,17 +1,24 @@
 package quarry.runtime.search;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import quarry.api.BranchAndBound;
 import quarry.api.Form;
 import quarry.api.Minimax;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Malformed;
+import quarry.runtime.codec.Baggage;
 import quarry.runtime.codec.Codec;
-import quarry.runtime.codec.ReadOnly;
+import quarry.runtime.codec.Parcel;
+import quarry.runtime.codec.Problem;
+import quarry.runtime.codec.Style;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.sandbox.Meter;
+import quarry.wire.Outcome;
 import quarry.wire.SearchTask;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
@@ -30,14 +37,17 @@ public final class SearchStep {
   long setupNanos;
 
   private long setupFuel;
-  private final Codec codec;
+
+  /** Knows the labels of the problem and the start, which stay with them into the answer. */
+  private final Baggage baggage;
+
   private final ByteString problemName;
 
   /** Equal problems have one {@code problemName}, and no others do. */
   public SearchStep(
       Engine engine, Codec codec, Memory memory, SearchTask task, ByteString problemName) {
     this.engine = engine;
-    this.codec = codec;
+    baggage = new Baggage(codec);
     this.memory = memory;
     this.task = task;
     this.problemName = problemName;
@@ -45,16 +55,12 @@ public final class SearchStep {
   }
 
   /** The task that does a whole search. Throws {@link TaskFailure}. */
-  public static SearchTask first(Form.Search<?> search, Codec codec) {
-    if (Double.isNaN(search.limit)) {
-      throw TaskFailure.mistake("a search's limit is not a number");
-    }
-    SearchTask.Builder task = SearchTask.newBuilder().setStart(Calls.encode(search.start, codec));
-    switch (search.goal) {
-      case MINIMUM -> task.getExploreBuilder().setLimit(search.limit + 0.0);
-      case MAXIMUM -> task.getExploreBuilder().setMaximise(true).setLimit(0.0 - search.limit);
-      case SCORE, BEST_MOVE ->
-          task.getNarrowBuilder().setWantsMove(search.goal == Form.Goal.BEST_MOVE);
+  public static SearchTask first(Form.Goal goal, Parcel start, double limit) {
+    SearchTask.Builder task = SearchTask.newBuilder().setStart(Calls.bytesOfNode(start));
+    switch (goal) {
+      case MINIMUM -> task.getExploreBuilder().setLimit(limit + 0.0);
+      case MAXIMUM -> task.getExploreBuilder().setMaximise(true).setLimit(0.0 - limit);
+      case SCORE, BEST_MOVE -> task.getNarrowBuilder().setWantsMove(goal == Form.Goal.BEST_MOVE);
     }
     return task.build();
   }
@@ -106,16 +112,49 @@ public final class SearchStep {
     return calls.hold(calls.open(task.getStart()));
   }
 
+  /**
+   * The nodes on a path from the start, for the answer. Between calls each was a copy, so they are
+   * made again from one another, to share their objects as in plain Java. If a call changes a node,
+   * which no other call saw, they stay copies. It ends with a visit begun.
+   *
+   * @param rules what a visit asks about a node, for the nodes below it
+   */
+  List<Object> path(List<Object> held, int[] choices, Function<Object, List<?>> rules) {
+    List<Object> nodes = new ArrayList<>();
+    boolean isAlike = false;
+    calls.begin();
+    try {
+      if (!held.stream().allMatch(calls::hasNothingToShare)) {
+        nodes.add(baggage.node(task.getStart()));
+        for (int choice : choices) {
+          calls.begin();
+          nodes.add(rules.apply(nodes.getLast()).get(choice));
+          calls.end();
+        }
+        calls.begin();
+        isAlike =
+            IntStream.range(0, held.size())
+                .allMatch(i -> calls.isHeldAs(nodes.get(i), held.get(i)));
+      }
+    } catch (Throwable e) {
+      calls.failed(e);
+    }
+    return isAlike ? nodes : new ArrayList<>(held.stream().map(calls::open).toList());
+  }
+
+  /** The search's value, which may hold the nodes of a {@link #path}. */
+  Outcome answer(Object value) {
+    return engine.packedOutcome(baggage.pack(value, Style.VALUE));
+  }
+
   private <T> T problem(Class<T> type) {
     long startNanos = engine.nanos();
-    Object problem = engine.problem();
-    if (!type.isInstance(problem)) {
-      throw new Malformed("a search has no problem");
-    }
-    Meter.current().freeze(ReadOnly.arraysOf(problem, codec));
+    Problem problem = baggage.beginSearch(engine.problem(), type);
+    calls.serve(problem);
+    Meter.current().freeze(problem.arrays);
     setupFuel = Meter.current().used();
-    boolean isTrifle = setupFuel + engine.problemBytes() < TRIFLING_FUEL;
+    boolean isTrifle = setupFuel + engine.problem().size() < TRIFLING_FUEL;
     setupNanos = isTrifle ? 0 : engine.nanos() - startNanos;
-    return type.cast(problem);
+    return type.cast(problem.value);
   }
 }

@@ -23,6 +23,12 @@ final class PlainJava {
    * its tasks inlined, with each a step of its own, and with cuts between those.
    */
   static Optional<String> complaintAbout(Path jar, String title) throws IOException {
+    return complaintAbout(jar, title, null);
+  }
+
+  /** The same for a job that {@link PlainRun} cannot run, such as a search, unless that is null. */
+  static Optional<String> complaintAbout(Path jar, String title, String plainValue)
+      throws IOException {
     try {
       JobPackage job = TestJobs.prepare(jar);
       Outcome outcome = SequentialRun.run(job, TestJobs.SILENT).outcome();
@@ -37,7 +43,7 @@ final class PlainJava {
       }
       assertThat(TestJobs.answerOf(outcome))
           .as("%s", title)
-          .isEqualTo(PlainRun.of(job, List.of()).run());
+          .isEqualTo(plainValue != null ? plainValue : PlainRun.of(job, List.of()).runMakingAll());
       return Optional.empty();
     } catch (RefusedJob refused) {
       return Optional.of(String.valueOf(refused.getMessage()));

@@ -31,7 +31,15 @@ class SharedObjectsTest {
     return casesIn("memos.java.txt");
   }
 
-  /** A case starts with its name, and with what its failure says if it has no value on a grid. */
+  @TestFactory
+  List<DynamicTest> throughSearchesAndCopies() {
+    return casesIn("lending.java.txt");
+  }
+
+  /**
+   * A case starts with its name, and with what its failure says if it has no value on a grid. A
+   * search gives its value.
+   */
   private static List<DynamicTest> casesIn(String resource) {
     String[] parts = Jobs.resource(resource).split("(?m)^=== ", -1);
     List<String[]> cases = Arrays.stream(parts).skip(1).map(it -> it.split("[ \\n]", 2)).toList();
@@ -51,7 +59,11 @@ class SharedObjectsTest {
     Map<String, byte[]> own = new TreeMap<>(classes);
     own.keySet().removeIf(type -> !type.matches("Job(\\$(Give|Use|\\d+|" + name + "(\\$.*)?))?"));
     Path jar = Files.write(folder.resolve(name + ".jar"), Jobs.jar(own, "Job$" + name));
-    Optional<String> complaint = PlainJava.complaintAbout(jar, name);
+    String value =
+        text.startsWith("// gives: ")
+            ? text.lines().findFirst().orElseThrow().substring("// gives: ".length())
+            : null;
+    Optional<String> complaint = PlainJava.complaintAbout(jar, name, value);
     if (text.startsWith("// fails: ")) {
       assertThat(complaint.orElse("it has a value"))
           .as(name)
