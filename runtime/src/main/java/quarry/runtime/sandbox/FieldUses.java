@@ -1,5 +1,9 @@
 package quarry.runtime.sandbox;
 
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toList;
+
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
@@ -15,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +59,17 @@ final class FieldUses {
   record Use(Site site, int operand, Kind kind, boolean direct) {
     String called() {
       return site.instruction() instanceof InvokeInstruction call ? call.name().stringValue() : "";
+    }
+
+    /** Whether it leaves nothing of what the field's own object held. */
+    boolean resets() {
+      return direct && overwrites();
+    }
+
+    /** The same for whichever object it uses. */
+    boolean overwrites() {
+      return kind == Kind.RESET
+          || (kind == Kind.STORE && called().matches("fill|setAll") && operands() == 2);
     }
 
     /** How many the instruction takes, counting a receiver. */
@@ -131,6 +147,32 @@ final class FieldUses {
   /** Whether nothing that is written ever gets out again, as with a forgotten counter. */
   boolean isNeverRead() {
     return new NeverRead(this, reach, callees).holds();
+  }
+
+  /** An array that is written before it is read, and of whose elements each use can be watched. */
+  boolean isBuffer() {
+    return field.type().isArray()
+        && all.getFirst().kind() == Kind.STORE
+        && all.stream().filter(Use::direct).allMatch(FieldUses::canBeWatched);
+  }
+
+  private static boolean canBeWatched(Use use) {
+    return switch (use.kind()) {
+      case LOOKUP, READ, STORE -> true;
+      case UPDATE -> use.called().matches("sort|parallelSort");
+      default -> false;
+    };
+  }
+
+  /** For an array whose first use is a store: see {@link Undoing}. */
+  Optional<Instruction> valueThatUndoes() {
+    Map<Boolean, List<Site>> sites =
+        all.stream()
+            .filter(Use::direct)
+            .collect(partitioningBy(use -> use.kind().writes(), mapping(Use::site, toList())));
+    return new Undoing(
+            walk, sites.getOrDefault(true, List.of()), sites.getOrDefault(false, List.of()))
+        .valueThatUndoes(all.getFirst().site());
   }
 
   /** The method of the lambda that is the call's last operand, if that is made right there. */
@@ -212,6 +254,11 @@ final class FieldUses {
     } else if (isReceiver && mayChange(call.owner().asSymbol())) {
       Kind kind = kindOfMethod(call, site);
       add(site, 0, kind == Kind.RESET && !keepsContracts(call) ? Kind.UPDATE : kind, dimensions);
+      JobClass.Method each = call.name().equalsString("forEach") ? functionOf(site, callees) : null;
+      if (each != null) {
+        follow(
+            new Value(each, DataFlow.parameter(each.slotOfOperand(each.operandCount() - 1)), -1));
+      }
       // A builder hands itself back, and a clone of an array is another array.
       if (mayChange(call.typeSymbol().returnType()) && !call.name().equalsString("clone")) {
         follow(
@@ -224,6 +271,9 @@ final class FieldUses {
           operand,
           use instanceof Checker.Call jdk ? kindOfArgument(call, jdk, operand) : Kind.ESCAPE,
           dimensions);
+      if (call.name().equalsString("stream") && dimensions == 1 && mayChange(elementType())) {
+        follow(new Value(site.method(), site.at(), -1));
+      }
     }
   }
 
@@ -273,6 +323,14 @@ final class FieldUses {
     if (kind == Kind.STORE) {
       replacedDimensions = Math.max(replacedDimensions, dimensions - 1);
     }
+  }
+
+  private ClassDesc elementType() {
+    ClassDesc type = field.type();
+    while (type.isArray()) {
+      type = type.componentType();
+    }
+    return type;
   }
 
   private boolean mayChange(ClassDesc type) {

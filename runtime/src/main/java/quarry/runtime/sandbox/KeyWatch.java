@@ -215,7 +215,7 @@ public final class KeyWatch {
 
   boolean haveChanged(int table) {
     Snapshot keys = kept[table];
-    return keys != null && keys.hasChanged();
+    return keys != null && (keys.hasChanged() || keys.objects().anyMatch(own::isScratch));
   }
 
   private void blame(int table, String what) {

@@ -32,6 +32,7 @@ final class OwnStatics {
   final long[] numbers;
   final @Nullable Object[] objects;
   final WrittenElements elements = new WrittenElements();
+  final UnsetParts parts = new UnsetParts(this);
   final Misses misses;
   final LastingWrites writes;
 
@@ -59,6 +60,8 @@ final class OwnStatics {
 
   /** The count of {@link #writes} at that time. */
   private final long[] writesBefore;
+
+  private boolean hasKeyed;
 
   /** What the task has done that is wrong, unless no other task follows. */
   private @Nullable String fault;
@@ -135,6 +138,7 @@ final class OwnStatics {
   }
 
   void wasReset(Object copy) {
+    parts.wasReset(copy);
     for (Original original : originals) {
       if (statics.survey.overwritten().contains(original.value())
           && Identity.same(copies.get(original.value()), copy)) {
@@ -144,6 +148,13 @@ final class OwnStatics {
     if (copy.getClass().isArray()) {
       WrittenElements.writingRange(copy, 0, Integer.MAX_VALUE);
     }
+  }
+
+  /** Whether it is the task's copy of something that later tasks overwrite. */
+  boolean isScratch(Object copy) {
+    Object original = originalOf(copy);
+    return statics.survey.overwritten().contains(original)
+        && !statics.survey.scratchIn(original).isEmpty();
   }
 
   boolean hasReset(@Nullable Object real) {
@@ -294,8 +305,16 @@ final class OwnStatics {
               + " that could carry state between tasks; create it inside the task instead");
     }
     Object copy = statics.copier.copy(real, copies);
+    if (!hasKeyed && statics.survey.entangled().get(slot.index())) {
+      // Copying hashes and sorts anew, so it must come before any key has changed.
+      hasKeyed = true;
+      statics.survey.keyed().forEach(value -> statics.copier.copy(value, copies));
+    }
     if (taken.put(real, slot) == null) {
       originals.add(new Original(slot, real, false));
+      for (UnsetParts.Unset part : statics.survey.parts().getOrDefault(real, List.of())) {
+        parts.watch(part, copies, meter.isFirstTask);
+      }
       for (Scratch scratch : statics.survey.scratchIn(real)) {
         if (scratch.isByElement() && !statics.isFirstUser(meter, scratch.slot().index())) {
           elements.watch(copies.get(scratch.object()), scratch.slot());

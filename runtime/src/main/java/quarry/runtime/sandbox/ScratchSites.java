@@ -9,20 +9,25 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import quarry.runtime.sandbox.FieldUses.Kind;
 import quarry.runtime.sandbox.FieldUses.Use;
+import quarry.runtime.sandbox.ScratchParts.Part;
+import quarry.runtime.sandbox.StaticPlan.Discipline;
 
 /**
  * Writes the calls that track which static scratch space a task has set. A call counts as setting
@@ -52,6 +57,13 @@ final class ScratchSites {
   private final Map<Site, List<Use>> elementUses = new HashMap<>();
   private final Set<Site> resets = new HashSet<>();
 
+  /** The fields of objects that tasks assign first, with their numbers. */
+  private final Map<JobClass.Field, Integer> variables = new HashMap<>();
+
+  private final Set<JobClass.Field> tables = new HashSet<>();
+  private final Set<Site> unchecked = new HashSet<>();
+  private final Set<Site> checked = new HashSet<>();
+
   ScratchSites(Reach reach) {
     this.reach = reach;
   }
@@ -60,14 +72,93 @@ final class ScratchSites {
     elementUses.computeIfAbsent(use.site(), _ -> new ArrayList<>()).add(use);
   }
 
-  /** A call that makes the old contents of its first operand irrelevant. */
-  void addReset(Site call) {
-    resets.add(call);
-    watchesBytes |= isOfBuffer((InvokeInstruction) call.instruction());
+  /** Adds the reads of the field whose value is reset before anything else, and gives them. */
+  List<Site> addResetsOf(FieldUses of, CodeWalk tasks) {
+    List<Site> reads =
+        tasks.accessesOf(of.field).stream()
+            .filter(read -> addResetOf(read.method(), read.at(), of))
+            .toList();
+    unchecked.addAll(reads);
+    return reads;
+  }
+
+  /** Whether the first use of the value with that origin makes its old contents irrelevant. */
+  boolean addResetOf(JobClass.Method method, int origin, FieldUses of) {
+    DataFlow values = method.values();
+    List<DataFlow.Operand> users = values.usersOf(origin);
+    if (users.isEmpty()) {
+      return false;
+    }
+    var first = new Site(method, users.getFirst().at());
+    BitSet early = values.flow.reachable(origin < 0 ? values.flow.first() : origin, first.at());
+    if (of.all.stream()
+            .anyMatch(use -> use.site().equals(first) && use.operand() == 0 && use.overwrites())
+        && values.operandsOf(first.at()).getFirst().equals(Set.of(origin))
+        && users.stream().noneMatch(user -> early.get(user.at()))) {
+      resets.add(first);
+      watchesBytes |= isOfBuffer((InvokeInstruction) first.instruction());
+      return true;
+    }
+    return false;
+  }
+
+  /**
+   * Each read of the field is checked from now on, but for those that {@link #addUnchecked} has.
+   */
+  void addPart(Part part) {
+    if (part.discipline() == Discipline.ASSIGN_FIRST) {
+      variables.put(part.field(), part.number());
+    } else {
+      addTable(part.field());
+    }
+  }
+
+  /** The same for a field whose value or elements are scratch space. */
+  void addTable(JobClass.Field field) {
+    tables.add(field);
+  }
+
+  void addUnchecked(Site read) {
+    unchecked.add(read);
+  }
+
+  /** An instruction that may give an element of such a field. */
+  void addChecked(Site element) {
+    checked.add(element);
   }
 
   /** Writes the instruction, which {@code itself} does, with what goes before and after it. */
   void write(Site site, CodeBuilder code, int freeSlot, Runnable itself) {
+    JobClass.Field field =
+        site.instruction() instanceof FieldInstruction access
+                && reach.checker.check(access) instanceof Checker.OwnField(JobClass.Field own)
+            ? own
+            : null;
+    if (field != null && variables.containsKey(field)) {
+      watchVariable(site, field, code, freeSlot);
+    }
+    watchElements(site, code, freeSlot, itself);
+    if (checked.contains(site)
+        || (tables.contains(field)
+            && site.instruction().opcode().name().startsWith("GET")
+            && !unchecked.contains(site))) {
+      Support.call(code.dup(), UnsetParts.class, "using");
+    }
+  }
+
+  /** A constructor's own object cannot be passed to a check, and is no static one. */
+  private void watchVariable(Site site, JobClass.Field field, CodeBuilder code, int freeSlot) {
+    int number = Objects.requireNonNull(variables.get(field));
+    if (site.instruction().opcode() == Opcode.GETFIELD) {
+      Support.call(code.dup().loadConstant(number).ldc(field.id()), UnsetParts.class, "reading");
+    } else if (!site.method().name.equals("<init>")) {
+      TypeKind value = TypeKind.from(field.type());
+      code.storeLocal(value, freeSlot).dup().loadConstant(number);
+      Support.call(code, UnsetParts.class, "assigning").loadLocal(value, freeSlot);
+    }
+  }
+
+  private void watchElements(Site site, CodeBuilder code, int freeSlot, Runnable itself) {
     Instruction instruction = site.instruction();
     boolean isWatched =
         elementUses.containsKey(site)

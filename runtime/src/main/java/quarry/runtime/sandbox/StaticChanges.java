@@ -77,16 +77,16 @@ final class StaticChanges {
       addWithCopy(viewed[0]);
       return true;
     } else if (survey.overwritten().contains(old)) {
-      partsOf(old).stream().filter(copies::containsKey).forEach(this::addWithCopy);
+      partsOf(old, old).stream().filter(copies::containsKey).forEach(this::addWithCopy);
       return !(old instanceof ByteBuffer buffer) || buffer.order() == ((ByteBuffer) copy).order();
     }
     for (Field field : JobFields.instanceFields(old)) {
-      if (survey.memoFields().containsKey(field) && !field.getType().isPrimitive()) {
+      if (mayChange(field, old) && !field.getType().isPrimitive()) {
         addWithCopy(JobFields.read(field, old));
       }
     }
-    olds.addAll(partsOf(old));
-    news.addAll(hasNoOrder(old) ? partsInOrderOf(old, copy) : partsOf(copy));
+    olds.addAll(partsOf(old, old));
+    news.addAll(hasNoOrder(old) ? partsInOrderOf(old, copy) : partsOf(copy, old));
     return olds.size() == news.size() && Objects.deepEquals(stateOf(old), stateOf(copy));
   }
 
@@ -139,10 +139,15 @@ final class StaticChanges {
     return ordered;
   }
 
-  private Collection<? extends @Nullable Object> partsOf(Object object) {
+  private boolean mayChange(Field field, Object original) {
+    return survey.memoFields().containsKey(field)
+        || survey.scratchFields().getOrDefault(original, List.of()).contains(field);
+  }
+
+  private Collection<? extends @Nullable Object> partsOf(Object object, Object original) {
     if (JobClassLoader.defined(object.getClass())) {
       return JobFields.instanceFields(object).stream()
-          .filter(field -> !survey.memoFields().containsKey(field))
+          .filter(field -> !mayChange(field, original))
           .map(field -> JobFields.read(field, object))
           .toList();
     }

@@ -1,9 +1,11 @@
 package quarry.runtime.sandbox;
 
-import java.lang.classfile.instruction.ArrayStoreInstruction;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.constant.ConstantDesc;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -98,11 +100,13 @@ final class StaticPlan {
   final MemoSites memoSites;
   final KeyClasses keyClasses;
   final ScratchSites scratchSites;
+  final ScratchParts scratchParts;
 
   private final Reach reach;
   private final Map<JobClass.Field, FieldUses> uses = new LinkedHashMap<>();
   private final Map<String, List<Slot>> byId = new HashMap<>();
   private final Map<Site, Integer> readModes = new HashMap<>();
+  private final Map<JobClass.Field, ConstantDesc> blanks = new HashMap<>();
 
   /** {@code doubted} names the fields for which {@link StaticSurvey} has refuted a first guess. */
   StaticPlan(Reach reach, Callees callees, Set<String> doubted) {
@@ -120,6 +124,7 @@ final class StaticPlan {
     memoSites = new MemoSites(reach);
     keyClasses = memos.all.isEmpty() ? new KeyClasses() : new KeyClasses(reach, tasks);
     scratchSites = new ScratchSites(reach);
+    scratchParts = new ScratchParts(reach, callees, tasks, memos, scratchSites);
     uses.values().forEach(of -> addSlots(of, doubted.contains(of.field.id())));
     memos.all.forEach(this::addTable);
   }
@@ -225,6 +230,12 @@ final class StaticPlan {
       return;
     }
     Discipline discipline = writes.isEmpty() ? Discipline.RESTORE : choose(of, isDoubted);
+    if (discipline == Discipline.RESTORE
+        && written
+        && !assigned
+        && reach.classes.isAuthors(field.owner().name)) {
+      scratchParts.add(of);
+    }
     String place =
         Stream.concat(writes.stream().map(Use::site), tasks.accessesOf(field).stream())
             .findFirst()
@@ -282,65 +293,33 @@ final class StaticPlan {
       return Discipline.FREE;
     } else if (of.all.getFirst().kind() == Kind.ASSIGN) {
       return Discipline.ASSIGN_FIRST;
-    } else if (resets(of.all.getFirst())) {
-      reads.forEach(read -> markIfReset(read, of));
-      if (reads.stream().anyMatch(readModes::containsKey)) {
+    } else if (of.all.getFirst().resets()) {
+      List<Site> resetting = scratchSites.addResetsOf(of, tasks);
+      resetting.forEach(read -> readModes.put(read, Statics.RESETS));
+      if (!resetting.isEmpty()) {
         return Discipline.RESET_FIRST;
       }
     }
-    if (!isBuffer(of)) {
+    if (!of.isBuffer() || (!isDoubted && seemsPutBack(of))) {
       return Discipline.RESTORE;
     }
     of.all.stream().filter(Use::direct).forEach(scratchSites::addElementUse);
     return Discipline.WRITE_FIRST;
   }
 
-  private static boolean resets(Use use) {
-    boolean fillsAll = use.called().matches("fill|setAll") && use.operands() == 2;
-    return use.direct() && (use.kind() == Kind.RESET || (use.kind() == Kind.STORE && fillsAll));
-  }
-
-  /** Marks a read whose value is reset before anything else is done with it. */
-  private void markIfReset(Site read, FieldUses of) {
-    DataFlow values = read.method().values();
-    List<DataFlow.Operand> users = values.usersOf(read.at());
-    if (users.isEmpty()) {
-      return;
+  private boolean seemsPutBack(FieldUses of) {
+    Instruction value = of.valueThatUndoes().orElse(null);
+    if (value instanceof ConstantInstruction constant) {
+      blanks.put(of.field, constant.constantValue());
     }
-    var first = new Site(read.method(), users.getFirst().at());
-    BitSet early = values.flow.reachable(read.at(), first.at());
-    if (of.all.stream()
-            .anyMatch(use -> use.site().equals(first) && use.operand() == 0 && resets(use))
-        && values.operandsOf(first.at()).getFirst().equals(Set.of(read.at()))
-        && users.stream().noneMatch(user -> early.get(user.at()))) {
-      readModes.put(read, Statics.RESETS);
-      scratchSites.addReset(first);
-    }
+    return value instanceof ConstantInstruction
+        || (value != null && value.opcode() == Opcode.GETSTATIC);
   }
 
-  /** An array that is written before it is read, and whose writes are not undone at the end. */
-  private static boolean isBuffer(FieldUses of) {
-    Use first = of.all.getFirst();
-    Use last = of.writes().getLast();
-    boolean undoes =
-        last.site().instruction() instanceof ArrayStoreInstruction
-            && FieldUses.isZero(last.site(), 2)
-            && first.site().instruction() instanceof ArrayStoreInstruction
-            && first.site().method() == last.site().method()
-            && !FieldUses.isZero(first.site(), 2);
-    return of.field.type().isArray()
-        && first.kind() == Kind.STORE
-        && !undoes
-        && of.all.stream().allMatch(StaticPlan::canBeWatched);
-  }
-
-  private static boolean canBeWatched(Use use) {
-    return switch (use.kind()) {
-      case LOOKUP, READ -> true;
-      case STORE -> use.direct();
-      case UPDATE -> use.direct() && use.called().matches("sort|parallelSort");
-      case ESCAPE -> !use.direct();
-      default -> false;
-    };
+  /**
+   * The constant with which tasks seem to put an array's elements back, if the guess rests on one.
+   */
+  @Nullable ConstantDesc blankOf(JobClass.Field field) {
+    return blanks.get(field);
   }
 }

@@ -1,5 +1,8 @@
 package quarry.runtime.sandbox;
 
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -58,6 +61,10 @@ final class StaticSurvey {
   private final Set<Object> writable = identitySet();
 
   private final IdentityHashMap<Object, List<Scratch>> scratch = new IdentityHashMap<>();
+
+  /** What an initialiser can read that plain Java may run in the midst of a task. */
+  private final Set<Object> readLate = identitySet();
+
   private final BitSet deep = new BitSet();
 
   /** What one walk found below its root. */
@@ -101,9 +108,11 @@ final class StaticSurvey {
     List<Root> rest = roots.stream().filter(root -> !shareAll(root)).toList();
     rest.stream().filter(root -> root.slot() == null).forEach(root -> doubted.add(root.id()));
     if (doubted.isEmpty()) {
+      findWhatIsReadLate(rest);
       rest.forEach(root -> findScratch(root.value(), Objects.requireNonNull(root.slot())));
       rest.forEach(root -> classify(root, Objects.requireNonNull(root.slot())));
       rest.forEach(root -> review(root.value(), Objects.requireNonNull(root.slot())));
+      findParts(rest);
     }
     survey.flat().andNot(deep);
     survey.flat().andNot(survey.entangled());
@@ -131,7 +140,7 @@ final class StaticSurvey {
   }
 
   /** An array, then its rows, and so on, for so many levels. */
-  private static List<List<Object>> levelsOf(Object array, int levels) {
+  static List<List<Object>> levelsOf(Object array, int levels) {
     List<List<Object>> all = new ArrayList<>();
     for (List<Object> level = List.of(array); all.size() < levels; ) {
       all.add(level);
@@ -147,8 +156,72 @@ final class StaticSurvey {
     return all;
   }
 
+  /** A change to such an object counts by whichever field it is made. */
+  private void findWhatIsReadLate(List<Root> rest) {
+    rest.stream()
+        .filter(root -> survey.lateFields().contains(root.id()))
+        .forEach(root -> readLate.addAll(walk(List.of(root.value())).objects));
+    for (Root root : readLate.isEmpty() ? List.<Root>of() : rest) {
+      if (walk(List.of(root.value())).objects.stream().anyMatch(readLate::contains)) {
+        survey.lateFields().add(root.id());
+      }
+    }
+  }
+
+  private void findParts(List<Root> rest) {
+    List<Root> holders = rest.stream().filter(this::mayHaveParts).toList();
+    if (holders.isEmpty()) {
+      return;
+    }
+    List<@Nullable Object> values = new ArrayList<>(roots.stream().map(Root::value).toList());
+    IdentityHashMap<Object, Integer> references = new IdentityHashMap<>();
+    Stream.<@Nullable Object>concat(
+            values.stream(),
+            walk(values).objects.stream().flatMap(each -> partsOf(each, new Findings()).stream()))
+        .filter(Objects::nonNull)
+        .forEach(object -> references.merge(object, 1, Integer::sum));
+    var parts = new PartSurvey(survey, plan.scratchParts, references, readLate);
+    for (Root root : holders) {
+      Slot slot = Objects.requireNonNull(root.slot());
+      parts.add(slot, root.value(), walk(List.of(root.value())).objects);
+      survey.rootsOwn().set(slot.index(), plan.isRootsOwn(slot.field()));
+    }
+    rest.forEach(
+        root -> survey.parts().put(root.value(), parts.among(walk(List.of(root.value())).objects)));
+  }
+
+  private boolean mayHaveParts(Root root) {
+    JobClass.Field field = Objects.requireNonNull(root.slot()).field();
+    return plan.scratchParts.hasBuckets(field) || !plan.scratchParts.within(field).isEmpty();
+  }
+
+  /** Whether some element of the array, or of its rows, is that constant. */
+  private static boolean holds(Object array, int dimensions, ConstantDesc constant) {
+    for (Object row : levelsOf(array, dimensions).getLast()) {
+      for (int i = 0; i < Costs.arrayLength(row); i++) {
+        Meter.current().tick(1);
+        Object element =
+            switch (Array.get(row, i)) {
+              case null -> ConstantDescs.NULL;
+              case Boolean flag -> flag ? 1 : 0;
+              case Character letter -> (int) letter;
+              case Byte small -> (int) small;
+              case Short small -> (int) small;
+              case Object other -> other;
+            };
+        if (constant.equals(element)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   private void findScratch(Object value, Slot slot) {
-    if (slot.discipline() == Discipline.WRITE_FIRST) {
+    ConstantDesc blank = plan.blankOf(slot.field());
+    if (blank != null && !holds(value, slot.dimensions(), blank)) {
+      doubted.add(slot.field().id());
+    } else if (slot.discipline() == Discipline.WRITE_FIRST) {
       levelsOf(value, slot.dimensions()).getLast().forEach(row -> addScratch(row, slot, true));
     } else if (slot.discipline() == Discipline.RESET_FIRST && !isAuthors(value)) {
       addScratch(value, slot, false);
@@ -197,6 +270,9 @@ final class StaticSurvey {
   }
 
   private void addScratch(Object object, Slot slot, boolean isByElement) {
+    if (readLate.contains(object)) {
+      return;
+    }
     scratch
         .computeIfAbsent(object, _ -> new ArrayList<>())
         .add(new Scratch(object, slot, isByElement));
@@ -264,7 +340,8 @@ final class StaticSurvey {
     if (slot.discipline() == Discipline.MEMO && !survey.entangled().get(slot.index())) {
       addMemoTable(value, Math.max(1, slot.dimensions()), slot.field().id());
     }
-    for (Object object : walk(List.of(value)).objects) {
+    List<Object> objects = walk(List.of(value)).objects;
+    for (Object object : objects) {
       if (exposed.containsKey(StaticCopier.hiddenArrayOf(object))) {
         survey.unusable().put(value, "read-only ByteBuffer over an array");
       }
@@ -276,6 +353,27 @@ final class StaticSurvey {
         }
       }
     }
+    if (survey.entangled().get(slot.index())
+        && !survey.unusable().containsKey(value)
+        && objects.stream().anyMatch(this::hasKeysThatMayChange)) {
+      survey.keyed().add(value);
+    }
+  }
+
+  private boolean hasKeysThatMayChange(Object object) {
+    if (!isQuiet(object)) {
+      return false;
+    }
+    Collection<?> keys =
+        switch (object) {
+          case Map<?, ?> map -> map.keySet();
+          case Set<?> set -> set;
+          case PriorityQueue<?> queue -> queue;
+          default -> List.of();
+        };
+    return keys.stream()
+        .anyMatch(
+            key -> key != null && !StaticCopier.isImmutableLeaf(key) && !shared.contains(key));
   }
 
   /** An order may take two keys for one. A library's table has parts of its own. */

@@ -1,6 +1,7 @@
 package quarry.runtime.sandbox;
 
 import java.lang.reflect.Field;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -41,6 +42,9 @@ public final class Statics {
    * @param homes for the objects that tasks copy and only read: where each is
    * @param scratch for the values of slots: the scratch space that each is or holds
    * @param overwritten scratch space and memo tables, which tasks may leave changed
+   * @param parts for the values of slots: the scratch space within each
+   * @param scratchFields the fields of each object that tasks may leave changed
+   * @param keyed the values of entangled slots that hash or sort what tasks may change
    * @param memoFields those of static objects, each with its {@link Memos#depthOf depth}
    * @param lateFields what an initialiser reads that plain Java may run in the midst of a task
    */
@@ -55,6 +59,9 @@ public final class Statics {
       Map<Object, Home> homes,
       Map<Object, List<Scratch>> scratch,
       Set<Object> overwritten,
+      Map<Object, List<UnsetParts.Unset>> parts,
+      Map<Object, List<Field>> scratchFields,
+      List<Object> keyed,
       Map<Field, Integer> memoFields,
       Set<String> lateFields,
       Map<Object, Object[]> composedParts,
@@ -76,6 +83,9 @@ public final class Statics {
           new IdentityHashMap<>(),
           new IdentityHashMap<>(),
           StaticSurvey.identitySet(),
+          new IdentityHashMap<>(),
+          new IdentityHashMap<>(),
+          new ArrayList<>(),
           memoFields,
           lateFields,
           composedParts,

@@ -37,6 +37,11 @@ class StaticsTest {
     return testsIn("never-read.java.txt");
   }
 
+  @TestFactory
+  List<DynamicTest> scratchSpaceIsSetFirstOrPutBack() {
+    return testsIn("scratch.java.txt");
+  }
+
   private static List<DynamicTest> testsIn(String resource) {
     String source = Jobs.resource(resource);
     Map<String, byte[]> classes = Jobs.compile(source);
