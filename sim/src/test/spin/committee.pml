@@ -11,15 +11,19 @@
  * OLD_DISKS       how many keepers restart with the disk that they had before their first vote
  * EMPTY_DISKS     how many restart with an empty disk, and know it by its name
  * VACANT          how many seats have no vote
+ * SPARE           1 for a spare seat that is taken. A vacant one is the same as none
  * RESTARTS        restarts with a sound disk, which forget only the prepare vote
  * VIEWS           how many views there are
- * Planted bugs:   SMALL_QUORUM, NO_SKIP, SKIP_ONE, NO_FENCE, UNNAMED_DISKS, NO_REFILL
+ * Planted bugs:   SMALL_QUORUM, NO_SKIP, SKIP_ONE, NO_FENCE, UNNAMED_DISKS, NO_REFILL, FEW_ANSWERS
  */
-#define SIZE (3 * LYING + 2 * CRASHED + 1)
+#ifndef SPARE
+#define SPARE 0
+#endif
+#define SIZE (3 * LYING + 2 * CRASHED + 1 + SPARE)
 #ifdef SMALL_QUORUM
-#define QUORUM (2 * LYING + CRASHED)
+#define QUORUM (2 * LYING + CRASHED + SPARE)
 #else
-#define QUORUM (2 * LYING + CRASHED + 1)
+#define QUORUM (2 * LYING + CRASHED + 1 + SPARE)
 #endif
 #ifndef EMPTY_DISKS
 #define EMPTY_DISKS 0
@@ -29,7 +33,11 @@
 #endif
 #define HONEST (SIZE - LIARS - VACANT)
 /* How many others a keeper catches up from. */
-#define ANSWERS (QUORUM - VACANT)
+#ifdef FEW_ANSWERS
+#define ANSWERS (2 * LYING + CRASHED - VACANT)
+#else
+#define ANSWERS (2 * LYING + CRASHED + 1 - VACANT)
+#endif
 
 #define BIT(set, n) (((set) >> (n)) & 1)
 #define COUNT(s) (BIT(s, 0) + BIT(s, 1) + BIT(s, 2) + BIT(s, 3) + BIT(s, 4) + BIT(s, 5))

@@ -107,10 +107,13 @@ final class Reservation extends Errand<Reservation.Result> {
     Committee committee =
         new Committee(reserved.getSeating(), trust.signatures())
             .drawnFrom(Electorate.asOf(clock.wallMs()));
+    // Only a spare seat may be vacant, and it is the last.
+    int signers = shape().size() + (committee.shape().spare() == Shape.Spare.SEATED ? 1 : 0);
     Malformed.unless(
-        committee.shape().equals(shape()) && reserved.getSignaturesCount() == shape().size(),
+        committee.shape().withoutSpare().equals(shape())
+            && reserved.getSignaturesCount() == signers,
         "a peer proposed a committee of the wrong size");
-    for (int seat = 0; seat < shape().size(); seat++) {
+    for (int seat = 0; seat < signers; seat++) {
       Malformed.unless(trust.admits(committee.keepers().get(seat)), "a keeper is not a member");
       committee.verify(
           seat,

@@ -70,6 +70,11 @@ final class Attendance {
     return leaving.get(seat) && isReliedOn(seat) && !isAway(seat);
   }
 
+  /** Whether it is lost, and not just for want of room. */
+  boolean isGone(int seat) {
+    return isLost(seat) && !(isGoing(seat) && unstoredBytes[seat] > 0);
+  }
+
   boolean isAway(int seat) {
     return committee.isVacant(seat)
         || unanswered[seat] >= (isListed(seat) ? SILENT_AFTER_ASKS : ABSENT_AFTER_ASKS);

@@ -27,7 +27,12 @@ final class Canvass {
   private final Call call;
   private final Shape shape;
   private final KeepersMessage.Probe probe;
+  private final List<Member> closest;
   private final List<PeerId> candidates;
+
+  /** With a spare seat, if the shape and the grid have one. */
+  private final int wanted;
+
   private final Map<PeerId, Seat> seats = new HashMap<>();
   private final Map<PeerId, Willing> answers = new HashMap<>();
   private int asked;
@@ -43,8 +48,9 @@ final class Canvass {
             .setPlace(place)
             .setOwnerKey(researcher.bytes())
             .build();
-    List<Member> closest = context.closest(place, shape.size() + SPARES);
+    closest = context.closest(place, shape.size() + SPARES);
     candidates = Context.peers(closest);
+    wanted = shape.size() + (shape.allowsSpare() && closest.size() > shape.size() ? 1 : 0);
   }
 
   void begin() {
@@ -52,7 +58,7 @@ final class Canvass {
       tooFew(candidates.size());
       return;
     }
-    askUpTo(shape.size());
+    askUpTo(wanted);
     call.after(WAIT_FOR_CLOSER_MS / 2, () -> askUpTo(candidates.size()));
     call.after(
         WAIT_FOR_CLOSER_MS,
@@ -116,11 +122,21 @@ final class Canvass {
         reserved.getSeatingBuilder().addSeats(seat);
         reserved.addSignatures(answer.getSignature());
       }
-      if (reserved.getSignaturesCount() == shape.size()) {
-        reserved.setCharter(context.env().trust().charter());
-        call.answer(ClientReply.newBuilder().setReserved(reserved));
-        return;
+      if (reserved.getSignaturesCount() == wanted) {
+        break;
       }
+    }
+    if (reserved.getSignaturesCount() >= shape.size()) {
+      // Nobody waits for the spare seat. A hand-over fills it when it can.
+      closest.stream()
+          .filter(member -> !seats.containsKey(member.peer()))
+          .limit(wanted - reserved.getSignaturesCount())
+          .map(
+              member -> Seat.newBuilder().setKeeper(member.identity().credential()).setVacant(true))
+          .forEach(reserved.getSeatingBuilder()::addSeats);
+      reserved.setCharter(context.env().trust().charter());
+      call.answer(ClientReply.newBuilder().setReserved(reserved));
+      return;
     }
     List<Busy> refusals =
         candidates.stream()

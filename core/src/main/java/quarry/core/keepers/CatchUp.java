@@ -18,8 +18,10 @@ final class CatchUp {
 
   CatchUp(Question question, long challenge) {
     this.challenge = challenge;
-    // A vacant seat is in no quorum, so one answer fewer meets each quorum as often.
-    needed = Math.min(question.quorum(), question.size() - 1) - question.committee().vacancies();
+    // So many of the others meet each quorum in b + 1 keepers.
+    int voters = question.committee().voters();
+    needed =
+        Math.min(voters - question.quorum() + question.committee().shape().lying() + 1, voters - 1);
     closedThrough = new int[question.size()];
     Arrays.fill(closedThrough, UNHEARD);
   }

@@ -29,7 +29,10 @@ public final class Committee {
   public Committee(Seating seating, Signatures signatures) {
     this.seating = seating;
     this.signatures = signatures;
-    shape = new Shape(seating.getLying(), seating.getCrashed());
+    Shape least = new Shape(seating.getLying(), seating.getCrashed());
+    boolean hasSpare = least.allowsSpare() && seating.getSeatsCount() > least.size();
+    Shape.Spare spare = vacancies() > 0 ? Shape.Spare.VACANT : Shape.Spare.SEATED;
+    shape = hasSpare ? new Shape(least.lying(), least.crashed(), spare) : least;
     Malformed.unless(
         Integer.compareUnsigned(shape.lying(), MAX_FAULTS) <= 0
             && Integer.compareUnsigned(shape.crashed(), MAX_FAULTS) <= 0
@@ -37,7 +40,8 @@ public final class Committee {
             && seating.getSeatsList().stream()
                 .allMatch(seat -> seat.getToken().size() <= MAX_TOKEN_BYTES),
         "a committee has the wrong size");
-    Malformed.unless(vacancies() <= shape.lying(), "a committee has too many vacant seats");
+    Malformed.unless(
+        vacancies() <= (hasSpare ? 1 : shape.lying()), "a committee has too many vacant seats");
     keepers =
         seating.getSeatsList().stream().map(seat -> signatures.identify(seat.getKeeper())).toList();
     Malformed.unless(
@@ -84,7 +88,12 @@ public final class Committee {
     return seating.getSeats(seat).getVacant();
   }
 
-  int vacancies() {
+  /** A vacant seat is in no quorum. */
+  int voters() {
+    return shape.size() - vacancies();
+  }
+
+  private int vacancies() {
     return (int) seating.getSeatsList().stream().filter(Seat::getVacant).count();
   }
 

@@ -58,7 +58,9 @@ final class Motions implements Agreement.Agenda {
       requireSize(proposal);
       successor = chain.successor(motion);
       Malformed.unless(
-          successor.shape().equals(chain.committee().shape()), "a successor has another shape");
+          successor.shape().withoutSpare().equals(chain.committee().shape().withoutSpare())
+              && successor.shape().size() == chain.committee().shape().size(),
+          "a successor has another shape");
       saved = successor.hasSaved(chain.id(), chain.epoch() + 1, proposal.getReceiptsList());
       succession.changedSeats(successor).stream().forEach(attendance::doubt);
     } else {

@@ -3,7 +3,21 @@ package quarry.core.keepers;
 import quarry.wire.Charter;
 
 /** How many lying (b) and crashed (c) keepers a committee survives at once. */
-public record Shape(int lying, int crashed) {
+public record Shape(int lying, int crashed, Spare spare) {
+  /**
+   * One more seat and vote for a committee that allows for no liar. Without it, c lost keepers
+   * leave too few for one that restarts to catch up from.
+   */
+  public enum Spare {
+    NONE,
+    VACANT,
+    SEATED
+  }
+
+  public Shape(int lying, int crashed) {
+    this(lying, crashed, Spare.NONE);
+  }
+
   /**
    * The shape of a job's committees. There are at least as many liars as the job allows for, unless
    * the charter is a small lab's, which allows for none.
@@ -18,13 +32,21 @@ public record Shape(int lying, int crashed) {
     return owners >= 8 ? new Shape(1, 2) : new Shape(0, Math.min(2, (owners - 1) / 2));
   }
 
+  public boolean allowsSpare() {
+    return lying == 0 && crashed > 0;
+  }
+
+  public Shape withoutSpare() {
+    return new Shape(lying, crashed);
+  }
+
   public int size() {
-    return 3 * lying + 2 * crashed + 1;
+    return 3 * lying + 2 * crashed + 1 + (spare == Spare.NONE ? 0 : 1);
   }
 
   /** Any two quorums share an honest keeper. */
   public int quorum() {
-    return 2 * lying + crashed + 1;
+    return 2 * lying + crashed + 1 + (spare == Spare.SEATED ? 1 : 0);
   }
 
   /** A quorum remains of this many, after the crashes. */

@@ -121,12 +121,17 @@ final class Succession {
     BitSet lost = attendance.lost();
     List<PeerId> next =
         Context.peers(candidates(lost, lost.cardinality() + SLACK + skipped(lossTicks)));
-    return changed.stream().anyMatch(seat -> !successor.isVacant(seat))
+    return changed.stream().anyMatch(seat -> !successor.isVacant(seat) || mayVacateSpare(seat))
         && changed.stream()
             .allMatch(seat ->
                 successor.isVacant(seat)
-                    ? attendance.isAway(seat)
+                    ? attendance.isAway(seat) || mayVacateSpare(seat)
                     : lost.get(seat) && next.contains(successor.keepers().get(seat).peer()));
+  }
+
+  /** That lowers the quorum, so it is worth a hand-over even with no heir. */
+  private boolean mayVacateSpare(int seat) {
+    return committee.shape().spare() == Shape.Spare.SEATED && attendance.isGone(seat);
   }
 
   BitSet changedSeats(Committee successor) {
@@ -152,8 +157,8 @@ final class Succession {
             .filter(seat -> !lost.get(seat) || attendance.isGoing(seat))
             .mapToObj(seat -> committee.keepers().get(seat).peer())
             .toList();
-    if (guests.isEmpty()
-        || present.size() + guests.size() < committee.shape().receipts()
+    if ((guests.isEmpty() && lost.stream().noneMatch(this::mayVacateSpare))
+        || present.size() + guests.size() < committee.shape().withoutSpare().receipts()
         || committee.shape().size() - lost.stream().filter(attendance::isAway).count()
             < committee.shape().quorum()) {
       return;
@@ -185,7 +190,7 @@ final class Succession {
   private @Nullable Proposal propose(BitSet lost, boolean whole) {
     List<Member> heirs = new ArrayList<>(candidates(lost, reach(lost)));
     boolean awaited = heirs.removeIf(heir -> !accepted.containsKey(heir.peer()));
-    if (heirs.isEmpty()
+    if ((heirs.isEmpty() && lost.stream().noneMatch(this::mayVacateSpare))
         || lost.isEmpty()
         || (whole && awaited && heirs.size() < lost.cardinality())) {
       return null;
@@ -205,17 +210,32 @@ final class Succession {
           .findFirst()
           .ifPresent(heir -> keepers.set(seat, heir));
     }
+    // Of those with no heir, one that can give no receipt, if there is one.
+    int spare =
+        lost.stream()
+            .filter(seat ->
+                mayVacateSpare(seat) && keepers.get(seat).equals(committee.keepers().get(seat)))
+            .boxed()
+            .min(Comparator.comparing(seat -> accepted.containsKey(keepers.get(seat).peer())))
+            .orElse(-1);
     for (int seat = 0; seat < keepers.size(); seat++) {
       KeepersMessage.Acceptance acceptance = accepted.get(keepers.get(seat).peer());
-      if (acceptance != null) {
+      if (acceptance != null && seat != spare) {
         Seat.Builder taken = Seat.newBuilder().setKeeper(keepers.get(seat).credential());
         seating.setSeats(seat, taken.setToken(acceptance.getToken()));
         receipts.add(Agreement.ballot(seat, acceptance.getReceipt()));
-      } else if (attendance.isAway(seat)) {
+      } else if (attendance.isAway(seat) || seat == spare) {
         seating.getSeatsBuilder(seat).setVacant(true);
       }
     }
-    if (receipts.size() < (whole ? keepers.size() : committee.shape().receipts())) {
+    Shape shape = committee.shape();
+    int voters =
+        keepers.size() - (int) seating.getSeatsList().stream().filter(Seat::getVacant).count();
+    int needed =
+        shape.spare() != Shape.Spare.NONE
+            ? Math.max(voters, shape.withoutSpare().receipts())
+            : whole ? keepers.size() : shape.receipts();
+    if (receipts.size() < needed) {
       return null;
     }
     return Proposal.newBuilder()

@@ -223,7 +223,7 @@ final class Tenure {
             && ticks * TICK_MS > context.charter().getRetentionMs();
     return chain.epoch() == 0
         && !agreement.hasSeenQuorum()
-        && (tired || lacking.cardinality() > question.size() - question.quorum());
+        && (tired || lacking.cardinality() > chain.committee().voters() - question.quorum());
   }
 
   /** Whether no quorum has come in time, so that this keeper has nothing to forget. */

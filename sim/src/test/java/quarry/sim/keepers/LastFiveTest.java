@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.keepers.Chain;
+import quarry.core.keepers.Shape;
 import quarry.sim.world.SimDisk;
 
 /** A committee that is down to its quorum, and one of whom restarts. */
@@ -65,6 +67,78 @@ class LastFiveTest {
     Chain job = bench.save();
     bench.stations.subList(0, restarts + 1).forEach(station -> station.machine.powerOff());
     bench.stations.subList(1, restarts + 1).forEach(station -> station.machine.restart());
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
+  @ParameterizedTest(name = "{0} members lose {1}")
+  @CsvSource({"4, 1", "6, 2", "7, 2"})
+  void aSpareSeatOutlivesLostDisksAndABlackout(int members, int losses) {
+    Bench bench = new Bench(1, members).start();
+    loseKeepersInABlackout(bench, bench.save(), losses);
+  }
+
+  @Test
+  void aSpareSeatIsVacatedAndFilledAgain() {
+    Bench bench = new Bench(1, 6).start();
+    Station absent = bench.stations.getFirst();
+    absent.machine.crash();
+    Chain job = bench.save();
+    assertThat(job.committee().shape().spare()).isEqualTo(Shape.Spare.VACANT);
+    for (int i = 0; i < 2; i++) {
+      absent.machine.restart();
+      bench.world.runFor(30_000);
+      assertThat(bench.seated(job.id()).committee().shape().quorum()).isEqualTo(4);
+      absent.machine.crash();
+      bench.world.runFor(30_000);
+      assertThat(bench.seated(job.id()).committee().shape().quorum()).isEqualTo(3);
+    }
+    absent.machine.restart();
+    bench.world.runFor(30_000);
+    assertThat(bench.seated(job.id()).epoch()).isEqualTo(5);
+    loseKeepersInABlackout(bench, bench.seated(job.id()), 2);
+  }
+
+  @ParameterizedTest(name = "{0} members lose {1} and then two")
+  @CsvSource({"6, 1", "7, 2"})
+  void aSpareSeatCostsNoLaterPair(int members, int first) {
+    Bench bench = new Bench(1, members).start();
+    Chain job = bench.save();
+    bench.keepersOf(job).subList(0, first).forEach(keeper -> keeper.machine.powerOff());
+    bench.world.runFor(30_000);
+    bench.up().subList(0, 2).forEach(keeper -> keeper.machine.powerOff());
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7})
+  void allButThreeMayShutDownAtOnce(int members) {
+    Bench bench = new Bench(1, members).start();
+    Chain job = bench.save();
+    bench.world.runFor(2_000);
+    bench
+        .keepersOf(job)
+        .subList(0, members - 3)
+        .forEach(it -> it.keepers.leave(it.machine::powerOff));
+    bench.world.runFor(30_000);
+    assertThat(bench.up()).hasSize(3);
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
+  /** The three cannot tell this from one backup, beside two who are cut off and know of an end. */
+  @Test
+  @ExpectedToFail("with five members, two lost keepers leave too few to catch up from")
+  void fiveMembersOutliveTwoLossesAndABlackout() {
+    Bench bench = new Bench(1, 5).start();
+    loseKeepersInABlackout(bench, bench.save(), 2);
+  }
+
+  private static void loseKeepersInABlackout(Bench bench, Chain job, int losses) {
+    List<Station> lost = bench.keepersOf(job).subList(0, losses);
+    bench.stations.forEach(station -> station.machine.powerOff());
+    bench.stations.stream().filter(it -> !lost.contains(it)).forEach(it -> it.machine.restart());
     bench.finish(job.id());
     bench.assertAnswer(job.id());
   }

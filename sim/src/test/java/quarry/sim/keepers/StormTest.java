@@ -11,6 +11,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.client.Submitted;
 import quarry.core.job.Job;
 import quarry.core.keepers.Chain;
@@ -32,6 +34,18 @@ class StormTest {
   @Test
   void everyAnswerIsTrueAndEachCommitteeDecidesOnce() {
     seeds(25).forEach(seed -> new Storm(seed).play());
+  }
+
+  /** One loss or one backup at most, which is all that five keepers withstand beside restarts. */
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7})
+  void soTooWhileASpareSeatComesAndGoes(int members) {
+    seeds(8)
+        .forEach(seed -> {
+          Storm storm = new Storm(seed, _ -> new Bench(seed, members));
+          storm.losses = Storm.MAX_LOSSES - 1;
+          storm.play();
+        });
   }
 
   static IntStream seeds(int usualCount) {
