@@ -60,6 +60,9 @@ final class Entry {
   long retryMs = Long.MIN_VALUE;
   int retries;
 
+  /** A digest of the peers that the last visit found unconfirmed. */
+  long targets;
+
   Entry(RecordNote note, long pinnedUntilMs) {
     id = Hash.from(note.getListing().getCard().getBody().getJobId());
     owner = Index.ownerOf(note.getListing());

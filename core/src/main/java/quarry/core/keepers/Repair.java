@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Clock;
@@ -156,6 +157,9 @@ final class Repair {
     Holding holding = custody.holding(entry);
     if (holding != Holding.WHOLE) {
       unsettled.add(entry.id);
+      if (entry.hasEnded() && holding != Holding.SAVING) {
+        noteTargets(entry, Placement.of(context, entry, holding).unconfirmed(), List.of());
+      }
       if (!custody.isSaving(entry) && mayRetry(entry)) {
         complete(entry, holding, offers);
       }
@@ -178,6 +182,7 @@ final class Repair {
       placement = placement.without(tenure.chain().committee().peers());
     }
     List<PeerId> listers = unconfirmedListers(entry, serves);
+    noteTargets(entry, placement.unconfirmed(), listers);
     if (placement.unconfirmed().isEmpty() && listers.isEmpty()) {
       entry.retries = 0;
       int enough = entry.hasEnded() ? entry.copies : context.survivors();
@@ -234,6 +239,19 @@ final class Repair {
     return keepers.stream().filter(context.members()::isAlive).count() < committee.shape().quorum()
         || (promised
             && keepers.stream().anyMatch(keeper -> entry.holders.of(keeper) != Holding.SAVING));
+  }
+
+  /** Tries get rarer for a peer that cannot take a copy. That must not hold up one that can. */
+  private void noteTargets(Entry entry, List<PeerId> holders, List<PeerId> listers) {
+    long targets =
+        Stream.concat(holders.stream(), listers.stream())
+            .mapToLong(peer -> peer.hashCode() + context.members().incarnation(peer))
+            .sum();
+    if (targets != entry.targets && entry.retries > 0) {
+      entry.retries = 0;
+      entry.retryMs = Math.min(entry.retryMs, context.nowMs() + SWEEP_MS / 2);
+    }
+    entry.targets = targets;
   }
 
   private boolean mayRetry(Entry entry) {
