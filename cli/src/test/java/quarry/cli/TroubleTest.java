@@ -82,6 +82,7 @@ class TroubleTest {
       quarry("leave", "--profile", dir.resolve("peer-0")).expect(Exit.OK);
       Path last = dir.resolve("peer-1");
       assertThat(quarry("leave", "--profile", last).expect(Exit.USAGE).err()).contains("--force");
+      assertThat(last.resolve("leave-refused")).as("a full drive can take it").isEmptyFile();
       assertThat(quarry("result", id, "--profile", researcher).out()).isEqualTo("55\n");
       DataFolder.stopPeer(last);
       assertThat(quarry("leave", "--profile", last).expect(Exit.USAGE).err())

@@ -254,9 +254,10 @@ public final class Daemon implements AutoCloseable {
       if (volunteer.controls().takeLeaveRequest()) {
         loop.execute(() -> peer.bequeath(bequests::add));
       }
-      Integer jobsLeft = bequests.poll();
+      Integer jobsLeft = bequests.peek();
       if (jobsLeft != null) {
-        volunteer.controls().answerLeave(jobsLeft);
+        volunteer.controls().answerLeave(jobsLeft == 0);
+        bequests.remove();
         if (jobsLeft == 0) {
           stopWanted.countDown();
         }

@@ -42,7 +42,8 @@ public final class DataFolder {
           Controls.PAUSE_FILE_NAME,
           Controls.STOP_FILE_NAME,
           Controls.LEAVE_FILE_NAME,
-          Controls.ANSWER_FILE_NAME,
+          Controls.AGREED_FILE_NAME,
+          Controls.REFUSED_FILE_NAME,
           START_FAILURE_NAME,
           FolderLock.FILE_NAME,
           Access.URL_FILE_NAME,
@@ -74,24 +75,20 @@ public final class DataFolder {
 
   /** Has the peer pass on the jobs and results that it keeps. Throws unless it did. */
   public static void bequeath(Path folder) throws IOException, InterruptedException {
-    if (FolderLock.isHeld(folder)) {
-      requireNone(
-          askToLeave(folder),
-          "other peers did not take over the jobs and results that this machine keeps (%d), so it has not left. Too few are online, have room or are fast enough. Try again later, or give them up with --force");
-    } else {
-      requireNone(
-          SqliteDisk.countRows(folder, Keepers.KEPT_TABLE),
-          "no peer is running to hand over the jobs and results that this machine keeps (%d), so it has not left. These may be the last copies. Start `quarry peer` and try again, or give them up with --force");
+    if (!FolderLock.isHeld(folder)) {
+      int kept = SqliteDisk.countRows(folder, Keepers.KEPT_TABLE);
+      if (kept > 0) {
+        throw new IOException(
+            "no peer is running to hand over the jobs and results that this machine keeps (%d), so it has not left. These may be the last copies. Start `quarry peer` and try again, or give them up with --force"
+                .formatted(kept));
+      }
+    } else if (!askToLeave(folder)) {
+      throw new IOException(
+          "other peers did not take over all the jobs and results that this machine keeps, so it has not left. Too few are online, have room or are fast enough. Try again later, or give them up with --force");
     }
   }
 
-  private static void requireNone(int jobs, String refusal) throws IOException {
-    if (jobs > 0) {
-      throw new IOException(refusal.formatted(jobs));
-    }
-  }
-
-  private static int askToLeave(Path folder) throws IOException, InterruptedException {
+  private static boolean askToLeave(Path folder) throws IOException, InterruptedException {
     Controls controls = new Controls(folder);
     controls.requestLeave();
     for (long polls = 0; FolderLock.isHeld(folder) && controls.leaveAnswer().isEmpty(); polls++) {

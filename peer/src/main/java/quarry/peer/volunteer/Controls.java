@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.Optional;
-import java.util.OptionalInt;
+import java.util.stream.Stream;
 import quarry.peer.keys.PrivateFiles;
 
 /**
@@ -17,7 +17,8 @@ public record Controls(Path folder) {
   public static final String PAUSE_FILE_NAME = "paused";
   public static final String STOP_FILE_NAME = "stop";
   public static final String LEAVE_FILE_NAME = "leave";
-  public static final String ANSWER_FILE_NAME = "leave-answer";
+  public static final String AGREED_FILE_NAME = "leave-agreed";
+  public static final String REFUSED_FILE_NAME = "leave-refused";
 
   /** {@link Instant#MAX} means until resumed. */
   public void pauseUntil(Instant end) throws IOException {
@@ -54,7 +55,8 @@ public record Controls(Path folder) {
 
   /** Asks the peer to pass on all that it keeps, and to exit if it could. */
   public void requestLeave() throws IOException {
-    Files.deleteIfExists(folder.resolve(ANSWER_FILE_NAME));
+    Files.deleteIfExists(folder.resolve(AGREED_FILE_NAME));
+    Files.deleteIfExists(folder.resolve(REFUSED_FILE_NAME));
     PrivateFiles.write(folder.resolve(LEAVE_FILE_NAME), "");
   }
 
@@ -63,17 +65,17 @@ public record Controls(Path folder) {
     return take(LEAVE_FILE_NAME);
   }
 
-  public void answerLeave(int jobsLeft) throws IOException {
-    // An empty file needs no free space on the disk.
-    PrivateFiles.write(folder.resolve(ANSWER_FILE_NAME), jobsLeft == 0 ? "" : jobsLeft + "\n");
+  /** The answer is in a name, since an empty file needs no free space on the disk. */
+  public void answerLeave(boolean handedOver) throws IOException {
+    PrivateFiles.write(folder.resolve(handedOver ? AGREED_FILE_NAME : REFUSED_FILE_NAME), "");
   }
 
-  /** How many jobs the peer could not pass on, once it has said. */
-  public OptionalInt leaveAnswer() throws IOException {
-    Path file = folder.resolve(ANSWER_FILE_NAME);
-    return Files.exists(file)
-        ? OptionalInt.of(Integer.parseInt("0" + PrivateFiles.read(file).strip()))
-        : OptionalInt.empty();
+  /** Whether the peer could pass everything on, once it has said. */
+  public Optional<Boolean> leaveAnswer() {
+    return Stream.of(REFUSED_FILE_NAME, AGREED_FILE_NAME)
+        .filter(name -> Files.exists(folder.resolve(name)))
+        .findFirst()
+        .map(AGREED_FILE_NAME::equals);
   }
 
   private boolean take(String name) throws IOException {
