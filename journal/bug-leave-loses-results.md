@@ -12,4 +12,4 @@ If nobody can take a result, or a running job would lose its quorum, the peer go
 
 **Cost.** Leaving takes as long as the copying. The last machines of a cooperative need `--force`.
 
-That fix left [four faults](bug-leave-misjudges.md).
+That fix left [five faults](bug-leave-misjudges.md).

@@ -14,7 +14,7 @@
  * SPARE           1 for a spare seat that is taken. A vacant one is the same as none
  * RESTARTS        restarts with a sound disk, which forget only the prepare vote
  * VIEWS           how many views there are
- * Planted bugs:   SMALL_QUORUM, NO_SKIP, SKIP_ONE, NO_FENCE, UNNAMED_DISKS, NO_REFILL, FEW_ANSWERS
+ * Planted bugs:   SMALL_QUORUM, NO_SKIP, SKIP_ONE, NO_FENCE, UNNAMED_DISKS, NO_REFILL
  */
 #ifndef SPARE
 #define SPARE 0
@@ -33,11 +33,7 @@
 #endif
 #define HONEST (SIZE - LIARS - VACANT)
 /* How many others a keeper catches up from. */
-#ifdef FEW_ANSWERS
-#define ANSWERS (2 * LYING + CRASHED - VACANT)
-#else
-#define ANSWERS (2 * LYING + CRASHED + 1 - VACANT)
-#endif
+#define ANSWERS (QUORUM - SPARE - VACANT)
 
 #define BIT(set, n) (((set) >> (n)) & 1)
 #define COUNT(s) (BIT(s, 0) + BIT(s, 1) + BIT(s, 2) + BIT(s, 3) + BIT(s, 4) + BIT(s, 5))
