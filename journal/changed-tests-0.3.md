@@ -8,7 +8,7 @@ Changes that only add demands, or follow a new signature or version number, are 
 |---|---|---|---|
 | `LiesTest.witnessesConvictACheat…` | A job four times as long | **Hid a fault. Restored**, and [fixed in part](bug-frequent-cheat-goes-uncaught.md) | 10 wrong results in 50 seeds, now 3 in 100. Seed 35 is expected to fail |
 | `CaughtCheatTest` | A job three times as long, 128 s for 90 | **Hid the same fault. Restored** | 14 wrong in 60, now none. Slow tasks are expected to fail |
-| `WorkTest.eachStepRunsOnceForEachVote` | A mean, for a bound on one seed | **Hid a likely regression. Restored**; the mean stays too. Seed 2 is expected to fail | Over 3.1 runs at f = 2: none of 28 seeds at 5bc5b4b, 4 now (at most 3.14), 1 with the old `Deadline`. The extra runs are of tasks, not of late checks. It may be the cost of [earlier backups](bug-hung-peer-holds-an-old-task.md) |
+| `WorkTest.eachStepRunsOnceForEachVote` | A mean, for a bound on one seed | **Hid a likely regression. Restored**; the mean stays too. One seed is expected to fail | Over 3.1 runs at f = 2: none of 28 seeds at 5bc5b4b, 4 now (at most 3.14), 1 with the old `Deadline`. The extra runs are of tasks, not of late checks. The cause was [early backups](bug-early-backups-of-checked-tasks.md) |
 | `LiesTest.aBlocOfOneMoreWins` | Any of 6 seeds | Rightly not one seed, but too loose. **Now 4 of 6** | The bloc wins 11 runs of 12, and 12 at 5bc5b4b |
 | `CrewTest` | 40 ms + cores / 4, for 90 ms | **Worse. Restored** | The wait can outlast the 100 ms tasks: it failed 3 shifts. The old one fails 1 (2 at 5bc5b4b), with 264 cores |
 | `TornTableTest` | 100 rounds, for 10 s | Weaker. **Now 400** | At 5bc5b4b the first version struck at round 144. Both seldom strike on three busy cores (1 run of 4, 1 of 7); `TableTest` tries every mixture |
@@ -25,5 +25,5 @@ Changes that only add demands, or follow a new signature or version number, are 
 | `HungryRivalsTest`, `RareHeapsTest`, `ClientLoopsTest` | The simulator's own heap; shorter limits | Accepted | Read |
 | `OneFalseHintTest`, `HintedGraphTest`, `LargeGraphTest` | Not taken in | A gap | Read. Tests without real processes stand for them, such as `HintsTest` and `LargeGraphsTest` |
 | The lab's `retention`; both `Campus` scenarios | No second read of expired results; no `LONG_BATCHES` | Accepted | Read. Every other lab run now fails without that read, and the lie is new |
-| `FullDisksTest.aJobThatNoPeerHasRoomFor…` | 300 s for 60, and five seeds | **Hid a slow recovery. 60 s restored** on seed 1. Seed 2 is expected to fail | 4 seeds of 12 take 69 to 95 s, and seed 1 takes 56. No fix was tried |
+| `FullDisksTest.aJobThatNoPeerHasRoomFor…` | 300 s for 60, and five seeds | **Hid a slow recovery. 60 s restored**, and [fixed](bug-lost-data-is-made-again-late.md) | 4 seeds of 12 took 69 to 95 s. Now 20 seeds end in time |
 | [The promise check's scenarios](promise-check-0.3.md#changes-to-the-check-after-a-run) | Sharper faults and controls, `revoke_busy` with shorter rounds, `stuck` removed | Accepted | Read: their list, `renewal` and `revoke_busy`. `stuck` was a job that is rightly refused; only `IsolationTest` has that case now |

@@ -40,14 +40,17 @@ public final class Deadline {
    * @param ageMs how long others had the task before its latest holder
    * @param heldMs how long that one has had it
    * @param runs how many are running its step, or 0 if a backup would be a hand-over
+   * @param isInFirstStep whether no holder has said that it is past that, as one that awaits its
+   *     checks has
    */
-  static Due of(Pace pace, long ageMs, long heldMs, int runs) {
+  static Due of(Pace pace, long ageMs, long heldMs, int runs, boolean isInFirstStep) {
     long waitedMs = heldMs - pace.staggerMs();
+    long partMs = runs > 0 && isInFirstStep ? 0 : (long) (PART_OF_AGE * (double) ageMs);
     // If two runs are both slow, the step is most likely just long.
     long idleMs =
         runs == 0
-            ? Timings.SPAWNED_SLACK_MS + (long) (PART_OF_AGE * (double) ageMs)
-            : Math.max(ofStep(pace.stepMs()), runs > 1 ? ageMs : 0);
+            ? Timings.SPAWNED_SLACK_MS + partMs
+            : Math.max(ofStep(pace.stepMs()), runs > 1 ? ageMs : partMs);
     long displacingMs =
         Math.clamp(
                 pace.attainedMicros() / 500, Timings.MIN_DISPLACING_MS, Timings.MAX_DISPLACING_MS)

@@ -243,7 +243,7 @@ public final class Lending {
       checkMs = 0;
       checkedByMs = lender.nowMs() + Timings.STEP_SLACK_MS + lent.pace().stepMs();
     }
-    boolean wasFirst = loans.stream().allMatch(it -> it.stage == LoanMessage.Stage.FIRST_STEP);
+    boolean wasFirst = isInFirstStep();
     if (stage == LoanMessage.Stage.SPAWNED || stage == LoanMessage.Stage.CHECKING) {
       loan.stage = stage;
       // The first past the step wins. An older run stays, in case the newer holder lies.
@@ -274,6 +274,12 @@ public final class Lending {
     PeerId successor = back.getSuccessor().isEmpty() ? null : PeerId.from(back.getSuccessor());
     remove(loan);
     if (!loans.isEmpty()) {
+      if (loan.backup
+          && back.getLacksPayloads()
+          && back.getTrouble().isEmpty()
+          && isInFirstStep()) {
+        lent.unserved();
+      }
       return;
     } else if (successor == null) {
       lent.vacated(loan, back);
@@ -338,7 +344,11 @@ public final class Lending {
   }
 
   private Deadline.Due due(Deadline.Pace pace, int runs) {
-    return Deadline.of(pace, placedMs - sinceMs, lender.nowMs() - placedMs, runs);
+    return Deadline.of(pace, placedMs - sinceMs, lender.nowMs() - placedMs, runs, isInFirstStep());
+  }
+
+  private boolean isInFirstStep() {
+    return loans.stream().allMatch(it -> it.stage == LoanMessage.Stage.FIRST_STEP);
   }
 
   boolean remove(Loan loan) {

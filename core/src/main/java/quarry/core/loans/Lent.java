@@ -39,6 +39,9 @@ public interface Lent {
   /** Its last loan has ended with no result: given back, or else lost. */
   void vacated(Loan loan, LoanMessage.@Nullable GiveBack back);
 
+  /** Nobody served a backup the task's payloads, and no other holder is past the first step. */
+  void unserved();
+
   /** The peer has held the task up with a claim that proved false. */
   void misled(PeerId holder);
 }

@@ -284,6 +284,15 @@ final class Loans implements Lent {
     }
   }
 
+  /** The others may be waiting for each other. Only a try here has lost bytes made again. */
+  @Override
+  public void unserved() {
+    if (place.state == Place.State.LENT && node.outcome() == null && !node.isOpen()) {
+      place.staysHere = true;
+      place.makeReady();
+    }
+  }
+
   @Override
   public void misled(PeerId holder) {
     site.suspects().add(holder, true);

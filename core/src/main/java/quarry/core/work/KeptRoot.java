@@ -351,6 +351,9 @@ final class KeptRoot implements Lent, Offering {
   }
 
   @Override
+  public void unserved() {}
+
+  @Override
   public void misled(PeerId holder) {}
 
   private void failed(PeerId holder, String why) {

@@ -12,13 +12,19 @@ class DeadlineTest {
 
   @Test
   void aHolderThatIsStuckInTheFirstStepOfAnOldTaskHasOnlyAStepsTime() {
-    assertThat(Deadline.of(PACE, AGE_MS, STEP_MS - 1, 1)).isEqualTo(Due.NOTHING);
-    assertThat(Deadline.of(PACE, AGE_MS, STEP_MS, 1)).isEqualTo(Due.AN_IDLE_CORE);
+    assertThat(Deadline.of(PACE, AGE_MS, STEP_MS - 1, 1, true)).isEqualTo(Due.NOTHING);
+    assertThat(Deadline.of(PACE, AGE_MS, STEP_MS, 1, true)).isEqualTo(Due.AN_IDLE_CORE);
+  }
+
+  @Test
+  void oneThatAwaitsItsChecksHasAPartOfTheTasksAge() {
+    assertThat(Deadline.of(PACE, AGE_MS, AGE_MS * 2 / 5 - 1, 1, false)).isEqualTo(Due.NOTHING);
+    assertThat(Deadline.of(PACE, AGE_MS, AGE_MS * 2 / 5, 1, false)).isEqualTo(Due.AN_IDLE_CORE);
   }
 
   @Test
   void aThirdRunWaitsUntilTheTaskIsTwiceAsOld() {
-    assertThat(Deadline.of(PACE, AGE_MS, AGE_MS - 1, 2)).isEqualTo(Due.NOTHING);
-    assertThat(Deadline.of(PACE, AGE_MS, AGE_MS, 2)).isEqualTo(Due.AN_IDLE_CORE);
+    assertThat(Deadline.of(PACE, AGE_MS, AGE_MS - 1, 2, true)).isEqualTo(Due.NOTHING);
+    assertThat(Deadline.of(PACE, AGE_MS, AGE_MS, 2, true)).isEqualTo(Due.AN_IDLE_CORE);
   }
 }

@@ -193,6 +193,9 @@ class LendingTest {
     }
 
     @Override
+    public void unserved() {}
+
+    @Override
     public boolean isParked() {
       return false;
     }

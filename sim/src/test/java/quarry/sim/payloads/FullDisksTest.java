@@ -7,7 +7,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
@@ -58,22 +57,8 @@ class FullDisksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20})
   void aJobThatNoPeerHasRoomForWaitsQuietlyAndEndsOnceOneHas(int seed) {
-    assertEndsOnceThereIsRoom(seed, seed == 1 ? 60_000 : 300_000);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "its loans are three minutes old, and their deadlines go by their age",
-      withExceptions = AssertionError.class)
-  void itEndsWithinAMinuteOnEverySeed() {
-    for (int seed = 2; seed <= 20; seed++) {
-      assertEndsOnceThereIsRoom(seed, 60_000);
-    }
-  }
-
-  private static void assertEndsOnceThereIsRoom(int seed, long withinMs) {
     Grid grid = new Grid(seed, Fleet.uniform(SOUND_PEERS)).start();
     Order order = saved(grid, JobSpec.of(Shape.BULKY, 1, 1000));
     setRoom(grid.hosts(), 0);
@@ -82,7 +67,7 @@ class FullDisksTest {
     assertThat(order.books().totals().runsPerStep()).isLessThanOrEqualTo(3);
 
     setRoom(grid.hosts(), 1 << 30);
-    assertThat(grid.finish(withinMs)).isTrue();
+    assertThat(grid.finish(60_000)).isTrue();
   }
 
   @Test
