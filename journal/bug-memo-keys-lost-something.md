@@ -13,6 +13,6 @@
 
 **Test.** The cases named `Key…` and `Miss…` in `memos.java.txt`, with ordinary keys that must still run.
 
-**Cost.** A sorted copy as the key fails if the miss reads the original, even where order does not matter. So does an `equals` with a loop, and a `compareTo` made of `Comparator` calls.
+**Cost.** A sorted copy as the key fails if the miss reads the original, even where order does not matter. So does an `equals` with a loop, and a `compareTo` made of `Comparator` calls. A job that does nothing but fill a memo with lists as keys took 15.7 s of processor time, against 12.5 s, in single runs on a busy machine.
 
 **What failed.** Allowing only records and the JDK's classes as keys would have been a few lines, but a state class with a generated `equals` is everyday code.

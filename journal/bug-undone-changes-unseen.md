@@ -11,6 +11,6 @@
 
 **Test.** The cases named `Static…`, `Lazy…` and `Unseen…` in `memos.java.txt`, and `StaticsTest.aMissNeverSeesALargeListThatIsChangedByAnUnseenWay`.
 
-**Cost.** One more test of a field before each such call, and a lookup while something is watched. Twins are told by their contents, so two values that are only equal fail too, and a memo's empty list passes for a view of any static collection.
+**Cost.** One more test of a field before each such call, and a lookup while something is watched. In single runs on a busy machine, a loop of nothing but such calls and a memo over a graph of 10,000 nodes were no slower, and a memo of lists took 19.4 s of processor time against 18.4. Twins are told by their contents, so two values that are only equal fail too, and a memo's empty list passes for a view of any static collection.
 
 **What failed.** Comparing at every miss took a memo over a graph of 10,000 nodes from 2 s to over 40. Taking all equal arrays for twins failed the zero rows of one lazy matrix, so the parts of one whole count as apart.

@@ -160,8 +160,7 @@ final class ComparedFields {
     Instruction instruction = values.instruction(origin);
     if (instruction instanceof InvokeInstruction call) {
       if (reach.checker.check(call) instanceof Checker.OwnCall(JobClass.Method getter)) {
-        List<?> code = getter.code().stream().filter(Instruction.class::isInstance).toList();
-        instruction = code.size() == 3 ? (Instruction) code.get(1) : call;
+        instruction = getter.getterOf();
       } else if (call.name().stringValue().matches("doubleToLongBits|floatToIntBits")) {
         return holder;
       }

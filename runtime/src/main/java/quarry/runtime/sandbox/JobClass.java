@@ -5,6 +5,7 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.FieldModel;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
@@ -65,6 +66,16 @@ final class JobClass {
         code = model.code().map(CodeModel::elementList).orElse(List.of());
       }
       return code;
+    }
+
+    /** The read of a field that is all that it does, if any. */
+    @Nullable FieldInstruction getterOf() {
+      List<CodeElement> all = code().stream().filter(Instruction.class::isInstance).toList();
+      return all.size() == 3
+              && all.get(1) instanceof FieldInstruction read
+              && read.opcode() == Opcode.GETFIELD
+          ? read
+          : null;
     }
 
     Operands operands() {

@@ -44,6 +44,9 @@ final class KeyClasses {
   /** By class, a field that tasks read and that its {@code equals} is not proved to compare. */
   final Map<String, String> loose = new HashMap<>();
 
+  /** The classes with a {@code compareTo} that is not proved to compare every field. */
+  final Set<String> coarselySorted = new HashSet<>();
+
   private final Map<JobClass, List<JobClass.Field>> leftOut = new HashMap<>();
 
   /** For initialisers, and jobs without memos. */
@@ -61,6 +64,9 @@ final class KeyClasses {
         if (!isGeneratedText(text)) {
           ownText.add(type.displayName());
         }
+      }
+      if (!leftOut(type, COMPARE_TO, reach).isEmpty()) {
+        coarselySorted.add(type.displayName());
       }
       if (!type.name.contains(Lambdas.NAME_PART)
           && (type.isRecord()

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -148,6 +150,14 @@ public final class KeyWatch {
       blame(
           table,
           " takes two orders of a linked or sorted set or map for one key: use a list as the key");
+    } else if ((part instanceof SortedSet || part instanceof SortedMap)
+        && KeyClasses.partsOf(part).stream()
+            .anyMatch(it ->
+                it != null
+                    && statics.keyClasses.coarselySorted.contains(it.getClass().getName()))) {
+      blame(
+          table,
+          " may take two keys for one though their sorted elements differ: use a list as the key");
     } else if (field != null) {
       blameForEquals(table, field);
     } else if (statics.keyClasses.loose.containsKey(type)) {

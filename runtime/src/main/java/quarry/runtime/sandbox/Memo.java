@@ -311,7 +311,8 @@ final class Memo {
                 flow.successors(at).stream()
                     .anyMatch(side -> after(side, test).get(lookup) && !after(side, at).get(test)))
             .allMatch(at ->
-                values.operandsOf(at).stream().allMatch(o -> key.determines(o) || key.isFixed(o)));
+                values.operandsOf(at).stream()
+                    .allMatch(o -> key.determines(o) || key.numbers.isFixed(o)));
   }
 
   /** Code after a miss may take the value only from a variable that the miss sets anew. */

@@ -17,7 +17,6 @@ import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.reflect.AccessFlag;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -26,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -78,7 +76,6 @@ final class MemoKey {
           "java/lang/String\\((\\[C|Ljava/lang/String(Builder)?;)\\)V|java/util/(ArrayList\\(L|.*Entry\\().*");
 
   private static final int MAX_HELPERS = 4;
-  private static final int MAX_FIXED = 16;
 
   final Map<Site, Check> checks = new HashMap<>();
 
@@ -87,6 +84,8 @@ final class MemoKey {
 
   /** The pieces that other code may change before the miss, or whose sources it may. */
   final List<Piece> unsettled = new ArrayList<>();
+
+  final KeyNumbers numbers;
 
   private final JobClass.Method method;
   private final DataFlow values;
@@ -106,6 +105,7 @@ final class MemoKey {
     this.reach = reach;
     this.proof = proof;
     values = method.values();
+    numbers = new KeyNumbers(method, reach, this::checked);
   }
 
   boolean determines(int origin) {
@@ -125,7 +125,7 @@ final class MemoKey {
 
   /** Takes in a key, or a part of one. */
   private void add(Set<Integer> origins) {
-    origins.forEach(origin -> types.add(method.typeOf(origin)));
+    origins.forEach(origin -> types.add(method.castTypeOf(origin)));
     // Of a value that may have been made in several ways, it is not known how it was.
     int origin = origins.size() == 1 ? origins.iterator().next() : -1;
     if (determined.add(formulas.of(origins)) && origin >= 0) {
@@ -230,13 +230,13 @@ final class MemoKey {
   boolean sortsCoarsely(CodeWalk miss, Supplier<CodeWalk> walks) {
     return types.contains(Platform.describe(BigDecimal.class))
         || ignoresFieldOf(miss, walks, KeyClasses.COMPARE_TO)
-        || types.stream()
-            .filter(ClassDesc::isClassOrInterface)
-            .map(type -> reach.classes.find(Platform.internalName(type)))
-            .anyMatch(type ->
-                type != null
-                    && KeyClasses.leftOut(type, KeyClasses.COMPARE_TO, reach).stream()
-                        .anyMatch(miss.accesses::containsKey));
+        || reach.present().stream()
+            .filter(type ->
+                reach.classes.ancestry(type).own().stream()
+                    .map(JobClass::type)
+                    .anyMatch(types::contains))
+            .flatMap(type -> KeyClasses.leftOut(type, KeyClasses.COMPARE_TO, reach).stream())
+            .anyMatch(miss.accesses::containsKey);
   }
 
   private boolean ignoresFieldOf(CodeWalk miss, Supplier<CodeWalk> walks, String comparison) {
@@ -255,8 +255,8 @@ final class MemoKey {
 
   /** As in {@code flag ? 1 : 0}. */
   private void addFlag(int first, int second) {
-    Long one = constant(Set.of(first));
-    Long other = constant(Set.of(second));
+    Long one = numbers.constant(Set.of(first));
+    Long other = numbers.constant(Set.of(second));
     if (one == null || other == null || one.equals(other)) {
       return;
     }
@@ -280,10 +280,10 @@ final class MemoKey {
     boolean all =
         switch (instruction.opcode()) {
           case I2L, I2D, F2D, INEG, LNEG -> true;
-          case L2I -> checked(at, "narrowed", Integer.SIZE);
+          case L2I -> numbers.narrows(at);
           case NEW -> keepsItsArguments(at);
           case ANEWARRAY -> isListedOut(parts);
-          default -> instruction instanceof OperatorInstruction && packs(at, parts);
+          default -> instruction instanceof OperatorInstruction && numbers.packs(at, parts);
         };
     if (instruction instanceof InvokeInstruction call) {
       if (reach.checker.check(call) instanceof Checker.OwnCall(JobClass.Method callee)
@@ -302,8 +302,8 @@ final class MemoKey {
   /** As the array is that holds a call's variable arguments. */
   private boolean isListedOut(List<Set<Integer>> parts) {
     return IntStream.range(0, parts.size() / 2)
-            .allMatch(i -> Long.valueOf(i).equals(constant(parts.get(2 * i + 1))))
-        && Long.valueOf(parts.size() / 2).equals(constant(parts.getFirst()));
+            .allMatch(i -> Long.valueOf(i).equals(numbers.constant(parts.get(2 * i + 1))))
+        && Long.valueOf(parts.size() / 2).equals(numbers.constant(parts.getFirst()));
   }
 
   /** Whether a format shows each of its arguments, as whole numbers with something between. */
@@ -317,171 +317,6 @@ final class MemoKey {
                 && literal.constantValue() instanceof String text
                 && arguments > 0
                 && text.matches("[^%]*(%d[^%\\d]+){" + (arguments - 1) + "}%d[^%]*"));
-  }
-
-  /**
-   * The instructions that work out a value which is the same in every task, such as {@code N + 1}
-   * or {@code TABLE.length}. Null for any other.
-   */
-  private @Nullable List<Instruction> fixed(Set<Integer> origins) {
-    int at = origins.size() == 1 ? origins.iterator().next() : -1;
-    if (at < 0) {
-      return null;
-    }
-    Instruction last = values.instruction(at);
-    boolean isFixed =
-        switch (last.opcode()) {
-          case IADD, ISUB, LADD, LSUB, I2L, ARRAYLENGTH -> true;
-          case GETSTATIC ->
-              reach.checker.check(last) instanceof Checker.OwnField(JobClass.Field field)
-                  && field.is(AccessFlag.FINAL);
-          default -> constant(origins) != null;
-        };
-    List<Instruction> all = new ArrayList<>();
-    for (Set<Integer> part : isFixed ? values.operandsOf(at) : List.<Set<Integer>>of()) {
-      List<Instruction> more = part.stream().allMatch(origin -> origin < at) ? fixed(part) : null;
-      if (more == null || all.size() > MAX_FIXED) {
-        return null;
-      }
-      all.addAll(more);
-    }
-    all.add(last);
-    return isFixed ? all : null;
-  }
-
-  boolean isFixed(Set<Integer> origins) {
-    return fixed(origins) != null;
-  }
-
-  /** The fixed factor of a product, if that is not a constant. */
-  private @Nullable List<Instruction> factorOf(Set<Integer> product) {
-    if (product.size() == 1 && (isMadeBy(product, Opcode.IMUL) || isMadeBy(product, Opcode.LMUL))) {
-      for (Set<Integer> factor : values.operandsOf(product.iterator().next())) {
-        if (constant(factor) == null && fixed(factor) != null) {
-          return fixed(factor);
-        }
-      }
-    }
-    return null;
-  }
-
-  private boolean packs(int at, List<Set<Integer>> parts) {
-    var operator = (OperatorInstruction) values.instruction(at);
-    boolean isLong = operator.typeKind() == TypeKind.LONG;
-    if (parts.size() != 2 || !(isLong || operator.typeKind() == TypeKind.INT)) {
-      return false;
-    }
-    int bits = isLong ? Long.SIZE : Integer.SIZE;
-    Long second = constant(parts.getLast());
-    Long fixed = second != null ? second : constant(parts.getFirst());
-    String name = operator.opcode().name().substring(1);
-    if (fixed != null) {
-      return switch (name) {
-        case "ADD", "SUB", "XOR" -> true;
-        case "MUL" -> fixed != 0 && checked(at, "product", bits);
-        case "SHL" -> second != null && checked(at, "shifted", bits);
-        case "AND" ->
-            second != null
-                && ((second == 0xFFFF_FFFFL && isMadeBy(parts.getFirst(), Opcode.I2L))
-                    || checked(at, "masked", 0));
-        default -> false;
-      };
-    }
-    List<Instruction> factor = factorOf(parts.getFirst());
-    String check = factor != null ? "lowSecond" : "lowFirst";
-    List<Instruction> width = factor != null ? factor : factorOf(parts.getLast());
-    if (name.equals("ADD") && width != null) {
-      return checked(
-          at,
-          check,
-          code -> {
-            width.forEach(code::with);
-            code.conversion(operator.typeKind(), TypeKind.LONG);
-          });
-    } else if (parts.stream().anyMatch(part -> fixed(part) != null)) {
-      return name.matches("ADD|SUB") || (name.equals("MUL") && checked(at, "product", bits));
-    }
-    long first = stride(parts.getFirst(), 0);
-    long last = stride(parts.getLast(), 0);
-    long stride = Math.max(first, last);
-    stride = name.equals("ADD") ? stride : Long.lowestOneBit(stride);
-    return name.matches("ADD|OR|XOR")
-        && stride > 1
-        && checked(at, first >= last ? "lowSecond" : "lowFirst", stride);
-  }
-
-  /** A number that the value is known to be a multiple of. */
-  private long stride(Set<Integer> origins, int nesting) {
-    int at = origins.size() == 1 ? origins.iterator().next() : -1;
-    if (at < 0 || nesting > Long.SIZE) {
-      return 1;
-    }
-    List<Set<Integer>> parts = values.operandsOf(at);
-    List<Long> each = parts.stream().map(part -> stride(part, nesting + 8)).toList();
-    Long last = parts.isEmpty() ? constant(origins) : constant(parts.getLast());
-    long stride =
-        switch (values.instruction(at).opcode()) {
-          case I2L -> each.getFirst();
-          case IMUL, LMUL -> product(each.getFirst(), each.getLast());
-          case ISHL -> last == null ? 1 : product(each.getFirst(), 1L << (last & 31));
-          case LSHL -> last == null ? 1 : product(each.getFirst(), 1L << last);
-          case IADD, LADD -> gcd(each.getFirst(), each.getLast());
-          case IOR, LOR, IXOR, LXOR -> Long.lowestOneBit(each.getFirst() | each.getLast());
-          default -> parts.isEmpty() && last != null ? last : 1;
-        };
-    return Math.max(1, stride);
-  }
-
-  private static long product(long a, long b) {
-    return Math.multiplyHigh(a, b) == 0 ? a * b : 1;
-  }
-
-  private static long gcd(long a, long b) {
-    return BigInteger.valueOf(a).gcd(BigInteger.valueOf(b)).longValue();
-  }
-
-  private boolean isMadeBy(Set<Integer> origins, Opcode opcode) {
-    return origins.stream().allMatch(at -> at >= 0 && values.instruction(at).opcode() == opcode);
-  }
-
-  private @Nullable Long constant(Set<Integer> origins) {
-    int at = origins.size() == 1 ? origins.iterator().next() : -1;
-    return at >= 0
-            && values.instruction(at) instanceof ConstantInstruction constant
-            && (constant.constantValue() instanceof Integer
-                || constant.constantValue() instanceof Long)
-        ? Long.valueOf(((Number) constant.constantValue()).longValue())
-        : null;
-  }
-
-  /** Has that method of {@link KeyChecks} called with the instruction's operands. */
-  private boolean checked(int at, String check, long argument) {
-    return checked(at, check, code -> code.loadConstant(argument));
-  }
-
-  private boolean checked(int at, String check, Consumer<CodeBuilder> argument) {
-    Opcode opcode = values.instruction(at).opcode();
-    TypeKind first = opcode.name().startsWith("L") ? TypeKind.LONG : TypeKind.INT;
-    List<TypeKind> operands =
-        opcode == Opcode.L2I
-            ? List.of(first)
-            : List.of(first, opcode == Opcode.LSHL ? TypeKind.INT : first);
-    return checked(
-        new Site(method, at),
-        (code, slot, place) -> {
-          for (int i = operands.size() - 1; i >= 0; i--) {
-            code.storeLocal(operands.get(i), slot + 2 * i);
-          }
-          for (int i : List.of(0, operands.size() - 1)) {
-            code.loadLocal(operands.get(i), slot + 2 * i)
-                .conversion(operands.get(i), TypeKind.LONG);
-          }
-          argument.accept(code);
-          Support.call(code.ldc(place), KeyChecks.class, check);
-          for (int i = 0; i < operands.size(); i++) {
-            code.loadLocal(operands.get(i), slot + 2 * i);
-          }
-        });
   }
 
   /** Has the text of the call's last operand checked. */

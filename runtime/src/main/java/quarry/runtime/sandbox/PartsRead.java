@@ -92,7 +92,7 @@ final class PartsRead {
     Instruction instruction = method.values().instruction(user.at());
     if (instruction instanceof InvokeInstruction call) {
       return reach.checker.check(call) instanceof Checker.OwnCall(JobClass.Method callee)
-          ? pass(callee, user.index())
+          ? isUnusedGetter(callee, method, user) || pass(callee, user.index())
           : call.owner().name().equalsString("java/util/Objects")
               && call.name().equalsString("requireNonNull")
               && user.index() == 0
@@ -105,6 +105,14 @@ final class PartsRead {
     }
     return Set.of(Opcode.IFNULL, Opcode.IFNONNULL, Opcode.INSTANCEOF)
         .contains(instruction.opcode());
+  }
+
+  /** A record pattern calls every accessor, whichever values are used. */
+  private static boolean isUnusedGetter(
+      JobClass.Method callee, JobClass.Method caller, DataFlow.Operand call) {
+    return callee.owner.isRecord()
+        && callee.getterOf() != null
+        && caller.values().usersOf(call.at()).isEmpty();
   }
 
   private boolean pass(JobClass.Method callee, int operand) {
