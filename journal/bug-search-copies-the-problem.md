@@ -13,6 +13,6 @@
 
 **Test.** The cases of `SharedObjectsTest` in `lending.java.txt`, each inline, cut and decoded.
 
-**Cost.** A search, and a shared or checked task that may give an object back, is unpacked and packed once more and takes two levels of depth. The calls on the answer's path run once more, unless nodes hold only numbers. A call that writes to the problem's array through its node now fails, where it changed a copy. A checked task that gives back a copy of its input is taken for one that may give back the input.
+**Cost.** A search, and a shared or checked task that may give an object back, is unpacked and packed once more and takes two levels of depth. The calls on the answer's path run once more, unless nodes hold only numbers. A search that does nothing but clone an array as long as its problem's rows took 19 s of CPU for 15, in single runs on a busy machine. A call that writes to the problem's array through its node now fails, where it changed a copy. A checked task that gives back a copy of its input is taken for one that may give back the input.
 
 **What failed.** Labels in every node would have taken the usual node off its quick path, and made equal positions differ. A call that leaves its node changed still changes a copy, as the manual says, and the answer's nodes then share only the problem's objects.
