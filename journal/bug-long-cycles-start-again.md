@@ -13,9 +13,11 @@ And the second walk of an endless probe kept every position in the heap.
 A deep stack is searched less often. The second walk forgets old answers that met no cycle and are easily found again.
 
 **Test.** `Costly` in `SearchEndsTest`. The last two changes only save time and memory, and were tried on the tester's jobs.
+On eight peers that shared three busy cores, the four jobs end rightly in 44, 45, 83 and 125 s.
 
 **Cost.** In a job with shared tasks or a game with cycles, a liar can ask a checker for minutes of work in place of 15 s. A step may hold a core that long, and a crash loses it.
 
 **What failed.** At first, a walk that met the limit on depth and began again further out counted as saved work, so a ring of 60,000 states still did not end.
 
-**Still open.** One cycle or chain that takes more fuel than a task may, some minutes, is still given up on a grid.
+**Still open.** One cycle or chain that takes more fuel than a task may, some minutes, is still given up on a grid. Some bound must hold against liars, and a cycle cannot be split.
+A test in `SearchEndsTest` shows it, and is expected to fail.

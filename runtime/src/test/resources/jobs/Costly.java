@@ -5,10 +5,10 @@ import quarry.api.*;
 public record Costly(String shape) implements Task<Object> {
   static final int SIZE = 60_000, START = -2, WON = -1;
 
-  /** Some 6 million fuel in little time, since a sorted array is charged like any other. */
+  /** Some 6 million fuel in little time, since looking for a comma is charged for each character. */
   static void work() {
-    int[] sorted = new int[8192];
-    for (int i = 0; i < 5; i++) Arrays.sort(sorted);
+    String text = "x".repeat(10_000);
+    for (int i = 0; i < 30; i++) text.split(",");
   }
 
   /** Up and down a binary tree. */
@@ -17,10 +17,11 @@ public record Costly(String shape) implements Task<Object> {
     return 2 * at + 2 < SIZE ? List.of((at - 1) / 2, 2 * at + 1, 2 * at + 2) : List.of((at - 1) / 2);
   }
 
-  record Tree(int at) implements SharedTask<Boolean> {
+  record Tree(int at, int extra) implements SharedTask<Boolean> {
     public Step<Boolean> run() {
+      for (int i = 0; i < extra; i++) work();
       List<Tree> next = new ArrayList<>();
-      for (int to : beside(at)) next.add(new Tree(to));
+      for (int to : beside(at)) next.add(new Tree(to, extra));
       return at == 32_766 ? Step.done(true) : Step.any(next);
     }
   }
@@ -56,7 +57,8 @@ public record Costly(String shape) implements Task<Object> {
   public Step<Object> run() {
     Step<?> step =
         switch (shape) {
-          case "tree" -> Step.forward(new Tree(0));
+          case "tree" -> Step.forward(new Tree(0, 0));
+          case "huge" -> Step.forward(new Tree(0, 9));
           case "ring" -> Step.forward(new Ring(0));
           case "chain" -> Step.forward(new Chain(SIZE));
           default -> Step.score(new Drawn(), START);

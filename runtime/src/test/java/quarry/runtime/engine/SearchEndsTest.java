@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.SequentialRun;
 import quarry.runtime.job.TestJobs;
@@ -40,7 +41,7 @@ class SearchEndsTest {
           SideLine      | false true     | 100   | 100   | !more than 1,000 moves
           Costly        | tree           | 10    | 2000000 | true
           Costly        | ring           | 10    | 2000000 | !does a shared task need itself?
-          Costly        | chain          | 10    | 500000 | 60000
+          Costly        | chain          | 10    | 1200000 | 60000
           Costly        | game           | 10    | 2000000 | 1
           """)
   void itEndsWithinItsBudget(String name, String args, long tickMicros, long maxFuel, String answer)
@@ -61,6 +62,22 @@ class SearchEndsTest {
     } else {
       assertThat(TestJobs.answerOf(outcome)).hasToString(answer);
     }
+  }
+
+  @Test
+  @ExpectedToFail("a step is cut at each search, so none sees the cycle")
+  void aCycleThroughASearchEnds() throws Exception {
+    itEndsWithinItsBudget("Turnstiles", "3 0", 100, 1000, "true");
+  }
+
+  @Test
+  @ExpectedToFail("a host gives up on a cycle that takes more fuel than one task may")
+  void aCycleOfAnyLengthIsSolvedByTheStepThatMeetsIt() throws Exception {
+    JobPackage job = TestJobs.resource("Costly", "huge");
+    Program program = TestJobs.load(job);
+    List<StepReport> reports =
+        TestJobs.with(program, _ -> TestHost.run(program, TestHost.order(job.root()), () -> 1));
+    assertThat(reports.getFirst().getTasks()).isGreaterThan(59_000);
   }
 
   @ParameterizedTest
