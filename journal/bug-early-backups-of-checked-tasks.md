@@ -5,11 +5,12 @@
 
 **Cause.** The [fix for hung peers](bug-hung-peer-holds-an-old-task.md) took the patience for old tasks from every loan that counts as a run.
 That includes a holder whose whole subtree is done and being checked. Its backup runs again whatever is not yet certified.
+Also, its last checks were late after one step's time, though a check may first wait for a running step.
 
-**Fix.** The short deadline applies only while no holder has said that it is past the first step.
+**Fix.** The short deadline applies only while no holder has said that it is past the first step. The last checks get two steps' time, as a step does.
 
-**Test.** `DeadlineTest.oneThatAwaitsItsChecksHasAPartOfTheTasksAge`.
+**Test.** `DeadlineTest.oneThatAwaitsItsChecksHasAPartOfTheTasksAge`, and `WorkTest.itDoesOnEverySeed`. None of 56 seeds is over 3.1, but the worst is 3.096.
 
-**Cost.** A liar that claims to await checks has the bound of 0.2.0 again, which one that claims to have spawned never lost.
+**Cost.** A liar that claims to await checks has the bound of 0.2.0 again, which one that claims to have spawned never lost, and one step more for each loan.
 
-**Still open.** One seed of 42 comes to 3.11, so `WorkTest.itDoesOnEverySeed` is still expected to fail.
+**What failed.** The first change alone left one seed of 42 at 3.11. The second took the mean from 3.045 to 3.035.

@@ -8,7 +8,7 @@ Changes that only add demands, or follow a new signature or version number, are 
 |---|---|---|---|
 | `LiesTest.witnessesConvictACheat…` | A job four times as long | **Hid a fault. Restored**, and [fixed in part](bug-frequent-cheat-goes-uncaught.md) | 10 wrong results in 50 seeds, now 3 in 100. Seed 35 is expected to fail |
 | `CaughtCheatTest` | A job three times as long, 128 s for 90 | **Hid the same fault. Restored** | 14 wrong in 60, now none. Slow tasks are expected to fail |
-| `WorkTest.eachStepRunsOnceForEachVote` | A mean, for a bound on one seed | **Hid a likely regression. Restored**; the mean stays too. One seed is expected to fail | Over 3.1 runs at f = 2: none of 28 seeds at 5bc5b4b, 4 now (at most 3.14), 1 with the old `Deadline`. The extra runs are of tasks, not of late checks. The cause was [early backups](bug-early-backups-of-checked-tasks.md) |
+| `WorkTest.eachStepRunsOnceForEachVote` | A mean, for a bound on one seed | **Hid a likely regression. Restored**; the mean stays too | Over 3.1 runs at f = 2: none of 28 seeds at 5bc5b4b, 4 before the fix (at most 3.14), 1 with the old `Deadline`. The extra runs are of tasks, not of late checks. The cause was [early backups](bug-early-backups-of-checked-tasks.md) |
 | `LiesTest.aBlocOfOneMoreWins` | Any of 6 seeds | Rightly not one seed, but too loose. **Now 4 of 6** | The bloc wins 11 runs of 12, and 12 at 5bc5b4b |
 | `CrewTest` | 40 ms + cores / 4, for 90 ms | **Worse. Restored** | The wait can outlast the 100 ms tasks: it failed 3 shifts. The old one fails 1 (2 at 5bc5b4b), with 264 cores |
 | `TornTableTest` | 100 rounds, for 10 s | Weaker. **Now 400** | At 5bc5b4b the first version struck at round 144. Both seldom strike on three busy cores (1 run of 4, 1 of 7); `TableTest` tries every mixture |

@@ -241,7 +241,7 @@ public final class Lending {
     } else if (stage == LoanMessage.Stage.CHECKING && checkMs < 0) {
       // Its parts are done, so a backup has nothing to take over until their last checks are late.
       checkMs = 0;
-      checkedByMs = lender.nowMs() + Timings.STEP_SLACK_MS + lent.pace().stepMs();
+      checkedByMs = lender.nowMs() + Deadline.ofStep(lent.pace().stepMs());
     }
     boolean wasFirst = isInFirstStep();
     if (stage == LoanMessage.Stage.SPAWNED || stage == LoanMessage.Stage.CHECKING) {

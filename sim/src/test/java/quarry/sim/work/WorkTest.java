@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.sim.faults.Faults;
 import quarry.sim.faults.Misconduct;
 import quarry.sim.grid.Fleet;
@@ -42,9 +41,6 @@ class WorkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "now and then a healthy grid runs a subtree twice",
-      withExceptions = AssertionError.class)
   void itDoesOnEverySeed() {
     for (int seed = 2; seed <= 40; seed++) {
       assertOneRunForEachVote(new Grid(seed, Fleet.uniform(PEERS)), 2);
