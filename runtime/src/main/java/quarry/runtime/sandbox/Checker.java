@@ -45,10 +45,15 @@ final class Checker {
 
   private final JobClasses classes;
   private final Set<String> uninitialised;
+  private final Set<String> barred;
   private final Map<String, Use> calls = new HashMap<>();
 
-  /** The static fields of the {@code uninitialised} classes cannot be read. */
-  Checker(JobClasses classes, Set<String> uninitialised) {
+  /**
+   * The static fields of the {@code uninitialised} classes cannot be read, and the {@code barred}
+   * ones cannot be used at all.
+   */
+  Checker(JobClasses classes, Set<String> uninitialised, Set<String> barred) {
+    this.barred = barred;
     this.classes = classes;
     this.uninitialised = uninitialised;
   }
@@ -68,7 +73,7 @@ final class Checker {
                   + call.name().stringValue()
                   + "."
                   + call.type().stringValue(),
-              _ -> checkCall(call));
+              _ -> unlessBarred(checkCall(call)));
       case FieldInstruction access -> checkField(access);
       case NewObjectInstruction creation -> checkType(creation.className().asSymbol());
       case NewReferenceArrayInstruction creation -> checkType(creation.componentType().asSymbol());
@@ -90,6 +95,22 @@ final class Checker {
           new Forbidden("uses the old instructions jsr and ret: compile it with a newer javac");
       default -> new Harmless(null);
     };
+  }
+
+  /** Plain Java runs a class's initialiser before any of its static methods or constructors. */
+  private Use unlessBarred(Use use) {
+    return use instanceof OwnCall(JobClass.Method callee)
+            && (callee.is(AccessFlag.STATIC) || callee.name.equals("<init>"))
+            && !barred.isEmpty()
+            && classes.find(callee.owner.name) != null
+            && classes.ancestry(callee.owner).own().stream()
+                .anyMatch(type -> barred.contains(type.name))
+        ? new Forbidden(
+            "uses "
+                + callee.owner.displayName()
+                + ", whose initialiser changes another class's field at a time that depends on the"
+                + " tasks: make the change in that class's own initialiser")
+        : use;
   }
 
   private Use checkType(ClassDesc type) {

@@ -2,6 +2,7 @@ package quarry.runtime.sandbox;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -29,11 +30,16 @@ final class InitialiserOrder {
   /** What each initialiser runs: an author's of the author's code, and a library's of any. */
   private final Map<JobClass, CodeWalk> initialisers = new LinkedHashMap<>();
 
+  private final Map<JobClass, CodeWalk> wholeWalks = new HashMap<>();
+
   /** The fields that an initialiser uses which plain Java may run in the midst of a task. */
   final Set<String> lateFields = new HashSet<>();
 
   /** The libraries' classes that an author's would be refused for. They must be left out. */
   final Set<String> spoilt = new TreeSet<>();
+
+  /** Those of them whose initialisers change other classes. None of their code may run. */
+  final Set<String> barred = new TreeSet<>();
 
   InitialiserOrder(Reach reach, Callees callees, StaticPlan plan) {
     this.reach = reach;
@@ -52,17 +58,47 @@ final class InitialiserOrder {
     for (Map.Entry<JobClass, CodeWalk> initialiser : initialisers.entrySet()) {
       JobClass type = initialiser.getKey();
       for (JobClass.Field field : initialiser.getValue().accesses.keySet()) {
-        if ((field.isStatic() || reach.classes.isEnum(field.owner()))
-            && field.owner() != type
-            && (field.isStatic() || !reach.classes.isSubtype(field.owner(), type))) {
+        if (isAnothers(field, type)) {
           check(type, initialiser.getValue(), field, early.contains(type));
         }
       }
     }
+    plan.hasLateReads =
+        lateFields.stream()
+            .flatMap(id -> plan.slotsOf(id).stream())
+            .anyMatch(slot -> isAuthors(slot.field().owner()));
     Set<JobClass> order = new LinkedHashSet<>(List.of(reach.main()));
     order.addAll(tasks.touched.keySet());
     order.addAll(reach.present());
     return new ArrayList<>(order);
+  }
+
+  private boolean isAnothers(JobClass.Field field, JobClass type) {
+    return (field.isStatic() || reach.classes.isEnum(field.owner()))
+        && field.owner() != type
+        && (field.isStatic() || !reach.classes.isSubtype(field.owner(), type));
+  }
+
+  boolean isMain(String className) {
+    return reach.main().name.equals(className);
+  }
+
+  /** Whether reading the class's fields sets off none but these initialisers, which have run. */
+  boolean isReady(JobClass type, Set<String> initialised) {
+    return initialised.contains(type.name)
+        || (!initialisers.containsKey(type)
+            && reach.classes.ancestry(type).own().stream()
+                .allMatch(
+                    each -> initialised.contains(each.name) || !initialisers.containsKey(each)));
+  }
+
+  /** The initialiser of that class has been seen to use the field. */
+  void checkUse(String className, JobClass.Field field) throws Refusal {
+    JobClass type = Objects.requireNonNull(reach.classes.find(className));
+    CodeWalk known = initialisers.get(type);
+    if (known != null && !known.accesses.containsKey(field) && isAnothers(field, type)) {
+      checkLateUse(type, wholeWalkOf(type), field);
+    }
   }
 
   /** The fields of other classes that the initialiser of this one may get at. */
@@ -88,49 +124,82 @@ final class InitialiserOrder {
   void checkChange(String className, JobClass.Field field) throws Refusal {
     JobClass type = Objects.requireNonNull(reach.classes.find(className));
     CodeWalk walk = walkOf(type, Scope.CALLS);
-    Site first =
-        walk.accessesOf(field).stream()
-            .findFirst()
-            .orElseGet(() -> {
-              JobClass.Method initialiser = Objects.requireNonNull(type.methods.get(INITIALISER));
-              return new Site(initialiser, initialiser.values().flow.first());
-            });
+    Site first = firstUse(type, walk, field);
     StaticPlan.Slot slot = plan.slotOf(field.id());
-    if (!setsFirst(slot, new FieldUses(field, reach, callees, walk))
+    if (!setsFirst(
+            slot,
+            new FieldUses(
+                field, reach, callees, walk.accessesOf(field).isEmpty() ? wholeWalkOf(type) : walk))
         && !(slot != null && slot.isKnownCache())) {
       checkChange(type, first, field);
     }
   }
 
-  private void check(JobClass type, CodeWalk walk, JobClass.Field field, boolean early)
-      throws Refusal {
-    JobClass other = field.owner();
+  private static Site firstUse(JobClass type, CodeWalk walk, JobClass.Field field) {
+    JobClass.Method initialiser = Objects.requireNonNull(type.methods.get(INITIALISER));
+    return walk.accessesOf(field).stream()
+        .findFirst()
+        .orElseGet(() -> new Site(initialiser, initialiser.values().flow.first()));
+  }
+
+  /** False if the field is a memo or a cache, whose contents never show. */
+  private boolean checkLateUse(JobClass type, CodeWalk walk, JobClass.Field field) throws Refusal {
     StaticPlan.Slot slot = plan.slotOf(field.id());
-    List<Site> sites = walk.accessesOf(field);
-    var uses = new FieldUses(field, reach, callees, walk);
-    boolean isLate = !isBeforeTasks(type) && !setsFirst(slot, uses);
+    boolean isLate = isLate(type, walk, field);
     if (isLate) {
       lateFields.add(field.id());
     }
     if (slot != null
         && (slot.isKnownCache()
-            || (slot.discipline().isRemembered() && tasks.accessesOf(field).containsAll(sites)))) {
-      return;
+            || (slot.discipline().isRemembered()
+                && tasks.accessesOf(field).containsAll(walk.accessesOf(field))))) {
+      return false;
     }
     if (slot != null && plan.isChangedByTasks(slot) && isLate) {
       refuse(
           type,
-          sites.getFirst(),
+          firstUse(type, walk, field),
           "uses "
               + field.id()
               + ", which "
               + slot.changedAt()
               + " changes: a job runs its initialisers before its tasks; pass the value as an argument instead");
     }
+    return true;
+  }
+
+  private boolean isLate(JobClass type, CodeWalk walk, JobClass.Field field) {
+    return !isBeforeTasks(type)
+        && !setsFirst(plan.slotOf(field.id()), new FieldUses(field, reach, callees, walk));
+  }
+
+  /**
+   * Libraries have many harmless cycles, but none in which two read each other's fields at once.
+   */
+  private boolean mayShowACycle(JobClass type, JobClass other) {
+    return (isAuthors(type) && isAuthors(other))
+        || (readsAtOnce(type, other) && readsAtOnce(other, type));
+  }
+
+  private boolean readsAtOnce(JobClass type, JobClass other) {
+    CodeWalk walk = initialisers.get(type);
+    return walk != null
+        && other.fields.values().stream()
+            .filter(JobClass.Field::isStatic)
+            .flatMap(field -> walk.accessesOf(field).stream())
+            .anyMatch(site -> site.method().owner == type);
+  }
+
+  private void check(JobClass type, CodeWalk walk, JobClass.Field field, boolean early)
+      throws Refusal {
+    if (!checkLateUse(type, walk, field)) {
+      return;
+    }
+    JobClass other = field.owner();
+    List<Site> sites = walk.accessesOf(field);
     if (!early
         && field.isStatic()
-        && isAuthors(type)
-        && isAuthors(other)
+        && mayShowACycle(type, other)
         && startedBy(other).contains(type)
         && !comesFirst(type, other)
         && !comesFirst(other, type)) {
@@ -142,7 +211,10 @@ final class InitialiserOrder {
               + ", whose initialiser needs that class in turn: their values"
               + " depend on which is used first; move the fields into one class");
     }
-    if (isLate && isAuthors(other) && field.isStatic() && !uses.writes().isEmpty()) {
+    if (isAuthors(other)
+        && field.isStatic()
+        && isLate(type, walk, field)
+        && !new FieldUses(field, reach, callees, walk).writes().isEmpty()) {
       checkChange(type, sites.getFirst(), field);
     }
   }
@@ -152,6 +224,7 @@ final class InitialiserOrder {
     if (!comesFirst(type, other)
         && !isCertain(initialisers.get(other), type)
         && !isChangedInOrder(field, type)) {
+      barred.add(type.name);
       refuse(
           type,
           site,
@@ -177,6 +250,10 @@ final class InitialiserOrder {
 
   private boolean isAuthors(JobClass type) {
     return reach.classes.isAuthors(type.name);
+  }
+
+  private CodeWalk wholeWalkOf(JobClass type) {
+    return wholeWalks.computeIfAbsent(type, _ -> walkOf(type, Scope.ALL));
   }
 
   private CodeWalk walkOf(JobClass type, Scope scope) {

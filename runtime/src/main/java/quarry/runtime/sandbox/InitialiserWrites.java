@@ -3,17 +3,23 @@ package quarry.runtime.sandbox;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Sees which fields of other classes each initialiser changes, by whatever calls it does so. */
+/**
+ * Sees which fields of other classes each initialiser uses and changes, by whatever calls it does
+ * so.
+ */
 final class InitialiserWrites {
+  /** An initialiser changed the field, or used it in any way. */
   private record Change(String className, JobClass.Field field) {}
 
   /** What a field held: one value, or one for each of an enum's constants. */
@@ -28,6 +34,7 @@ final class InitialiserWrites {
   private final Set<String> initialised = new HashSet<>();
   private final Map<String, Watch> running = new LinkedHashMap<>();
   private final List<Change> changes = new ArrayList<>();
+  private final Set<Change> uses = new LinkedHashSet<>();
 
   InitialiserWrites(InitialiserOrder order, List<Class<?>> loaded, Supplier<Snapshot> snapshots) {
     this.order = order;
@@ -58,16 +65,26 @@ final class InitialiserWrites {
     running.values().forEach(this::noteInitialised);
   }
 
-  /** Refuses a change whose time in plain Java is not certain. */
+  /** The running initialisers have come to a use of the field, by whatever calls. */
+  void used(Deque<String> classNames, JobClass.Field field) {
+    if (!classNames.isEmpty() && !order.isMain(classNames.getLast())) {
+      uses.add(new Change(classNames.getFirst(), field));
+    }
+  }
+
+  /** Refuses a change or a use whose time in plain Java is not certain. */
   void check() throws Refusal {
     for (Change change : changes) {
       order.checkChange(change.className(), change.field());
+    }
+    for (Change use : uses) {
+      order.checkUse(use.className(), use.field());
     }
   }
 
   private void noteInitialised(Watch watch) {
     for (JobClass.Field field : watch.near()) {
-      if (initialised.contains(field.owner().name) && !watch.before().containsKey(field)) {
+      if (order.isReady(field.owner(), initialised) && !watch.before().containsKey(field)) {
         var before = new Before(valuesOf(field), snapshots.get());
         before.values().parts().forEach(before.snapshot()::add);
         watch.before().put(field, before);

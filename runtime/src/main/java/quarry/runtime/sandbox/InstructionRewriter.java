@@ -85,7 +85,7 @@ final class InstructionRewriter {
       if (hasMemos) {
         Compared.writeBefore(site, reach, code, firstFreeSlot);
       }
-    } else if (hasMemos
+    } else if ((hasMemos || staticPlan.hasLateReads)
         && use instanceof Checker.OwnField(JobClass.Field field)
         && site.instruction().opcode() == Opcode.PUTFIELD
         && !field.is(AccessFlag.FINAL)

@@ -17,6 +17,7 @@ final class LastingWrites {
 
   private final Meter meter;
   private final Misses misses;
+  private final Runnable beforeWrite;
   private final Set<Object> copies = Collections.newSetFromMap(new IdentityHashMap<>(0));
 
   /** Of all that is watched. Most objects are then spared their first identity hash. */
@@ -30,7 +31,9 @@ final class LastingWrites {
   /** The last object that turned out not to be watched. */
   private @Nullable Object other;
 
-  LastingWrites(Meter meter, Misses misses) {
+  /** {@code beforeWrite} runs before each write that counts. */
+  LastingWrites(Meter meter, Misses misses, Runnable beforeWrite) {
+    this.beforeWrite = beforeWrite;
     this.meter = meter;
     this.misses = misses;
   }
@@ -75,6 +78,7 @@ final class LastingWrites {
       bottom = shown;
       if (isWatched(shown) || isWatched(StaticCopier.writableArrayOf(shown))) {
         count++;
+        beforeWrite.run();
         return;
       }
     }
@@ -83,6 +87,7 @@ final class LastingWrites {
         && (bottom instanceof Map.Entry
             || (bottom instanceof Map && target != bottom && !(target instanceof TreeSet)))) {
       count++;
+      beforeWrite.run();
     } else {
       other = target;
     }

@@ -23,6 +23,9 @@ final class Loading {
   /** Library classes whose initialisers failed. They are left out, and the load starts again. */
   private final Set<String> uninitialised = new TreeSet<>();
 
+  /** Those of them that would have changed other classes. */
+  private final Set<String> barred = new TreeSet<>();
+
   /** Fields that turn out not to hold what the plan took them to. The load starts again. */
   private final Set<String> doubted = new TreeSet<>();
 
@@ -73,11 +76,13 @@ final class Loading {
   }
 
   private @Nullable JobCode attempt() throws Refusal, ClassNotFoundException {
-    var reach = new Reach(classes, new Checker(classes, Set.copyOf(uninitialised)));
+    var reach =
+        new Reach(classes, new Checker(classes, Set.copyOf(uninitialised), Set.copyOf(barred)));
     var callees = new Callees(reach);
     var plan = new StaticPlan(reach, callees, doubted);
     var initialisers = new InitialiserOrder(reach, callees, plan);
     List<JobClass> order = initialisers.classes();
+    barred.addAll(initialisers.barred);
     if (uninitialised.addAll(initialisers.spoilt)) {
       return null;
     }
@@ -104,6 +109,7 @@ final class Loading {
     var survey = new StaticSurvey(notes, reach, plan, initialisers.lateFields);
     Statics statics = survey.survey(loaded);
     meter.throwIfStopped();
+    barred.addAll(initialisers.barred);
     boolean isDoubted = doubted.addAll(survey.doubted);
     if (uninitialised.addAll(initialisers.spoilt) || isDoubted) {
       fuelLeft = fuelBefore;

@@ -82,7 +82,7 @@ final class OwnStatics {
     compareFrom = new long[comparedIn.length];
     writesBefore = new long[comparedIn.length];
     misses = new Misses(this, statics);
-    writes = new LastingWrites(meter, misses);
+    writes = new LastingWrites(meter, misses, () -> {});
   }
 
   @Nullable Object copyIfAny(@Nullable Object real) {
@@ -187,6 +187,15 @@ final class OwnStatics {
   /** A memo's miss uses a field, which must be the same for whichever task misses first. */
   void usedByMiss(Slot slot, @Nullable Object real) {
     if (fault == null && (statics.varies[slot.index()] || isChangedNow(slot, real))) {
+      blameMissFor(slot);
+    } else if (missAmidChange == null
+        && compareIfDue(comparedIn.length - 1, misses::holdsAChangedValue)) {
+      missAmidChange = Guards.here();
+    }
+  }
+
+  void blameMissFor(Slot slot) {
+    if (fault == null) {
       blame(
           Guards.here()
               + " uses "
@@ -194,9 +203,6 @@ final class OwnStatics {
               + ", which tasks change, for a value that a static memo table or a field that is set"
               + " on first use keeps for later tasks. Make it a part of the key, or work the value"
               + " out in each task");
-    } else if (missAmidChange == null
-        && compareIfDue(comparedIn.length - 1, misses::holdsAChangedValue)) {
-      missAmidChange = Guards.here();
     }
   }
 
@@ -312,6 +318,9 @@ final class OwnStatics {
     }
     if (taken.put(real, slot) == null) {
       originals.add(new Original(slot, real, false));
+      if (slot.isConstant() && statics.survey.lateFields().contains(slot.field().id())) {
+        refuseUndoneChanges(new Original(slot, real, false));
+      }
       for (UnsetParts.Unset part : statics.survey.parts().getOrDefault(real, List.of())) {
         parts.watch(part, copies, meter.isFirstTask);
       }
@@ -322,6 +331,27 @@ final class OwnStatics {
       }
     }
     return copy;
+  }
+
+  /** In plain Java an initialiser may run, and read it, before a change is put back. */
+  private void refuseUndoneChanges(Original original) {
+    var undoing =
+        new LastingWrites(
+            meter,
+            misses,
+            () -> {
+              if (differs(original)) {
+                throw Guards.forbiddenHere(
+                    "changes "
+                        + original.slot().field().id()
+                        + ", which another class's initialiser reads: a job runs its initialisers"
+                        + " before its tasks; change a copy");
+              }
+            });
+    var changes = new StaticChanges(statics.survey, copies, true);
+    var _ = changes.differ(original.value(), versionOf(original));
+    changes.compared().map(copies::get).forEach(undoing::addCopy);
+    undoing.begin();
   }
 
   private void replace(int index, @Nullable Object real) {

@@ -106,7 +106,6 @@ final class ScratchParts {
   /** The JDK and the codec read a record's fields unseen. A memo's hit would skip a use. */
   private boolean mayBeScratch(JobClass.Field field) {
     return !field.isStatic()
-        && reach.classes.isAuthors(field.owner().name)
         && !field.owner().isRecord()
         && !reach.classes.isEnum(field.owner())
         && !memos.isMemo(field)

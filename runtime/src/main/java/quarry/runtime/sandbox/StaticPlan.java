@@ -102,6 +102,11 @@ final class StaticPlan {
   final ScratchSites scratchSites;
   final ScratchParts scratchParts;
 
+  /**
+   * Whether an initialiser that may run amid a task reads one of the author's changeable fields.
+   */
+  boolean hasLateReads;
+
   private final Reach reach;
   private final Map<JobClass.Field, FieldUses> uses = new LinkedHashMap<>();
   private final Map<String, List<Slot>> byId = new HashMap<>();
@@ -233,7 +238,7 @@ final class StaticPlan {
     if (discipline == Discipline.RESTORE
         && written
         && !assigned
-        && reach.classes.isAuthors(field.owner().name)) {
+        && !KNOWN_CACHES.matcher(field.id()).matches()) {
       scratchParts.add(of);
     }
     String place =

@@ -26,6 +26,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.Vector;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.StaticPlan.Discipline;
@@ -35,6 +36,10 @@ import quarry.runtime.sandbox.Statics.Scratch;
 /** Walks what the initialisers left in static fields, and sorts it into shared and per-step. */
 final class StaticSurvey {
   private static final int VISIT_FUEL = 150;
+  private static final String FASTUTIL = "it.unimi.dsi.fastutil.";
+  private static final Pattern KNOWN_TO_FORGET =
+      Pattern.compile(
+          "org\\.apache\\.commons\\.math3\\.|com\\.google\\.common\\.collect\\.|kotlin\\.collections\\.");
 
   /** What a static field, or a field of an enum constant, holds. */
   private record Root(Object value, String id, @Nullable Slot slot) {
@@ -223,7 +228,7 @@ final class StaticSurvey {
       doubted.add(slot.field().id());
     } else if (slot.discipline() == Discipline.WRITE_FIRST) {
       levelsOf(value, slot.dimensions()).getLast().forEach(row -> addScratch(row, slot, true));
-    } else if (slot.discipline() == Discipline.RESET_FIRST && !isAuthors(value)) {
+    } else if (slot.discipline() == Discipline.RESET_FIRST && forgetsWhenReset(value)) {
       addScratch(value, slot, false);
       if (value instanceof ByteBuffer
           && StaticCopier.writableArrayOf(value) instanceof byte[] bytes) {
@@ -239,7 +244,8 @@ final class StaticSurvey {
     boolean isDeclared = reach.classes.find(Platform.internalName(slot.field().type())) != null;
     return walk(List.of(value)).objects.stream()
         .anyMatch(object ->
-            (isAuthors(object)
+            (object instanceof JobObject && !isAuthors(object))
+                || (isAuthors(object)
                     && (Identity.same(object, value)
                         ? !isDeclared
                         : object instanceof Collection || object instanceof Map))
@@ -259,6 +265,25 @@ final class StaticSurvey {
   private boolean hasOwnOrders() {
     return reach.present().stream()
         .anyMatch(type -> type.methods.containsKey("compareTo(Ljava/lang/Object;)I"));
+  }
+
+  /** Another's {@code clear} may leave anything. fastutil's leaves its array and default value. */
+  private boolean forgetsWhenReset(Object object) {
+    String name = object.getClass().getName();
+    return !JobClassLoader.defined(object.getClass())
+        || object.getClass().isArray()
+        || KNOWN_TO_FORGET.matcher(name).lookingAt()
+        || (name.startsWith(FASTUTIL) && !looksBehindFastutil());
+  }
+
+  private boolean looksBehindFastutil() {
+    return reach.present().stream()
+        .flatMap(type -> type.methods.values().stream())
+        .filter(method ->
+            method.name.equals("elements")
+                || (method.name.equals("defaultReturnValue") && method.operandCount() == 2))
+        .flatMap(method -> plan.tasks.callersOf(method).stream())
+        .anyMatch(call -> !call.method().owner.displayName().startsWith(FASTUTIL));
   }
 
   /** Behind one of the JDK's types, its methods may do more or less than their names say. */

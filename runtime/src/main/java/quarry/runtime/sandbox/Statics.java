@@ -147,7 +147,7 @@ public final class Statics {
     isCache = new boolean[slots.size()];
     for (Slot slot : slots) {
       int i = slot.index();
-      shared[i] = initialising != null || !(slot.isAssigned() || survey.holdsCopied().get(i));
+      shared[i] = initialising == null && !(slot.isAssigned() || survey.holdsCopied().get(i));
       flat[i] = survey.flat().get(i);
       mustBeSet[i] = initialising == null && slot.discipline().mustBeSet();
       varies[i] =
@@ -166,7 +166,9 @@ public final class Statics {
       return real;
     }
     OwnStatics own = meter.own;
-    if (own != null && own.misses.depth > 0) {
+    if (statics.isUsedByAnInitialiser(slot)) {
+      return real;
+    } else if (own != null && own.misses.depth > 0) {
       own.usedByMiss(statics.slots.get(slot), real);
     }
     if (own != null && own.isSet[slot]) {
@@ -191,8 +193,18 @@ public final class Statics {
     if (own != null && own.isSet[slot]) {
       return own.numbers[slot];
     }
-    meter.statics.readingUnset(meter, slot, mode, null);
+    if (!meter.statics.isUsedByAnInitialiser(slot)) {
+      meter.statics.readingUnset(meter, slot, mode, null);
+    }
     return real;
+  }
+
+  /** Notes such a use, which reading the initialiser's code may not have shown. */
+  private boolean isUsedByAnInitialiser(int slot) {
+    if (initialising != null) {
+      initialising.writes.used(initialising.running, slots.get(slot).field());
+    }
+    return initialising != null;
   }
 
   /** For rewritten code: a call that clears or fills the object has returned. */

@@ -158,7 +158,7 @@ public final class UnsetParts {
 
   private void refuseInAMiss(State state) {
     if (own.misses.depth > 0) {
-      own.usedByMiss(state.slot, null);
+      own.blameMissFor(state.slot);
     }
   }
 

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StaticsTest {
   private static final Pattern JOB = Pattern.compile("^  public record (\\w+)\\(\\)");
   private static final String MARK = "// stops: ";
+  private static final String ELSEWHERE = "// stops elsewhere: ";
 
   @TempDir static Path jars;
 
@@ -42,11 +44,16 @@ class StaticsTest {
     return testsIn("scratch.java.txt");
   }
 
-  private static List<DynamicTest> testsIn(String resource) {
-    String source = Jobs.resource(resource);
-    Map<String, byte[]> classes = Jobs.compile(source);
+  @TestFactory
+  List<DynamicTest> initialisersAndOtherPackagesMeanWhatTheyMeanInPlainJava() {
+    return testsIn("initialisers.java.txt", "second-package.java.txt");
+  }
+
+  private static List<DynamicTest> testsIn(String... resources) {
+    String[] sources = Arrays.stream(resources).map(Jobs::resource).toArray(String[]::new);
+    Map<String, byte[]> classes = Jobs.compile(sources);
     List<DynamicTest> tests = new ArrayList<>();
-    List<String> lines = source.lines().toList();
+    List<String> lines = sources[0].lines().toList();
     for (int start = 0; start < lines.size(); start++) {
       Matcher job = JOB.matcher(lines.get(start));
       if (job.find()) {
@@ -57,6 +64,7 @@ class StaticsTest {
           if (parts.length == 2) {
             expected.addAll(List.of("(Job.java:" + (at + 1) + ")", parts[1]));
           }
+          Arrays.stream(lines.get(at).split(ELSEWHERE, 2)).skip(1).forEach(expected::add);
         }
         tests.add(dynamicTest(name, () -> check(name, classes, expected)));
       }
