@@ -13,7 +13,8 @@ And the second walk of an endless probe kept every position in the heap.
 A deep stack is searched less often. The second walk forgets old answers that met no cycle and are easily found again.
 
 **Test.** `Costly` in `SearchEndsTest`. The last two changes only save time and memory, and were tried on the tester's jobs.
-On eight peers that shared three busy cores, the four jobs end rightly in 44, 45, 83 and 125 s.
+On eight peers that shared three busy cores, the four jobs end rightly in 44, 45, 83 and 125 s. A game with a pass that takes 26 s on one thread, and had filled the heap, took 162 s.
+That is over the aim of two minutes. By reading, each machine may search the game once more behind the pass before a step sees the cycle.
 
 **Cost.** In a job with shared tasks or a game with cycles, a liar can ask a checker for minutes of work in place of 15 s. A step may hold a core that long, and a crash loses it.
 
