@@ -8,7 +8,7 @@
 
 - Each use of a static field is noted as the initialisers run, and checked like those that the code shows (`InitialiserWrites`).
 - A task that changes what such an initialiser reads fails, even if it puts that back, and by whatever way it got hold of it.
-- A library's class whose initialiser changes another's field at an uncertain time cannot be used at all. Two classes whose initialisers read each other's fields follow the author's rule in any package.
+- A library's class whose initialiser changes another's field at an uncertain time cannot be used at all. A cycle of initialisers that comes back to a field follows the author's rule in any package.
 - A library's object never counts as "never read". Its `clear` counts as setting it only in the libraries that the manual names, and in fastutil only if tasks keep away from `elements` and `defaultReturnValue`.
 
 None of the 45 now differs. Fourteen more, of everyday uses of holders and of those libraries, end as they did before.
@@ -16,5 +16,3 @@ None of the 45 now differs. Fourteen more, of everyday uses of holders and of th
 **Test.** `StaticsTest.initialisersAndOtherPackagesMeanWhatTheyMeanInPlainJava`.
 
 **Cost.** A task walks once more over a changeable static object that a holder's initialiser reads, and its writes are then watched. A static collection of another library that each task clears now fails: make it a local variable.
-
-**Not covered.** The rule for cycles outside the author's package sees only two classes that read each other's fields in their own code, since libraries have many harmless longer ones.

@@ -9,7 +9,7 @@
 - `Undoing` follows stores through helpers, and takes any fixed value for an undo. If the array does not hold that value to begin with, the load starts again with the other discipline. It remains a guess, and a wrong one fails at a line.
 - `ScratchParts` applies the three ways of setting first to the fields of objects, and clearing to a table's elements. `UnsetParts` checks each way to such a part as the task runs. A part that anything else refers to, or that `clone`, the codec or a memo could read, must still be put back (`PartSurvey`).
 
-Seventy-odd model-written programs, aimed at the new rules, showed three silent differences that were older than them:
+Sixty-four model-written programs, aimed at the new rules, showed two silent differences that were older than them. Reading the code showed the third:
 
 - An initialiser that runs late read scratch space by another field's name. Such space is now held to being put back.
 - Scratch space was a memo's key, which the next task then overwrote. That task now fails.

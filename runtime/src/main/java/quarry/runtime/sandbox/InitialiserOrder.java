@@ -173,21 +173,14 @@ final class InitialiserOrder {
         && !setsFirst(plan.slotOf(field.id()), new FieldUses(field, reach, callees, walk));
   }
 
-  /**
-   * Libraries have many harmless cycles, but none in which two read each other's fields at once.
-   */
+  /** Libraries have many cycles, which are harmless unless they come back to a field. */
   private boolean mayShowACycle(JobClass type, JobClass other) {
     return (isAuthors(type) && isAuthors(other))
-        || (readsAtOnce(type, other) && readsAtOnce(other, type));
-  }
-
-  private boolean readsAtOnce(JobClass type, JobClass other) {
-    CodeWalk walk = initialisers.get(type);
-    return walk != null
-        && other.fields.values().stream()
-            .filter(JobClass.Field::isStatic)
-            .flatMap(field -> walk.accessesOf(field).stream())
-            .anyMatch(site -> site.method().owner == type);
+        || startedBy(other).stream()
+            .filter(each -> each != type && initialisers.containsKey(each))
+            .map(initialisers::get)
+            .flatMap(walk -> walk.accesses.keySet().stream())
+            .anyMatch(field -> field.isStatic() && field.owner() == type);
   }
 
   private void check(JobClass type, CodeWalk walk, JobClass.Field field, boolean early)
