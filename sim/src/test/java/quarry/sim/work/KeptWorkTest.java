@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.sim.faults.Faults;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
@@ -60,6 +61,17 @@ class KeptWorkTest {
   @CsvSource({"BINARY, 3", "BINARY, 9", "SKEWED, 12", "WIDE, 4", "ROUNDS, 1", "BULKY, 1"})
   void aPowerCutOfTheWholeGridCostsOnlyTheLatestWork(Shape shape, int seed) {
     stopAll(shape, seed, (_, faults) -> faults.blackout(10_000));
+  }
+
+  /** About one seed in twenty fails, and the loop ends at the first. */
+  @Test
+  @ExpectedToFail(
+      value = "now and then finished rounds run again after a blackout",
+      withExceptions = AssertionError.class)
+  void itDoesForRoundsOnEverySeed() {
+    for (int seed = 100; seed < 400; seed++) {
+      aPowerCutOfTheWholeGridCostsOnlyTheLatestWork(Shape.ROUNDS, seed);
+    }
   }
 
   @ParameterizedTest
