@@ -19,3 +19,184 @@ To see why the design is as it is, begin with [prior art](prior-art.md), [checki
 | Volunteers and operators | [Idle capacity](volunteer.md), [the service](service.md), [machines as they are](real-machines.md), [rotating the root key](root-rotation.md), [jobs across an upgrade](upgrading.md) |
 | Speed and scale | [The baseline](baseline.md), [goodput](goodput.md), [waking the peer](waking-the-peer.md), [what a full grid spends](waking-and-warming.md), [a peer's own cost](peer-cost.md), [memory](memory.md), [what broke at 1,000 processes](what-broke-at-scale.md), [the figures of 0.1.0](release-0.1.0-figures.md) |
 | Testing | [The simulator](simulator.md), [running it on many threads](parallel-simulation.md), [predicting real runs](predicting-real-runs.md), [level goodput](level-goodput.md), [the lab](real-lab.md), [one script and one command](one-script.md), [real jobs](real-jobs.md), [judging runs](judging-runs.md), [the promises from outside](promise-check.md) |
+
+## Bugs
+
+Each file says how a bug showed, its cause, its fix, its test and its cost. See also [the promise check](promise-check-0.3.md), [jobs against plain Java](plain-java-batches.md),
+[the review of changed tests](changed-tests-0.3.md), [the limits on hearsay](hearsay.md) and [what the fixes cost](cost-0.3.md).
+
+### Wrong answers
+
+- [One member could change a certified result through the table of shared tasks](bug-poisoned-table.md)
+- [With several slots, the search table gave another task's value](bug-torn-table-entry.md)
+- [bestMove gave a losing move](bug-losing-best-move.md)
+- [One job could read and change another's exceptions](bug-exceptions-reach-other-jobs.md)
+- [Tasks wrote to one array through a static buffer](bug-static-buffer-is-shared.md)
+- [A job got two ends](bug-second-end.md)
+- [Two restored backups give a small grid's job two ends (open)](bug-two-backups-on-five-keepers.md)
+- [The hash codes of the JDK's enums differed between peers](bug-enum-hashes-show-addresses.md)
+- [A job's own stream class ran the JDK's streams in parallel](bug-streams-run-on-real-threads.md)
+- [Python ran another root task than the command](bug-python-runs-another-root.md)
+- [Python's `[""]` arrived as `[]`](bug-python-empty-item.md)
+- [Text changed on its way to the user](bug-misprinted-text.md)
+- [A BitSet was printed as its words](bug-bitset-printed-as-words.md)
+- [One liar could overwrite a job's static table](bug-liar-overwrites-a-table.md)
+- [A stack overflow made other jobs fail, and was called a bug in Quarry](bug-overflow-spoils-other-jobs.md)
+- [Two jobs with one nonce shared a table, and steps raced for a number's text](bug-jobs-share-a-memory.md)
+- [A comparator with fields changed a search's problem](bug-comparator-changes-a-problem.md)
+- [A shunned host failed a good job as unrepeatable](bug-shunned-host-fails-a-good-job.md)
+- [HTTP gave a cut-off value as whole and certified](bug-cut-value-passes-for-whole.md)
+- [A root's public constructor was ignored if the record had as many components](bug-wrong-constructor.md)
+- [A cheat with a hundred false values went uncaught at f = 0](bug-frequent-cheat-goes-uncaught.md)
+- [A game with a cycle failed at a position that its score did not depend on](bug-needless-position-fails-a-game.md)
+- [What 0.2.0 got wrong would have outlived it](bug-old-shunnings.md)
+
+### Plain Java
+
+- [The analysis of static fields guessed "harmless"](bug-static-fields-guessed-harmless.md)
+- [A read-only sorted map lost its comparator](bug-read-only-map-loses-its-order.md)
+- [An object did not stay one object](bug-one-object-became-two.md)
+- [Writes were lost with no failure](bug-lost-writes.md)
+- [Some substitutes were not the JDK's methods](bug-substitutes-differ-from-the-jdk.md)
+- [Static state that the manual allows was refused](bug-harmless-statics-refused.md)
+- [A step's fuel depended on the worker's history](bug-fuel-depends-on-history.md)
+- [A task of 13 seconds failed for running ten minutes](bug-quick-calls-are-overpriced.md)
+- [A constructor's `List` parameter was refused](bug-list-argument-is-refused.md)
+- [A search gave a wrong optimum when a node held one of the problem's objects](bug-search-copies-the-problem.md)
+- [Collections arrived as others that behave differently](bug-collections-arrive-as-others.md)
+- [The manual misdescribed the function that makes a join's tasks](bug-function-of-a-join.md)
+- [Right programs with memos were refused](bug-memos-refused.md)
+- [A memo's key could lose what its value depends on](bug-memo-keys-lost-something.md)
+- [A change that was put back went unseen](bug-undone-changes-unseen.md)
+- [Two tasks' copies of a memo's array could be told apart](bug-memo-twins-compared.md)
+- [A static field that counted as never read lost tasks' writes](bug-never-read-fields-showed.md)
+- [Backtracking, and graphs that each task resets, were refused](bug-scratch-space-refused.md)
+- [Initialisers saw other values than in plain Java, and libraries' collections were trusted](bug-late-initialisers-unseen.md)
+
+### Lost jobs and results
+
+- [A busy grid stopped replacing keepers](bug-busy-heirs.md)
+- [Keepers left before their heirs had heard](bug-whole-committee-leaves.md)
+- [A result was not copied past full peers](bug-results-stop-at-full-peers.md)
+- [An emptied holder still counted as a copy](bug-emptied-holder-still-counts.md)
+- [Renewed members lost their seats](bug-renewed-keepers.md)
+- [A failed job's inputs were fetched only once](bug-failed-jobs-inputs.md)
+- [A job ended as done with a value that nothing could read](bug-unreadable-result.md)
+- [Output was lost with status 0](bug-lost-output.md)
+- [A failed export emptied the file that was there](bug-spoilt-files.md)
+- [Two lying keepers could erase a saved job](bug-liars-erase-a-job.md)
+- [One restart stranded a job whose committee was down to five](bug-last-five-keepers.md)
+- [A failed fsync was tried again and believed](bug-failed-fsync.md)
+- [Invitations made at once were not recorded](bug-lost-invitations.md)
+- [A moved local grid came up empty](bug-moved-grid.md)
+- [Damaged copies of a result still counted](bug-damaged-copies-count.md)
+- [`quarry leave` lost every result](bug-leave-loses-results.md)
+- [`quarry leave` went when it should stay, and stayed when it could go](bug-leave-misjudges.md)
+- [One peer with no room kept newcomers from getting a result](bug-full-peer-delays-copies.md)
+- [On a small grid, a blackout with two lost disks stranded jobs](bug-blackout-with-lost-keepers.md)
+- [A result could not be read although good copies existed](bug-good-copies-out-of-reach.md)
+
+### Security and crashes
+
+- [A library ran its own code while a job was compiled](bug-compiler-plugin.md)
+- [One message ended a peer](bug-one-message-ends-a-peer.md)
+- [A hint of 299 bytes ended a peer](bug-hint-ends-a-peer.md)
+- [A revocation from a copy of the operator's folder did nothing](bug-stale-copy-revoke.md)
+- [After a restored folder had rotated its key, revoke revoked nobody](bug-revoke-after-rotating-a-copy.md)
+- [A step in an initialiser could not be cancelled or paused](bug-initialisers-cannot-be-stopped.md)
+- [A job within the limits filled the peers' own heaps](bug-job-fills-the-peers-heap.md)
+- [A stranger's loans and ledgers filled a holder's heap](bug-strangers-fill-a-heap.md)
+- [A peer announced whatever address its prober named](bug-false-address.md)
+- [An honest relay was named for another member's bad frame](bug-blamed-relay.md)
+- [A forged task ended the worker](bug-short-hash-ends-the-worker.md)
+- [A sweep of jobs with large roots ended the peer that took them over HTTP](bug-large-roots-end-the-peer.md)
+
+### Jobs that a liar held up
+
+- [One burst of long checks stopped every job](bug-long-checks-stop-the-grid.md)
+- [One false hint hung a checked task for good](bug-false-hint-hangs-a-checked-task.md)
+- [One keeper stalled a job for as long as it liked](bug-keeper-stalls-a-job.md)
+- [Any member kept voiding a job's large results](bug-false-losses.md)
+- [Two honest workers and one wrong one never ended a job](bug-few-workers-never-end.md)
+- [One needless loan held a job for ever](bug-endless-loans.md)
+- [Catching a faulty machine stalled a job at f = 0](bug-caught-cheat-stalls-a-job.md)
+- [A false "no solution" stood until all else was searched](bug-hidden-solution.md)
+- [A backup could end the loan that it backed up](bug-stolen-tickets.md)
+- [A thief could live on new deadlines](bug-returned-loans.md)
+- [A host that backdated its lies was not shunned](bug-backdated-lies.md)
+- [A lying board could still aim the whole grid at one peer](bug-lying-board-aims-a-crowd.md)
+
+### Searches that did not end
+
+- [A search whose problem held a large map was never certified](bug-large-problem-never-certified.md)
+- [With a long shared task, any and first stopped cancelling](bug-rounds-do-not-cancel.md)
+- [Cycles among shared tasks could keep a job from ending](bug-cycles-never-end.md)
+- [One exception under any took exponential time](bug-failure-under-any.md)
+- [A deep chain of shared tasks took a round for each call](bug-deep-shared-chain.md)
+- [Games with cycles did not end, or failed though one side wins](bug-drawn-games.md)
+- [Advice walked the whole proof again in every step](bug-advice-walks-the-proof.md)
+- [Long cycles and chains were given up and started again for ever](bug-long-cycles-start-again.md)
+- [Shared tasks above a search took exponential time under `quarry run`](bug-shared-tasks-above-a-search.md)
+
+### Other jobs and calls that did not end, or were late
+
+- [A job whose step left a graph of over 4 MiB never ended](bug-large-graph-never-ends.md)
+- [A job whose tasks fit no worker stopped other researchers' jobs](bug-hungry-job-stops-others.md)
+- [The cache dropped values that joins waited for](bug-waiting-values-are-evicted.md)
+- [A recursion 99,000 deep and a formula of 90,000 kept losing their progress](bug-huge-jobs-lose-their-progress.md)
+- [A large submission never answered](bug-submit-never-answers.md)
+- [A job could neither end nor be cancelled](bug-locked-value.md)
+- [Cached inputs kept a result out](bug-idle-inputs-keep-results-out.md)
+- [One researcher's results filled the keepers](bug-results-overfill-keepers.md)
+- [A revoked member's job ran for ever](bug-revoked-job-never-ends.md)
+- [Python callbacks that waited for jobs hung the client](bug-python-callback-hang.md)
+- [Each late reply started another polling loop](bug-polls-multiply.md)
+- [A long job with `--memory 400m` starved every job that needed 1g](bug-large-memory-jobs-starve.md)
+- [A job with `--memory` stood still for two minutes at a time](bug-paused-orphans-keep-the-memory.md)
+- [A peer that was cut off listed most of the grid as dead for good](bug-cut-off-peer-lists-the-grid-as-dead.md)
+- [A hidden peer kept relays that nobody could dial](bug-hidden-relays.md)
+- [Peers with full disks held jobs up, and flooded their logs](bug-full-disks-hold-jobs-up.md)
+- [A job that found no checkers stopped other jobs](bug-stranded-checks-stop-other-jobs.md)
+- [A peer with hung workers held an old task for most of a minute](bug-hung-peer-holds-an-old-task.md)
+- [A check waited a minute on an idle peer](bug-check-waits-out-a-ration.md)
+- [Idle peers waited far longer than two seconds for work](bug-idle-peers-wait-too-long.md)
+- [With thousands of jobs, list and names stopped working](bug-long-list-fails.md)
+- [A reader that stalled kept every large result from the others](bug-stalled-reader.md)
+- [Finished rounds sometimes run again after a blackout](bug-rounds-run-again.md)
+- [A job that had waited for disk room took minutes to end](bug-lost-data-is-made-again-late.md)
+- [A holder that awaited its checks was backed up too soon](bug-early-backups-of-checked-tasks.md)
+
+### Other broken promises
+
+- [A saved job was told "busy"](bug-busy-but-saved.md)
+- [A cancel did not stop an audit](bug-cancel-does-not-stop-an-audit.md)
+- [A volunteer who gave one core had two busy for minutes](bug-core-limit-is-passed.md)
+- [A project as an editor saves it was busy for ever, or a bug in Quarry](bug-editors-projects.md)
+- [Status and profiles showed false figures](bug-false-figures.md)
+- [`status` said "a long task is running" when none was](bug-false-long-task.md)
+- [A peer that stopped on a full drive raised the alarm for bugs](bug-full-drive-called-a-bug.md)
+- [After an upgrade, a retry with the same Idempotency-Key got 409](bug-key-reused-after-upgrade.md)
+- [`submit` refused a root task that `run` accepted](bug-large-root-refused.md)
+- [The Java client threw on the status of a job with a large value](bug-large-value-in-status.md)
+- [`quarry limits` erased comments and did not know "none"](bug-limits-file.md)
+- [An offline peer logged every dial](bug-offline-peer-floods-its-log.md)
+- [Release 0.2.0 opened data that it could not read](bug-old-release-opens-new-data.md)
+- [Two taps cancelled a job, and the page showed false things](bug-page-cancels-by-accident.md)
+- [A full disk made a valid job "refused", and bad jobs gave 500](bug-passing-trouble-refused.md)
+- [An ended job's profile differed between peers](bug-profiles-differ.md)
+- [The release failed in an accented folder, and lacked its debugger](bug-release-does-not-start.md)
+- [Following the upgrade steps took away the right to submit](bug-renewal-drops-terms.md)
+- [A keyed retry of a resumption was refused though its job was saved](bug-retried-resumption-refused.md)
+- [submit said "refused" of a saved job if its ticket did not fit the disk](bug-saved-but-refused.md)
+- [The profile of a search showed almost no span](bug-searches-have-no-span.md)
+- [A failed fetch was called a result that does not repeat](bug-unfetched-checks.md)
+- [A job's figures stood still with no reason given](bug-wait-without-a-reason.md)
+
+### Tests
+
+- [Runs passed although promises were broken](bug-judges-that-could-not-see.md)
+- [`chaos` drew few of the faults that the promises cover](bug-chaos-drew-too-little.md)
+- [The measure of waits for work reported waits that nobody had](bug-false-waits-for-work.md)
+- [Fault tests that were changed or deleted with no second reader](bug-tests-changed-after-a-failure.md)
+- [Tests that passed only on some seeds](bug-tests-that-passed-by-their-seed.md)
+- [The worker's tests hung or timed out on a busy machine](bug-worker-tests-hang.md)

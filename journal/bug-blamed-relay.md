@@ -2,6 +2,8 @@
 
 **How it showed.** The log named the relay as the sender of an envelope that it had only passed on, and the manual says to revoke whoever is named.
 
+**Found by** the review that began the round.
+
 **Cause.** Whatever was wrong with a frame was put down to its link.
 
 **Fix.** A bad relayed message is put down to its signer. An envelope with no sound signature is counted and names nobody.

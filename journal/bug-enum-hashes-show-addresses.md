@@ -2,6 +2,8 @@
 
 **How it showed.** A task that hashed `Comparator.naturalOrder()`, or an enum that it got from a class literal, failed as `unrepeatable`.
 
+**Found by** the review that began the round.
+
 **Cause.** Every enum was trusted to have a settled hash code, but only the job's own and two of the JDK's have one.
 
 **Fix.** Any other enum is treated as an array is: the sandbox hides its address, and gives the hash code of its name.

@@ -2,6 +2,8 @@
 
 **How it showed.** One member could answer a dial-back with any address, and the peer gossiped it as its own.
 
+**Found by** the review that began the round.
+
 **Cause.** The answer was believed.
 
 **Fix.** An address is believed at once only if it is the one that the link leaves from, with the peer's own port. Any other, as behind a forwarded port, needs the same word from two members, and so does a failure.

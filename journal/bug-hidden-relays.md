@@ -2,6 +2,8 @@
 
 **How it showed.** When a firewall began to drop connections to its relays, a peer kept its open links to them, and stayed out of everyone else's reach.
 
+**Found by** the review that began the round.
+
 **Cause.** A relay was judged only by its link.
 
 **Fix.** A relay counts only while it announces an address that has not failed, and is dialled afresh every ten minutes. One that fails is replaced as soon as another has answered.

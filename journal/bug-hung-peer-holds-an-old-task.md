@@ -3,6 +3,8 @@
 **How it showed.** `BackupsTest.aHoarderInAnIdleGridCostsALongJobOnlySeconds` failed in 3 seeds of 16. A job of 138 s stood still for 30 to 50 s
 near its end, with every core idle.
 
+**Found by** running the simulator's tests on other seeds.
+
 **Cause.** The hung peer is always idle, so it gets backups of old tasks, and must first run their first step. A backup of that step was due
 only after two fifths of the task's age, which is the patience for a holder that has spawned.
 

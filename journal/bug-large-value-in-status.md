@@ -2,6 +2,8 @@
 
 **How it showed.** `JobJson.result(status(id).chain())` threw a decoding error.
 
+**Found by** the review that began the round.
+
 **Cause.** It decoded a value whose payloads were still on the grid.
 
 **Fix.** Such a status has `value_bytes` and no `value`.

@@ -2,6 +2,8 @@
 
 **How it showed.** It showed 2147483647 where the manual says "none", refused `none`, and rewrote the file without its comments.
 
+**Found by** the review that began the round.
+
 **Cause.** The file was written anew from its settings.
 
 **Fix.** Only the changed lines are rewritten, with their comments. `none` is read and shown for the traffic.

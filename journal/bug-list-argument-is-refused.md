@@ -2,6 +2,8 @@
 
 **How it showed.** `run Job.java -- 1,2,3` was refused when the list belonged to a second constructor.
 
+**Found by** the review that began the round.
+
 **Cause.** Only the canonical constructor's types were read with their type arguments.
 
 **Fix.** All are.

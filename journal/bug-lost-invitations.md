@@ -2,6 +2,8 @@
 
 **How it showed.** Of eight `invite` commands at once, two were recorded. The other six members could not be revoked by name.
 
+**Found by** the review that began the round.
+
 **Cause.** Each command read the operator's file when it started, and wrote all of it back.
 
 **Fix.** Each change takes a lock on the folder, reads the file again, and is synced with its folder before it is reported.

@@ -2,6 +2,8 @@
 
 **How it showed.** With standard output on a full disk, `run`, `result` and `submit --detach` lost the value or the ID, and exited with 0.
 
+**Found by** the review that began the round.
+
 **Cause.** `PrintWriter` keeps its errors until it is asked, and nothing asked.
 
 **Fix.** Every command ends with that check, and exits with 69 and a message. `submit --detach` then also prints the ID on standard error.

@@ -2,6 +2,8 @@
 
 **How it showed.** Carriage returns became `?` in files, and halves of surrogate pairs became `?` even with `--json`, which merged a map's keys.
 
+**Found by** the review that began the round.
+
 **Cause.** The filter that keeps a job from steering the terminal was applied to all output. UTF-8 cannot carry half of a pair.
 
 **Fix.** JSON escapes every control and every half pair (`EscapingWriter`). Bare text goes to a file or pipe as it is, and to a terminal with its controls spelled out. `verify` undoes those escapes before Jackson sees them, since it refuses them in keys.

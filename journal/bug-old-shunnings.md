@@ -2,6 +2,8 @@
 
 **How it showed.** Its workers could be made to disagree, so honest members were shunned, and some of its facts are false.
 
+**Found by** the review that began the round.
+
 **Cause.** A proof of a lie did not say under which runtime it was made.
 
 **Fix.** A vote's basis names the runtime, and a proof without that has lapsed. Unfinished jobs of runtime 25002 end as "runtime retired", and `--resume` takes no job of another runtime. `replay` and `result` no longer give false advice about such jobs.

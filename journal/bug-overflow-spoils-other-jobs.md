@@ -2,6 +2,8 @@
 
 **How it showed.** After one job's overflow, other jobs failed with a certified `NoClassDefFoundError`. `Pattern.compile` and the loader turned an overflow into an outcome that depended on the JIT. `run` blamed itself, and `status` named no cause.
 
+**Found by** the review that began the round.
+
 **Cause.** The overflow struck a class that was being initialised, which the JVM then refuses for good. The worker lived on, and only a `VirtualMachineError` counted as the machine's.
 
 **Fix.** `MachineErrors` says which errors are the machine's, lost classes among them, and neither a step nor a load turns one into an outcome. A worker that meets a lost class ends. After an overflow the worker reports it and ends, its other steps start again, and the job goes on trial in the second worker.

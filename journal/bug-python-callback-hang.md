@@ -2,6 +2,8 @@
 
 **How it showed.** Forty callbacks that each waited for another job stopped every future of the process for good.
 
+**Found by** the review that began the round.
+
 **Cause.** Callbacks ran on the 32 threads that watch jobs.
 
 **Fix.** A job's end is set, and so its callbacks run, on a thread of its own.

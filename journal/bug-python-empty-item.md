@@ -2,6 +2,8 @@
 
 **How it showed.** A list argument with one empty string reached the job as an empty list.
 
+**Found by** the review that began the round.
+
 **Cause.** A list travels as its items joined by commas.
 
 **Fix.** An empty item is refused with the reason, as one with a comma is.

@@ -2,6 +2,8 @@
 
 **How it showed.** For a folder `Solver` with public tasks `Solver` and `Job`, the command ran `Solver`, and Python ran `Job`.
 
+**Found by** the review that began the round.
+
 **Cause.** The folder's name picks the root. It was never sent, and the peer unpacked every upload into a folder named `job`.
 
 **Fix.** A submission has a field `folder`, which Python fills in. Without it only `Main` is picked by name.

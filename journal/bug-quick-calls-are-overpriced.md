@@ -2,6 +2,8 @@
 
 **How it showed.** A count of the primes among 8,000 large numbers passed the limit on fuel. So would many quick searches in a long text or list.
 
+**Found by** the review that began the round.
+
 **Cause.** Calls paid beforehand for their worst case.
 
 **Fix.** A composite number pays for one round of Fermat's test. Searches and comparisons pay afterwards, by their result. A stream's source pays when the next is made, and little if `findFirst`, `limit` or the like came between.

@@ -2,6 +2,8 @@
 
 **How it showed.** `quarry invite bob --always-on`, as the changelog said, made a researcher of campus south a volunteer of campus main.
 
+**Found by** the review that began the round.
+
 **Cause.** Inviting again used the defaults for every option that was not given.
 
 **Fix.** It keeps the earlier terms. `--researcher=false` and `--always-on=false` end one.

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading, and then in a test. A stranded job is resumed over HTTP with an `Idempotency-Key`, and its keepers come back. The retry got 422, which means that nothing was saved.
 
+**Found by** an independent tester (a model), by reading.
+
 **Cause.** Each try drafted the job anew from its ancestor, which must be stranded, cancelled or failed. Only then was the key's job looked at.
 
 **Fix.** A retry starts from the job that the key holds. If the ancestor's files are gone too, it confirms that job from what the grid has.

@@ -2,6 +2,8 @@
 
 **How it showed.** `Arrays.compare` with a comparator threw. A matcher missed changes to its text. The API's records printed as addresses. `Math.pow` was hundreds of ulps off for exponents above 2^31.
 
+**Found by** the review that began the round.
+
 **Cause.** The loader took the first overload that fitted, `Regexes` copied the text, `Texts` and `Hashes` did not know the records, and `pow` fell back to `StrictMath`. No test compared the substitutes with the JDK.
 
 **Fix.** The narrowest overload is taken, a matcher gets a view, and `pow` keeps to its own tables for huge exponents.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static quarry.peer.Eventually.eventually;
 import static quarry.peer.http.Caller.job;
 
+import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
@@ -36,6 +38,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.client.JobStatus;
 import quarry.core.keepers.Chain;
 import quarry.model.Hash;
@@ -54,6 +57,7 @@ import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.SequentialRun;
 import quarry.wire.JobRecord;
 import quarry.wire.Progress;
+import quarry.wire.Submission;
 import tools.jackson.databind.JsonNode;
 
 @Timeout(180)
@@ -240,10 +244,24 @@ class ApiTest {
 
   @Test
   void aKeyOutlastsTheReleaseThatSignedItsJob() throws Exception {
+    retryAfterAnUpgrade(_ -> {});
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "what was stored does not tell another encoding from other arguments",
+      withExceptions = Problem.class)
+  void alsoIfItsRootIsNowEncodedDifferently() throws Exception {
+    retryAfterAnUpgrade(old -> old.getRootBuilder().setBody(ByteString.copyFromUtf8("older")));
+  }
+
+  private static void retryAfterAnUpgrade(Consumer<Submission.Body.Builder> change)
+      throws Exception {
     Path file = Files.writeString(folder.resolve("Fib.java"), SmallGrid.example("Fib"));
     Draft draft = Draft.of(JobPackage.prepare(file, List.of("5"), List.of(), grid.cache), "", 1);
     JobRecord.Builder old = JobRecord.newBuilder();
     old.getSubmissionBuilder().setBody(draft.body().toBuilder().setRuntimeVersion(25002));
+    change.accept(old.getSubmissionBuilder().getBodyBuilder());
     try (Retries.Claim claim = new Retries(folder.resolve("upgraded")).claim("k")) {
       claim.keep(new Ticket(old.build(), draft.chunks()));
       assertThat(claim.earlier(draft)).extracting(Ticket::record).isEqualTo(old.build());

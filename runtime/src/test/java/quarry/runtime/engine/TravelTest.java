@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.PlainRun;
 import quarry.runtime.job.Replay;
@@ -191,5 +192,25 @@ class TravelTest {
     assertThat(answerOf(inline.outcome())).isEqualTo(PlainRun.of(source, List.of()).run());
     SequentialRun.Result cut = SequentialRun.run(source, Limits.NO_INLINING, SILENT);
     assertThat(cut.outcome()).isEqualTo(inline.outcome());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a lone view arrives as an ArrayList",
+      withExceptions = AssertionError.class)
+  void aViewThatHasTravelledIsNoArrayList() throws Exception {
+    JobPackage job =
+        TestJobs.source(
+            """
+            public record Job() implements Task<Integer> {
+              record Size(List<Integer> part) implements Task<Integer> {
+                public Step<Integer> run() { return Step.done(((ArrayList<Integer>) part).size()); }
+              }
+              public Step<Integer> run() {
+                return Step.forward(new Size(new ArrayList<>(List.of(1, 2, 3)).subList(0, 2)));
+              }
+            }
+            """);
+    assertThat(SequentialRun.run(job, TestJobs.SILENT).outcome().hasFailure()).isTrue();
   }
 }
