@@ -140,9 +140,13 @@ final class Memo {
       key.addHolder(holderOf(store.site().at()));
     }
     if (grows()) {
-      followLength(lookups);
+      int step = followLength(lookups);
+      // Such a variable would show where the loop began, which depends on earlier tasks.
+      if (CarriedLocals.writesIn(values.flow, miss, test).anyMatch(at -> at != step)) {
+        return false;
+      }
     }
-    if (!inputs.followFromKey(test)) {
+    if (!inputs.followFromKey(test, grows())) {
       return false;
     }
     Stream.concat(sitesIn(region), sitesIn(inputs.early))
@@ -150,8 +154,12 @@ final class Memo {
     return !(fillsOnce && reached.covers(method));
   }
 
-  /** Finds the loop's variable, if it starts at the list's size and rises with each element. */
-  private void followLength(List<Use> lookups) {
+  /**
+   * Finds the loop's variable, if it starts at the list's size and rises with each element.
+   *
+   * @return the instruction that raises it, or -1
+   */
+  private int followLength(List<Use> lookups) {
     for (Set<Integer> index : values.operandsOf(test)) {
       int size = index.size() == 2 ? Collections.min(index) : -1;
       int step = size < 0 ? -1 : Collections.max(index);
@@ -168,13 +176,17 @@ final class Memo {
               == 1
           && after(values.flow.following(size), test).stream()
               .allMatch(at -> !(values.instruction(at) instanceof InvokeInstruction))
+          && values.usersOf(size).stream()
+              .allMatch(user -> values.operandsOf(user.at()).get(user.index()).equals(index))
           && index.stream()
               .flatMap(origin -> values.usersOf(origin).stream())
               .allMatch(user -> user.at() == test || miss.get(user.at()))) {
         length = size;
         key.addHolder(index);
+        return step;
       }
     }
+    return -1;
   }
 
   private boolean runsOnceATurn(int at) {

@@ -30,6 +30,7 @@ final class MemoInputs {
   private final CodeWalk tasks;
   private final Set<Site> followed = new HashSet<>();
   private int test;
+  private boolean repeats;
 
   MemoInputs(JobClass.Method method, BitSet region, MemoKey key, Reach reach, CodeWalk tasks) {
     this.method = method;
@@ -40,8 +41,12 @@ final class MemoInputs {
     values = method.values();
   }
 
-  /** {@code memoTest} is the instruction that tells a hit from a miss. */
-  boolean followFromKey(int memoTest) {
+  /**
+   * {@code memoTest} is the instruction that tells a hit from a miss. The region of a list that
+   * grows is a loop, with a turn for each miss.
+   */
+  boolean followFromKey(int memoTest, boolean isLoop) {
+    repeats = isLoop;
     test = memoTest;
     return region.stream().allMatch(this::needsOnlyTheKey);
   }
@@ -96,12 +101,26 @@ final class MemoInputs {
         maker instanceof InvokeInstruction
             ? type.isArray() || StaticTypes.mayBeMutable(type, reach.classes)
             : maker.opcode().name().contains("NEW");
+    if (mayChange && repeats && mayChangeBetweenTurns(origin)) {
+      return false;
+    }
     Flow flow = values.flow;
     return !mayChange
         || values.usersOf(origin).stream()
             .map(Operand::at)
             .filter(at -> at != test && !region.get(at))
             .allMatch(at -> !flow.reachable(origin, at).get(test) && isEarlyWork(at));
+  }
+
+  /** A lambda has only what it captures, which is judged on its own. */
+  private boolean mayChangeBetweenTurns(int origin) {
+    return MemoKey.mayChange(method, origin, reach.classes)
+        && !(values.instruction(origin) instanceof InvokeInstruction call
+            && call.name().equalsString(Lambdas.FACTORY))
+        && values.usersOf(origin).stream()
+            .filter(user -> region.get(user.at()))
+            .map(user -> values.instruction(user.at()).opcode())
+            .anyMatch(use -> !use.name().matches("[BCSILFD]ALOAD|ARRAYLENGTH"));
   }
 
   /** Whether each branch that decides which of those origins the user gets needs only the key. */

@@ -5,6 +5,7 @@ import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.IncrementInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -24,20 +25,34 @@ final class Undoing {
   private static final int HELPERS = 3;
 
   /** A store, or a call that leads to it. */
-  private record Store(Site site, Source value, @Nullable Source index) {
+  private record Store(Site site, Source value, @Nullable Source index, boolean isFill) {
     Store asCalledBy(Site call) {
       JobClass.Method helper = site.method();
       return new Store(
-          call, value.passedBy(call, helper), index == null ? null : index.passedBy(call, helper));
+          call,
+          value.passedBy(call, helper),
+          index == null ? null : index.passedBy(call, helper),
+          isFill);
+    }
+
+    /** Whether it goes through the array from element to element. */
+    boolean sweeps() {
+      return index == null ? isFill : index.counts();
     }
   }
 
-  /** Where a value comes from. The origin is null if it has several. */
-  private record Source(JobClass.Method method, @Nullable Integer origin) {
+  /** Where a value comes from. The origin is null if it has several, as a loop's counter has. */
+  private record Source(JobClass.Method method, @Nullable Integer origin, boolean counts) {
     static Source of(Site site, int operand) {
       List<Set<Integer>> all = site.method().values().operandsOf(site.at());
-      boolean hasOne = operand >= 0 && operand < all.size() && all.get(operand).size() == 1;
-      return new Source(site.method(), hasOne ? all.get(operand).iterator().next() : null);
+      Set<Integer> origins = operand >= 0 && operand < all.size() ? all.get(operand) : Set.of();
+      boolean counts =
+          origins.size() == 2
+              && origins.stream()
+                  .anyMatch(at ->
+                      at >= 0 && site.method().code().get(at) instanceof IncrementInstruction);
+      return new Source(
+          site.method(), origins.size() == 1 ? origins.iterator().next() : null, counts);
     }
 
     @Nullable Instruction maker() {
@@ -87,7 +102,13 @@ final class Undoing {
     int operands = site.method().values().operandsOf(site.at()).size();
     Source index = site.instruction() instanceof ArrayStoreInstruction ? Source.of(site, 1) : null;
     List<Store> all =
-        new ArrayList<>(List.of(new Store(site, Source.of(site, operands - 1), index)));
+        new ArrayList<>(
+            List.of(
+                new Store(
+                    site,
+                    Source.of(site, operands - 1),
+                    index,
+                    site.instruction() instanceof InvokeInstruction)));
     Set<Site> calls = new HashSet<>();
     for (int level = 0, from = 0; level < HELPERS; level++) {
       List<Store> inner = List.copyOf(all.subList(from, all.size()));
@@ -108,11 +129,23 @@ final class Undoing {
         || value instanceof ArrayLoadInstruction)) {
       return false;
     }
+    // Scratch space is filled, read, and then marked here and there.
+    if (change.sweeps() && !undo.sweeps() && !clearsBeside(first, undo)) {
+      return false;
+    }
     Site site = undo.site();
     BitSet loop = loopAround(site, change.site());
     // A sieve or a search stores in a loop that reads, after it has set everything before the loop.
     return reads.stream().noneMatch(read -> read.method() == site.method() && loop.get(read.at()))
         && (isReadBetween(first, site) || callsAFunctionBetween(change.site(), site));
+  }
+
+  /** Whether it stores zero, with no helper, in the method of the first store. */
+  private static boolean clearsBeside(Site first, Store undo) {
+    return undo.site().method() == first.method()
+        && undo.site().instruction() instanceof ArrayStoreInstruction
+        && undo.value().maker() instanceof ConstantInstruction constant
+        && (!(constant.constantValue() instanceof Number number) || number.doubleValue() == 0);
   }
 
   /** The cycles through the site that do not pass the other. */
