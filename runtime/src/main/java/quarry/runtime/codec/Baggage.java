@@ -80,6 +80,11 @@ public final class Baggage implements JobRecord.Copier {
     return isLast || isRoot;
   }
 
+  /** What the run was given goes into a search. Throws {@link TaskFailure} if it must not. */
+  public void startsSearch() {
+    watch.failIfComparable();
+  }
+
   /** Unpacks a search's problem, which must be of that type. */
   public Problem beginSearch(Parcel parcel, Class<?> type) {
     Decoder decoder = new Decoder(codec, Style.TASK, parcel, 0, this);

@@ -1,6 +1,7 @@
 package quarry.runtime.codec;
 
 import com.google.protobuf.ByteString;
+import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,32 @@ public final class CheckedValue {
         }
         Reading.addParts(part, open);
       }
+    }
+  }
+
+  /**
+   * Throws {@link TaskFailure} if {@code solve} gave a static object or a memo's array that the job
+   * could tell from the copy that is passed on.
+   *
+   * @param baggage the one that unpacked the value
+   */
+  public static void mustNotBeStatic(
+      @Nullable Object value, Baggage baggage, Class<?> task, Codec codec) {
+    Set<Object> all = Reading.allIn(Collections.singletonList(value));
+    List<Object> remembered =
+        all.stream()
+            .filter(it -> it.getClass().isArray() && baggage.watch.markOf(it, it) == Tag.KEPT)
+            .toList();
+    Twins.failIfComparable(remembered.stream(), codec.handover);
+    if (Stream.concat(
+            remembered.stream(), all.stream().filter(it -> codec.constants.numberOf(it) >= 0))
+        .filter(it -> Watch.canChange(it) && !(it.getClass().isArray() && Array.getLength(it) == 0))
+        .anyMatch(codec.handover::mayBeWritten)) {
+      throw TaskFailure.mistake(
+          "the checked task at "
+              + codec.handover.lineOf(task)
+              + " gives back an array or collection that a static field holds, but only its contents"
+              + " are passed on, and the job may change one of the two: give back a copy or an index");
     }
   }
 

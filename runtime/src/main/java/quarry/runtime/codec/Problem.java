@@ -66,6 +66,17 @@ public final class Problem {
     return object;
   }
 
+  /** Throws {@link TaskFailure} if the job could tell a part of the node from a memo's object. */
+  public void leavesVisit(@Nullable Object node, Codec codec) {
+    if (codec.handover.watchesWhatLeaves() && codec.handover.mayHaveRemembered()) {
+      Twins.failIfComparable(
+          Reading.allIn(Collections.singletonList(node)).stream()
+              .filter(part -> Watch.canChange(part) && codec.handover.outlastsTheTask(part))
+              .filter(part -> codec.constants.numberOf(part) < 0 && numberOf(part) < 0),
+          codec.handover);
+    }
+  }
+
   /** Whether the node itself is one of its objects. */
   public boolean has(@Nullable Object node) {
     return hasSmallParts && node != null && numberOf(node) >= 0;

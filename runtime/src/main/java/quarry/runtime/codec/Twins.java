@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -79,13 +80,33 @@ final class Twins {
               .findFirst()
               .orElse(comparedUnseen);
       if (place != null && alike.size() > 1 && handover.equalsOnlyItself(alike.getFirst())) {
-        throw TaskFailure.mistake(
-            place
-                + " may ask whether an array, deque or builder from a static memo table is the same"
-                + " as another, but each task fills that table anew, with objects of its own: compare"
-                + " contents, pass on a copy, or make the objects in a static initialiser");
+        throw comparedAt(place);
       }
     }
+  }
+
+  /** The given objects go into a search. */
+  void failIfComparable() {
+    failIfComparable(kept.stream(), handover);
+  }
+
+  /** Nothing watches the comparisons of a search's calls, so any that the job has counts. */
+  static void failIfComparable(Stream<Object> remembered, Handover handover) {
+    remembered
+        .map(handover::placeThatEquatesAlone)
+        .filter(Objects::nonNull)
+        .min(Comparator.naturalOrder())
+        .ifPresent(place -> {
+          throw comparedAt(place);
+        });
+  }
+
+  private static TaskFailure comparedAt(String place) {
+    return TaskFailure.mistake(
+        place
+            + " may ask whether an array, deque or builder from a static memo table is the same"
+            + " as another, but each task fills that table anew, with objects of its own: compare"
+            + " contents, pass on a copy, or make the objects in a static initialiser");
   }
 
   /** Those of the given objects that a write has missed, or whose twin or original it has. */

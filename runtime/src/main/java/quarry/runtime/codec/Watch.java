@@ -114,6 +114,13 @@ final class Watch {
     return old == Tag.WATCHED || mark == Tag.TIED ? mark : old;
   }
 
+  /** See {@link Twins#failIfComparable()}. */
+  void failIfComparable() {
+    if (twins != null) {
+      twins.failIfComparable();
+    }
+  }
+
   void failIfChanged() {
     held.forEach(handover::mustNotBeRemembered);
     if (twins != null) {

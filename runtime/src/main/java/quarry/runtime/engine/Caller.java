@@ -223,8 +223,9 @@ final class Caller {
   @SuppressWarnings({"unchecked", "NullAway"}) // A job's values may be null.
   private Object check(@Nullable Object code, @Nullable Object input) {
     // No label of a liar's may stand for one of the task's own objects.
+    Baggage claimed = new Baggage(codec);
     if (!(code instanceof CheckedTask<?, ?> task
-        && Held.open(input, new Baggage(codec)) instanceof Witnessed<?, ?> claim)) {
+        && Held.open(input, claimed) instanceof Witnessed<?, ?> claim)) {
       throw TaskFailure.mistake("solve() must give a Witnessed value");
     }
     // The check sees what is passed on, and cannot change that.
@@ -240,6 +241,7 @@ final class Caller {
       return outcome;
     }
     new CheckedValue(contents, codec).mustNotPassForAConstant();
+    CheckedValue.mustNotBeStatic(claim.value(), claimed, task.getClass(), codec);
     try {
       codec.decodeUntrusted(Held.rope(input, codec).bytes(), Style.VALUE);
       boolean accepted =

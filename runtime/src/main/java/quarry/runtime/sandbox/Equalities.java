@@ -53,6 +53,9 @@ final class Equalities {
 
   void add(Site site, InvokeInstruction call, Reach reach) {
     List<Set<Integer>> operands = site.method().values().operandsOf(site.at());
+    if (comparesOnlyNumbers(site, call, operands)) {
+      return;
+    }
     boolean isUntyped = comparesUnseen(site, reach);
     for (int operand : operands.isEmpty() ? List.<Integer>of() : operandsCompared(call, reach)) {
       isUntyped |= !Spill.typesOf(call).get(operand).equals(CD_Object);
@@ -65,6 +68,19 @@ final class Equalities {
     if (isUntyped && placeOfElements == null) {
       placeOfElements = site.place();
     }
+  }
+
+  /** {@code deepEquals} looks into arrays, so with a table of numbers it asks nothing else. */
+  private static boolean comparesOnlyNumbers(
+      Site site, InvokeInstruction call, List<Set<Integer>> operands) {
+    return (call.owner().asInternalName() + "." + call.name())
+            .matches("java/util/(Arrays|Objects)\\.deepEquals")
+        && operands.stream()
+            .anyMatch(origins ->
+                !origins.isEmpty()
+                    && origins.stream()
+                        .map(origin -> site.method().castTypeOf(origin).descriptorString())
+                        .allMatch(type -> type.matches("\\[+(\\w|Ljava/lang/String;)")));
   }
 
   /** The operands that the call may compare, or whose elements it may. If in doubt, it does. */
@@ -176,6 +192,11 @@ final class Equalities {
         && (!Shape.isLambda(type) || Identity.Single.class.isAssignableFrom(type))) {
       return null;
     }
+    return anyPlaceOf(type, evenUntyped);
+  }
+
+  /** The same for any class whose objects equal only themselves. */
+  @Nullable String anyPlaceOf(Class<?> type, boolean evenUntyped) {
     return places.entrySet().stream()
         .filter(it ->
             it.getKey().equals(CD_Object) ? evenUntyped : Comparands.isSubtype(type, it.getKey()))

@@ -200,11 +200,14 @@ public final class Handover {
   /** Fails the running task if one of its memos relies on this object, which others hold too. */
   public void mustNotBeRemembered(Object object) {
     Meter meter = statics.meterHere();
-    if (meter != null
-        && meter.own != null
-        && (!isPrimitiveArray(object) || arraysWritten.contains(object.getClass()))) {
+    if (meter != null && meter.own != null && mayBeWritten(object)) {
       meter.own.misses.keys.mustNotKeep(object);
     }
+  }
+
+  /** Whether any task may write to this array or collection. If in doubt, one does. */
+  public boolean mayBeWritten(Object object) {
+    return !isPrimitiveArray(object) || arraysWritten.contains(object.getClass());
   }
 
   private static boolean isPrimitiveArray(Object object) {
@@ -241,6 +244,19 @@ public final class Handover {
   /** Where the job may ask whether two arrays of that class are one, if anywhere. */
   public @Nullable String placeThatEquates(Class<?> array) {
     return statics.survey.comparands().equalities.placeOf(array, true);
+  }
+
+  /** The same for an object, which is no plain value, if it equals no other. */
+  public @Nullable String placeThatEquatesAlone(Object object) {
+    return equalsOnlyItself(object)
+        ? statics.survey.comparands().equalities.anyPlaceOf(object.getClass(), true)
+        : null;
+  }
+
+  /** Whether the running task may have put something in a memo. */
+  public boolean mayHaveRemembered() {
+    Meter meter = statics.meterHere();
+    return hasMemos() && meter != null && meter.own != null;
   }
 
   /** The same for any class, and for {@code ==} too. */

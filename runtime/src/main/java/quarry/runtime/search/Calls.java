@@ -90,6 +90,7 @@ final class Calls {
 
   /** Holds a node in the one way that its contents call for. */
   Object hold(@Nullable Object node) {
+    problem.leavesVisit(node, codec);
     JobRecord snapshot =
         node instanceof JobRecord record && !problem.has(node) ? simple.snapshot(record) : null;
     if (snapshot != null) {
