@@ -13,6 +13,8 @@
 
 Such fields now fall under the other disciplines, which are checked as tasks run.
 
+An independent tester (a model) later found two more ways: a `TreeSet<Object>` throws when a key meets an old one of another class, and a hash table calls the job's `equals` with old keys. The verdict is now also withdrawn for a sorted collection unless its field declares keys that are strings or boxes or big numbers, and for any set or map if an `equals` of the job's may write.
+
 **Test.** `StaticsTest.whatIsNeverReadNeverShows`.
 
-**Cost.** Some statistics that nobody reads now fail at their line: a log that the root replaces, `put(k, get(k) + 1)`, and a `merge` whose function calls other code. Delete them, or return them. In exchange `STATS.calls++` on an object's field now runs.
+**Cost.** Some statistics that nobody reads now fail at their line: a log that the root replaces, `put(k, get(k) + 1)`, and a `merge` whose function calls other code. So do a sorted collection of enums or inside another object, and a set or map in a job whose own `equals` calls what cannot be proved to only read. Delete them, or return them. In exchange `STATS.calls++` on an object's field now runs.

@@ -1,7 +1,9 @@
 package quarry.runtime.sandbox;
 
+import java.lang.classfile.Attributes;
 import java.lang.constant.ConstantDesc;
 import java.lang.constant.ConstantDescs;
+import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -35,6 +37,12 @@ import quarry.runtime.sandbox.Statics.Scratch;
 
 /** Walks what the initialisers left in static fields, and sorts it into shared and per-step. */
 final class StaticSurvey {
+  /** The signature of a collection whose keys are all of one class. */
+  private static final Pattern ONE_KIND_OF_KEY =
+      Pattern.compile(
+          "[^<]*<Ljava/(lang/(String|Integer|Long|Short|Byte|Character|Boolean|Double|Float)"
+              + "|math/Big\\w+);.*");
+
   private static final int VISIT_FUEL = 150;
   private static final String FASTUTIL = "it.unimi.dsi.fastutil.";
   private static final Pattern KNOWN_TO_FORGET =
@@ -250,7 +258,11 @@ final class StaticSurvey {
                         ? !isDeclared
                         : object instanceof Collection || object instanceof Map))
                 || (isSorted(object)
-                    && (StaticCopier.comparatorOf(object) != null || hasOwnOrders()))
+                    && (StaticCopier.comparatorOf(object) != null
+                        || hasOwnOrders()
+                        || !Identity.same(object, value)
+                        || !hasOneKindOfKey(slot.field())))
+                || ((object instanceof Set || object instanceof Map) && anEqualsMayWrite())
                 || (object instanceof Map<?, ?> map
                     && isQuiet(map)
                     && map.values().stream().anyMatch(Objects::isNull)));
@@ -260,6 +272,25 @@ final class StaticSurvey {
     return object instanceof SortedMap
         || object instanceof SortedSet
         || object instanceof PriorityQueue;
+  }
+
+  /** A natural order throws where a new key meets an old one of another class. */
+  private static boolean hasOneKindOfKey(JobClass.Field field) {
+    return field
+        .model()
+        .findAttribute(Attributes.signature())
+        .filter(it -> ONE_KIND_OF_KEY.matcher(it.signature().stringValue()).matches())
+        .isPresent();
+  }
+
+  /** A table calls it with its old keys. Those that the compiler or the sandbox made only read. */
+  private boolean anEqualsMayWrite() {
+    return reach.present().stream()
+        .filter(
+            type -> reach.classes.isAuthors(type.name) && !type.name.contains(Lambdas.NAME_PART))
+        .flatMap(type -> Stream.ofNullable(type.methods.get(KeyClasses.EQUALS)))
+        .filter(equals -> !(equals.owner.isRecord() && equals.is(AccessFlag.FINAL)))
+        .anyMatch(equals -> Writes.mayLieIn(equals, reach));
   }
 
   private boolean hasOwnOrders() {

@@ -42,6 +42,17 @@ final class Writes {
         .anyMatch(at -> mayWrite(new Site(method, at), from, reach, 0));
   }
 
+  /** Whether a call of the method may run such code. */
+  static boolean mayLieIn(JobClass.Method method, Reach reach) {
+    return mayLieIn(method, reach, 0);
+  }
+
+  private static boolean mayLieIn(JobClass.Method method, Reach reach, int nesting) {
+    return IntStream.range(0, method.code().size())
+        .filter(at -> method.code().get(at) instanceof Instruction)
+        .anyMatch(at -> mayWrite(new Site(method, at), -1, reach, nesting));
+  }
+
   /** What is made after the instruction at {@code from} does not count. */
   private static boolean mayWrite(Site site, int from, Reach reach, int nesting) {
     Instruction instruction = site.instruction();
@@ -59,9 +70,7 @@ final class Writes {
                   && callee.type.returnType().equals(ConstantDescs.CD_String))
               && (nesting == MAX_NESTING
                   || (callee.isVirtual() && !callee.owner.is(AccessFlag.FINAL))
-                  || IntStream.range(0, callee.code().size())
-                      .filter(at -> callee.code().get(at) instanceof Instruction)
-                      .anyMatch(at -> mayWrite(new Site(callee, at), -1, reach, nesting + 1)));
+                  || mayLieIn(callee, reach, nesting + 1));
       case Checker.Call jdk ->
           !(onlyReads(name)
               || name.equals("<init>")
