@@ -11,3 +11,5 @@
 **Cost.** The rule reads the code, so a comparison that does not show its types, such as `distinct()`, counts even if it never meets the array. In a job that has a memo and compares objects, each node that is not flat is walked once more.
 
 **What failed.** Nothing else was tried. Watching each visit's comparisons would refuse less, but a held node has no mark that says which of its arrays were a memo's.
+
+The same tester found that a set's `addFirst` and `addLast` passed for calls that compare nothing, so a set of a memo's arrays had four elements for two. Now only those of lists and queues do (`MemosArraysAtTheEndOfASet`).

@@ -32,7 +32,7 @@ final class Equalities {
       Pattern.compile(
           "(function|regex|random)/.*|(?!Set\\.|\\w*Set\\.|\\w*Map\\.).*\\.(<init>|of(Nullable)?|copyOf(Range)?)"
               + "|(Tree(Set|Map)|Enum(Set|Map))\\.(?!equals|containsValue|remove).*|\\w*(List|Queue|Deque|Stack|Vector|Iterator)\\.add.*"
-              + "|.*\\.(set\\w*|offer.*|push|add(First|Last)|toArray|entry|orElse|requireNonNull.*|isNull|nonNull|compare"
+              + "|.*\\.(set\\w*|offer.*|push|toArray|entry|orElse|requireNonNull.*|isNull|nonNull|compare"
               + "|(deep)?(h|H)ash(Code)?|(deepT|t)oString|asList|stream|fill|(parallelS|s)ort|binarySearch|min|max"
               + "|swap|reverse|rotate|shuffle|copy|nCopies|singletonList|(unmodifiable|synchronized).*)");
 
