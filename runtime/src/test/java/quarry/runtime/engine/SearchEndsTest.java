@@ -39,7 +39,7 @@ class SearchEndsTest {
           SideLine      | false false    | 100   | 100   | 1
           SideLine      | true true      | 100   | 100   | !the side line
           SideLine      | false true     | 100   | 100   | !more than 1,000 moves
-          Costly        | tree           | 10    | 2000000 | true
+          Costly        | tree           | 10    | 1200000 | true
           Costly        | ring           | 10    | 2000000 | !does a shared task need itself?
           Costly        | chain          | 10    | 1200000 | 60000
           Costly        | game           | 10    | 2000000 | 1
