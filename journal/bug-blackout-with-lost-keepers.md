@@ -27,3 +27,6 @@ And the seat helps little under constant faults, when it is often vacant. These 
 | 7 | 2 | 5 | 3 |
 
 `StormTest` was first written with four members too, and seed 3 failed in this way. It keeps only the second row.
+
+**What failed.** An independent tester (a model) found that keepers who all shut down in order vacate the spare seat, so two losses then strand the job as with five. Vacating a seat only if a quorum stays was not tried.
+`LastFiveTest.sixMembersOutliveTwoLossesAfterAnOrderlyShutdown` is expected to fail. The storms with a spare seat lose only one keeper, and leave out four members, so they do not test the new claim.

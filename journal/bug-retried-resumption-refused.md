@@ -11,3 +11,5 @@
 **Test.** `ApiTest.aKeyedResumptionStaysOneJobWhenItsAncestorIsRunningOrDone`.
 
 **Cost.** A retry that leaves out an option of the first try gets the first job, and no longer 409.
+
+**What failed.** An independent tester (a model) reused a key to resume another job by its name, and got the first job. A name or short ID must now be the ancestor's, or the signed job's (`ApiTest.aKeyThatResumedOneJobResumesNoOtherByItsName`).

@@ -19,3 +19,6 @@ Eight members are enough to withstand two backups. On fewer, start a restored pe
 
 **Tests.** `SecondEndTest.twoBackupsGiveNoSecondEndOnASmallGrid` is expected to fail, and its twin with one backup passes.
 `LastFiveTest.fiveMembersOutliveOneLossAndRestartsAtOnce` is the other case.
+
+**Also open.** An independent tester (a model) got two ends on eight real peers from two backups and one emptied disk, and on five from one of each. The emptied keeper catches up from the backups, and then counts
+as an answer for them. Asking one more answer of an emptied keeper whenever an answer comes from one that is behind may cure it; that was not tried. `SecondEndTest.twoBackupsAndAnEmptyDiskGiveNoSecondEnd` is expected to fail.

@@ -47,5 +47,8 @@ Another model then wrote 422 programs with an interpreter of its own as the orac
 | fields that are never read | 17 | 1 | 6 | 2 | 8 |
 | scratch space | 23 | 0 | 17 | 0 | 5 |
 
-One more program of the last batch differed by the oracle's mistake. No independent batch has been written since the fixes, so none has yet come out clean on all the rules.
+One more program of the last batch differed by the oracle's mistake.
 For memos, see [keys](bug-memo-keys-lost-something.md), [undone changes](bug-undone-changes-unseen.md), [twins](bug-memo-twins-compared.md) and [false refusals](bug-memos-refused.md).
+
+After those fixes a third model wrote 217 more: 101 had the same value, 63 failed fairly, 29 failed but should run, 20 differed silently, and 4 were too large for the oracle. Five of its eight finds came
+from the fixes themselves. `KnownDifferencesTest` has what is left. No batch has been written since, so none has yet come out clean on all the rules.

@@ -2,6 +2,7 @@ package quarry.peer.http;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
@@ -108,11 +109,18 @@ final class Submitter implements AutoCloseable {
     }
   }
 
-  /** A name says nothing, since the first try's job took it over from its ancestor. */
-  private static boolean resumesTheSame(Upload upload, Submission.Body signed) {
-    return upload.resume != null
-        && (!Hash.isHex(upload.resume)
-            || Hash.fromHex(upload.resume).equals(Hash.from(signed.getResumes())));
+  /**
+   * A name is not looked up, since the first try's job may have taken it over from its ancestor.
+   */
+  private boolean resumesTheSame(Upload upload, Submission.Body signed) throws IOException {
+    if (upload.resume == null) {
+      return false;
+    }
+    String given = upload.resume.strip();
+    Hash ancestor = Hash.from(signed.getResumes());
+    return ancestor.hex().startsWith(given.toLowerCase(Locale.ROOT))
+        || given.equals(signed.getName())
+        || given.equals(client.status(ancestor).chain().job().body().getName());
   }
 
   /** The ancestor may have come back or ended since. If its files are gone, there are no chunks. */

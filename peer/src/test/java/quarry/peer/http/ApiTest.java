@@ -243,6 +243,18 @@ class ApiTest {
   }
 
   @Test
+  void aKeyThatResumedOneJobResumesNoOtherByItsName() throws IOException {
+    for (String name : List.of("first", "second")) {
+      api.post(200, "/v1/jobs/" + api.save(job("Tree", name, "binary", 100_000, 20)) + "/cancel");
+    }
+    Map<String, String> resumption = Map.of("resume", "first", "name", "renamed");
+    String id = api.save(resumption, KEY, "resuming");
+    api.post(200, "/v1/jobs/" + id + "/cancel");
+    assertThat(api.save(resumption, KEY, "resuming")).isEqualTo(id);
+    api.submit(409, Map.of("resume", "second", "name", "renamed"), KEY, "resuming");
+  }
+
+  @Test
   void aKeyOutlastsTheReleaseThatSignedItsJob() throws Exception {
     retryAfterAnUpgrade(_ -> {});
   }

@@ -135,6 +135,24 @@ class LastFiveTest {
     loseKeepersInABlackout(bench, bench.save(), 2);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "keepers that all shut down vacate their spare seat on the way out",
+      withExceptions = AssertionError.class)
+  void sixMembersOutliveTwoLossesAfterAnOrderlyShutdown() {
+    for (int lostFrom = 0; lostFrom < 6; lostFrom += 2) {
+      Bench bench = new Bench(1, 6).start();
+      Chain job = bench.save();
+      bench.world.runFor(2_000);
+      List<Station> lost = bench.keepersOf(job).subList(lostFrom, lostFrom + 2);
+      bench.stations.forEach(it -> it.keepers.leave(it.machine::powerOff));
+      bench.world.runFor(30_000);
+      bench.stations.stream().filter(it -> !lost.contains(it)).forEach(it -> it.machine.restart());
+      bench.finish(job.id());
+      bench.assertAnswer(job.id());
+    }
+  }
+
   private static void loseKeepersInABlackout(Bench bench, Chain job, int losses) {
     List<Station> lost = bench.keepersOf(job).subList(0, losses);
     bench.stations.forEach(station -> station.machine.powerOff());

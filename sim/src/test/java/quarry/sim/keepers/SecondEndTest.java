@@ -82,6 +82,27 @@ class SecondEndTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "an emptied keeper catches up from the backups, and then vouches for them",
+      withExceptions = AssertionError.class)
+  void twoBackupsAndAnEmptyDiskGiveNoSecondEnd() {
+    Bench bench = new Bench(1, 8).start();
+    Chain job = bench.save();
+    bench.world.runFor(2_000);
+    List<Station> keepers = bench.keepersOf(job);
+    List<SimDisk.Snapshot> backups =
+        keepers.stream().map(keeper -> keeper.machine.disk().snapshot()).toList();
+    SimNetwork.Undo split = split(bench, keepers.subList(5, 8));
+    cancel(bench, job, keepers.subList(0, 5));
+    split.undo();
+    split(bench, keepers.subList(3, 5));
+    swapDisk(keepers.get(0), backups.get(0));
+    swapDisk(keepers.get(1), backups.get(1));
+    swapDisk(keepers.get(2), SimDisk.Snapshot.EMPTY);
+    assertNoValue(bench, job, keepers.subList(5, 8));
+  }
+
+  @Test
   void oneBackupGivesNoSecondEndOnASmallGrid() {
     restoreBackupsOnFiveMembers(1);
   }
