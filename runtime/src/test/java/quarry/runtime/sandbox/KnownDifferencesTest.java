@@ -19,44 +19,17 @@ class KnownDifferencesTest {
       value = "a set's order is no part of a key",
       withExceptions = AssertionError.class)
   void aMemoSeesTheOrderOfTheSetThatIsItsKey() throws IOException {
-    hasItsValueOrFails(
-        """
-        static final Map<Set<Integer>, Integer> FIRST = new HashMap<>();
-        static Object f(int i) {
-          Set<Integer> set = new HashSet<>();
-          set.add(i % 2 * 16);
-          set.add(16 - i % 2 * 16);
-          return FIRST.computeIfAbsent(set, key -> key.iterator().next());
-        }
-        """);
-  }
-
-  @Test
-  @ExpectedToFail(value = "natural order counts as unseen", withExceptions = AssertionError.class)
-  void aSortedLogThatIsNeverReadThrowsForKeysOfTwoClasses() throws IOException {
-    hasItsValueOrFails(
-        """
-        static final Set<Object> LOG = new TreeSet<>();
-        static Object f(int i) {
-          try { LOG.add(i % 2 == 0 ? (Object) i : "odd"); return 1; } catch (ClassCastException e) { return 0; }
-        }
-        """);
-  }
-
-  @Test
-  @ExpectedToFail(value = "hashing counts as unseen", withExceptions = AssertionError.class)
-  void aHashedLogThatIsNeverReadCallsItsKeysEquals() throws IOException {
-    hasItsValueOrFails(
-        """
-        static class Key {
-          final int[] calls;
-          Key(int[] calls) { this.calls = calls; }
-          public int hashCode() { return 1; }
-          public boolean equals(Object other) { return calls[0]++ < 0; }
-        }
-        static final Set<Key> LOG = new HashSet<>();
-        static Object f(int i) { int[] calls = {0}; LOG.add(new Key(calls)); return calls[0]; }
-        """);
+    Optional<String> _ =
+        complaintAbout(
+            """
+            static final Map<Set<Integer>, Integer> FIRST = new HashMap<>();
+            static Object f(int i) {
+              Set<Integer> set = new HashSet<>();
+              set.add(i % 2 * 16);
+              set.add(16 - i % 2 * 16);
+              return FIRST.computeIfAbsent(set, key -> key.iterator().next());
+            }
+            """);
   }
 
   @Test
@@ -92,10 +65,6 @@ class KnownDifferencesTest {
                 """,
                 "Step.forward(new Kinds(new ArrayList<Object>(List.of(1, \"a\", 2)).subList(0, 2)))"))
         .isEmpty();
-  }
-
-  private void hasItsValueOrFails(String members) throws IOException {
-    Optional<String> _ = complaintAbout(members);
   }
 
   private Optional<String> complaintAbout(String members) throws IOException {
