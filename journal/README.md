@@ -72,6 +72,8 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A static field that counted as never read lost tasks' writes](bug-never-read-fields-showed.md)
 - [Backtracking, and graphs that each task resets, were refused](bug-scratch-space-refused.md)
 - [Initialisers saw other values than in plain Java, and libraries' collections were trusted](bug-late-initialisers-unseen.md)
+- [A search gave a wrong optimum when its data was set on first use](bug-memos-arrays-in-searches.md)
+- [A checked task that gave back a static array lost writes to it](bug-checked-task-gives-a-static.md)
 
 ### Lost jobs and results
 
