@@ -3,7 +3,7 @@
 **The problem.** The check of 0.2.0 met only four of its known bugs. Its jobs were modest, its grids had 8 to 16 peers, and its faults fell on peers at random.
 
 **Method.** [`audit.promises`](../audit/README.md#every-promise-on-one-machine) now aims faults at one job's keepers, and adds quotas, slow links, renewals, bad neighbours and jobs near the limits.
-A model that wrote none of the product extended and ran it. These are all its runs, each with a fresh seed. Two to five ran at once on nine cores, which were mostly
+A model that wrote none of the product extended and ran it. The first two tables have all its runs, each with a fresh seed. Two to five ran at once on nine cores, which were mostly
 saturated. So a late job or answer is weak evidence, and a stranded job or a second end is not affected by that. Each table is in the order in which its runs began.
 
 ## Release 0.2.0
@@ -53,15 +53,46 @@ saturated. So a late job or answer is weak evidence, and a stranded job or a sec
 
 No run of 0.3.0 gave a wrong value, or shunned an honest member.
 
+## Just before the release
+
+Another model, which wrote neither the product nor the check, made these 11 runs in half an hour, each with a fresh seed, and changed nothing in the check.
+Each run had a lane of nine cores. Builds of newer commits briefly shared them, and other work ran on the machine. Fixes were still landing, so the runs are on four commits.
+
+| Commit | Options | Saved | Calls | Violations |
+|---|---|---|---|---|
+| 669f472e | `--seed 1051652936` | 629 | 10,017 | None |
+| 669f472e | `--seed 913716220 --peers 9 --no-load emptied_cancel restored_cancel last_five` | 13 | 214 | None |
+| 060dc036 | `--seed 1034133398 --peers 7 --slots 2 --mix tricky --cancels 0.3 strike split old_disks damage blackout` | 221 | 2,847 | None |
+| 060dc036 | `--seed 1047183286 --mix searches flapping stale_address flood revoke stranded` | 466 | 4,360 | None |
+| 060dc036 | `--seed 296282106 --peers 14 --liars 2 strike split three_way lossy workers blackout` | 218 | 4,939 | None. The liars told 19,026 lies, and only they were shunned. Some short jobs took up to 147 s, across killed workers and the blackout |
+| 060dc036 | `--seed 340034384 --peers 8 --no-load true_bounds long_shared graphs bulk widest deepest` | 29 | 446 | **`widest` and `deepest` are late** |
+| 28b7b4f6 | `--seed 805636945 --no-load slow_leave leave_and_crash` | 17 | 147 | None |
+| 28b7b4f6 | `--seed 671491682 --peers 8 --no-load no_room cramped rot full_disks queued_retry amnesia` | 15 | 171 | None. One answer to Python took 10.1 s, within the judge's allowance |
+| 28b7b4f6 | `--seed 878073784 --peers 5 --slots 3 --heap 512 --no-load snoop overflow glutton rivals heavy comb` | 31 | 361 | None |
+| 28b7b4f6 | `--seed 177499403 --peers 7 --slots 2 --mix tricky --cancels 0.3 strike split old_disks damage blackout` | 184 | 2,408 | None. Run again because the sandbox had changed |
+| b443ed0e | `--seed 1072320797 --peers 5 --no-load emptied_cancel restored_cancel` | 8 | 204 | **Two ends**, after backups |
+
+That is 1,831 saved jobs and 26,114 calls, with no wrong value and no lost job. Each time the judge noticed all 20 planted violations.
+The three real ones are the product's, and the README's [known issues](../README.md#known-issues) have them:
+
+- On five members, a job that was read as cancelled was read with its value 9 s later, after two backups were restored. `SecondEndTest` is expected to fail on that.
+- The recursion had not ended after 150 s, and counted 58 million tasks. `DeepRecursionTest` is expected to fail on its repeated work.
+- The formula had done 61,043 tasks after 90 s, with 45,954 ready and one peer at work. No test is expected to fail on that.
+
+The cores were about half idle under those two, so crowding does not explain them. Both were then cancelled, so their values were not seen.
+
+Not run, for lack of time: the README's lines with 13 peers, `--laptops`, `long_idle`, `evictions`, `stubborn`, `revoke_busy`, 18 peers and 70 peers.
+So the stall in `overfill` was not checked again.
+
 ## What it found
 
 | Fault | State at its last run |
 |---|---|
-| On five members, two restored backups and a split give a job two ends. The two count each other's answers when they catch up | open |
-| `quarry leave` erased a seat after 3 s, handed over or not. With 70 MiB of input and links of 20 Mbit/s, four who left in turn stranded a job | mended by 0a98b7b0, where half of such leavers are refused although peers have room |
+| On five members, two restored backups and a split give a job two ends. The two count each other's answers when they catch up | open at b443ed0e |
+| `quarry leave` erased a seat after 3 s, handed over or not. With 70 MiB of input and links of 20 Mbit/s, four who left in turn stranded a job | mended by 0a98b7b0, where half of such leavers are refused although peers have room. One run at 28b7b4f6 had no violation |
 | One researcher's results that wait for room fill the caches, and another's job stalls | open at 0f532a49 |
-| A recursion 99,000 deep does not end in 150 s, and a formula of 90,000 tasks not in 90 | open at 0f532a49 and 11713786. Never run on idle cores |
-| On seven members, a blackout with two lost disks strands jobs. By reading, each of the three keepers that are left needs three others | open at 0f532a49, in two runs of two |
+| A recursion 99,000 deep does not end in 150 s, and a formula of 90,000 tasks not in 90 | both open at 060dc036, on half-idle cores |
+| On seven members, a blackout with two lost disks strands jobs. By reading, each of the three keepers that are left needs three others | seen in two runs of two up to 0f532a49, and in neither of those at 060dc036 and 28b7b4f6 |
 
 ## Changes to the check after a run
 
@@ -80,5 +111,5 @@ No time limit was raised.
 
 - `renewal`, `locked`, `forgetful` and `glutton` pass on 0.2.0, so they do not reach the bugs that they were written for. `stubborn` needs liars that 0.2.0 lacks.
 - Not run on 0.2.0: `stubborn`, `overflow`, `comb`, `heavy`, `bulk`, `widest`, `deepest`, `faded_cancel`, `roomless`, and those with slow links.
-- Not run on 0.3.0: the README's lines with two liars, `--laptops`, `--mix searches` and `long_idle`. No one commit had the whole check.
+- Not run on 0.3.0: the README's lines with `--laptops` and `long_idle`. No one commit had the whole check.
 - No liar of the lab poisons a shared task or a constant. `Strain.java` has jobs for one.
