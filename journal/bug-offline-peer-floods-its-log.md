@@ -6,6 +6,6 @@
 
 **Fix.** Each reason is logged once until a contact answers. An independent tester (a model) found the same flood among the warnings, which are now logged once until there are none.
 
-**Test.** `FirstContactsTest`, `DaemonTest.warningsAboutContactsThatTakeTurnsAreLoggedOnce`.
+**Test.** `FirstContactsTest`, `WarningLogTest`. A first test on a real peer waited for its dials to change contacts, and timed out once.
 
 **Cost.** None.

@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +15,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import quarry.core.Peer;
 import quarry.core.blobs.Chunks;
-import quarry.core.cache.Lru;
 import quarry.core.keepers.Keepers;
 import quarry.core.kernel.Workers;
 import quarry.model.Hash;
@@ -61,8 +59,7 @@ public final class Daemon implements AutoCloseable {
   private Volunteer.Offer offer;
   private double workerCores;
 
-  /** Since it last had none. Those about several contacts take turns. */
-  private final Map<String, Boolean> warned = new Lru<>(64);
+  private final WarningLog warnings = new WarningLog();
 
   private Daemon(
       Profile profile, DaemonOptions options, Metrics metrics, Deque<AutoCloseable> parts)
@@ -239,14 +236,7 @@ public final class Daemon implements AutoCloseable {
     }
     payloadDisk.setQuotaBytes(disk.spareBytes());
     metrics.gauge("peer_slots", next.slots());
-    for (String warning : status.getWarningsList()) {
-      if (warned.put(warning, true) == null) {
-        metrics.event("peer_warnings", warning);
-      }
-    }
-    if (status.getWarningsCount() == 0) {
-      warned.clear();
-    }
+    warnings.note(status.getWarningsList(), warning -> metrics.event("peer_warnings", warning));
     try {
       if (volunteer.controls().takeStopRequest()) {
         stopWanted.countDown();

@@ -17,10 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import quarry.core.identity.PeerId;
 import quarry.core.identity.Successions;
 import quarry.core.members.Member;
-import quarry.model.Hasher;
 import quarry.peer.client.Draft;
 import quarry.peer.client.GridClient;
 import quarry.peer.disk.FolderLock;
@@ -309,30 +307,6 @@ class DaemonTest {
       assertThat(Files.size(folder.resolve(name))).isLessThan(EventLog.MAX_FILE_BYTES + 5000);
     }
     assertThat(Files.readAllLines(folder.resolve("peer.log")).getLast()).endsWith("one [2Jforged");
-  }
-
-  @Test
-  void warningsAboutContactsThatTakeTurnsAreLoggedOnce() throws IOException {
-    Address other = start(cooperative.join("other")).address();
-    PeerId gone = PeerId.from(Hasher.of("gone").hash().bytes());
-    Profile profile = cooperative.join("offline");
-    Address second = start(cooperative.join("second")).address();
-    profile.setContacts(List.of(new Contact(other, gone), new Contact(second, gone)));
-    Daemon offline = start(profile);
-    List<List<String>> turns = new ArrayList<>(List.of(List.of()));
-    eventually(
-        "a warning has come back",
-        () -> {
-          List<String> now = offline.volunteer().status().getWarningsList();
-          if (!now.equals(turns.getLast())) {
-            turns.add(now);
-          }
-          return turns.size() > 3;
-        });
-    assertThat(offline.metrics().events())
-        .filteredOn(event -> event.name().equals("peer_warnings"))
-        .map(event -> event.detail())
-        .hasSize(2);
   }
 
   @Test

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.sim.faults.Faults;
 import quarry.sim.faults.Misconduct;
 import quarry.sim.grid.Fleet;
@@ -39,6 +40,14 @@ class ChaosTest {
     assertThat(sweep.failures()).isEmpty();
     assertThat(sweep.totals().get("lies_told")).isPositive();
     assertThat(sweep.totals().get("refused")).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "beside one liar, nobody works on a root or lends it again",
+      withExceptions = AssertionError.class)
+  void aJobEndsBesideALiarWhoTellsOfFalseTrouble() {
+    assertThat(Chaos.runAll(new Settings(12, 2_002_211)).violations()).isEmpty();
   }
 
   @Test
