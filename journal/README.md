@@ -115,7 +115,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 
 ### Jobs that a liar held up
 
-- [One liar kept a job from starting (open)](bug-liar-keeps-a-root-idle.md)
+- [One liar kept a job from starting](bug-liar-keeps-a-root-idle.md)
 - [One burst of long checks stopped every job](bug-long-checks-stop-the-grid.md)
 - [One false hint hung a checked task for good](bug-false-hint-hangs-a-checked-task.md)
 - [One keeper stalled a job for as long as it liked](bug-keeper-stalls-a-job.md)

@@ -1,12 +1,14 @@
-# One liar kept a job from starting (open)
+# One liar kept a job from starting
 
-**How it showed.** `./quarry lab sim chaos-all --peers 12 --seed 2002211` loses a job. Twenty minutes after the last fault all eight keepers answer, no task has ended, and no new loan
-is made. The liar, whose first kind is `FALSE_TROUBLE`, goes on telling about 30 lies a second. `status` says that its tasks are changing hands.
+**How it showed.** `./quarry lab sim chaos-all --peers 12 --seed 2002211` lost a job. Twenty minutes after the last fault all eight keepers answered, no task had ended, and no new loan was made.
 
-**Found by** fresh seeds of `chaos-all` on 12 peers, from 2,000,000, at 143d453. It was the only failure in the first 2,200. No protocol between peers has changed since.
+**Found by** fresh seeds of `chaos-all` on 12 peers, from 2,000,000, at 143d453.
 
-**Cause.** Not traced. It looks like a case that [the fix for stalling keepers](bug-keeper-stalls-a-job.md) misses: the keepers hold a loan of the root, and none finds a backup due.
+**Cause.** It came with [the fix for stalling keepers](bug-keeper-stalls-a-job.md). While a keeper awaits the answer of a holder that another has named, no backup is due. That wait had no end but the holder's
+silence. The liar's loan was replaced every second, probably as it passed the root on to itself, so it was neither confirmed nor given up.
 
-**Fix.** None has been tried.
+**Fix.** The wait ends after 15 s.
 
-**Test.** `ChaosTest.aJobEndsBesideALiarWhoTellsOfFalseTrouble` is expected to fail. It rests on one seed, so a change to the random draws may hide the bug without mending it.
+**Test.** `ChaosTest.aJobEndsThoughItsNamedHolderNeverSaysThatItHoldsIt`, which rests on that one seed. No independent tester has tried the fix, and the promise check did not run after it.
+
+**Cost.** None.

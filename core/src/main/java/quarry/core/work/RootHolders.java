@@ -19,6 +19,9 @@ final class RootHolders {
   private static final int MAX_LEADS = 8;
   private static final int MAX_REPEATS = 3;
 
+  /** A silent holder is given up sooner, but one that keeps passing the root on is never silent. */
+  private static final long MAX_AWAIT_MS = 15_000;
+
   private static final class Past {
     final Retries retries = new Retries();
     long restsUntilMs = Long.MIN_VALUE;
@@ -37,7 +40,7 @@ final class RootHolders {
   /** Whom a keeper has last named, until that peer says that it holds the root, or is given up. */
   private @Nullable PeerId named;
 
-  private boolean isNamedAwaited;
+  private long awaitedUntilMs = Long.MIN_VALUE;
 
   /** How many more names to act on before they are borne out. A true one is not counted. */
   private int leads = MAX_LEADS;
@@ -63,7 +66,7 @@ final class RootHolders {
   void named(PeerId holder) {
     if (!holder.equals(named) && !lending.hasTried(holder)) {
       named = holder;
-      isNamedAwaited = leads > 0;
+      awaitedUntilMs = leads > 0 ? clock.nowMs() + MAX_AWAIT_MS : Long.MIN_VALUE;
       leads = Math.max(0, leads - 1);
     }
   }
@@ -77,7 +80,7 @@ final class RootHolders {
     Loan loan =
         lending.loans().stream().filter(it -> it.holder().equals(holder)).findAny().orElse(null);
     if (loan != null && !loan.isConfirmed()) {
-      return isNamedAwaited;
+      return clock.nowMs() < awaitedUntilMs;
     }
     named = null;
     if (loan == null) {

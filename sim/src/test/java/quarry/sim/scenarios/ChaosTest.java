@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.sim.faults.Faults;
 import quarry.sim.faults.Misconduct;
 import quarry.sim.grid.Fleet;
@@ -43,10 +42,7 @@ class ChaosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "beside one liar, nobody works on a root or lends it again",
-      withExceptions = AssertionError.class)
-  void aJobEndsBesideALiarWhoTellsOfFalseTrouble() {
+  void aJobEndsThoughItsNamedHolderNeverSaysThatItHoldsIt() {
     assertThat(Chaos.runAll(new Settings(12, 2_002_211)).violations()).isEmpty();
   }
 
