@@ -58,6 +58,14 @@ public final class StepRunner {
   /** The call at hand is part of a {@link Knot}, so no cut lies before it. */
   private boolean isInKnot;
 
+  private @Nullable Trial trial;
+
+  /** What the step reports if its trial fails. */
+  private StepReport.@Nullable Builder fallback;
+
+  /** Its order names no cut, and no limit on calls applies. */
+  private boolean isOpenEnded;
+
   private long maxCalls;
   private long maxFuel;
   private boolean isCheck;
@@ -86,6 +94,7 @@ public final class StepRunner {
   private double workDone;
   private long startCpuNanos;
   private boolean outOfFuel;
+  private boolean failsInCall;
 
   public StepRunner(
       Program program, Limits limits, Host host, Depot depot, Consumer<String> printed) {
@@ -118,10 +127,12 @@ public final class StepRunner {
     isInKnot = false;
     rounds = null;
     try {
-      return timed(program.withInputs(() -> evaluate(order)), 1);
+      return timed(endTrial(program.withInputs(() -> evaluate(order))), 1);
     } catch (StepStopped stop) {
       if (turnsToRounds) {
         return timed(beginRounds(), 1);
+      } else if (fallback != null && failsInCall) {
+        return timed(endTrial(fallback), 1);
       } else if (!outOfFuel) {
         throw stop;
       }
@@ -156,6 +167,9 @@ public final class StepRunner {
 
   private void startStep(boolean goesOn) {
     top = null;
+    trial = null;
+    fallback = null;
+    failsInCall = false;
     frames = 0;
     frontierBytes = 0;
     sharedBytes = 0;
@@ -176,6 +190,7 @@ public final class StepRunner {
       line.follow(order.getCut());
     }
     maxCalls = Math.min(orderedCalls, limits.stepCalls());
+    isOpenEnded = maxCalls == Long.MAX_VALUE && (line == null || !line.isGiven());
     isCheck = order.hasMaxFuel();
     maxFuel =
         !isCheck
@@ -219,11 +234,7 @@ public final class StepRunner {
         current = pop(node);
         continue;
       }
-      if (pace.cutsBefore(node, fuel, calls) && !isBetterLeftWhole()) {
-        maxCalls = calls;
-      }
-      StepReport.Builder cut =
-          line != null ? cutOnLine(node, line) : mustStop(node) ? reportAt(node) : null;
+      StepReport.Builder cut = cutBefore(node);
       if (cut != null) {
         return cut;
       } else if (beyondStake() > maxFuel) {
@@ -237,10 +248,48 @@ public final class StepRunner {
       } else {
         current = call(current, node.use, node.depth, node.base, node.value);
       }
-      if (current == UNFINISHED && line != null) {
+      if (current == UNFINISHED && fallback != null) {
+        return fallback;
+      } else if (current == UNFINISHED && line != null) {
         return isCheck ? outOfFuel(fuel) : reportAt(line.choose(node, frames, fuel));
       }
     }
+  }
+
+  /** The step's report, if it ends before the node's next input. */
+  private StepReport.@Nullable Builder cutBefore(Node node) {
+    boolean isTime = pace.cutsBefore(node, fuel, calls);
+    if (trial == null && isCrowded() && isPlainSoFar()) {
+      fallback = isCheck ? outOfFuel(fuel) : reportAt(node);
+      // One whose clock stands still has no grid to spare.
+      if (!isCheck && (pace.ageNanos() == 0 || !program.memory().trials.takeChance())) {
+        return fallback;
+      }
+      trial = new Trial(calls, fuel, pace.nowNanos);
+    }
+    if (trial != null) {
+      return isStuck(node) || hasFailed(trial, fuel) ? fallback : null;
+    } else if (isTime && !isBetterLeftWhole()) {
+      maxCalls = calls;
+    }
+    return line != null ? cutOnLine(node, line) : mustStop(node) ? reportAt(node) : null;
+  }
+
+  /** With shared tasks, a check needs no trial, and a host that has met one goes by its line. */
+  private boolean isPlainSoFar() {
+    return isOpenEnded
+        && (sharing == null || (!isCheck && sharing.misses == 0 && !sharing.isWithinTask()));
+  }
+
+  private boolean hasFailed(Trial trial, long fuelSoFar) {
+    return trial.isSpent(calls, fuelSoFar) || (!isCheck && trial.isLate(pace.nowNanos));
+  }
+
+  private StepReport.Builder endTrial(StepReport.Builder report) {
+    if (trial != null && !isCheck) {
+      program.memory().trials.tried(report.hasOutcome());
+    }
+    return report;
   }
 
   private boolean mustStop(Node node) {
@@ -419,6 +468,7 @@ public final class StepRunner {
     workDone += caller.workDone;
     if (result instanceof Node node) {
       node.base = base;
+      countInTrial();
       if (lacksOrder) {
         obey(host.begunOrder());
       }
@@ -441,7 +491,14 @@ public final class StepRunner {
   private boolean accept(Node node, @Nullable Object held) {
     node.chainFuelAfter = Math.max(node.chainFuelAfter, chainFuel);
     frontierBytes += inFrontier(bytes);
+    countInTrial();
     return node.accept(held, bytes, codec);
+  }
+
+  private void countInTrial() {
+    if (trial != null) {
+      trial.count(bytes);
+    }
   }
 
   private void nameInFailure(Node node) {
@@ -524,6 +581,11 @@ public final class StepRunner {
     boolean cuts = pace.cutsInside(top, fuel + usedFuel, calls);
     if (rounds != null) {
       rounds.stopIfLong(usedFuel);
+    } else if (trial != null) {
+      failsInCall = !isCheck && hasFailed(trial, fuel + usedFuel);
+      if (failsInCall) {
+        throw new StepStopped(StepStopped.Reason.CANCELLED, "the task is too long for a trial");
+      }
     } else if (mayTurnToRounds() && !isInKnot) {
       turnsToRounds = Rounds.paysFor(usedFuel, pace.nanosInCall());
       if (turnsToRounds) {

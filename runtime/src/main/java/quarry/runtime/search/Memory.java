@@ -19,6 +19,9 @@ public final class Memory {
   private final Map<Hash, Incumbent> incumbents = new LinkedHashMap<>(4, 0.75f, true);
   private @Nullable Tables tables;
 
+  /** Of the steps that go on past a full frontier, each of which would find the same again. */
+  public final Backoff trials = new Backoff();
+
   /** Whether a probe of this job has failed or gone round in circles. */
   volatile boolean hasSetbacks;
 
