@@ -1,24 +1,42 @@
-# Two restored backups give a small grid's job two ends (open)
+# Restored backups gave a job two ends (open for images of whole drives)
 
 **How it showed.** A model tester, on five real peers A to E. A, B and C cancel a job while D and E are cut off. A and B are restored from
-backups at once, and now C is cut off. A, B, D and E end the job with its value.
+backups at once, and now C is cut off. A, B, D and E end the job with its value. Another got two ends on eight peers from two backups and
+an emptied disk, and on five from one of each.
 
-**Cause.** A restarted keeper of five needs answers from three others. A and B count each other. A committee withstands b + 1 old disks, and b is 0 here.
+**Cause.** A restarted keeper catches up from enough others that b + 1 old disks cannot hide a vote. It could not tell a backup from its own
+disk, so A and B counted each other. And an emptied keeper asked no more answers than a restarted one, although it is a loss beside the b + 1.
+It caught up from the backups, and then vouched for them.
 
-**Why it stays.** A, B, D and E see exactly what they would if nobody had cancelled, C's machine were lost, and A and B had been rebooted. A restored folder or
-machine image is the same, bit for bit, as one that was only switched off. So any rule either ends the job in both cases or in neither.
+**Fix.** There are two parts.
+
+- A database notices that it was restored. It names an empty file and that file's time of creation, which no copy keeps, and the file is replaced after each write.
+- A keeper that knows of its loss counts only once every keeper has answered. It needs one more answer itself, unless those who answer have caught up.
+
+So any number of restored folders and emptied disks is withstood beside the b + 1, while one keeper remembers the vote.
+
+**Tests.** `SecondEndTest.oneKeeperThatRemembersIsEnough` has 14 mixtures on four to eight members, and `StampsTest` the ways to restore a file.
+In `scripts/model-check`, `UNSTAMPED_DISKS` and `NO_EXTRA_ANSWER` are the old rules.
+
+**Cost.** Three more syncs at each start, and every 2 s while a peer writes. A grid that is copied whole, or whose files all change owner, needs all keepers of an
+unfinished job back. Beside c lost keepers, an emptied or restored one no longer helps a restarted one to catch up.
+
+**What failed.** An heir did not store its disk's name with its promise, so after a restart it took itself for restored. `RevivalTest` found that.
+
+## What stays open
+
+With under eight members, two drives that go back to images of themselves still give two ends. So do two whole folders from backups that an earlier release wrote, which have no stamp.
+`SecondEndTest.twoDriveImagesGiveNoSecondEndOnASmallGrid` is expected to fail.
+
+No rule prevents that and also outlives one lost machine and a power cut. An image is the same, bit for bit, as a drive that was only switched off. So A, B, D and E
+see exactly what they would if nobody had cancelled, C were lost, and A and B had been rebooted. A rule ends the job in both cases or in neither.
 
 | Rule | Price |
 |---|---|
 | Count only keepers that have caught up | No job outlives a power cut |
 | Ask all four others if one that answers is catching up | One lost laptop and one night with the others switched off strand every job for good |
 | Wait some minutes for the fifth | The same two ends, after a longer split |
+| Cancel only with four votes of five | No cancellation while two are away, and a hand-over can still be decided twice |
 
-The second is safe, but its price falls on ordinary use, while the bug needs two restores at once, a split and a cancellation. The value is right in either end.
-Eight members are enough to withstand two backups. On fewer, start a restored peer only while all the others run, or delete its `peer.db`.
-
-**Tests.** `SecondEndTest.twoBackupsGiveNoSecondEndOnASmallGrid` is expected to fail, and its twin with one backup passes.
-`LastFiveTest.fiveMembersOutliveOneLossAndRestartsAtOnce` is the other case.
-
-**Also open.** An independent tester (a model) got two ends on eight real peers from two backups and one emptied disk, and on five from one of each. The emptied keeper catches up from the backups, and then counts
-as an answer for them. Asking one more answer of an emptied keeper whenever an answer comes from one that is behind may cure it; that was not tried. `SecondEndTest.twoBackupsAndAnEmptyDiskGiveNoSecondEnd` is expected to fail.
+The second is safe, but breaks the promise of a result in ordinary use, while the bug needs two images at once, a split and a cancellation.
+`LastFiveTest.fiveMembersOutliveOneLossAndRestartsAtOnce` is that case. After going back to an image, run `touch stamps/*` in the peer's folder before it starts.

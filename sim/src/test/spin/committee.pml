@@ -9,12 +9,17 @@
  * LYING, CRASHED  b and c, which fix the sizes
  * LIARS           how many keepers do lie
  * OLD_DISKS       how many keepers restart with the disk that they had before their first vote
+ * BACKUPS         how many restart with such a disk, and know it by its stamp
  * EMPTY_DISKS     how many restart with an empty disk, and know it by its name
  * VACANT          how many seats have no vote
  * SPARE           1 for a spare seat that is taken. A vacant one is the same as none
  * RESTARTS        restarts with a sound disk, which forget only the prepare vote
- * VIEWS           how many views there are
- * Planted bugs:   SMALL_QUORUM, NO_SKIP, SKIP_ONE, NO_FENCE, UNNAMED_DISKS, NO_REFILL
+ * VIEWS           how many views there are. A keeper that restarts votes only from the third
+ * NARROW          searches only schedules that test the counting of answers, and so reaches larger
+ *                 committees: one motion is put in the first view and the other in the last, and
+ *                 the answers of each round of a catch-up come at one instant
+ * Planted bugs:   SMALL_QUORUM, NO_SKIP, SKIP_ONE, NO_FENCE, UNNAMED_DISKS, NO_REFILL,
+ *                 UNSTAMPED_DISKS, NO_EXTRA_ANSWER
  */
 #ifndef SPARE
 #define SPARE 0
@@ -28,12 +33,17 @@
 #ifndef EMPTY_DISKS
 #define EMPTY_DISKS 0
 #endif
+#ifndef BACKUPS
+#define BACKUPS 0
+#endif
 #ifndef VACANT
 #define VACANT 0
 #endif
 #define HONEST (SIZE - LIARS - VACANT)
 /* How many others a keeper catches up from. */
 #define ANSWERS (QUORUM - SPARE - VACANT)
+#define EVERYONE ((1 << HONEST) - 1)
+#define OTHERS (SIZE - VACANT - 1)
 
 #define BIT(set, n) (((set) >> (n)) & 1)
 #define COUNT(s) (BIT(s, 0) + BIT(s, 1) + BIT(s, 2) + BIT(s, 3) + BIT(s, 4) + BIT(s, 5))
@@ -46,7 +56,8 @@
 #define PREPARES(view, motion) prepares[(view) * 2 + (motion)]
 #define COMMITS(view, motion) commits[(view) * 2 + (motion)]
 #define TIMEOUTS(view, lock) timeouts[(view) * (VIEWS + 1) + (lock)]
-#define HEARD(other) heard[i * HONEST + (other)]
+#define ANSWERED(other) answered[i * HONEST + (other)]
+#define LEFT(other) left[i * HONEST + (other)]
 
 byte prepares[VIEWS * 2];
 byte commits[VIEWS * 2];
@@ -69,25 +80,36 @@ byte mode[HONEST];
 bit prepared[HONEST];
 byte firstSafe[HONEST];
 byte horizon[HONEST];
-/* What each other keeper has said since the restart: nothing, something, or that it has left. */
-#define ANSWERED 1
-#define LEFT 2
-byte heard[HONEST * HONEST];
+/* The worth of each other keeper's best answer since the restart, and of the best that has left. */
+#define PRESENT 1
+#define PARTIAL 2
+#define STORED 3
+#define CURRENT 4
+byte answered[HONEST * HONEST];
+byte left[HONEST * HONEST];
 
-/* Its disk is empty, so it answers nobody until it has caught up. */
-bit blank[HONEST];
-/* Nor does it answer another empty one before this view, which its lost disk may have reached. */
+/* What it knows itself to have lost, until it has caught up. */
+#define RESTORED 1
+#define BLANK 2
+byte loss[HONEST];
+/* Its answers are worth less before this view, which its lost disk may have reached. */
 byte refilledAt[HONEST];
 byte oldDisks;
+byte backups;
 byte emptyDisks;
 byte restarts;
 
 /* The keeper that acts. */
 #define i _pid
 
+byte asked;
+
 hidden int k;
+hidden byte other;
 hidden byte lowest;
 hidden byte found;
+hidden byte worth;
+hidden byte tally[CURRENT + 1];
 
 inline leave() {
   closed[i] = 1;
@@ -101,7 +123,7 @@ inline leave() {
 
 /* Votes that fell short in a view that nobody can return to no longer matter. */
 inline tidy() {
-  lowest = (oldDisks < OLD_DISKS || emptyDisks < EMPTY_DISKS -> 0 : VIEWS);
+  lowest = (oldDisks < OLD_DISKS || backups < BACKUPS || emptyDisks < EMPTY_DISKS -> 0 : VIEWS);
   for (k : 0 .. HONEST - 1) { lowest = (view[k] < lowest -> view[k] : lowest) }
   for (k : 0 .. lowest * 2 - 1) {
     prepares[k] = (ENOUGH(prepares[k]) -> prepares[k] : 0);
@@ -113,7 +135,7 @@ inline tidy() {
 /* What others have said of an earlier view says nothing of a later one. */
 inline advance(next) {
   for (k : 0 .. HONEST - 1) {
-    HEARD(k) = (mode[i] == ASKING && next > view[i] && HEARD(k) == LEFT -> ANSWERED : HEARD(k))
+    LEFT(k) = (mode[i] == ASKING && next > view[i] -> 0 : LEFT(k))
   }
   view[i] = next;
   refilledAt[i] = (next < refilledAt[i] -> refilledAt[i] : 0);
@@ -155,11 +177,15 @@ inline commit(motion) {
   assert(decided != 3)
 }
 
+inline forgetAnswers() {
+  for (k : 0 .. HONEST - 1) { ANSWERED(k) = 0; LEFT(k) = 0 }
+}
+
 inline restart() {
   mode[i] = ASKING;
   firstSafe[i] = 0;
   horizon[i] = 0;
-  for (k : 0 .. HONEST - 1) { HEARD(k) = 0 }
+  forgetAnswers();
   leave()
 }
 
@@ -169,12 +195,39 @@ inline hear(j) {
   advance(found);
   lock[i] = (lock[j] > lock[i] -> lock[j] : lock[i]);
   found = view[j] + closed[j] > (mode[i] == ASKING -> view[i] : horizon[i]);
-  HEARD(j) = (found || HEARD(j) == LEFT -> LEFT : ANSWERED)
+  /* To one that is only behind, a current answer is worth no more than a stored one. */
+  worth = (refilledAt[j] > 0 -> (loss[i] == BLANK -> PRESENT : PARTIAL)
+      : (loss[j] == BLANK -> PRESENT
+      : (loss[j] == RESTORED -> PARTIAL
+      : (mode[j] == VOTING && loss[i] -> CURRENT : STORED))));
+  ANSWERED(j) = (worth > ANSWERED(j) -> worth : ANSWERED(j));
+  LEFT(j) = (found && worth > LEFT(j) -> worth : LEFT(j))
 }
 
-inline count(least) {
-  found = LIARS;
-  for (k : 0 .. HONEST - 1) { found = found + (HEARD(k) >= least) }
+#ifdef NO_EXTRA_ANSWER
+#define EXTRA 0
+#else
+#define EXTRA (loss[i] != 0)
+#endif
+
+/* Finds whether the answers are enough. */
+inline count(mustHaveLeft) {
+  for (worth : PRESENT .. CURRENT) {
+    tally[worth] = LIARS;
+    for (k : 0 .. HONEST - 1) { tally[worth] = tally[worth] + ((mustHaveLeft -> LEFT(k) : ANSWERED(k)) >= worth) }
+  }
+  found = (tally[CURRENT] >= ANSWERS || tally[STORED] >= ANSWERS + EXTRA
+      || (tally[PRESENT] == OTHERS && (loss[i] == RESTORED || tally[PARTIAL] >= ANSWERS)))
+}
+
+inline restoreBackup() {
+  backups++;
+  view[i] = 0;
+  lock[i] = 0;
+#ifndef UNSTAMPED_DISKS
+  loss[i] = RESTORED;
+#endif
+  restart()
 }
 
 inline loseDisk() {
@@ -182,7 +235,7 @@ inline loseDisk() {
   view[i] = 0;
   lock[i] = 0;
 #ifndef UNNAMED_DISKS
-  blank[i] = 1;
+  loss[i] = BLANK;
 #endif
   restart()
 }
@@ -190,9 +243,9 @@ inline loseDisk() {
 inline resume() {
   mode[i] = VOTING;
 #ifndef NO_REFILL
-  refilledAt[i] = (blank[i] && view[i] <= horizon[i] -> horizon[i] + 1 : refilledAt[i]);
+  refilledAt[i] = (loss[i] && view[i] <= horizon[i] -> horizon[i] + 1 : refilledAt[i]);
 #endif
-  blank[i] = 0;
+  loss[i] = 0;
 #if defined(NO_SKIP)
   firstSafe[i] = 0;
 #elif defined(SKIP_ONE)
@@ -201,7 +254,7 @@ inline resume() {
   firstSafe[i] = horizon[i] + 2;
 #endif
   horizon[i] = 0;
-  for (k : 0 .. HONEST - 1) { HEARD(k) = 0 }
+  forgetAnswers();
 #ifdef NO_SKIP
   closed[i] = 0
 #else
@@ -209,25 +262,59 @@ inline resume() {
 #endif
 }
 
+inline proceed() {
+#ifdef NO_FENCE
+  count(false);
+#else
+  count(mode[i] == FENCING);
+#endif
+  if
+  :: found && mode[i] == ASKING -> mode[i] = FENCING; horizon[i] = view[i]
+  :: found && mode[i] == FENCING -> resume()
+  :: else
+  fi
+}
+
+#ifdef NARROW
+#define IS_PUT(motion) (view[i] == (motion) * (VIEWS - 1))
+#else
+#define IS_PUT(motion) true
+#endif
 #define CAN_PREPARE (!closed[i] && !prepared[i])
 #define CAN_COMMIT(motion) (!closed[i] && lock[i] <= view[i] && ENOUGH(PREPARES(view[i], motion)))
 /* A keeper that jumps over views does no more than one that enters and leaves each of them. */
 #define CAN_ENTER (closed[i] && view[i] < VIEWS - 1 && ENOUGH(TIMEOUTS(view[i], view[i] + 1)))
-#define COUNTS(j) (!blank[j] && !(blank[i] && refilledAt[j] > 0))
-#define CAN_HEAR(j) (j < HONEST && j != i && mode[i] != VOTING && COUNTS(j))
+#define CAN_HEAR(j) (j < HONEST && j != i && mode[i] != VOTING)
 
 active [HONEST] proctype keeper() {
 end:
   do
-  :: d_step { CAN_PREPARE -> prepare(0); skip }
-  :: d_step { CAN_PREPARE && begun -> prepare(1); skip }
+  :: d_step { CAN_PREPARE && IS_PUT(0) -> prepare(0); skip }
+  :: d_step { CAN_PREPARE && IS_PUT(1) && begun -> prepare(1); skip }
   :: d_step { CAN_COMMIT(0) -> commit(0) }
   :: d_step { CAN_COMMIT(1) -> commit(1) }
   :: d_step { !closed[i] && view[i] < VIEWS - 1 -> leave(); skip }
   :: d_step { CAN_ENTER -> enter(); skip }
-  :: d_step { restarts < RESTARTS && !blank[i] -> restarts++; restart(); skip }
+  :: d_step { restarts < RESTARTS && loss[i] != BLANK -> restarts++; restart(); skip }
   :: d_step { i == oldDisks && i < OLD_DISKS -> oldDisks++; view[i] = 0; lock[i] = 0; restart(); skip }
-  :: d_step { i == OLD_DISKS + emptyDisks && emptyDisks < EMPTY_DISKS -> loseDisk(); skip }
+  :: d_step { i == OLD_DISKS + backups && backups < BACKUPS -> restoreBackup(); skip }
+  :: d_step { i == OLD_DISKS + BACKUPS + emptyDisks && emptyDisks < EMPTY_DISKS -> loseDisk(); skip }
+#ifdef NARROW
+  :: atomic {
+       mode[i] != VOTING -> select(asked : 0 .. EVERYONE);
+       d_step {
+         for (other : 0 .. HONEST - 1) {
+           if
+           :: BIT(asked, other) && other != i -> hear(other)
+           :: else
+           fi
+         }
+         proceed();
+         forgetAnswers();
+         asked = 0
+       }
+     }
+#else
   :: d_step { CAN_HEAR(0) -> hear(0) }
   :: d_step { CAN_HEAR(1) -> hear(1) }
   :: d_step { CAN_HEAR(2) -> hear(2) }
@@ -237,26 +324,7 @@ end:
 #if HONEST > 4
   :: d_step { CAN_HEAR(4) -> hear(4) }
 #endif
-  :: d_step {
-       mode[i] == ASKING -> count(ANSWERED);
-       if
-       :: found >= ANSWERS -> mode[i] = FENCING; horizon[i] = view[i]
-       :: else
-       fi;
-       skip
-     }
-  :: d_step {
-       mode[i] == FENCING ->
-#ifdef NO_FENCE
-       count(ANSWERED);
-#else
-       count(LEFT);
+  :: d_step { mode[i] != VOTING -> proceed(); skip }
 #endif
-       if
-       :: found >= ANSWERS -> resume()
-       :: else
-       fi;
-       skip
-     }
   od
 }

@@ -15,6 +15,7 @@ import quarry.peer.client.Ticket;
 import quarry.peer.disk.FolderLock;
 import quarry.peer.disk.PayloadFiles;
 import quarry.peer.disk.SqliteDisk;
+import quarry.peer.disk.Stamps;
 import quarry.peer.http.Access;
 import quarry.peer.http.Retries;
 import quarry.peer.keys.PrivateFiles;
@@ -125,7 +126,12 @@ public final class DataFolder {
   public static List<String> erase(Path folder) throws IOException {
     List<String> names = new ArrayList<>(PEER_FILE_NAMES);
     names.addAll(Profile.FILE_NAMES);
-    for (String name : List.of(Ticket.FOLDER_NAME, Retries.FOLDER_NAME, PayloadFiles.FOLDER_NAME)) {
+    for (String name :
+        List.of(
+            Ticket.FOLDER_NAME,
+            Retries.FOLDER_NAME,
+            PayloadFiles.FOLDER_NAME,
+            Stamps.FOLDER_NAME)) {
       Path inner = folder.resolve(name);
       if (Files.isDirectory(inner)) {
         try (Stream<Path> files = Files.list(inner)) {

@@ -83,7 +83,10 @@ final class Agreement {
     if (catchUp == null) {
       return Stand.Status.VOTING;
     }
-    return saved == null ? Stand.Status.BLANK : Stand.Status.BEHIND;
+    if (saved == null) {
+      return Stand.Status.BLANK;
+    }
+    return votes.getRestored() ? Stand.Status.RESTORED : Stand.Status.BEHIND;
   }
 
   @Nullable Motion motion(ByteString hash) {
@@ -114,10 +117,7 @@ final class Agreement {
       if (locked != null && Question.lockViewOf(stand) > lockView()) {
         lock(stand.getLock(), locked);
       }
-      // Else each empty disk could hide one more view from the next.
-      if (saved != null || !stand.getRefilling()) {
-        catchUp.hear(seat, stand);
-      }
+      catchUp.hear(status(), seat, stand);
     }
     note(seat, stand);
     return true;
@@ -126,12 +126,12 @@ final class Agreement {
   /** Casts every vote that is due. */
   void step() {
     if (catchUp != null) {
-      if (!catchUp.isComplete(view())) {
+      if (!catchUp.isComplete(status(), view())) {
         return;
       }
       firstSafeView = catchUp.firstSafeView();
-      if (saved == null) {
-        votes = votes.toBuilder().setRefilledAtView(firstSafeView - 1).build();
+      if (status() != Stand.Status.BEHIND) {
+        votes = votes.toBuilder().clearRestored().setRefilledAtView(firstSafeView - 1).build();
       }
       catchUp = null;
     }

@@ -36,7 +36,6 @@ final class Custody implements Tenure.Holder {
   private static final int MAX_ABANDONED = 16_384;
   private static final int MAX_GREETED_JOBS = 256;
   private static final int MAX_GREETINGS = 64;
-  private static final Votes NO_VOTES_YET = Votes.newBuilder().setSeated(true).build();
 
   /** What a keeper knows of its own past in a committee. */
   private enum Past {
@@ -44,8 +43,17 @@ final class Custody implements Tenure.Holder {
     FRESH,
     /** Its disk says that it has never voted there. */
     PROMISED,
+    /** So says a disk that has been restored from a backup since it made the token. */
+    RESTORED,
     /** It has no token to go by, or the token is of a disk that it has lost. */
-    UNKNOWN
+    UNKNOWN;
+
+    /** What its first row of votes is to be. */
+    @Nullable Votes votes() {
+      return this == UNKNOWN
+          ? null
+          : Votes.newBuilder().setSeated(true).setRestored(this == RESTORED).build();
+    }
   }
 
   private final Context context;
@@ -224,8 +232,7 @@ final class Custody implements Tenure.Holder {
         source,
         result -> {
           if (result == Blobs.Result.STORED && store.isLatest(entry)) {
-            Votes votes = past == Past.UNKNOWN ? null : NO_VOTES_YET;
-            store.write(entry, votes, written -> saved(entry, chain, source, written));
+            store.write(entry, past.votes(), written -> saved(entry, chain, source, written));
           } else if (result == Blobs.Result.UNAVAILABLE
               && chain.rank() == 1
               && store.isLatest(entry)) {
@@ -414,7 +421,7 @@ final class Custody implements Tenure.Holder {
       mended(entry);
       if (past != null) {
         unseated.remove(entry.id);
-        seat(chain, past == Past.UNKNOWN ? null : NO_VOTES_YET, past == Past.FRESH);
+        seat(chain, past.votes(), past == Past.FRESH);
       }
     } else {
       entry.failed = true;
@@ -517,7 +524,10 @@ final class Custody implements Tenure.Holder {
             && before.rank + 1 == chain.rank()
             && !token.isEmpty()
             && before.nextToken.equals(token);
-    return promised ? Past.PROMISED : Past.UNKNOWN;
+    if (!promised) {
+      return Past.UNKNOWN;
+    }
+    return tokens.namesAnotherDisk(token) ? Past.RESTORED : Past.PROMISED;
   }
 
   /** Whether this peer has a seat in the first committee, and its offer of it still stands. */

@@ -150,11 +150,18 @@ final class Store {
   }
 
   @Nullable Votes votes(Hash id) {
-    return read(context.env(), VOTES, id.bytes(), Votes.parser());
+    Votes votes = read(context.env(), VOTES, id.bytes(), Votes.parser());
+    return votes == null || votes.getLineage() == disk.lineage()
+        ? votes
+        : votes.toBuilder().setRestored(true).build();
   }
 
   void putVotes(Hash id, Votes votes, Consumer<Boolean> done) {
-    disk.write(List.of(new Disk.Change(VOTES, id.bytes(), votes.toByteString())), done);
+    disk.write(List.of(new Disk.Change(VOTES, id.bytes(), rowOf(votes))), done);
+  }
+
+  private ByteString rowOf(Votes votes) {
+    return votes.toBuilder().setLineage(disk.lineage()).build().toByteString();
   }
 
   /** Takes the chain as the job's latest, in memory. {@link #write} makes that durable. */
@@ -181,11 +188,11 @@ final class Store {
   /** Writes the record, and replaces the votes of any earlier committee. */
   void write(Entry entry, @Nullable Votes votes, Consumer<Boolean> done) {
     ByteString key = entry.id.bytes();
+    List<Disk.Change> changes = new ArrayList<>(noteChanges(entry));
+    changes.add(new Disk.Change(RECORDS, key, record(entry).toByteString()));
+    changes.add(new Disk.Change(VOTES, key, votes == null ? null : rowOf(votes)));
     disk.write(
-        List.of(
-            new Disk.Change(RECORDS, key, record(entry).toByteString()),
-            noteChange(entry),
-            new Disk.Change(VOTES, key, votes == null ? null : votes.toByteString())),
+        changes,
         written -> {
           entry.durable |= written;
           failedAtMs = written ? null : context.nowMs();
@@ -197,7 +204,7 @@ final class Store {
   }
 
   void writeNote(Entry entry, Consumer<Boolean> done) {
-    disk.write(List.of(noteChange(entry)), done);
+    disk.write(noteChanges(entry), done);
   }
 
   /** Leaves only a tombstone, with the rank that the job is known to have reached. */
@@ -220,7 +227,8 @@ final class Store {
         });
   }
 
-  private Disk.Change noteChange(Entry entry) {
+  /** With the name of the disk, if the note has a token that names it. */
+  private List<Disk.Change> noteChanges(Entry entry) {
     RecordNote note =
         RecordNote.newBuilder()
             .setListing(listing(entry))
@@ -233,7 +241,8 @@ final class Store {
             .setKeepsBlobs(entry.keepsBlobs)
             .setNextToken(entry.nextToken)
             .build();
-    return new Disk.Change(NOTES, entry.id.bytes(), note.toByteString());
+    Disk.Change change = new Disk.Change(NOTES, entry.id.bytes(), note.toByteString());
+    return entry.nextToken.isEmpty() ? List.of(change) : List.of(change, tokens.naming());
   }
 
   private RecordNote storedNote(Entry entry) {

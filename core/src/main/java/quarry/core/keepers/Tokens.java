@@ -20,7 +20,8 @@ import quarry.wire.Charter;
  * that the token names has none, it never had one or is a backup, and catching up covers both.
  * After that the job cannot be saved for the first time, so a replay decides nothing twice.
  *
- * <p>Each database has a random name, so an emptied one cannot pass for one that never voted.
+ * <p>Each database has a random name, so an emptied one cannot pass for one that never voted. Nor
+ * can one that is known to be restored, since the name changes with its lineage.
  */
 public final class Tokens {
   static final int BYTES = 4 * Long.BYTES;
@@ -58,13 +59,23 @@ public final class Tokens {
     context.env().disk().write(List.of(naming()), _ -> {});
   }
 
-  /** To be written before a token goes to a first committee. */
+  /** To be written before a token goes to a committee. */
   Disk.Change naming() {
     return new Disk.Change(DISK_TABLE, NAME_KEY, diskName);
   }
 
   boolean namesThisDisk(ByteString token) {
-    return token.size() == BYTES && token.substring(NAME_AT).equals(diskName);
+    return token.size() == BYTES && token.substring(NAME_AT).equals(nameInTokens());
+  }
+
+  /** The tokens of older releases name none. */
+  boolean namesAnotherDisk(ByteString token) {
+    return token.size() == BYTES && !namesThisDisk(token);
+  }
+
+  private ByteString nameInTokens() {
+    long name = diskName.asReadOnlyByteBuffer().getLong() ^ context.env().disk().lineage();
+    return ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(name).array());
   }
 
   /** For how long a signed job can still be saved. */
@@ -113,6 +124,6 @@ public final class Tokens {
     long seal = Hasher.of("token 2").add(secret).add(staleMs).add(lapseMs).hash().a();
     return ByteString.copyFrom(
             ByteBuffer.allocate(NAME_AT).putLong(staleMs).putLong(lapseMs).putLong(seal).array())
-        .concat(diskName);
+        .concat(nameInTokens());
   }
 }

@@ -26,6 +26,12 @@ public interface Disk {
    */
   boolean hasRoom();
 
+  /**
+   * A number that stays the same through restarts, and changes whenever the tables are found to
+   * come from a backup or a copy. It begins as 0. An image of a whole drive goes unnoticed.
+   */
+  long lineage();
+
   /** Sets a key, or deletes it if the value is null. */
   record Change(String table, ByteString key, @Nullable ByteString value) {}
 }

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.kernel.Disk;
@@ -37,20 +37,26 @@ public final class SqliteDisk implements Disk, AutoCloseable {
 
   private static final long RESERVED_DRIVE_BYTES = 64 << 20;
 
+  /** How long after a write the backups from before it are outdated. */
+  private static final long STAMP_AFTER_MS = 2_000;
+
   private record Write(List<Change> changes, long bytes, Consumer<Boolean> done) {}
 
   private final Path folder;
   private final Database reader;
   private final Database writer;
+  private final Stamps stamps;
   private final Executor loop;
   private final Monitor monitor;
   private final Queue<Write> queue = new ConcurrentLinkedQueue<>();
-  private final ExecutorService thread =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("quarry-disk").factory());
+  private final ScheduledThreadPoolExecutor thread =
+      new ScheduledThreadPoolExecutor(
+          1, Thread.ofPlatform().daemon().name("quarry-disk").factory());
   private volatile long quotaBytes;
   private volatile boolean hasRoom = true;
   private volatile boolean damaged;
   private volatile long usedBytes;
+  private volatile boolean stampIsDue;
   private long queuedBytes;
 
   public SqliteDisk(Path folder, long quotaBytes, Executor loop, Monitor monitor)
@@ -66,11 +72,17 @@ public final class SqliteDisk implements Disk, AutoCloseable {
       writer = new Database(file);
       writer.prepareToWrite();
       reader = new Database(file);
+      stamps = new Stamps(folder, writer);
       usedBytes = writer.usedBytes();
       monitor.gauge("disk_bytes", usedBytes);
     } catch (SQLException e) {
       throw new IOException("cannot open " + file + ": " + e.getMessage(), e);
     }
+    if (stamps.isRestored()) {
+      monitor.event("disk_restored", FILE_NAME + " is a copy, or has taken another's place");
+    }
+    stamp();
+    thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
   }
 
   /** How many rows a table has, in a folder whose peer is not running. */
@@ -170,6 +182,10 @@ public final class SqliteDisk implements Disk, AutoCloseable {
     queuedBytes += bytes;
     queue.add(new Write(List.copyOf(changes), bytes, done));
     thread.execute(this::commitGroup);
+    if (!stampIsDue) {
+      stampIsDue = true;
+      var _ = thread.schedule(this::stamp, STAMP_AFTER_MS, TimeUnit.MILLISECONDS);
+    }
   }
 
   @Override
@@ -177,10 +193,18 @@ public final class SqliteDisk implements Disk, AutoCloseable {
     return hasRoom;
   }
 
+  @Override
+  public long lineage() {
+    return stamps.lineage();
+  }
+
   /** Finishes the queued writes. The peer's thread must have stopped. */
   @Override
   public void close() throws IOException {
     thread.close();
+    if (stampIsDue) {
+      stamp();
+    }
     try {
       reader.close();
       writer.close();
@@ -218,6 +242,18 @@ public final class SqliteDisk implements Disk, AutoCloseable {
       });
     }
     tidy(together);
+  }
+
+  /** Without a new stamp the last one holds, so a full drive stops nothing. */
+  private void stamp() {
+    stampIsDue = false;
+    try {
+      if (!damaged) {
+        stamps.renew();
+      }
+    } catch (IOException | SQLException e) {
+      monitor.count("disk_tidying_failed", 1);
+    }
   }
 
   /** Commits the changes, or says why it could not. */

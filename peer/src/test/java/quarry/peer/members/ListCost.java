@@ -191,6 +191,11 @@ final class ListCost {
     }
 
     @Override
+    public long lineage() {
+      return 0;
+    }
+
+    @Override
     public void count(String name, long amount) {}
 
     @Override

@@ -19,12 +19,14 @@ public final class SimDisk implements Disk {
 
   /** The contents at one moment. */
   public static final class Snapshot {
-    public static final Snapshot EMPTY = new Snapshot(Map.of());
+    public static final Snapshot EMPTY = new Snapshot(Map.of(), 0);
 
     private final Map<String, SortedMap<ByteString, ByteString>> tables;
+    private final long lineage;
 
-    private Snapshot(Map<String, SortedMap<ByteString, ByteString>> tables) {
+    private Snapshot(Map<String, SortedMap<ByteString, ByteString>> tables, long lineage) {
       this.tables = copy(tables);
+      this.lineage = lineage;
     }
   }
 
@@ -36,6 +38,7 @@ public final class SimDisk implements Disk {
   private Map<String, SortedMap<ByteString, ByteString>> tables = new TreeMap<>();
   private final SimPayloads payloads;
   private boolean full;
+  private long lineage;
 
   SimDisk(Machine machine, RandomGenerator random) {
     this.machine = machine;
@@ -72,6 +75,11 @@ public final class SimDisk implements Disk {
     return !full;
   }
 
+  @Override
+  public long lineage() {
+    return lineage;
+  }
+
   /** While it is full, only writes that just delete succeed. */
   public void setFull(boolean full) {
     this.full = full;
@@ -79,15 +87,25 @@ public final class SimDisk implements Disk {
   }
 
   public Snapshot snapshot() {
-    return new Snapshot(tables);
+    return new Snapshot(tables, lineage);
   }
 
-  /** Swaps in an old or empty disk. The machine must be down. */
+  /** Copies a backup's files into the data folder, which a real disk notices. */
+  public void restoreFiles(Snapshot snapshot) {
+    restore(snapshot);
+    lineage = random.nextLong();
+  }
+
+  /**
+   * Swaps in an empty disk or an old image, which nothing tells from the original. The machine must
+   * be down.
+   */
   public void restore(Snapshot snapshot) {
     if (machine.isUp()) {
       throw new IllegalStateException(machine + " is running");
     }
     tables = copy(snapshot.tables);
+    lineage = snapshot.lineage;
     payloads.loseAll();
   }
 

@@ -7,6 +7,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.client.Answer;
 import quarry.core.client.Client;
@@ -76,15 +79,72 @@ class SecondEndTest {
 
   /** The four cannot tell this from one lost machine and two restarts, which they must outlive. */
   @Test
-  @ExpectedToFail("five keepers withstand only one disk that is restored from a backup")
-  void twoBackupsGiveNoSecondEndOnASmallGrid() {
+  @ExpectedToFail(
+      value = "five keepers withstand only one drive that goes back to an image of itself",
+      withExceptions = AssertionError.class)
+  void twoDriveImagesGiveNoSecondEndOnASmallGrid() {
     restoreBackupsOnFiveMembers(2);
   }
 
+  /**
+   * A bare quorum cancels the job, and all but its last forget that: by a Backup of the files, an
+   * Image of the drive or an Empty disk. Once the one that remembers is back, all agree.
+   */
+  @ParameterizedTest(name = "{0} members, {1}")
+  @CsvSource({
+    "5, BB", "5, BI", "5, BE", "5, IE", "4, BB", "4, BI", "4, IE", "6, BBB", "6, IBE", "7, IEE",
+    "8, BBBB", "8, IIBB", "8, IIEE", "8, IIBE"
+  })
+  void oneKeeperThatRemembersIsEnough(int members, String disks) {
+    Bench bench = new Bench(1, members).start();
+    Chain job = bench.save();
+    bench.world.runFor(2_000);
+    List<Station> keepers = bench.keepersOf(job);
+    List<SimDisk.Snapshot> backups =
+        keepers.stream().map(keeper -> keeper.machine.disk().snapshot()).toList();
+    int quorum = job.committee().shape().quorum();
+    List<Station> unaware = new ArrayList<>(bench.stations);
+    unaware.removeAll(keepers.subList(0, quorum));
+    SimNetwork.Undo split = split(bench, unaware);
+    cancel(bench, job, keepers.subList(0, quorum));
+    split.undo();
+    split = split(bench, keepers.subList(quorum - 1, quorum));
+    for (int i = 0; i < quorum - 1; i++) {
+      Machine machine = keepers.get(i).machine;
+      machine.crash();
+      switch (disks.charAt(i)) {
+        case 'B' -> machine.disk().restoreFiles(backups.get(i));
+        case 'I' -> machine.disk().restore(backups.get(i));
+        default -> machine.disk().restore(SimDisk.Snapshot.EMPTY);
+      }
+      machine.restart();
+    }
+    bench.world.runFor(10_000);
+    // What a keeper knows of its disk must outlast another start.
+    keepers.subList(0, quorum - 1).forEach(keeper -> keeper.machine.crash());
+    keepers.subList(0, quorum - 1).forEach(keeper -> keeper.machine.restart());
+    assertNoValue(bench, job, unaware);
+    split.undo();
+    bench.world.runFor(60_000);
+    assertThat(bench.end(job.id()).state()).isEqualTo(JobListing.State.CANCELLED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5, 6, 8})
+  void aGridThatIsCopiedWholeGoesOn(int members) {
+    Bench bench = new Bench(1, members).start();
+    Chain job = bench.save(bench.draft().setCollusion(0));
+    bench.stations.forEach(it -> it.machine.crash());
+    for (Station station : bench.stations) {
+      station.machine.disk().restoreFiles(station.machine.disk().snapshot());
+      station.machine.restart();
+      bench.world.runFor(5_000);
+    }
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "an emptied keeper catches up from the backups, and then vouches for them",
-      withExceptions = AssertionError.class)
   void twoBackupsAndAnEmptyDiskGiveNoSecondEnd() {
     Bench bench = new Bench(1, 8).start();
     Chain job = bench.save();

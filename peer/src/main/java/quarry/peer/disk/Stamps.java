@@ -1,0 +1,109 @@
+package quarry.peer.disk;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.security.SecureRandom;
+import java.sql.SQLException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import quarry.core.kernel.Disk;
+import quarry.peer.keys.PrivateFiles;
+
+/**
+ * Tells a database that was restored from a backup from one that was only switched off. The
+ * database names an empty file, its stamp, and the time at which the file system made it, which no
+ * copy of the file keeps. Each new stamp replaces the last, so a database that is put back alone
+ * names one that is gone. An image of the whole file system cannot be told from the original.
+ */
+public final class Stamps {
+  public static final String FOLDER_NAME = "stamps";
+
+  private static final String TABLE = "disk_stamp_1";
+  private static final int ROW_BYTES = 3 * Long.BYTES;
+
+  private final SecureRandom random = new SecureRandom();
+  private final Path folder;
+  private final Database database;
+  private final boolean restored;
+  private final long lineage;
+  private long next = random.nextLong();
+
+  Stamps(Path profile, Database database) throws IOException, SQLException {
+    folder = profile.resolve(FOLDER_NAME);
+    this.database = database;
+    ByteString row = database.get(TABLE, ByteString.EMPTY);
+    if (row == null) {
+      // It is new, or an earlier release's. Beside a stamp it has taken another's place.
+      restored = !files().isEmpty();
+      lineage = restored ? random.nextLong() : 0;
+    } else {
+      ByteBuffer fields = row.asReadOnlyByteBuffer();
+      Path stamp = file(fields.getLong());
+      restored = !Files.exists(stamp) || madeAtNanos(stamp) != fields.getLong();
+      lineage = restored ? random.nextLong() : fields.getLong();
+    }
+  }
+
+  /** Whether this opening found it restored, copied or replaced. */
+  boolean isRestored() {
+    return restored;
+  }
+
+  long lineage() {
+    return lineage;
+  }
+
+  /** Outdates all backups so far. A crash at any point leaves a database whose stamp is there. */
+  void renew() throws IOException, SQLException {
+    if (!Files.isDirectory(folder)) {
+      PrivateFiles.createFolder(folder);
+      PrivateFiles.syncName(folder);
+    }
+    // The same one is tried until it is named, so that none pile up on a full drive.
+    Path stamp = file(next);
+    try (FileChannel made =
+        FileChannel.open(stamp, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      made.force(true);
+    }
+    PrivateFiles.syncName(stamp);
+    ByteBuffer row =
+        ByteBuffer.allocate(ROW_BYTES).putLong(next).putLong(madeAtNanos(stamp)).putLong(lineage);
+    database.commit(
+        List.of(new Disk.Change(TABLE, ByteString.EMPTY, ByteString.copyFrom(row.array()))),
+        Long.MAX_VALUE);
+    next = random.nextLong();
+    for (Path file : files()) {
+      if (!file.equals(stamp)) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  private Path file(long name) {
+    return folder.resolve(HexFormat.of().toHexDigits(name));
+  }
+
+  private List<Path> files() throws IOException {
+    if (!Files.isDirectory(folder)) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.toList();
+    }
+  }
+
+  /** On Unix no program can set the time of a file's last change of status. */
+  private static long madeAtNanos(Path file) throws IOException {
+    boolean unix = file.getFileSystem().supportedFileAttributeViews().contains("unix");
+    return ((FileTime) Files.getAttribute(file, unix ? "unix:ctime" : "creationTime"))
+        .to(TimeUnit.NANOSECONDS);
+  }
+}

@@ -1,0 +1,104 @@
+package quarry.peer.disk;
+
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.peer.Eventually.eventually;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.core.kernel.Disk.Change;
+import quarry.peer.Metrics;
+
+/** A database knows a restart from each way of putting a backup in its place. */
+class StampsTest {
+  private final Metrics metrics = new Metrics(_ -> {});
+  private Path data;
+  private Path backup;
+
+  @BeforeEach
+  void makeFolders(@TempDir Path parent) throws IOException {
+    data = Files.createDirectory(parent.resolve("data"));
+    backup = parent.resolve("backup");
+  }
+
+  @Test
+  void restartsAndARenamedFolderKeepTheLineage() throws IOException {
+    assertThat(run(data)).isZero();
+    assertThat(run(data)).isZero();
+    assertThat(run(Files.move(data, backup))).isZero();
+    assertThat(metrics.counter("disk_restored")).isZero();
+    assertThat(stamps(backup)).hasSize(1);
+  }
+
+  @Test
+  void aCopyWithAllItsAttributesGetsANewLineageOnce() throws IOException {
+    run(data);
+    long stampedMs = Files.getLastModifiedTime(stamps(data).getFirst()).toMillis();
+    eventually("the file system's clock ticks", () -> System.currentTimeMillis() > stampedMs + 50);
+    try (Stream<Path> files = Files.walk(data)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, backup.resolve(data.relativize(file)), COPY_ATTRIBUTES);
+      }
+    }
+    long lineage = run(backup);
+    assertThat(lineage).isNotZero();
+    assertThat(run(backup)).isEqualTo(lineage);
+    assertThat(metrics.counter("disk_restored")).isOne();
+  }
+
+  @Test
+  void aDatabaseThatIsWrittenBackInPlaceGetsANewLineageEachTime() throws IOException {
+    run(data);
+    Path file = data.resolve(SqliteDisk.FILE_NAME);
+    byte[] old = Files.readAllBytes(file);
+    long first = run(data);
+    Files.write(file, old);
+    long second = run(data);
+    Files.write(file, old);
+    assertThat(List.of(first, second, run(data))).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aWriteOutdatesTheBackupsOfARunningPeer() throws IOException {
+    List<Path> before;
+    try (SqliteDisk disk = open(data)) {
+      Path first = stamps(data).getFirst();
+      write(disk);
+      eventually("a new stamp", () -> !Files.exists(first));
+      before = stamps(data);
+      write(disk);
+    }
+    assertThat(stamps(data)).doesNotContainAnyElementsOf(before);
+  }
+
+  private long run(Path folder) throws IOException {
+    try (SqliteDisk disk = open(folder)) {
+      write(disk);
+      return disk.lineage();
+    }
+  }
+
+  private SqliteDisk open(Path folder) throws IOException {
+    return new SqliteDisk(folder, 20 << 20, Runnable::run, metrics);
+  }
+
+  private static void write(SqliteDisk disk) {
+    CompletableFuture<Boolean> done = new CompletableFuture<>();
+    disk.write(List.of(new Change("t", ByteString.EMPTY, ByteString.EMPTY)), done::complete);
+    assertThat(done.join()).isTrue();
+  }
+
+  private static List<Path> stamps(Path folder) throws IOException {
+    try (Stream<Path> files = Files.list(folder.resolve(Stamps.FOLDER_NAME))) {
+      return files.toList();
+    }
+  }
+}
