@@ -10,4 +10,4 @@
 
 **Cost.** An own collection that cannot travel whole now fails even if its `contains` or `toString` does the usual thing. Asking `Map.of` or `Set.of` about null throws, as in plain Java.
 
-**What is left.** A library's collections are trusted to keep their interfaces' contracts. A cast of a copied view to `ArrayList` succeeds where plain Java throws: the compiler's own casts look the same, and would fail right programs. So does a wrong store into a travelled `Arrays.asList` whose array is of a JDK type that cannot travel. The tester's other three cases are choices that Java leaves open, and are in the manual's table: all arrays of a type print alike (a memo that is keyed so [now fails](bug-memo-keys-lost-something.md)), and an entry or a `subList` goes on working after its collection has changed in structure.
+**What is left.** A library's collections are trusted to keep their interfaces' contracts. Casts were [mended later](bug-cast-of-a-travelled-view.md). A wrong store succeeds in a travelled `Arrays.asList` whose array is of a JDK type that cannot travel. The tester's other three cases are choices that Java leaves open, and are in the manual's table: all arrays of a type print alike (a memo that is keyed so [now fails](bug-memo-keys-lost-something.md)), and an entry or a `subList` goes on working after its collection has changed in structure.

@@ -15,7 +15,7 @@ Sixty-four model-written programs, aimed at the new rules, showed two silent dif
 - Scratch space was a memo's key, which the next task then overwrote. That task now fails.
 - A static set was copied, and so hashed anew, after the task had changed one of its keys through another field. Such sets are now copied before the task gets any of their keys.
 
-An independent tester (a model) then found that the wider guess broke programs that 0.2.0 ran: "fill the array, read it, mark one element" was taken for backtracking. Now a first store that sweeps the array, by a loop's counter or `Arrays.fill`, is undone only by another sweep, or as before by a zero in the same method. `FilledReadAndMarked` shows it.
+An independent tester (a model) then found that the wider guess broke programs that 0.2.0 ran: "fill the array, read it, mark one element" was taken for backtracking. Now a first store that sweeps the array, by a loop's counter or `Arrays.fill`, is undone only by another sweep, or as before by a zero in the same method. `FilledReadAndMarked` shows it. That zero must lie in a loop, or a sieve that ends with `PRIME[1] = false` is refused (`SieveThatEndsWithFixedStores`).
 
 **Test.** `StaticsTest.scratchSpaceIsSetFirstOrPutBack`.
 

@@ -51,4 +51,4 @@ One more program of the last batch differed by the oracle's mistake.
 For memos, see [keys](bug-memo-keys-lost-something.md), [undone changes](bug-undone-changes-unseen.md), [twins](bug-memo-twins-compared.md) and [false refusals](bug-memos-refused.md).
 
 After those fixes a third model wrote 217 more: 101 had the same value, 63 failed fairly, 29 failed but should run, 20 differed silently, and 4 were too large for the oracle. Five of its eight finds came
-from the fixes themselves. `KnownDifferencesTest` has what is left. No batch has been written since, so none has yet come out clean on all the rules.
+from the fixes themselves. What was left is mended: [the order of a key](bug-order-of-a-key.md) and [casts of views](bug-cast-of-a-travelled-view.md). No batch has been written since, so none has yet come out clean on all the rules.

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,8 +40,8 @@ public final class CheckedValue {
   }
 
   /**
-   * Throws {@link TaskFailure} if {@code solve} gave a static object or a memo's array that the job
-   * could tell from the copy that is passed on.
+   * Throws {@link TaskFailure} if {@code solve} gave a static or a memo's object that the job could
+   * tell from the copy that is passed on.
    *
    * @param baggage the one that unpacked the value
    */
@@ -53,15 +54,31 @@ public final class CheckedValue {
             .toList();
     Twins.failIfComparable(remembered.stream(), codec.handover);
     if (Stream.concat(
-            remembered.stream(), all.stream().filter(it -> codec.constants.numberOf(it) >= 0))
-        .filter(it -> Watch.canChange(it) && !(it.getClass().isArray() && Array.getLength(it) == 0))
-        .anyMatch(codec.handover::mayBeWritten)) {
+                remembered.stream(), all.stream().filter(it -> codec.constants.numberOf(it) >= 0))
+            .filter(
+                it -> Watch.canChange(it) && !(it.getClass().isArray() && Array.getLength(it) == 0))
+            .anyMatch(codec.handover::mayBeWritten)
+        || hasKeptCollection(all, baggage, codec)) {
       throw TaskFailure.mistake(
           "the checked task at "
               + codec.handover.lineOf(task)
-              + " gives back an array or collection that a static field holds, but only its contents"
+              + " gives back an array or collection that a static field holds, or a view of one, but only its contents"
               + " are passed on, and the job may change one of the two: give back a copy or an index");
     }
+  }
+
+  /** Whether one is a memo's collection, or a view of a static one, that the job may write to. */
+  private static boolean hasKeptCollection(Set<Object> all, Baggage baggage, Codec codec) {
+    Set<@Nullable Object> readOnly = Collections.newSetFromMap(new IdentityHashMap<>());
+    all.stream()
+        .filter(it -> Kind.of(it) == Kind.WRAPPER)
+        .map(Views::shownBy)
+        .forEach(readOnly::add);
+    return all.stream()
+        .filter(it -> (it instanceof Collection || it instanceof Map) && Watch.canChange(it))
+        .filter(it -> baggage.watch.markOf(it, it) == Tag.KEPT && !readOnly.contains(it))
+        .anyMatch(
+            it -> codec.handover.mayWriteLastingCollections(Views.bottom(it).getClass().isArray()));
   }
 
   /** Throws {@link TaskFailure} if the job may compare a part with a constant that it is like. */

@@ -257,6 +257,12 @@ class Decoder extends Reader {
   }
 
   @Override
+  void standsIn(@Nullable Object copy, Kind kind, int[] questions) {
+    Malformed.unless(kind.isAlwaysNew(Objects.requireNonNull(copy)), NOT_CANONICAL);
+    codec.handover.standIns.add(copy, questions);
+  }
+
+  @Override
   Object bulk(Bulk bulk) {
     return baggage.arrayOf(bulk);
   }

@@ -389,23 +389,30 @@ final class Encoder {
     } else if (kind == Kind.TYPED_LIST && !codec.knows(Views.bottom(value).getClass())) {
       kind = Kind.FIXED_SIZE_LIST;
     }
-    if (Originals.isFlattened(value) || Views.isView(value)) {
-      mustPassFor(value, kind);
+    int[] questions = codec.handover.standIns.questionsAbout(value);
+    if (questions == null && (Originals.isFlattened(value) || Views.isView(value))) {
+      questions = questionsThatTell(value, kind);
+    }
+    if (questions != null && questions.length > 0 && kind.isAlwaysNew(value)) {
+      ByteBuffer room = out.tag(Tag.STAND_IN, 4 + 4 * questions.length).putInt(questions.length);
+      Arrays.stream(questions).forEach(room::putInt);
     }
     parts(kind, value, kind.parts(value));
   }
 
-  /** A view or a job's own collection goes as one of that kind, which no task may see. */
-  private void mustPassFor(Object value, Kind kind) {
+  /**
+   * A view or a job's own collection goes as one of that kind, which no task may see. Gives the
+   * questions that a task must not ask of it, and fails if any other could tell.
+   */
+  private int[] questionsThatTell(Object value, Kind kind) {
     if (style == Style.VALUE && draft == null && baggage.givesTheResult()) {
-      return;
+      return new int[0];
     }
     Lookalikes lookalikes = codec.handover.lookalikes;
     String override = lookalikes.overrideIn(value.getClass());
+    Object copy = override == null && lookalikes.asksForClasses() ? copyOf(value, kind) : value;
     String place =
-        override == null && lookalikes.asksForClasses() && kind != Kind.TYPED_LIST
-            ? lookalikes.placeThatTells(value.getClass(), kind.build(kind.parts(value)).getClass())
-            : null;
+        lookalikes.placeThatTells(value.getClass(), copy.getClass(), kind.isAlwaysNew(copy));
     if (override != null || place != null) {
       throw TaskFailure.mistake(
           "a "
@@ -419,6 +426,12 @@ final class Encoder {
                   ? ": give its fields types that travel, or copy it into one of the JDK's collections"
                   : ": copy it yourself, or make the view in the task that uses it"));
     }
+    return lookalikes.questionsThatTell(value.getClass(), copy.getClass());
+  }
+
+  /** An object of the class that it arrives as. */
+  private static Object copyOf(Object value, Kind kind) {
+    return kind == Kind.TYPED_LIST ? Arrays.asList() : kind.build(kind.parts(value));
   }
 
   @SuppressWarnings("EnumOrdinal") // Kinds are only ever added at the end.

@@ -352,6 +352,15 @@ enum Kind {
     };
   }
 
+  /** Whether it built a collection or an entry, and not one of the JDK's shared empty ones. */
+  boolean isAlwaysNew(Object built) {
+    if (!isCollection() && !isMap()) {
+      return this == ENTRY || this == READ_ONLY_ENTRY;
+    }
+    return canChange()
+        || !(built instanceof Map<?, ?> map ? map.isEmpty() : ((Collection<?>) built).isEmpty());
+  }
+
   boolean isReadOnlyList() {
     return arrivesAs == List.class && !canChange();
   }

@@ -88,6 +88,9 @@ abstract class Reader {
     return bulk.array;
   }
 
+  /** The object that was just read has the mark {@link Tag#STAND_IN}. */
+  void standsIn(@Nullable Object copy, Kind kind, int[] questions) {}
+
   /** The rows of a table were copied from that bulk. */
   void copied(List<Object> rows, Bulk bulk) {}
 
@@ -258,6 +261,14 @@ abstract class Reader {
         yield fromElements(elements -> parts(Kind.ALL.get(kind), elements));
       }
       case Tag.FACED -> faced();
+      case Tag.STAND_IN -> {
+        int[] questions = numbers();
+        Malformed.unless(nextTag() == Tag.PARTS && in.remaining() > 1, NOT_CANONICAL);
+        int kind = in.get(in.position() + 1);
+        Object copy = read(in.get());
+        standsIn(copy, Kind.ALL.get(kind), questions);
+        yield copy;
+      }
       case Tag.WATCHED, Tag.TIED, Tag.KEPT -> watched(tag, marked(tag));
       case Tag.LABELLED -> labelled(label(), marked(tag));
       case Tag.SHOWING -> showing(label(), null, marked(tag));

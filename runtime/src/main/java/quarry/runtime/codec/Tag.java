@@ -126,6 +126,12 @@ final class Tag {
   /** Precedes a task or a continuation whose value is the job's. */
   static final byte LAST = 42;
 
+  /**
+   * Precedes the {@link #PARTS} of a copy of another class than its original: a count, and the
+   * numbers of the job's casts and tests that would show it.
+   */
+  static final byte STAND_IN = 43;
+
   static final List<Class<?>> PRIMITIVES =
       List.of(
           boolean.class,
@@ -153,7 +159,7 @@ final class Tag {
       case LABELLED, WATCHED -> 1;
       case SHOWING, ROUTED -> 2;
       case TIED, KEPT -> 3;
-      default -> startsObject(tag) || tag == FACED ? 4 : 0;
+      default -> startsObject(tag) || tag == FACED || tag == STAND_IN ? 4 : 0;
     };
   }
 

@@ -62,6 +62,15 @@ final class Checker {
     return uninitialised.contains(type.name);
   }
 
+  /** Whether it names a member of a barred class. */
+  boolean isBarred(Instruction instruction) {
+    return switch (instruction) {
+      case InvokeInstruction call -> barred.contains(call.owner().asInternalName());
+      case FieldInstruction access -> barred.contains(access.owner().asInternalName());
+      default -> false;
+    };
+  }
+
   Use check(Instruction instruction) {
     return switch (instruction) {
       case InvokeInstruction call ->
@@ -108,8 +117,9 @@ final class Checker {
         ? new Forbidden(
             "uses "
                 + callee.owner.displayName()
-                + ", whose initialiser changes another class's field at a time that depends on the"
-                + " tasks: make the change in that class's own initialiser")
+                + ", whose initialiser changes another class's field, and either fails in a job or"
+                + " runs at a time that depends on the tasks: make the change in that class's own"
+                + " initialiser")
         : use;
   }
 

@@ -40,6 +40,9 @@ final class CodeWalk {
   /** Whether the JDK may be asked for the text of an object of the job's. */
   boolean makesTexts;
 
+  /** Whether it comes to a use of a class that {@link Checker} bars. */
+  boolean meetsBarred;
+
   private final Reach reach;
   private final Callees callees;
   private final Scope scope;
@@ -130,6 +133,7 @@ final class CodeWalk {
   /** Takes in one instruction, and all that it calls. */
   void visit(Site site, boolean certain) {
     Instruction instruction = site.instruction();
+    meetsBarred |= reach.checker.isBarred(instruction);
     if (instruction instanceof NewObjectInstruction creation) {
       JobClass type = reach.classes.find(creation.className().asInternalName());
       touch(type, site, certain);

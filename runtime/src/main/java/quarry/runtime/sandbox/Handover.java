@@ -53,7 +53,9 @@ public final class Handover {
   private final long copiedLengthBits;
 
   public final Lookalikes lookalikes;
+  public final StandIns standIns;
 
+  private final boolean writesCollections;
   private final boolean comparesObjects;
   private final Statics statics;
 
@@ -65,7 +67,9 @@ public final class Handover {
       Reach reach, StaticPlan plan, StaticTypes types, Statics statics, List<Class<?>> classes) {
     this.statics = statics;
     guarded = types.tableKinds;
-    lookalikes = new Lookalikes(reach);
+    lookalikes = plan.lookalikes;
+    standIns = statics.standIns;
+    writesCollections = CollectionWrites.anyIn(reach, plan);
     Footprints all = new Footprints(reach);
     comparesObjects = Comparisons.anyOfObjects(reach);
     for (JobClass type : reach.present()) {
@@ -208,6 +212,12 @@ public final class Handover {
   /** Whether any task may write to this array or collection. If in doubt, one does. */
   public boolean mayBeWritten(Object object) {
     return !isPrimitiveArray(object) || arraysWritten.contains(object.getClass());
+  }
+
+  /** Whether tasks have collections that outlast them, and may write to one that they are given. */
+  public boolean mayWriteLastingCollections(boolean orTheirArrays) {
+    return (writesCollections || orTheirArrays)
+        && (hasMemos() || !statics.survey.homes().isEmpty());
   }
 
   private static boolean isPrimitiveArray(Object object) {

@@ -1,5 +1,7 @@
 package quarry.runtime.sandbox;
 
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -235,6 +237,49 @@ final class InitialiserOrder {
           site.place() + ", in the initialiser of " + type.displayName() + ", " + why);
     }
     spoilt.add(type.name);
+    leaveOut(type.name);
+  }
+
+  /** That initialiser will not run. If it might change another class, its own class is barred. */
+  void leaveOut(String className) {
+    JobClass type = Objects.requireNonNull(reach.classes.find(className));
+    if (initialisers.containsKey(type)
+        && startedBy(type).stream()
+            .filter(initialisers::containsKey)
+            .anyMatch(started -> mayChangeAnother(started, started == type))) {
+      barred.add(className);
+    }
+  }
+
+  /** {@code inDoubt} includes each use that is not known only to read. */
+  private boolean mayChangeAnother(JobClass type, boolean inDoubt) {
+    CodeWalk walk = walkOf(type, Scope.CALLS);
+    return walk.meetsBarred
+        || walk.accesses.keySet().stream()
+            .filter(field -> isAnothers(field, type) && !plan.memos.isMemo(field))
+            .filter(field -> field.isStatic() || reach.isWrittenAfterConstruction(field.id()))
+            .flatMap(field -> new FieldUses(field, reach, callees, walk).all.stream())
+            .anyMatch(use ->
+                use.kind().writes()
+                    || (inDoubt
+                        && use.site().instruction() instanceof InvokeInstruction call
+                        && use.kind() != FieldUses.Kind.LOOKUP
+                        && !(use.operand() == 0 && isOnAFixedObject(call))
+                        && !Writes.onlyReads(call.name().stringValue())));
+  }
+
+  /** Whether its receiver is of a class of the job's that has nothing which could change. */
+  private boolean isOnAFixedObject(InvokeInstruction call) {
+    JobClass owner = reach.classes.find(call.owner().asInternalName());
+    return owner != null
+        && call.opcode() != Opcode.INVOKESTATIC
+        && reach.checker.check(call) instanceof Checker.OwnCall
+        && reach.present().stream()
+            .filter(type -> reach.classes.isSubtype(type, owner))
+            .map(reach.classes::ancestry)
+            .allMatch(ancestry ->
+                ancestry.platformSuperclass() == Object.class
+                    && ancestry.own().stream().allMatch(type -> type.instanceFields().isEmpty()));
   }
 
   private boolean isBeforeTasks(JobClass type) {

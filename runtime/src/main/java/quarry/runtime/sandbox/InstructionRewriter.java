@@ -99,6 +99,7 @@ final class InstructionRewriter {
   }
 
   void write(Instruction instruction, int at, int line) {
+    staticPlan.lookalikes.writeBefore(new Site(method, at), code);
     switch (reach.checker.check(instruction)) {
       case Checker.Forbidden(String why) -> trap(line, why);
       case Checker.Call use -> writeCall((InvokeInstruction) instruction, use, at);
@@ -134,6 +135,9 @@ final class InstructionRewriter {
             .anyMatch(o -> o.contains(DataFlow.parameter(0)))) {
       code.invokespecial(Platform.describe(JobEntry.class), INIT_NAME, call.typeSymbol());
     } else {
+      if (!isInitialiser && staticPlan.memoSites.keysMayHaveOrders()) {
+        OrderSites.writeBefore(call, use, code, firstFreeSlot);
+      }
       new PlatformCall(code, call, use, firstFreeSlot).write();
     }
   }

@@ -10,10 +10,13 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
- * Writes the calls that show {@link KeyWatch} what a memo's key was copied from. Each such object
- * is kept in a local variable of its own from where the method gets it.
+ * Writes the calls that show {@link KeyWatch} what a memo's key was copied from, and {@link
+ * KeyOrders} what it holds. Each such object is kept in a local variable of its own from where the
+ * method gets it.
  */
 final class KeySources {
   /** A local variable: for the value with that origin, or for the note taken after that site. */
@@ -24,6 +27,12 @@ final class KeySources {
   private final Reach reach;
   private final Map<JobClass.Method, List<Local>> locals = new HashMap<>();
   private final Map<Site, List<Start>> starts = new HashMap<>();
+
+  /** The pieces of keys that may hold a set or a map, with their numbers. */
+  private final Map<Local, Integer> pieces = new HashMap<>();
+
+  /** Those of them on which the work from a site on depends. */
+  private final Map<Site, List<Local>> worked = new HashMap<>();
 
   /** For each site after which a note is taken: the piece of a key that it completes. */
   private final Map<Site, MemoKey.Piece> notes = new HashMap<>();
@@ -55,7 +64,34 @@ final class KeySources {
         known.add(local);
       }
     }
+    addPieces(memo, known);
     return hasSources;
+  }
+
+  private void addPieces(Memo memo, List<Local> known) {
+    List<Local> held =
+        memo.key.held.stream()
+            .flatMap(origin -> memo.key.likesOf(origin).stream())
+            .filter(origin -> origin < 0 || !memo.miss.get(origin))
+            .filter(origin -> MemoKey.mayChange(memo.method, origin, reach.classes))
+            .filter(
+                origin -> StaticTypes.mayBeMutable(memo.method.castTypeOf(origin), reach.classes))
+            .map(origin -> new Local(new Site(memo.method, origin), false))
+            .distinct()
+            .toList();
+    for (Local local : held) {
+      pieces.putIfAbsent(local, pieces.size());
+      if (!known.contains(local)) {
+        known.add(local);
+      }
+    }
+    Stream.concat(Stream.of(memo.start()), memo.earlyCalls())
+        .forEach(site -> worked.computeIfAbsent(site, _ -> new ArrayList<>()).addAll(held));
+  }
+
+  /** Whether any key may hold a set or a map. */
+  boolean mayHaveOrders() {
+    return !pieces.isEmpty();
   }
 
   /** What a miss does with static fields, {@link Misses} sees. */
@@ -111,6 +147,10 @@ final class KeySources {
   }
 
   void writeBefore(Site site, CodeBuilder code, int freeSlot) {
+    for (Local piece : worked.getOrDefault(site, List.of())) {
+      code.aload(slotOf(piece, freeSlot)).loadConstant(Objects.requireNonNull(pieces.get(piece)));
+      Support.call(code, KeyOrders.class, "keyHolds");
+    }
     for (Start start : starts.getOrDefault(site, List.of())) {
       int slot = slotOf(start.local(), freeSlot);
       code.aload(slot).loadConstant(start.table());

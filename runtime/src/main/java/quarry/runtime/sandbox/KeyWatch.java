@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -139,17 +137,15 @@ public final class KeyWatch {
     return loose;
   }
 
-  /** Adds the part to {@code loose} if it has a field that only other code than the miss reads. */
+  /** Adds the part to {@code loose} if it has an order or a field that must not be in the value. */
   private void mustCountWhole(Object part, int table, List<Object> loose) {
     String type = part.getClass().getName();
     String field = statics.memos.get(table).looseKeys().get(type);
-    if (part.getClass() == LinkedHashSet.class
-        || part.getClass() == LinkedHashMap.class
-        || ((part instanceof Set || part instanceof Map)
-            && StaticCopier.comparatorOf(part) != null)) {
-      blame(
-          table,
-          " takes two orders of a linked or sorted set or map for one key: use a list as the key");
+    if (KeyOrders.isLinked(part)) {
+      loose.add(part);
+    } else if ((part instanceof Set || part instanceof Map)
+        && StaticCopier.comparatorOf(part) != null) {
+      blameForOrder(table);
     } else if ((part instanceof SortedSet || part instanceof SortedMap)
         && KeyClasses.partsOf(part).stream()
             .anyMatch(it ->
@@ -163,6 +159,12 @@ public final class KeyWatch {
     } else if (statics.keyClasses.loose.containsKey(type)) {
       loose.add(part);
     }
+  }
+
+  private void blameForOrder(int table) {
+    blame(
+        table,
+        " takes two orders of a linked or sorted set or map for one key: use a list as the key");
   }
 
   private void blameForEquals(int table, String field) {
@@ -185,6 +187,13 @@ public final class KeyWatch {
 
   /** The value is now remembered. A later caller would get the first one's objects in it. */
   void mustNotShow(List<Object> callers, Snapshot remembered, int table) {
+    if (callers.stream()
+            .filter(part -> KeyOrders.isLinked(part) && remembered.contains(part))
+            .filter(part -> !KeyOrders.isInOrder(part))
+            .count()
+        > 0) {
+      blameForOrder(table);
+    }
     callers.stream()
         .filter(remembered::contains)
         .map(part -> statics.keyClasses.loose.get(part.getClass().getName()))
@@ -234,7 +243,7 @@ public final class KeyWatch {
   }
 
   /** Most keys are such, and need no snapshot. */
-  private static boolean isFixed(@Nullable Object key) {
+  static boolean isFixed(@Nullable Object key) {
     if (key instanceof JobRecord record) {
       return areLeaves(Arrays.asList(record.quarry$fields()));
     }
@@ -244,7 +253,7 @@ public final class KeyWatch {
             && areLeaves(list));
   }
 
-  private static boolean areLeaves(List<?> objects) {
+  static boolean areLeaves(List<?> objects) {
     for (Object object : objects) {
       if (!isLeaf(object)) {
         return false;

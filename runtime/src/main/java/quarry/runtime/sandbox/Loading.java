@@ -100,7 +100,12 @@ final class Loading {
     long fuelBefore = fuelLeft;
     Meter meter = Meter.install(new Statics(notes, plan), this::allowanceSpent, _ -> {});
     checkpoint.run();
+    Set<String> leftOutBefore = Set.copyOf(uninitialised);
     if (!initialise(loaded, notes, meter)) {
+      uninitialised.stream()
+          .filter(it -> !leftOutBefore.contains(it))
+          .forEach(initialisers::leaveOut);
+      barred.addAll(initialisers.barred);
       return null;
     }
     meter.begin(Math.min(fuelLeft, CHECKPOINT_FUEL));

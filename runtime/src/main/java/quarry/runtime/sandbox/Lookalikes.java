@@ -1,18 +1,24 @@
 package quarry.runtime.sandbox;
 
+import java.io.Serializable;
+import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.RandomAccess;
+import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +34,29 @@ public final class Lookalikes {
               + "|values|(parallelS|s)tream|spliterator|forEach|toArray|subList|reversed|getFirst"
               + "|getLast)\\(.*|get\\(Ljava/lang/Object;.*");
 
+  /**
+   * The number of the question that {@code getClass} asks. Those after it are for one type each.
+   */
+  static final int ANY_CLASS = 0;
+
+  /** A copy implements those of these that its original does. */
+  private static final Set<Class<?>> BASIC =
+      Set.of(Iterable.class, Collection.class, List.class, Set.class, Map.class, Map.Entry.class);
+
+  private static final Set<Class<?>> MARKERS =
+      Set.of(RandomAccess.class, Cloneable.class, Serializable.class);
+
+  /** The types of the casts and tests that {@link StandIns} watches, with their numbers. */
+  private final Map<ClassDesc, Integer> watched = new LinkedHashMap<>();
+
+  private final Map<Site, Integer> questions = new HashMap<>();
+
+  /** The calls of a class's {@code isInstance} and {@code cast}. */
+  private final Set<Site> reflective = new HashSet<>();
+
+  /** The job's collections and entries, and their supertypes among its classes. */
+  private final Set<ClassDesc> ownCollections = new HashSet<>();
+
   /** The first place for each type that {@code instanceof} tests for. */
   private final Map<ClassDesc, String> tested = new LinkedHashMap<>();
 
@@ -41,6 +70,10 @@ public final class Lookalikes {
   private final Map<String, String> overrides = new HashMap<>();
 
   Lookalikes(Reach reach) {
+    reach.present().stream()
+        .map(reach.classes::ancestry)
+        .filter(ancestry -> ancestry.platform().stream().anyMatch(Lookalikes::holdsElements))
+        .forEach(ancestry -> ancestry.own().forEach(own -> ownCollections.add(own.type())));
     for (JobClass type : reach.present()) {
       for (JobClass own : reach.classes.ancestry(type).own()) {
         for (JobClass.Method method : own.methods.values()) {
@@ -64,9 +97,8 @@ public final class Lookalikes {
   private void read(JobClass.Method method) {
     for (int at = 0; at < method.code().size(); at++) {
       Site site = new Site(method, at);
-      if (method.code().get(at) instanceof TypeCheckInstruction test
-          && test.opcode() == Opcode.INSTANCEOF) {
-        tested.computeIfAbsent(test.type().asSymbol(), _ -> site.place());
+      if (method.code().get(at) instanceof TypeCheckInstruction test) {
+        readTest(site, test);
       } else if (method.code().get(at) instanceof Instruction test
           && (test.opcode() == Opcode.IF_ACMPEQ || test.opcode() == Opcode.IF_ACMPNE)
           && !method.values().operandsOf(at).isEmpty()) {
@@ -77,12 +109,53 @@ public final class Lookalikes {
             _ -> site.place());
       } else if (method.code().get(at) instanceof InvokeInstruction call
           && call.name().equalsString("getClass")
+          && call.type().equalsString("()Ljava/lang/Class;")
           && call.opcode() != Opcode.INVOKESTATIC) {
+        questions.put(site, ANY_CLASS);
         method.values().operandsOf(at).stream()
             .limit(1)
             .flatMap(origins -> origins.stream().sorted())
             .forEach(origin -> asked.computeIfAbsent(method.castTypeOf(origin), _ -> site.place()));
+      } else if (method.code().get(at) instanceof InvokeInstruction call
+          && call.owner().name().equalsString("java/lang/Class")
+          && call.name().stringValue().matches("isInstance|cast")
+          && call.typeSymbol().parameterList().equals(List.of(ConstantDescs.CD_Object))) {
+        reflective.add(site);
       }
+    }
+  }
+
+  private void readTest(Site site, TypeCheckInstruction test) {
+    ClassDesc type = test.type().asSymbol();
+    Class<?> jdk = type.isArray() ? null : Platform.find(test.type().asInternalName());
+    if (jdk != null ? mayTell(jdk) : ownCollections.contains(type)) {
+      watched.putIfAbsent(type, ANY_CLASS + 1 + watched.size());
+      questions.put(site, watched.get(type));
+    }
+    if (test.opcode() == Opcode.INSTANCEOF) {
+      tested.computeIfAbsent(type, _ -> site.place());
+    }
+  }
+
+  private static boolean holdsElements(Class<?> type) {
+    return BASIC.stream().anyMatch(basic -> basic.isAssignableFrom(type));
+  }
+
+  /** Whether a collection may be of that type and its copy not, or the other way round. */
+  static boolean mayTell(Class<?> type) {
+    return MARKERS.contains(type)
+        || (holdsElements(type)
+            ? !BASIC.contains(type)
+            : JobClassLoader.defined(type) && !type.isRecord() && !type.isEnum());
+  }
+
+  /** Writes what precedes an instruction that may ask for an object's class. */
+  void writeBefore(Site site, CodeBuilder code) {
+    Integer question = questions.get(site);
+    if (question != null) {
+      Support.call(code.dup().loadConstant(question), StandIns.class, "asking");
+    } else if (reflective.contains(site)) {
+      Support.call(code.dup2(), StandIns.class, "askingOf");
     }
   }
 
@@ -102,21 +175,44 @@ public final class Lookalikes {
         .orElse(null);
   }
 
-  /** Whether {@link #placeThatTells} may find anything. */
+  /** Whether {@link #questionsThatTell} or {@link #placeThatTells} may find anything. */
   public boolean asksForClasses() {
-    return !tested.isEmpty() || !asked.isEmpty();
+    return !tested.isEmpty() || !questions.isEmpty() || !reflective.isEmpty();
   }
 
-  /** Where the job may get another answer for an object of the one class than for the other. */
-  public @Nullable String placeThatTells(Class<?> real, Class<?> standIn) {
-    return Stream.concat(
-            tested.entrySet().stream()
-                .filter(it ->
-                    Comparands.isSubtype(real, it.getKey())
-                        != Comparands.isSubtype(standIn, it.getKey())),
-            asked.entrySet().stream()
-                .filter(it ->
-                    !Objects.equals(real, standIn) && Comparands.isSubtype(real, it.getKey())))
+  /** The watched questions that have another answer for the one class than for the other. */
+  public int[] questionsThatTell(Class<?> real, Class<?> standIn) {
+    boolean showsClass =
+        !real.equals(standIn) && (!reflective.isEmpty() || placeThatAsks(real) != null);
+    return IntStream.concat(
+            showsClass ? IntStream.of(ANY_CLASS) : IntStream.empty(),
+            watched.entrySet().stream()
+                .filter(it -> tells(it.getKey(), real, standIn))
+                .mapToInt(Map.Entry::getValue))
+        .toArray();
+  }
+
+  /**
+   * Where an {@code instanceof} or a {@code getClass} may get such an answer.
+   *
+   * @param isWatched whether those that {@link StandIns} watches are left out
+   */
+  public @Nullable String placeThatTells(Class<?> real, Class<?> standIn, boolean isWatched) {
+    return tested.entrySet().stream()
+        .filter(it -> tells(it.getKey(), real, standIn))
+        .filter(it -> !(isWatched && watched.containsKey(it.getKey())))
+        .map(Map.Entry::getValue)
+        .findFirst()
+        .orElse(isWatched || real.equals(standIn) ? null : placeThatAsks(real));
+  }
+
+  private static boolean tells(ClassDesc type, Class<?> real, Class<?> standIn) {
+    return Comparands.isSubtype(real, type) != Comparands.isSubtype(standIn, type);
+  }
+
+  private @Nullable String placeThatAsks(Class<?> real) {
+    return asked.entrySet().stream()
+        .filter(it -> Comparands.isSubtype(real, it.getKey()))
         .map(Map.Entry::getValue)
         .findFirst()
         .orElse(null);

@@ -227,6 +227,11 @@ final class Memo {
     return Stream.concat(sitesIn(miss), sitesIn(inputs.early));
   }
 
+  /** The calls among those that run on a hit too. */
+  Stream<Site> earlyCalls() {
+    return sitesIn(inputs.early).filter(site -> site.instruction() instanceof InvokeInstruction);
+  }
+
   /** The miss's first instruction, or the call that may run it. */
   Site start() {
     int first = values.flow.successors(test).stream().filter(miss::get).findFirst().orElse(test);

@@ -82,6 +82,9 @@ final class MemoKey {
   /** The origins of what the key shows the contents of, without holding it. */
   final Set<Integer> copied = new TreeSet<>();
 
+  /** The origins of what the key holds, itself or as a clone. */
+  final Set<Integer> held = new TreeSet<>();
+
   /** The pieces that other code may change before the miss, or whose sources it may. */
   final List<Piece> unsettled = new ArrayList<>();
 
@@ -120,11 +123,12 @@ final class MemoKey {
   /** Takes in a key that the instruction at {@code at} looks up or returns. */
   void addKey(Set<Integer> origins, int at) {
     usedAt = at;
-    add(origins);
+    add(origins, true);
   }
 
   /** Takes in a key, or a part of one. */
-  private void add(Set<Integer> origins) {
+  private void add(Set<Integer> origins, boolean isHeld) {
+    held.addAll(isHeld ? origins : Set.of());
     origins.forEach(origin -> types.add(method.castTypeOf(origin)));
     // Of a value that may have been made in several ways, it is not known how it was.
     int origin = origins.size() == 1 ? origins.iterator().next() : -1;
@@ -136,7 +140,8 @@ final class MemoKey {
       if (copiesItsParts(origin)) {
         parts.forEach(copied::addAll);
       }
-      parts.forEach(this::add);
+      boolean holdsParts = isHeld && (!copiesItsParts(origin) || isCallOf("clone", origin));
+      parts.forEach(part -> add(part, holdsParts));
     }
     if (origins.size() == 2) {
       addFlag(Collections.min(origins), Collections.max(origins));
@@ -212,8 +217,12 @@ final class MemoKey {
     ClassDesc type = method.typeOf(origin);
     return type.isPrimitive()
         || type.displayName().matches("String|ArrayList")
-        || (values.instruction(origin) instanceof InvokeInstruction call
-            && call.name().stringValue().matches("clone|copyOf"));
+        || isCallOf("clone|copyOf", origin);
+  }
+
+  private boolean isCallOf(String names, int origin) {
+    return values.instruction(origin) instanceof InvokeInstruction call
+        && call.name().stringValue().matches(names);
   }
 
   /** Takes in the object that holds the table, whatever its {@code equals} says. */
@@ -270,7 +279,7 @@ final class MemoKey {
         && values.flow.jumpersTo(first).isEmpty()
         && values.flow.jumpersTo(second).size() == 1
         && tested.getFirst().stream().allMatch(flag -> method.typeOf(flag).equals(CD_boolean))) {
-      add(tested.getFirst());
+      add(tested.getFirst(), false);
     }
   }
 

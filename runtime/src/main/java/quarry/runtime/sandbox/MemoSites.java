@@ -53,6 +53,10 @@ final class MemoSites {
     return sources.slotsOf(method) + (catches(method) ? 1 : 0);
   }
 
+  boolean keysMayHaveOrders() {
+    return sources.mayHaveOrders();
+  }
+
   private boolean catches(JobClass.Method method) {
     return !all.isEmpty() && method.code().stream().anyMatch(ExceptionCatch.class::isInstance);
   }

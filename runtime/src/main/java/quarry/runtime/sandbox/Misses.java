@@ -36,6 +36,7 @@ public final class Misses {
 
   final OpenEntries open = new OpenEntries();
   final KeyWatch keys;
+  final KeyOrders orders;
 
   /** How many calls from a miss are running. */
   int depth;
@@ -60,6 +61,7 @@ public final class Misses {
     this.own = own;
     this.statics = statics;
     keys = new KeyWatch(own, statics);
+    orders = new KeyOrders(statics);
     running = new int[statics.memos.size()];
     remembered = new Remembered[running.length];
   }

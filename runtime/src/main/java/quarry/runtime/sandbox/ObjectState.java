@@ -128,7 +128,7 @@ record ObjectState(List<@Nullable Object> parts, @Nullable Object rest) {
     return words;
   }
 
-  private static long mix(long digest, long word) {
+  static long mix(long digest, long word) {
     long mixed = (digest ^ word) * 0x9E3779B97F4A7C15L;
     mixed = (mixed ^ (mixed >>> 32)) * 0xD6E8FEB86659FD93L;
     return (mixed ^ (mixed >>> 29)) + 1;

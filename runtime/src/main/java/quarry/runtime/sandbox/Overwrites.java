@@ -59,7 +59,7 @@ public final class Overwrites {
     operands.reload();
   }
 
-  private static boolean mayWrite(InvokeInstruction call, Class<?> owner) {
+  static boolean mayWrite(InvokeInstruction call, Class<?> owner) {
     String name = call.name().stringValue();
     if (call.opcode() == Opcode.INVOKESTATIC) {
       return owner == Collections.class && HELPERS.matcher(name).matches();

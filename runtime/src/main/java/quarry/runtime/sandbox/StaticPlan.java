@@ -96,6 +96,7 @@ final class StaticPlan {
   final List<Memos.Table> tables = new ArrayList<>();
   final CodeWalk tasks;
   final Comparands comparands;
+  final Lookalikes lookalikes;
   final Memos memos;
   final MemoSites memoSites;
   final KeyClasses keyClasses;
@@ -125,6 +126,7 @@ final class StaticPlan {
       }
     }
     comparands = new Comparands(reach, tasks);
+    lookalikes = new Lookalikes(reach);
     memos = new Memos(reach, callees, tasks, uses);
     memoSites = new MemoSites(reach);
     keyClasses = memos.all.isEmpty() ? new KeyClasses() : new KeyClasses(reach, tasks);

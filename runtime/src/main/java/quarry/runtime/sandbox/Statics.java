@@ -110,6 +110,7 @@ public final class Statics {
   final Survey survey;
   final KeyClasses keyClasses;
   final StaticCopier copier;
+  final StandIns standIns = new StandIns();
   final boolean watchesBytes;
 
   /** By slot, whether what a memo works out from it may differ from one task to the next. */

@@ -22,6 +22,7 @@ import java.util.IntSummaryStatistics;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
@@ -98,10 +99,10 @@ public final class Texts {
   private static String textOfContents(Object object) {
     return switch (object) {
       case Collection<?> all when inheritsText(all) ->
-          join(all, "[", "]", element -> partOf(all, "Collection", element));
+          join(inKeyOrder(all), "[", "]", element -> partOf(all, "Collection", element));
       case Map<?, ?> map when inheritsText(map) ->
           join(
-              map.entrySet(),
+              inKeyOrder(map.entrySet()),
               "{",
               "}",
               entry ->
@@ -136,6 +137,11 @@ public final class Texts {
                   + "@"
                   + Integer.toHexString(Hashes.hashCode(object));
     };
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <E> Collection<E> inKeyOrder(Collection<E> all) {
+    return (Collection<E>) Objects.requireNonNull(KeyOrders.inOrder(all));
   }
 
   /** A job's class that only implements the interface has the text of any other object. */

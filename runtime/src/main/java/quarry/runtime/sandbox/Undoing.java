@@ -130,7 +130,9 @@ final class Undoing {
       return false;
     }
     // Scratch space is filled, read, and then marked here and there.
-    if (change.sweeps() && !undo.sweeps() && !clearsBeside(first, undo)) {
+    if (change.sweeps()
+        && !undo.sweeps()
+        && !(clearsBeside(first, undo) && isInALoop(undo.site()))) {
       return false;
     }
     Site site = undo.site();
@@ -146,6 +148,11 @@ final class Undoing {
         && undo.site().instruction() instanceof ArrayStoreInstruction
         && undo.value().maker() instanceof ConstantInstruction constant
         && (!(constant.constantValue() instanceof Number number) || number.doubleValue() == 0);
+  }
+
+  private static boolean isInALoop(Site site) {
+    Flow flow = site.method().values().flow;
+    return flow.reachable(flow.following(site.at()), -1).get(site.at());
   }
 
   /** The cycles through the site that do not pass the other. */

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.PlainRun;
 import quarry.runtime.job.Replay;
@@ -195,9 +194,6 @@ class TravelTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a lone view arrives as an ArrayList",
-      withExceptions = AssertionError.class)
   void aViewThatHasTravelledIsNoArrayList() throws Exception {
     JobPackage job =
         TestJobs.source(

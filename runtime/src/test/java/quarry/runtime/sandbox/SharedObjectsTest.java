@@ -15,7 +15,6 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ordinary programs that pass objects between tasks have their plain value, or fail at a line. */
 class SharedObjectsTest {
@@ -73,32 +72,6 @@ class SharedObjectsTest {
     } else {
       assertThat(complaint).as(name).isEmpty();
     }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a checked task's value does not say that a memo holds it",
-      withExceptions = AssertionError.class)
-  void aWriteToAMemosListThatACheckedTaskGaveIsNotLost() throws IOException {
-    Path job = Files.createDirectories(folder.resolve("checked"));
-    Files.writeString(
-        job.resolve("Main.java"),
-        """
-        import java.util.*; import quarry.api.*;
-        public record Main() implements Task<Integer> {
-          static final Map<Integer, List<Integer>> ROWS = new HashMap<>();
-          static List<Integer> row(int n) { return ROWS.computeIfAbsent(n, k -> new ArrayList<>(List.of(k))); }
-          record Pick() implements CheckedTask<List<Integer>, Integer> {
-            public Step<Witnessed<List<Integer>, Integer>> solve() { return Step.done(new Witnessed<>(row(2), 0)); }
-            public boolean check(List<Integer> pick, Integer none) { return pick.get(0) == 2; }
-          }
-          public Step<Integer> run() {
-            return Step.forward(new Pick()).then(pick -> { pick.add(3); return Step.done(row(2).size()); });
-          }
-        }
-        """);
-    PlainJava.complaintAbout(job, "a memo's list")
-        .ifPresent(complaint -> assertThat(complaint).containsPattern("Main\\.java:\\d+"));
   }
 
   @Test

@@ -1,0 +1,101 @@
+package quarry.runtime.sandbox;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An order of objects that depends on their contents alone. Numbers, strings and enums of one class
+ * ascend. Objects that it cannot tell apart are tied.
+ */
+final class FixedOrder {
+  private static final int MAX_NESTING = 5;
+  private static final int PART_FUEL = 8;
+
+  /** Where one object belongs. */
+  record Rank(String kind, @Nullable Comparable<Object> plain, long print) {}
+
+  static final Comparator<Rank> ASCENDING =
+      Comparator.comparing(Rank::kind)
+          .thenComparing(Rank::plain, Comparator.nullsFirst(Comparator.naturalOrder()))
+          .thenComparingLong(Rank::print);
+
+  private FixedOrder() {}
+
+  @SuppressWarnings("unchecked") // Only objects of one kind are compared.
+  static Rank rankOf(@Nullable Object object) {
+    return new Rank(
+        kindOf(object), isPlain(object) ? (Comparable<Object>) object : null, printOf(object, 0));
+  }
+
+  private static boolean isPlain(@Nullable Object object) {
+    return object instanceof Enum
+        || (object instanceof Comparable
+            && !JobClassLoader.defined(object.getClass())
+            && StaticCopier.isImmutableLeaf(object));
+  }
+
+  /** Equal collections may be of several classes. */
+  private static String kindOf(@Nullable Object object) {
+    if (object instanceof Enum<?> constant) {
+      return constant.getDeclaringClass().getName();
+    }
+    return object != null && (isPlain(object) || JobClassLoader.defined(object.getClass()))
+        ? object.getClass().getName()
+        : "";
+  }
+
+  private static long printOf(@Nullable Object object, int nesting) {
+    Meter.current().tick(PART_FUEL);
+    if (object == null || nesting > MAX_NESTING) {
+      return 0;
+    } else if (isPlain(object)) {
+      return printOfPlain(object);
+    }
+    long print = kindOf(object).hashCode();
+    if (Meter.current().statics.keyClasses.equalsOnlyItself(object)) {
+      // It may be a node of a large graph, so only its own plain fields count.
+      ObjectState state =
+          ObjectState.canBeRead(object)
+                  && (object instanceof JobObject || object.getClass().isArray())
+              ? ObjectState.of(object, Set.of())
+              : new ObjectState(List.of(), null);
+      return printOfAll(state.parts(), Math.max(nesting, MAX_NESTING - 1))
+          + (state.rest() instanceof Long digest ? digest : print);
+    }
+    return switch (object) {
+      case JobObject _ -> print + printOfAll(KeyClasses.partsOf(object), nesting);
+      case Set<?> set ->
+          set.stream().mapToLong(it -> ObjectState.mix(1, printOf(it, nesting + 1))).sum();
+      case Map<?, ?> map -> printOf(map.entrySet(), nesting);
+      case BitSet bits -> Arrays.stream(bits.toLongArray()).reduce(1, ObjectState::mix);
+      default -> print + printOfAll(KeyClasses.partsOf(object), nesting);
+    };
+  }
+
+  private static long printOfAll(Collection<? extends @Nullable Object> parts, int nesting) {
+    long print = 1;
+    for (Object part : parts) {
+      print = ObjectState.mix(print, printOf(part, nesting + 1));
+    }
+    return print;
+  }
+
+  private static long printOfPlain(Object plain) {
+    return switch (plain) {
+      case Double number -> Double.doubleToLongBits(number);
+      case Long number -> number;
+      case Integer number -> number;
+      default -> {
+        String text = plain instanceof Enum<?> constant ? constant.name() : Texts.toString(plain);
+        Meter.current().charge(text.length());
+        yield text.chars().asLongStream().reduce(kindOf(plain).hashCode(), ObjectState::mix);
+      }
+    };
+  }
+}
