@@ -16,6 +16,7 @@ from concurrent import futures
 from decimal import Decimal
 from json import loads
 from pathlib import Path
+from unittest import mock
 
 import quarry
 
@@ -58,6 +59,12 @@ class ClientTest(unittest.TestCase):
             [sys.executable, "-c", code], cwd=ROOT, env=environment, text=True, timeout=PATIENCE_S
         )
         self.assertEqual(output, printed)
+
+    def test_a_result_that_rests_on_convicted_members_comes_with_a_warning(self):
+        peer = mock.Mock()
+        peer.call_once.return_value = {"state": "done", "value": 7, "convicted": ["eve"]}
+        with self.assertWarnsRegex(RuntimeWarning, "eve alone"):
+            self.assertEqual(value_of(quarry.Job(peer, "ab")), 7)
 
     def test_more_jobs_than_watchers_all_complete(self):
         jobs = [self.client.submit(FIB, n % 3) for n in range(40)]

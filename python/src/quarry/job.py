@@ -4,6 +4,7 @@ import contextlib
 import sys
 import threading
 import time
+import warnings
 from concurrent.futures import Future, InvalidStateError
 from functools import partial
 from typing import Any
@@ -24,6 +25,7 @@ class Job(Future[Any]):
         self._peer = peer
         self._watchers = _watchers.of_this_process()
         self._cancel_announced = False
+        self._convicted: list[str] = []
         super().__init__()
         self._watchers.add(self._watch)
 
@@ -43,6 +45,19 @@ class Job(Future[Any]):
                 raise NoAnswer("the keepers have not yet decided on the cancellation")
             self._settle(reply)
         return self.cancelled()
+
+    def result(self, timeout: float | None = None) -> Any:
+        try:
+            return super().result(timeout)
+        finally:
+            if self._convicted:
+                warnings.warn(
+                    f"a part of the result of job {self.id} may rest on the word of "
+                    f"{' and '.join(self._convicted)} alone, since convicted of a wrong answer: "
+                    "submit the job again before you rely on it",
+                    RuntimeWarning,
+                    stacklevel=2,
+                )
 
     def running(self) -> bool:
         return not self.done()
@@ -99,6 +114,7 @@ class Job(Future[Any]):
             self.set_exception(error)
 
     def _settle(self, reply: dict[str, Any]) -> None:
+        self._convicted = reply.get("convicted", [])
         # A watcher and cancel() may both bring the end.
         with contextlib.suppress(InvalidStateError):
             if reply["state"] == "done":

@@ -126,6 +126,7 @@ class UpgradeTest {
   @Test
   void anUnfinishedJobFailsWithTheReason() throws IOException {
     Chain ended = end("unfinished");
+    assertThat(JobJson.result(ended)).doesNotContainKey("assurance");
     assertThat(JobJson.result(ended).get("error"))
         .asString()
         .contains("runtime retired", runtime, "Submit it again");

@@ -25,7 +25,7 @@ public final class CancelCommand implements Callable<Integer> {
       JobStatus status = client.cancel(job.resolve(client));
       Chain chain = status.chain();
       output.answer(
-          output.isJson() ? JobJson.result(client.withValue(status).chain()) : "",
+          output.isJson() ? JobJson.result(client.withValue(status)) : "",
           switch (chain.state()) {
             case CANCELLED -> "The job is cancelled.";
             case RUNNING -> "The keepers have not decided yet; `quarry status` says why.";

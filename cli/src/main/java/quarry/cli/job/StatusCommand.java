@@ -97,8 +97,6 @@ public final class StatusCommand implements Callable<Integer> {
           "Value",
           value.length() > MAX_VALUE_CHARS ? value.substring(0, MAX_VALUE_CHARS) + "..." : value);
     }
-    // Keepers alone end a retired or revoked job, and nothing about it is certified.
-    boolean hasRun = chain.record().getEnd().getMotion().hasOutcome();
-    return hasRun ? table.row("", Results.assurance(chain)) : table;
+    return chain.hasRunToItsEnd() ? table.row("", Results.assurance(chain)) : table;
   }
 }

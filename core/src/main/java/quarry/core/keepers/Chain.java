@@ -264,6 +264,11 @@ public final class Chain {
     return contents.isEmpty() ? outcome : Named.readInto(outcome, this::contentOf);
   }
 
+  /** Keepers alone end a cancelled, retired or revoked job, and nothing about it is certified. */
+  public boolean hasRunToItsEnd() {
+    return record.getEnd().getMotion().hasOutcome();
+  }
+
   /** What peers reported of its cost. Empty while it runs, and if release 0.1.0 ended it. */
   public Motion.Account account() {
     return record.getEnd().getMotion().getAccount();

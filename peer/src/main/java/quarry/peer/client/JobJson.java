@@ -49,13 +49,15 @@ public final class JobJson {
     return object;
   }
 
-  public static Map<String, @Nullable Object> result(Chain chain, Decoder decoder) {
+  private static Map<String, @Nullable Object> result(Chain chain, Decoder decoder) {
     Map<String, @Nullable Object> object = new LinkedHashMap<>();
     object.put("id", chain.id().hex());
     object.put("state", state(chain.state()));
     Outcome outcome = chain.outcome();
     if (outcome != null) {
       object.putAll(outcome(outcome, decoder));
+    }
+    if (chain.hasRunToItsEnd()) {
       object.put("assurance", chain.job().collusion() == 0 ? "audited" : "certified");
     }
     object.put("collusion", chain.job().collusion());
@@ -67,7 +69,7 @@ public final class JobJson {
     return withValueAtHand(status.chain(), decoder -> result(status, decoder));
   }
 
-  private static Map<String, @Nullable Object> result(JobStatus status, Decoder decoder) {
+  public static Map<String, @Nullable Object> result(JobStatus status, Decoder decoder) {
     Map<String, @Nullable Object> object = result(status.chain(), decoder);
     if (!status.convicted().isEmpty()) {
       object.put("convicted", status.convictedNames());

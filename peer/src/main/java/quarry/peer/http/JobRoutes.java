@@ -149,7 +149,7 @@ final class JobRoutes implements AutoCloseable {
   }
 
   private Reply resultOf(Form form, JobStatus status) throws IOException, InterruptedException {
-    return values.result(status.chain(), client(), form);
+    return values.result(status, client(), form);
   }
 
   private JobStatus find(Request request, Duration wait) throws IOException {

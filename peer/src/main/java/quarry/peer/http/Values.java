@@ -49,27 +49,31 @@ final class Values {
     return object;
   }
 
-  Reply result(Chain chain, GridClient client, Form form) throws IOException, InterruptedException {
+  Reply result(JobStatus status, GridClient client, Form form)
+      throws IOException, InterruptedException {
+    Chain chain = status.chain();
     if (chain.state() != JobListing.State.DONE) {
-      return Reply.json(chain.hasEnded() ? 200 : 202, form.of(JobJson.result(chain)));
+      return Reply.json(chain.hasEnded() ? 200 : 202, form.of(JobJson.result(status)));
     } else if (isSmall(chain)) {
-      return decodedHere(chain, client, form);
+      return decodedHere(status, client, form);
     }
     return chain.valueBytes() > MEDIUM_BYTES
-        ? largeTurns.take(() -> throughWriter(chain, client, form))
-        : mediumTurns.take(() -> decodedHere(chain, client, form));
+        ? largeTurns.take(() -> throughWriter(status, client, form))
+        : mediumTurns.take(() -> decodedHere(status, client, form));
   }
 
-  private static Reply decodedHere(Chain chain, GridClient client, Form form) throws IOException {
+  private static Reply decodedHere(JobStatus status, GridClient client, Form form)
+      throws IOException {
     return Reply.streamedJson(
-        form.of(JobJson.result(client.whole(chain), Values::decode)), () -> {});
+        form.of(JobJson.result(client.withValue(status), Values::decode)), () -> {});
   }
 
-  private static Reply throughWriter(Chain chain, GridClient client, Form form) throws IOException {
+  private static Reply throughWriter(JobStatus status, GridClient client, Form form)
+      throws IOException {
     ValueWriter writer = new ValueWriter();
     try {
-      writer.load(chain, client);
-      return Reply.streamedJson(form.of(JobJson.result(chain, _ -> writer)), writer::close);
+      writer.load(status.chain(), client);
+      return Reply.streamedJson(form.of(JobJson.result(status, _ -> writer)), writer::close);
     } catch (IOException | RuntimeException e) {
       writer.close();
       throw e;

@@ -109,7 +109,7 @@ function drawEnd(status) {
   if (status.state === "done") return [...drawValue(status, redraw), note(assurance)];
   return [
     html("pre", { class: "failed", tabindex: 0 }, [status.error, ...status.path].join("\n  in ")),
-    note(`${assurance} To run the failed task on this machine: quarry replay ${status.id.slice(0, 10)}`),
+    note(status.assurance ? `${assurance} To run the failed task on this machine: quarry replay ${status.id.slice(0, 10)}` : "Its keepers ended it."),
   ];
 }
 

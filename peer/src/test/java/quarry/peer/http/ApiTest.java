@@ -40,6 +40,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.client.JobStatus;
+import quarry.core.facts.Conviction;
+import quarry.core.identity.Identity;
 import quarry.core.keepers.Chain;
 import quarry.model.Hash;
 import quarry.peer.Daemon;
@@ -252,6 +254,29 @@ class ApiTest {
     api.post(200, "/v1/jobs/" + id + "/cancel");
     assertThat(api.save(resumption, KEY, "resuming")).isEqualTo(id);
     api.submit(409, Map.of("resume", "second", "name", "renamed"), KEY, "resuming");
+  }
+
+  @Test
+  void aResultNamesTheConvictedMembersThatItMayRestOn() throws Exception {
+    String id = api.save(job("Fib", "", 4));
+    api.await(id);
+    Daemon daemon = grid.daemons.getFirst();
+    try (GridClient client = GridClient.inside(daemon.profile(), daemon)) {
+      JobStatus clean = client.status(Hash.fromHex(id));
+      Identity liar = daemon.profile().identity();
+      Hash any = clean.chain().id();
+      var proof =
+          new Conviction(any, liar, liar.person(), any, List.of(), 1, 0, 0, 1, ByteString.EMPTY);
+      var body = new ByteArrayOutputStream();
+
+      new Values()
+          .result(
+              new JobStatus(clean.chain(), clean.progress(), 0, List.of(proof)), client, it -> it)
+          .body()
+          .writeTo(body);
+
+      assertThat(body.toString(UTF_8)).contains("\"convicted\":[\"" + liar.ownerName() + "\"]");
+    }
   }
 
   @Test

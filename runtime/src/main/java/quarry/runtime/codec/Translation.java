@@ -3,6 +3,8 @@ package quarry.runtime.codec;
 import com.google.protobuf.ByteString;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
@@ -52,18 +54,51 @@ public record Translation(Version from, Version to) {
     }
   }
 
-  /** Lambdas of one method pair off in order; if some came or went, those with like captures do. */
+  /** An edit may reorder a method's lambdas, so they pair off by their code and their captures. */
   private LambdaSite counterpart(LambdaSite site) {
     List<LambdaSite> before = from.beside(site);
     List<LambdaSite> after = to.beside(site);
-    if (before.size() != after.size()) {
-      before = before.stream().filter(it -> it.captures().equals(site.captures())).toList();
-      after = after.stream().filter(it -> it.captures().equals(site.captures())).toList();
+    List<LambdaSite> found = withCode(site, after);
+    if (found.size() < withCode(site, before).size()) {
+      found =
+          found.isEmpty()
+              ? edited(site, without(before, after), without(after, before))
+              : List.of();
     }
     Malformed.unless(
-        before.size() == after.size(),
-        "the task holds " + describe(site) + ", where like ones were added or removed");
-    return after.get(before.indexOf(site));
+        !found.isEmpty(),
+        "the task holds %s, where like ones were edited too, or added or removed. Mend it alone"
+            .formatted(describe(site)));
+    Malformed.unless(
+        !site.captures().contains(LambdaSite.UNNAMED),
+        "the task holds " + describe(site) + ", whose variables have no names without javac -g");
+    return found.getFirst();
+  }
+
+  /** What the lambda has become, or nothing if that is in doubt. */
+  private static List<LambdaSite> edited(
+      LambdaSite site, List<LambdaSite> gone, List<LambdaSite> come) {
+    if (kinds(gone) != kinds(come)) {
+      return List.of();
+    } else if (kinds(gone) == 1) {
+      return come;
+    }
+    Predicate<LambdaSite> alike =
+        it -> Set.copyOf(it.captures()).equals(Set.copyOf(site.captures()));
+    List<LambdaSite> like = come.stream().filter(alike).toList();
+    return kinds(like) == 1 && kinds(gone.stream().filter(alike).toList()) == 1 ? like : List.of();
+  }
+
+  private static long kinds(List<LambdaSite> sites) {
+    return sites.stream().map(LambdaSite::code).distinct().count();
+  }
+
+  private static List<LambdaSite> withCode(LambdaSite site, List<LambdaSite> sites) {
+    return sites.stream().filter(it -> it.code().equals(site.code())).toList();
+  }
+
+  private static List<LambdaSite> without(List<LambdaSite> sites, List<LambdaSite> others) {
+    return sites.stream().filter(it -> withCode(it, others).isEmpty()).toList();
   }
 
   private static String describe(LambdaSite site) {

@@ -5,14 +5,17 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.attribute.LocalVariableInfo;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -20,9 +23,13 @@ import java.util.stream.IntStream;
  *
  * @param method the class and method that hold it, such as {@code Sum.run}
  * @param type the interface that it implements
- * @param captures the variables' names, or their positions if the class file has no names
+ * @param captures the variables' names. One is {@link #UNNAMED} if the class file has no names
+ * @param code what it does, with its captures, as text that only an edit of it changes
  */
-public record LambdaSite(String className, String method, String type, List<String> captures) {
+public record LambdaSite(
+    String className, String method, String type, List<String> captures, String code) {
+  public static final String UNNAMED = "?";
+
   /** Each class's lambdas are in the order in which {@link Desugar} numbers them. */
   public static List<LambdaSite> in(Collection<byte[]> classFiles) {
     return classFiles.stream().flatMap(file -> in(ClassFile.of().parse(file)).stream()).toList();
@@ -39,28 +46,55 @@ public record LambdaSite(String className, String method, String type, List<Stri
       // A lambda's own body is a method named lambda$run$3.
       String name = method.methodName().stringValue().replaceFirst("\\$\\d+$", "");
       for (CodeElement element : method.code().map(CodeModel::elementList).orElse(List.of())) {
-        if (element instanceof InvokeDynamicInstruction call
-            && call.bootstrapMethod().owner().displayName().equals("LambdaMetafactory")) {
+        if (element instanceof InvokeDynamicInstruction call && makesLambda(call)) {
+          List<String> captures = captures(host, call);
           sites.add(
               new LambdaSite(
                   hostName + Lambdas.NAME_PART + sites.size(),
                   hostName + "." + name,
                   call.typeSymbol().returnType().descriptorString(),
-                  captures(host, call)));
+                  captures,
+                  captures + code(host, call)));
         }
       }
     }
     return sites;
   }
 
-  private static List<String> captures(ClassModel host, InvokeDynamicInstruction call) {
+  private static boolean makesLambda(InvokeDynamicInstruction call) {
+    return call.bootstrapMethod().owner().displayName().equals("LambdaMetafactory");
+  }
+
+  /** Empty for a method reference. */
+  private static Optional<CodeModel> body(ClassModel host, InvokeDynamicInstruction call) {
     var body = (DirectMethodHandleDesc) call.bootstrapArgs().get(1);
+    return host.methods().stream()
+        .filter(method -> body.owner().equals(host.thisClass().asSymbol()))
+        .filter(method -> method.flags().has(AccessFlag.SYNTHETIC))
+        .filter(method -> method.methodName().equalsString(body.methodName()))
+        .filter(method -> method.methodType().equalsString(body.lookupDescriptor()))
+        .flatMap(method -> method.code().stream())
+        .findAny();
+  }
+
+  private static String code(ClassModel host, InvokeDynamicInstruction call) {
+    return body(host, call)
+        .map(body ->
+            body.elementStream()
+                .filter(Instruction.class::isInstance)
+                .map(it ->
+                    it instanceof InvokeDynamicInstruction inner && makesLambda(inner)
+                        ? code(host, inner)
+                        : it.toString())
+                .toList()
+                .toString())
+        .orElseGet(() -> call.bootstrapArgs().get(1).toString());
+  }
+
+  private static List<String> captures(ClassModel host, InvokeDynamicInstruction call) {
+    Optional<CodeModel> body = body(host, call);
     List<String> parameters =
-        host.methods().stream()
-            .filter(method -> body.owner().equals(host.thisClass().asSymbol()))
-            .filter(method -> method.methodName().equalsString(body.methodName()))
-            .filter(method -> method.methodType().equalsString(body.lookupDescriptor()))
-            .flatMap(method -> method.code().stream())
+        body.stream()
             .flatMap(code -> code.findAttributes(Attributes.localVariableTable()).stream())
             .flatMap(table -> table.localVariables().stream())
             .filter(variable -> variable.startPc() == 0)
@@ -68,7 +102,8 @@ public record LambdaSite(String className, String method, String type, List<Stri
             .map(variable -> variable.name().stringValue())
             .toList();
     return IntStream.range(0, call.typeSymbol().parameterCount())
-        .mapToObj(i -> i < parameters.size() ? parameters.get(i) : "variable " + (i + 1))
+        .mapToObj(
+            i -> body.isEmpty() ? "this" : i < parameters.size() ? parameters.get(i) : UNNAMED)
         .toList();
   }
 }

@@ -8,6 +8,7 @@ import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.runtime.codec.PlainValues;
@@ -86,8 +87,53 @@ class MendedRunTest {
         .hasMessageContaining("no longer has MINUS");
     assertThatThrownBy(() -> mend(JOB, "Part", "Piece")).hasMessageContaining("Job$Part");
     String twin = ".then(x -> Step.done(x + a + b + sign.ordinal()));";
-    assertThatThrownBy(() -> mend(JOB, "length()));", "length()))" + twin))
+    assertThatThrownBy(() -> mend(JOB, "length()));", "length()))" + twin, "get(9)", "get(0)"))
         .hasMessageContaining("added or removed");
+  }
+
+  @Test
+  void aLambdaIsFollowedWhenItChangesPlacesWithALikeOne() throws Exception {
+    String failing = "return all.then(parts -> Step.done(parts.get(9).sum()));";
+    String mended = failing.replace("9", "1");
+    String other = "return all.then(parts -> Step.done(-1L));";
+    String both = "if (n > 0) " + failing + other;
+    String job =
+        JOB.replaceFirst(
+            "(?s)return (Step.all\\(List.of\\(new Leaf\\(1\\), new Leaf\\(2\\)\\)\\)).*?;",
+            "var all = $1; " + both);
+
+    assertThat(mend(job, both, "if (n <= 0) " + other + mended)).isEqualTo(2L);
+    assertThatThrownBy(() -> mend(job, both, "if (n <= 0) " + other.replace("-1", "-2") + mended))
+        .isInstanceOf(RefusedJob.class)
+        .hasMessageContaining("Mend it alone");
+  }
+
+  @Test
+  void capturesWithNoNamesAreNotMatchedByPosition() throws Exception {
+    Path cache = folder.resolve("cache");
+    JobPackage job =
+        JobPackage.prepare(namelessJar("failing", JOB), List.of("7"), List.of(), cache);
+    Outcome failed = SequentialRun.run(job, SILENT).outcome();
+    byte[] jar = MendedRun.compile(namelessJar("mended", JOB.replace(BUG, "(long) -b + a")), cache);
+
+    assertThatThrownBy(() ->
+            MendedRun.run(job.jar(), jar, job.inputs(), failed.getFailure().getTask(), SILENT))
+        .isInstanceOf(RefusedJob.class)
+        .hasMessageContaining("javac -g");
+  }
+
+  private Path namelessJar(String name, String source) throws Exception {
+    String file = Files.writeString(folder.resolve("Job.java"), source).toString();
+    String classes = folder.resolve(name).toString();
+    Path jar = Files.createDirectories(folder.resolve(name + "-jar")).resolve("Job.jar");
+    tool("javac", "-cp", System.getProperty("java.class.path"), "-d", classes, file);
+    tool("jar", "cfe", jar.toString(), "Job", "-C", classes, ".");
+    return jar;
+  }
+
+  private static void tool(String name, String... args) {
+    assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, args))
+        .isZero();
   }
 
   /** The edits are pairs of a text and its replacement. */

@@ -1,0 +1,13 @@
+# `replay --with` ran the wrong lambda
+
+**How it showed.** A mend that also turned an `if` round printed the other branch's value, with status 0. In a jar built without `-g`, `a - b` mended to `-b + a` swapped the two.
+
+**Found by** an independent tester (a model), on real processes.
+
+**Cause.** Lambdas of one method paired off in order, and captures with no names by position.
+
+**Fix.** Lambdas pair off by their code. An edited one is taken only if nothing else could be it, and captures with no names are refused.
+
+**Test.** `MendedRunTest.aLambdaIsFollowedWhenItChangesPlacesWithALikeOne` and `capturesWithNoNamesAreNotMatchedByPosition`. The case of an added lambda in `anEditThatTheTaskCannotFollowIsNamed` now mends the failed one too, since an unedited one is found.
+
+**Cost.** A mend of two like lambdas at once, or of one while another is added, is refused with what to do.
