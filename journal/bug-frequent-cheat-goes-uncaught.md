@@ -8,7 +8,7 @@ That of `CaughtCheatTest`, whose machine goes bad midway, did in 14 of 60.
 **Cause.** Every item had the same chance of an audit, and a host has only some 75 items in such a job. Over half of them take under
 128 ms, and together a tenth of the time.
 
-**Fix, in part.** An item is drawn so often that its audit costs 4 ms on average: never under the old 1.5 or 3%, and never over 25%.
+**First fix.** An item is drawn so often that its audit costs 4 ms on average: never under the old 1.5 or 3%, and never over 25%.
 An item with payloads keeps the old chance, since its audit must fetch them.
 
 | Rule, simulated | Cheat escapes | Bad machine escapes | Work over sequential, honest 16,000 leaves: mean, worst |
@@ -25,5 +25,18 @@ The last two break the limit of 1.06 in `auditsOfAnHonestGridCostLittleAndAllPas
 **Cost.** A job of 1,600 leaves goes from 1.190 to 1.199. A job whose items all take under 16 ms has a quarter of them run again.
 A quick audit also ends a stranger's 3% sooner. Nothing was measured on real processes.
 
-**Still open.** The cheat escapes in 3 seeds of 100. One who overstates its items' time, or has only slow ones, has the old odds.
-`LiesTest.witnessesConvictItOnEverySeed` and `CaughtCheatTest.aMachineThatSpoilsSomeDozenSlowTasksIsCaught` are expected to fail.
+**Second fix.** Independent draws by a dozen auditors can all miss. Now a holder shows one auditor 100 items before it takes the next, and that
+auditor runs an item for certain once the chances that it has passed over add up to one. No item's chance is lower than before.
+
+| Rule, simulated | Wrong jobs | Of those, with no conviction | Work over sequential: mean, worst |
+|---|---|---|---|
+| Certain at 1.5, and a new auditor after each audit | 1 of 200 | not recorded | 1.053, 1.062 (8 seeds) |
+| Certain at 1.5, a new auditor after 100 items | 4 of 600 | 1 | 1.043, 1.053 (8 seeds) |
+| **Certain at 1, a new auditor after 100 items** | 1 of 600 | 0 | 1.049, 1.059 (12 seeds) |
+
+In the one wrong job the conviction came too late to redo the work, which is the case that `quarry result` warns of.
+`LiesTest.witnessesConvictItOnEverySeed` now asks for the conviction in 166 seeds. While it was expected to fail, it asked for the right value too.
+
+**Still open, and no fix is possible.** If a share p of the items is audited, a holder with n false ones escapes with a chance of at least 1 - np under any rule.
+So a dozen or two slow items can pass, and `CaughtCheatTest.aMachineThatSpoilsSomeDozenSlowTasksIsCaught` is expected to fail. A cheat who changes
+auditors at will has the odds of the first fix. Auditing every item is what f = 1 does.

@@ -75,6 +75,12 @@ final class Canvass {
     return !cards.isEmpty();
   }
 
+  /** A witness signs at once, however busy it is. Says whether there was one. */
+  boolean startWithWitness(Predicate<Identity> wanted) {
+    deck.drawWitness(wanted).forEach(card -> bids.add(new Bid(card, 0, false)));
+    return !bids.isEmpty();
+  }
+
   /** Says whether the peer had been asked. */
   boolean bid(PeerId from, long waitMs) {
     Deck.Card card = asked.remove(from);

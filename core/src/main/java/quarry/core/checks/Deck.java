@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
@@ -29,6 +30,9 @@ final class Deck {
   /** A draw that has lost so many times to one that could start sooner is used as it is. */
   private static final int MAX_PASSES = 16;
 
+  /** More than an honest witness lets pass with no audit. */
+  private static final int ITEMS_PER_WITNESS = 100;
+
   /** One turn of one peer as a checker. */
   record Card(Member member, int passes) {
     boolean isOverdue() {
@@ -45,6 +49,11 @@ final class Deck {
   private final Lru<PeerId, Long> benchedMs = new Lru<>(POOL_SIZE);
 
   private long replacedMs;
+
+  /** The witness that is shown every batch for now, and how many items it has seen. */
+  private @Nullable Member witness;
+
+  private int shown;
 
   Deck(Env env, Members members) {
     this.env = env;
@@ -71,6 +80,29 @@ final class Deck {
     return drawn;
   }
 
+  /** The same witness as last time, if it will do: only it can tell how long ago an audit was. */
+  List<Card> drawWitness(Predicate<Identity> wanted) {
+    if (witness != null && !isGone(witness) && wanted.test(witness.identity())) {
+      return List.of(new Card(witness, 0));
+    }
+    List<Card> drawn = draw(1, wanted);
+    witness = drawn.isEmpty() ? null : drawn.getFirst().member();
+    shown = 0;
+    return drawn;
+  }
+
+  /** A witness may be one that audits nothing, so it is replaced when it must have audited. */
+  void witnessed(PeerId peer, int items) {
+    if (isWitness(peer)) {
+      shown += items;
+      witness = shown >= ITEMS_PER_WITNESS ? null : witness;
+    }
+  }
+
+  private boolean isWitness(PeerId peer) {
+    return witness != null && witness.peer().equals(peer);
+  }
+
   /** Returns a card that was not used. */
   void putBack(Card card) {
     cards.addFirst(new Card(card.member(), card.passes() + 1));
@@ -79,6 +111,7 @@ final class Deck {
   /** The peer has refused, or has kept a check waiting. */
   void bench(PeerId peer) {
     benchedMs.put(peer, env.clock().nowMs() + POOL_SIZE * Timings.POOL_MS);
+    witness = isWitness(peer) ? null : witness;
     pool.removeIf(member -> member.peer().equals(peer));
     cards.removeIf(card -> card.member().peer().equals(peer));
   }

@@ -214,6 +214,9 @@ final class Inquiry {
     }
     List<Question> sent = engagement.questions;
     Malformed.unless(verdict.getEntriesCount() == sent.size(), "a verdict has the wrong length");
+    if (witnessed) {
+      certifier.deck.witnessed(from.peer(), sent.size());
+    }
     boolean isWhole = true;
     Progress.Builder first = sent.getFirst().cost;
     first.setBytesMoved(first.getBytesMoved() + Math.clamp(verdict.getBytesFetched(), 0, 1L << 32));
@@ -353,8 +356,11 @@ final class Inquiry {
 
   private boolean startCanvass(int missing) {
     Predicate<Identity> wanted = it -> turnout.mayAsk(it.person()) && count.counts(it);
+    if (witnessed) {
+      return canvass.startWithWitness(wanted);
+    }
     long openMicros = micros(open());
-    // A witness signs at once, however busy it is, and a short check runs beside the slots.
+    // A short check runs beside the slots.
     long worthMicros =
         purpose == Purpose.AWAITED ? Timings.CANVASS_MICROS : Timings.LONG_CHECK_MICROS;
     CheckMessage.Builder ask = CheckMessage.newBuilder().setInquiry(id);
@@ -363,7 +369,7 @@ final class Inquiry {
         .setResearcher(job.owner().bytes())
         .setCollusion(job.collusion())
         .setAttainedMicros(account.attainedMicros());
-    return canvass.start(missing, wanted, witnessed || openMicros < worthMicros ? null : ask);
+    return canvass.start(missing, wanted, openMicros < worthMicros ? null : ask);
   }
 
   private void endCanvass() {

@@ -47,6 +47,9 @@ public final class Witness {
   /** The owners who have been audited here. */
   private final Lru<OwnerId, Boolean> known = new Lru<>(1024);
 
+  /** The sum of the chances that each owner has escaped since its last audit. */
+  private final Lru<OwnerId, Double> luck = new Lru<>(1024);
+
   /** Of requests that wait for their job's code. */
   private long waitingBytes;
 
@@ -134,12 +137,18 @@ public final class Witness {
     return verdict.build();
   }
 
-  /** An item's cost is only what the host says, so no cost takes the chance below a floor. */
+  /**
+   * An item's cost is only what the host says, so no cost takes the chance below a floor. Luck ends
+   * once the chances since the last audit add up to one.
+   */
   private boolean draws(OwnerId owner, CheckItem item) {
     double least = known.containsKey(owner) ? AUDIT_RATE : STRANGER_AUDIT_RATE;
     double affordable =
         Items.payloads(item).isEmpty() ? QUICK_AUDIT_MICROS / Math.max(1, item.getCpuMicros()) : 0;
-    boolean drawn = env.random().nextDouble() < Math.clamp(affordable, least, MAX_AUDIT_RATE);
+    double chance = Math.clamp(affordable, least, MAX_AUDIT_RATE);
+    double escaped = luck.getOrDefault(owner, 0.0) + chance;
+    boolean drawn = env.random().nextDouble() < chance || escaped >= 1;
+    luck.put(owner, drawn ? 0 : escaped);
     if (drawn) {
       known.put(owner, true);
     }

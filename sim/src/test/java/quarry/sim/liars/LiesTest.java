@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.facts.Conviction;
 import quarry.core.facts.Defences;
 import quarry.core.identity.OwnerId;
@@ -82,11 +81,12 @@ class LiesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "audits are drawn by chance, and miss this cheat in 3 jobs of 100",
-      withExceptions = AssertionError.class)
   void witnessesConvictItOnEverySeed() {
-    LongStream.rangeClosed(35, 200).forEach(this::witnessesConvictACheatAndItsWorkIsDoneAgain);
+    for (long seed = 35; seed <= 200; seed++) {
+      Report report = new Audits(Audits.Manner.CHEATING, 1, 400).run(new Settings(16, seed));
+      assertThat(report.number("liar_shunned")).as("seed %d", seed).isOne();
+      assertThat(report.number("honest_peers_shunned")).isZero();
+    }
   }
 
   @Test
