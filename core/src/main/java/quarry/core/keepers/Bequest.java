@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,9 @@ final class Bequest {
   /** With their ranks, since a hand-over is progress too. */
   private final Map<Hash, Integer> open = new LinkedHashMap<>();
 
+  /** The rank at which each job was found to need this disk no more. */
+  private final Map<Hash, Integer> passedOn = new HashMap<>();
+
   private long idleMs;
 
   /** Tells {@code done} how many jobs would be lost or stranded with this disk. */
@@ -58,10 +62,17 @@ final class Bequest {
 
   void begin(Set<Hash> notHandedOver) {
     waiting.addAll(notHandedOver);
-    store.entries().values().stream()
-        .filter(entry -> entry.hasEnded() && !notHandedOver.contains(entry.id))
-        .forEach(entry -> waiting.add(entry.id));
+    takeStock(notHandedOver);
     poll();
+  }
+
+  /** A seat or an end may come at any time, so this is repeated until it finds nothing. */
+  private void takeStock(Set<Hash> known) {
+    store.entries().values().stream()
+        .filter(entry -> entry.hasEnded() || entry.isPromised() || custody.isSeated(entry.id))
+        .filter(
+            entry -> !known.contains(entry.id) && passedOn.getOrDefault(entry.id, 0) != entry.rank)
+        .forEach(entry -> waiting.add(entry.id));
   }
 
   private void poll() {
@@ -75,10 +86,18 @@ final class Bequest {
     }
     Map<PeerId, List<Item>> offers = new LinkedHashMap<>();
     Map<Hash, Integer> before = Map.copyOf(open);
-    open.keySet().removeIf(id -> isSafe(id, offers));
+    for (Hash id : List.copyOf(open.keySet())) {
+      if (isSafe(id, offers)) {
+        open.remove(id);
+        passedOn.put(id, store.rank(id));
+      }
+    }
     open.replaceAll((id, _) -> store.rank(id));
     idleMs = open.equals(before) ? idleMs + POLL_MS : 0;
     offers.forEach(exchange::offer);
+    if (open.isEmpty() && waiting.isEmpty()) {
+      takeStock(Set.of());
+    }
     int left = open.size() + waiting.size();
     // All are copied at once, so even the first may take as long as all of them.
     long copiedBytes = open.keySet().stream().mapToLong(this::bytesUnderWay).sum();
@@ -112,7 +131,17 @@ final class Bequest {
     Holding own = custody.holding(entry);
     Placement placement = Placement.of(context, entry, own);
     Repair.offer(offers, placement.unconfirmed(), exchange.recordItem(entry));
+    if (entry.isPromised() && !canDoWithoutHeirs(entry, placement)) {
+      return false;
+    }
     int copies = placement.confirmed().size();
     return copies >= context.survivors() || (copies > 0 && placement.awaited(entry).isEmpty());
+  }
+
+  /** A receipt cannot be taken back, so any successor that it is used for must outlive its loss. */
+  private static boolean canDoWithoutHeirs(Entry entry, Placement placement) {
+    Committee committee = requireNonNull(entry.chain).committee();
+    long staying = placement.confirmed().stream().filter(it -> committee.seatOf(it) >= 0).count();
+    return staying > committee.shape().quorum() || staying == committee.voters();
   }
 }

@@ -127,7 +127,7 @@ final class Custody implements Tenure.Holder {
 
   boolean needsBlobs(Hash id) {
     Entry entry = store.find(id);
-    return entry != null && (entry.keepsBlobs || !entry.nextToken.isEmpty() || entry.accepting);
+    return entry != null && (entry.keepsBlobs || entry.isPromised());
   }
 
   /** It stays true through a hand-over in which this peer keeps its seat. */

@@ -81,6 +81,11 @@ final class Entry {
     return rank == Chain.ENDED;
   }
 
+  /** Whether this peer has given a receipt for the next committee, or is about to. */
+  boolean isPromised() {
+    return accepting || !nextToken.isEmpty();
+  }
+
   /** Roughly what it takes in memory. */
   long heapBytes() {
     return hasEnded() ? ENDED_HEAP_BYTES : RUNNING_HEAP_BYTES + recordBytes;

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -16,6 +18,7 @@ import quarry.core.keepers.Chain;
 import quarry.sim.world.Machine;
 import quarry.sim.world.SimNetwork;
 import quarry.sim.world.SimPayloads.Content;
+import quarry.wire.Message;
 import quarry.wire.Outcome;
 
 /** Machines that leave for good, and erase their disks once nothing needs them. */
@@ -39,6 +42,61 @@ class BequestTest {
     assertThat(bench.end(large.id()).payloads()).containsExactly(VALUE.payload());
     small.forEach(job -> bench.finish(job.id()));
     small.forEach(job -> bench.assertAnswer(job.id()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void heirsThatHaveSignedForASeatWaitForItAndPassItOn(long seed) {
+    Bench bench = new Bench(seed, 24).start();
+    Chain job = bench.save();
+    List<Station> strangers = bench.strangersTo(job);
+    Set<Machine> signed = new HashSet<>();
+    SimNetwork.Undo deafness =
+        bench
+            .world
+            .network()
+            .filter((from, to, message) -> {
+              if (message.getKeepers().hasAcceptance()
+                  && strangers.stream().anyMatch(it -> it.machine.equals(from))) {
+                signed.add(from);
+              }
+              return !(message.hasKeepers() && signed.contains(to));
+            });
+    List<Integer> answers = new ArrayList<>();
+    bench.keepersOf(job).forEach(keeper -> leave(bench, keeper, answers));
+    bench.world.runFor(2_000);
+    List<Station> heirs = strangers.stream().filter(it -> signed.contains(it.machine)).toList();
+    assertThat(heirs).hasSizeGreaterThan(2);
+
+    heirs.forEach(heir -> leave(bench, heir, answers));
+    bench.world.runFor(2_000);
+    deafness.undo();
+    bench.world.runFor(90_000);
+
+    assertThat(answers).hasSize(8 + heirs.size()).containsOnly(0);
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
+  @Test
+  void aReceiptThatWasNotNeededHoldsNobodyBack() {
+    Bench bench = new Bench(1, 9).start();
+    Chain job = bench.save();
+    Station heir = bench.strangersTo(job).getFirst();
+    List<Message> receipts = new ArrayList<>();
+    bench
+        .world
+        .network()
+        .filter((from, _, message) ->
+            !(from.equals(heir.machine)
+                && message.getKeepers().hasAcceptance()
+                && receipts.add(message)));
+    Station keeper = bench.keepersOf(job).getFirst();
+    keeper.keepers.leave(keeper.keepers::stay);
+    bench.world.runFor(20_000);
+    assertThat(receipts).isNotEmpty();
+
+    assertThat(leave(bench, List.of(heir), 1)).containsExactly(0);
   }
 
   @Test
@@ -124,16 +182,17 @@ class BequestTest {
     Random random = new Random(withinMs);
     List<Integer> answers = new ArrayList<>();
     for (Station leaver : leavers) {
-      bench.world.after(
-          random.nextInt(withinMs),
-          () ->
-              leaver.keepers.bequeath(left -> {
-                answers.add(left);
-                bench.world.after(0, left == 0 ? leaver.machine::powerOff : leaver.keepers::stay);
-              }));
+      bench.world.after(random.nextInt(withinMs), () -> leave(bench, leaver, answers));
     }
     bench.world.runFor(90_000);
     assertThat(answers).hasSameSizeAs(leavers);
     return answers;
+  }
+
+  private static void leave(Bench bench, Station leaver, List<Integer> answers) {
+    leaver.keepers.bequeath(left -> {
+      answers.add(left);
+      bench.world.after(0, left == 0 ? leaver.machine::powerOff : leaver.keepers::stay);
+    });
   }
 }
