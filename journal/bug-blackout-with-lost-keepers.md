@@ -16,7 +16,6 @@ The seat is filled again when it can be. Four members get a fourth seat likewise
 **Cost.** One more copy of each job. Four keepers must have room for its value, not three. Three of six that are lost unwarned at once always stop a job, where the third might have been no keeper.
 
 **What stays open.** With five members online, or three, the proof above holds: `fiveMembersOutliveTwoLossesAndABlackout` is expected to fail, and `submit --resume` finishes such a job.
-A job that was saved with only five members listed never gains the seat.
 And the seat helps little under constant faults, when it is often vacant. These are the storms of 200 that stranded a job:
 
 | Members | Most machines lost | Before | After |
@@ -28,5 +27,4 @@ And the seat helps little under constant faults, when it is often vacant. These 
 
 `StormTest` was first written with four members too, and seed 3 failed in this way. It keeps only the second row.
 
-**What failed.** An independent tester (a model) found that keepers who all shut down in order vacate the spare seat, so two losses then strand the job as with five. Vacating a seat only if a quorum stays was not tried.
-`LastFiveTest.sixMembersOutliveTwoLossesAfterAnOrderlyShutdown` is expected to fail. The storms with a spare seat lose only one keeper, and leave out four members, so they do not test the new claim.
+**What failed.** An independent tester (a model) found [ways to lose or never get the seat](bug-spare-seat-missing.md).

@@ -179,6 +179,12 @@ final class Agreement {
     }
   }
 
+  void setValueLoose(boolean loose) {
+    if (votes.getValueIsLoose() != loose) {
+      votes = votes.toBuilder().setValueIsLoose(loose).build();
+    }
+  }
+
   boolean hasSeenQuorum() {
     return votes.getQuorumSeen() || view() > 0 || votes.hasLock();
   }

@@ -1,7 +1,10 @@
 package quarry.core.keepers;
 
+import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import quarry.core.identity.PeerId;
 import quarry.wire.Payload;
 import quarry.wire.Proposal;
@@ -10,11 +13,17 @@ import quarry.wire.Proposal;
  * Holds an outcome back from the committee's business until its value is on this keeper's disk, so
  * that the first quorum to vote for it can serve it. A keeper that cannot get the value may still
  * follow such a quorum, or its lock would stop the committee for good.
+ *
+ * <p>A vote binds a keeper to the value, so it casts none until a quorum says that it has the value
+ * too. Until then it may give the room to another job.
  */
 final class Anteroom {
   private static final long RETRY_MS = 2_000;
 
-  /** Takes a valid motion, and whether all that it names is on this keeper's disk. */
+  /** Long enough for another job's next try. */
+  private static final long GIVE_WAY_MS = 3 * RETRY_MS;
+
+  /** Takes a valid motion, and whether this keeper may vote for it as far as its value goes. */
   interface Admission {
     void admit(int seat, Proposal proposal, boolean stored);
   }
@@ -27,14 +36,25 @@ final class Anteroom {
   /** Each seat may keep one fetch going. */
   private final BitSet fetchingFor = new BitSet();
 
+  /** The other seats that say they have the value. */
+  private final BitSet holders = new BitSet();
+
+  /** By their senders' seats: outcomes whose value is here, and not yet with a quorum. */
+  private final Map<Integer, Proposal> waiting = new TreeMap<>();
+
+  private ByteString held = ByteString.EMPTY;
   private long unstoredBytes;
+  private long givesWayUntilMs = Long.MIN_VALUE;
+  private boolean bound;
   private boolean closed;
 
-  Anteroom(Context context, Vault vault, Chain chain, Admission admission) {
+  /** {@code loose} says whether this keeper is sure that no vote rests on a value that it has. */
+  Anteroom(Context context, Vault vault, Chain chain, boolean loose, Admission admission) {
     this.context = context;
     this.vault = vault;
     this.chain = chain;
     this.admission = admission;
+    bound = !loose && vault.keeps(chain.id());
   }
 
   void close() {
@@ -46,13 +66,47 @@ final class Anteroom {
     return unstoredBytes;
   }
 
+  /** The hash of an outcome whose value is here, if it has payloads; else empty. */
+  ByteString held() {
+    return held;
+  }
+
+  /** The size of the job's value, if it is here and may still be let go; else 0. */
+  long waitingBytes() {
+    return waiting.isEmpty() ? 0 : Vault.bytesOf(vault.keptFor(chain.id()));
+  }
+
+  boolean isBound() {
+    return bound;
+  }
+
+  /** Notes whether another keeper has the value. */
+  void heard(int seat, boolean holds) {
+    holders.set(seat, holds);
+    admitWaiting();
+  }
+
+  /** Lets a waiting value go, and tries again later. */
+  void giveWay() {
+    unstoredBytes = waitingBytes();
+    givesWayUntilMs = context.nowMs() + GIVE_WAY_MS;
+    held = ByteString.EMPTY;
+    vault.release(chain.id());
+    Map<Integer, Proposal> again = new TreeMap<>(waiting);
+    waiting.clear();
+    again.forEach(this::receive);
+  }
+
   /**
    * Admits it at once if it can. Throws {@link quarry.model.Malformed} if it is no valid motion.
    */
   void receive(int seat, Proposal proposal) {
     List<Payload> payloads = Vault.payloadsOf(proposal.getMotion());
-    if (vault.has(chain.id(), payloads)) {
+    if (payloads.isEmpty()) {
       admission.admit(seat, proposal, true);
+    } else if (vault.has(chain.id(), payloads)) {
+      Motions.requireEnding(chain, proposal);
+      hold(seat, proposal);
     } else if (!fetchingFor.get(seat)) {
       Motions.requireEnding(chain, proposal);
       fetchingFor.set(seat);
@@ -62,6 +116,9 @@ final class Anteroom {
 
   private void fetch(int seat, Proposal proposal) {
     if (closed) {
+      return;
+    } else if (context.nowMs() < givesWayUntilMs) {
+      fetchLater(seat, proposal);
       return;
     }
     List<PeerId> keepers = chain.committee().peers();
@@ -74,14 +131,35 @@ final class Anteroom {
         stored -> {
           long bytes = Vault.bytesOf(payloads);
           unstoredBytes = stored || vault.hasRoom(chain.job(), bytes) ? 0 : bytes;
-          if (stored) {
+          if (stored && !closed) {
             fetchingFor.clear(seat);
-          } else {
-            context.env().clock().after(RETRY_MS, () -> fetch(seat, proposal));
-          }
-          if (!closed) {
-            admission.admit(seat, proposal, stored);
+            hold(seat, proposal);
+          } else if (!closed) {
+            fetchLater(seat, proposal);
+            admission.admit(seat, proposal, false);
           }
         });
+  }
+
+  private void fetchLater(int seat, Proposal proposal) {
+    context.env().clock().after(RETRY_MS, () -> fetch(seat, proposal));
+  }
+
+  private void hold(int seat, Proposal proposal) {
+    held = Statements.motion(proposal.getMotion()).bytes();
+    waiting.put(seat, proposal);
+    admitWaiting();
+    if (!bound) {
+      admission.admit(seat, proposal, false);
+    }
+  }
+
+  private void admitWaiting() {
+    bound |= !waiting.isEmpty() && holders.cardinality() + 1 >= chain.committee().shape().quorum();
+    if (bound) {
+      Map<Integer, Proposal> admitted = new TreeMap<>(waiting);
+      waiting.clear();
+      admitted.forEach((seat, proposal) -> admission.admit(seat, proposal, true));
+    }
   }
 }

@@ -28,7 +28,7 @@ final class Attendance {
     this.context = context;
     this.committee = committee;
     this.self = self;
-    unanswered = new int[committee.shape().size()];
+    unanswered = new int[committee.shape().fullSize()];
     quietTicks = new int[unanswered.length];
     unstoredBytes = new long[unanswered.length];
     doubted.set(0, unanswered.length);
@@ -62,7 +62,7 @@ final class Attendance {
   }
 
   boolean isLost(int seat) {
-    return leaving.get(seat) || !isReliedOn(seat) || isAway(seat);
+    return leaving.get(seat) || isAway(seat) || !isReliedOn(seat);
   }
 
   /** Whether it is lost only by its own warning, and can still take part. */

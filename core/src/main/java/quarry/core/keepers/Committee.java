@@ -84,8 +84,14 @@ public final class Committee {
     return -1;
   }
 
+  /** Those that have a vote, in the order of their seats. */
+  List<PeerId> seatedPeers() {
+    return peers().stream().filter(peer -> seatOf(peer) >= 0).toList();
+  }
+
+  /** A spare seat that the seating lacks counts as vacant. */
   boolean isVacant(int seat) {
-    return seating.getSeats(seat).getVacant();
+    return seat == keepers.size() || seating.getSeats(seat).getVacant();
   }
 
   /** A vacant seat is in no quorum. */

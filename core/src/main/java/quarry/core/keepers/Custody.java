@@ -325,7 +325,7 @@ final class Custody implements Tenure.Holder {
     running.add(id);
     context
         .roots()
-        .keep(chain.job(), chain.committee().peers(), resumed, fact -> certified(id, fact));
+        .keep(chain.job(), chain.committee().seatedPeers(), resumed, fact -> certified(id, fact));
     changed.accept(id);
   }
 
@@ -464,6 +464,7 @@ final class Custody implements Tenure.Holder {
         tenure.tick();
       }
     }
+    RightOfWay.enforce(tenures(), vault);
     ticking = !tenures.isEmpty();
     if (ticking) {
       tickLater();

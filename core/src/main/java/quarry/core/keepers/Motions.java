@@ -59,7 +59,7 @@ final class Motions implements Agreement.Agenda {
       successor = chain.successor(motion);
       Malformed.unless(
           successor.shape().withoutSpare().equals(chain.committee().shape().withoutSpare())
-              && successor.shape().size() == chain.committee().shape().size(),
+              && successor.shape().size() >= chain.committee().shape().size(),
           "a successor has another shape");
       saved = successor.hasSaved(chain.id(), chain.epoch() + 1, proposal.getReceiptsList());
       succession.changedSeats(successor).stream().forEach(attendance::doubt);

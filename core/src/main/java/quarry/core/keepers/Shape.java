@@ -44,6 +44,11 @@ public record Shape(int lying, int crashed, Spare spare) {
     return 3 * lying + 2 * crashed + 1 + (spare == Spare.NONE ? 0 : 1);
   }
 
+  /** With the spare seat, if a hand-over may yet add it. */
+  int fullSize() {
+    return withoutSpare().size() + (allowsSpare() ? 1 : 0);
+  }
+
   /** Any two quorums share an honest keeper. */
   public int quorum() {
     return 2 * lying + crashed + 1 + (spare == Spare.SEATED ? 1 : 0);

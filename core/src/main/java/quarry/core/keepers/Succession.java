@@ -27,6 +27,9 @@ final class Succession {
   /** How far down the order a proposal may reach at once: member lists differ a little. */
   private static final int SLACK = 2;
 
+  /** Keepers often go together, and the first to warn must not take the rest for ones that stay. */
+  private static final int TICKS_FOR_WARNINGS = 3;
+
   private static final int NEVER = Integer.MAX_VALUE / TICKS_PER_TURN;
   private static final int MAX_SKIPPED = Context.REACH * 3 / 4;
   private static final long COPIED_BYTES_PER_TICK = 1 << 20;
@@ -87,7 +90,7 @@ final class Succession {
 
   /** Those that stay come first, and then those that have warned, since all may be going. */
   private int turn(BitSet lost) {
-    int size = committee.shape().size();
+    int size = committee.shape().fullSize();
     if (!lost.get(self)) {
       return self - lost.get(0, self).cardinality();
     }
@@ -129,17 +132,30 @@ final class Succession {
                     : lost.get(seat) && next.contains(successor.keepers().get(seat).peer()));
   }
 
-  /** That lowers the quorum, so it is worth a hand-over even with no heir. */
+  /**
+   * That lowers the quorum, so it is worth a hand-over even with no heir, if such a quorum stays.
+   * For a keeper that only lacks room, the quorum must have some.
+   */
   private boolean mayVacateSpare(int seat) {
-    return committee.shape().spare() == Shape.Spare.SEATED && attendance.isGone(seat);
+    Shape shape = committee.shape();
+    IntPredicate useless = attendance.isGone(seat) ? attendance::isGone : attendance::isLost;
+    return shape.spare() == Shape.Spare.SEATED
+        && useless.test(seat)
+        && IntStream.range(0, shape.size()).filter(useless.negate()).count()
+            >= shape.withoutSpare().quorum();
+  }
+
+  private boolean wouldVacateSpare(int seat) {
+    return mayVacateSpare(seat) && (!attendance.isGoing(seat) || lossTicks >= TICKS_FOR_WARNINGS);
   }
 
   BitSet changedSeats(Committee successor) {
     BitSet changed = new BitSet();
-    for (int seat = 0; seat < committee.shape().size(); seat++) {
+    for (int seat = 0; seat < successor.shape().size(); seat++) {
       changed.set(
           seat,
-          committee.isVacant(seat) != successor.isVacant(seat)
+          seat == committee.shape().size()
+              || committee.isVacant(seat) != successor.isVacant(seat)
               || !committee
                   .keepers()
                   .get(seat)
@@ -157,9 +173,9 @@ final class Succession {
             .filter(seat -> !lost.get(seat) || attendance.isGoing(seat))
             .mapToObj(seat -> committee.keepers().get(seat).peer())
             .toList();
-    if ((guests.isEmpty() && lost.stream().noneMatch(this::mayVacateSpare))
+    if ((guests.isEmpty() && lost.stream().noneMatch(this::wouldVacateSpare))
         || present.size() + guests.size() < committee.shape().withoutSpare().receipts()
-        || committee.shape().size() - lost.stream().filter(attendance::isAway).count()
+        || committee.shape().fullSize() - lost.stream().filter(attendance::isAway).count()
             < committee.shape().quorum()) {
       return;
     }
@@ -190,7 +206,7 @@ final class Succession {
   private @Nullable Proposal propose(BitSet lost, boolean whole) {
     List<Member> heirs = new ArrayList<>(candidates(lost, reach(lost)));
     boolean awaited = heirs.removeIf(heir -> !accepted.containsKey(heir.peer()));
-    if ((heirs.isEmpty() && lost.stream().noneMatch(this::mayVacateSpare))
+    if ((heirs.isEmpty() && lost.stream().noneMatch(this::wouldVacateSpare))
         || lost.isEmpty()
         || (whole && awaited && heirs.size() < lost.cardinality())) {
       return null;
@@ -202,19 +218,26 @@ final class Succession {
     for (int seat :
         lost.stream().boxed().sorted(Comparator.comparing(attendance::isGoing)).toList()) {
       // The same person may come back with another machine, but only into their own seat.
-      Identity old = keepers.get(seat);
+      Identity old = seat < keepers.size() ? keepers.get(seat) : null;
       heirs.stream()
           .map(Member::identity)
           .filter(heir ->
               keepers.stream().noneMatch(k -> !k.equals(old) && k.person().equals(heir.person())))
           .findFirst()
-          .ifPresent(heir -> keepers.set(seat, heir));
+          .ifPresent(heir -> {
+            if (old == null) {
+              keepers.add(heir);
+              seating.addSeats(Seat.getDefaultInstance());
+            } else {
+              keepers.set(seat, heir);
+            }
+          });
     }
     // Of those with no heir, one that can give no receipt, if there is one.
     int spare =
         lost.stream()
             .filter(seat ->
-                mayVacateSpare(seat) && keepers.get(seat).equals(committee.keepers().get(seat)))
+                wouldVacateSpare(seat) && keepers.get(seat).equals(committee.keepers().get(seat)))
             .boxed()
             .min(Comparator.comparing(seat -> accepted.containsKey(keepers.get(seat).peer())))
             .orElse(-1);
@@ -232,7 +255,7 @@ final class Succession {
     int voters =
         keepers.size() - (int) seating.getSeatsList().stream().filter(Seat::getVacant).count();
     int needed =
-        shape.spare() != Shape.Spare.NONE
+        shape.allowsSpare()
             ? Math.max(voters, shape.withoutSpare().receipts())
             : whole ? keepers.size() : shape.receipts();
     if (receipts.size() < needed) {

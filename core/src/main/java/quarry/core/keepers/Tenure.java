@@ -27,7 +27,7 @@ final class Tenure {
   private static final long HURRY_MS = 50;
   private static final int SENT_BYTES_PER_TICK = 512 << 10;
   private static final int EAGER_TICKS = 20;
-  private static final int MAX_WANTED = 4;
+  private static final int MAX_WANTED = 5;
 
   /** The others may well end the job without a keeper that has no room for its value. */
   private static final int CRAMPED_TICKS = 20;
@@ -106,7 +106,8 @@ final class Tenure {
     attendance = new Attendance(context, chain.committee(), self);
     succession = new Succession(context, chain, self, attendance, this::hasTurnedAway);
     motions = new Motions(chain, context.env().trust(), succession, attendance);
-    anteroom = new Anteroom(context, vault, chain, this::consider);
+    boolean loose = fresh || (stored != null && stored.getValueIsLoose());
+    anteroom = new Anteroom(context, vault, chain, loose, this::consider);
     CatchUp catchUp = fresh ? null : new CatchUp(question, context.env().random().nextLong() | 1);
     agreement = new Agreement(question, self, context.env().signer(), motions, stored, catchUp);
     challenges = new long[question.size()];
@@ -296,6 +297,7 @@ final class Tenure {
     if (!agreement.hear(seat, stand)) {
       deferred.put(seat, stand);
     }
+    anteroom.heard(seat, !stand.getHeld().isEmpty());
     want(seat, stand);
     advance();
   }
@@ -310,12 +312,17 @@ final class Tenure {
     boolean pending = agreement.isPending();
     // Until it has started there is nothing to hurry, once the first few asks have failed.
     boolean hurried =
-        started ? pending || !deferred.isEmpty() : ticks < EAGER_TICKS || ticks % EAGER_TICKS == 0;
+        started
+            ? pending || !deferred.isEmpty() || anteroom.waitingBytes() > 0
+            : ticks < EAGER_TICKS || ticks % EAGER_TICKS == 0;
     asking.or(attendance.tick(hurried));
     if (started) {
       // Not at the start itself, where the write would delay a short job.
       agreement.noteQuorum();
       parkIfCramped();
+      if (stuckBytes() > 0) {
+        agreement.setValueLoose(true);
+      }
       int carryingTicks = (int) (motions.carryingBytes() / SENT_BYTES_PER_TICK);
       if (viewTimer.tick(agreement.view(), pending, carryingTicks)) {
         agreement.close();
@@ -341,11 +348,26 @@ final class Tenure {
     }
   }
 
-  private boolean hasTurnedAway(int seat) {
-    return !resumed && !holding.get(seat) && context.members().isAlive(peerAt(seat));
+  /** The size of the job's value, if it is here, may be let go, and cannot get to a quorum. */
+  long stuckBytes() {
+    long able = chain.committee().shape().fullSize() - attendance.lost().cardinality();
+    return able < question.quorum() ? anteroom.waitingBytes() : 0;
   }
 
-  private long unstoredBytes() {
+  /** Gives the room of {@link #stuckBytes} to another job. */
+  void giveWay() {
+    anteroom.giveWay();
+    crampedTicks = CRAMPED_TICKS + 1;
+    parkIfCramped();
+  }
+
+  private boolean hasTurnedAway(int seat) {
+    return seat == question.size()
+        || (!resumed && !holding.get(seat) && context.members().isAlive(peerAt(seat)));
+  }
+
+  /** The size of the job's value, if it has lacked room for a while; else 0. */
+  long unstoredBytes() {
     return crampedTicks > CRAMPED_TICKS ? anteroom.unstoredBytes() : 0;
   }
 
@@ -379,6 +401,8 @@ final class Tenure {
       }
       deferred.entrySet().removeIf(entry -> agreement.hear(entry.getKey(), entry.getValue()));
       advance();
+    } else if (!anteroom.held().equals(told.getHeld())) {
+      advance();
     }
   }
 
@@ -386,6 +410,7 @@ final class Tenure {
   private void want(int seat, Stand stand) {
     List<ByteString> wanted =
         List.of(
+                stand.getHeld(),
                 stand.getPrepare().getMotion(),
                 stand.getCommit().getMotion(),
                 stand.getLock().getMotion(),
@@ -431,6 +456,9 @@ final class Tenure {
     }
     if (stopped) {
       return;
+    }
+    if (anteroom.isBound()) {
+      agreement.setValueLoose(false);
     }
     if (started) {
       int leader = agreement.awaitedLeader();
@@ -478,7 +506,13 @@ final class Tenure {
   }
 
   private void speak() {
-    Stand stand = agreement.stand().setLeaving(leaving).setUnstoredBytes(unstoredBytes()).build();
+    Stand stand =
+        agreement
+            .stand()
+            .setHeld(anteroom.held())
+            .setLeaving(leaving)
+            .setUnstoredBytes(unstoredBytes())
+            .build();
     if (!stand.equals(told)) {
       told = stand;
       owed.set(0, question.size());

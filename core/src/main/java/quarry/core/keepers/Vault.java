@@ -90,8 +90,18 @@ final class Vault {
 
   /** Whether the job could end here with a value of that size. */
   boolean hasRoom(Job job, long valueBytes) {
-    return isWithinShare(job, Purpose.ENDING)
-        && valueBytes <= roomBytes() - bytes + keptBytes(job.id()) - incomingBytes(job, _ -> true);
+    return isWithinShare(job, Purpose.ENDING, 0) && valueBytes <= freeBytesFor(job);
+  }
+
+  /** Whether it could if the other job's value were let go. */
+  boolean hasRoomWithout(Job other, Job job, long valueBytes) {
+    long freedBytes = keptBytes(other.id());
+    return isWithinShare(job, Purpose.ENDING, other.owner().equals(job.owner()) ? freedBytes : 0)
+        && valueBytes <= freeBytesFor(job) + freedBytes;
+  }
+
+  private long freeBytesFor(Job job) {
+    return roomBytes() - bytes + keptBytes(job.id()) - incomingBytes(job, _ -> true);
   }
 
   /** Whether it keeps any part of a value of the job. */
@@ -131,7 +141,7 @@ final class Vault {
       Consumer<Boolean> done) {
     if (has(job.id(), payloads)) {
       done.accept(true);
-    } else if (keeps(job.id()) || isWithinShare(job, purpose)) {
+    } else if (keeps(job.id()) || isWithinShare(job, purpose, 0)) {
       deposits.add(new Deposit(job, payloads, sources, done));
     } else {
       context.env().monitor().count("keepers_values_not_stored", 1);
@@ -154,10 +164,16 @@ final class Vault {
     }
   }
 
+  /** Lets go of a running job's value, on which no vote of this keeper may rest. */
+  void release(Hash id) {
+    hold(id, Objects.requireNonNull(kept.get(id)).owner(), List.of());
+    write(id, List.of(), _ -> {});
+  }
+
   /** The last value may pass the share, so that any value that fits the room can be kept. */
-  private boolean isWithinShare(Job job, Purpose purpose) {
+  private boolean isWithinShare(Job job, Purpose purpose, long freedBytes) {
     return bytesFor(job.owner()) - keptBytes(job.id()) + incomingBytes(job, job.owner()::equals)
-        <= eighths(purpose.eighths);
+        <= eighths(purpose.eighths) + freedBytes;
   }
 
   /** Of the values on their way in for other jobs. */

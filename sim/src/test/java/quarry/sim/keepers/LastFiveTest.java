@@ -136,9 +136,6 @@ class LastFiveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "keepers that all shut down vacate their spare seat on the way out",
-      withExceptions = AssertionError.class)
   void sixMembersOutliveTwoLossesAfterAnOrderlyShutdown() {
     for (int lostFrom = 0; lostFrom < 6; lostFrom += 2) {
       Bench bench = new Bench(1, 6).start();
@@ -151,6 +148,48 @@ class LastFiveTest {
       bench.finish(job.id());
       bench.assertAnswer(job.id());
     }
+  }
+
+  @ParameterizedTest(name = "{0} members lose {1}")
+  @CsvSource({"4, 1", "6, 2", "7, 2"})
+  void soDoThoseWhoseShutdownsBeginWithinASecond(int members, int losses) {
+    Bench bench = new Bench(1, members).start();
+    Chain job = bench.save();
+    bench.world.runFor(2_000);
+    for (Station station : bench.stations) {
+      station.leave(station.machine::powerOff);
+      bench.world.runFor(1_000 / members);
+    }
+    bench.world.runFor(30_000);
+    bench.stations.subList(0, members - losses).forEach(it -> it.machine.restart());
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
+  @ParameterizedTest(name = "{0} members gain one and lose {1}")
+  @CsvSource({"3, 1", "5, 2"})
+  void aJobThatWasSavedWithoutASpareSeatGainsIt(int members, int losses) {
+    Bench bench = new Bench(1, members).start();
+    Chain job = bench.save();
+    bench.world.runFor(60_000);
+    bench.join();
+    bench.world.runFor(30_000);
+    assertThat(bench.seated(job.id()).epoch()).isOne();
+    loseKeepersInABlackout(bench, job, losses);
+  }
+
+  @Test
+  void aVacantSeatHasNoTurnAtLendingTheRoot() {
+    Bench bench = new Bench(1, 6).start();
+    Chain job = bench.save();
+    Station absent = bench.keepersOf(job).getFirst();
+    absent.machine.powerOff();
+    bench.world.runFor(30_000);
+    assertThat(bench.up())
+        .allSatisfy(it ->
+            assertThat(it.roots.get(job.id()).keepers())
+                .hasSize(5)
+                .doesNotContain(absent.machine.id()));
   }
 
   private static void loseKeepersInABlackout(Bench bench, Chain job, int losses) {

@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.blobs.Chunks;
 import quarry.core.client.Answer;
@@ -21,6 +22,7 @@ import quarry.wire.JobListing;
 import quarry.wire.Message;
 import quarry.wire.Outcome;
 import quarry.wire.Part;
+import quarry.wire.Payload;
 
 /** Keepers and gateways whose room for values runs out. */
 class RoomTest {
@@ -71,6 +73,73 @@ class RoomTest {
     assertThat(bench.end(job.id()).epoch()).isBetween(1, cramped);
     assertThat(bench.up().stream().filter(it -> it.machine.disk().payloads().has(value.payload())))
         .hasSizeGreaterThanOrEqualTo(8);
+  }
+
+  @ParameterizedTest(name = "{1} of {0}")
+  @CsvSource({"4, 2", "6, 3", "7, 4"})
+  void aSpareSeatAsksForNoMoreRoom(int members, int cramped) {
+    Bench bench = new Bench(1, members).start();
+    Chain job = bench.save();
+    Station maker = bench.keepersOf(job).getFirst();
+    bench.stations.stream()
+        .filter(it -> !it.equals(maker))
+        .limit(cramped)
+        .forEach(it -> setRoom(it, MB));
+    finish(bench, job, Content.synthetic(1, 3 * MB));
+    assertThat(bench.end(job.id()).state()).isEqualTo(JobListing.State.DONE);
+  }
+
+  @Test
+  void aSpareSeatStaysIfThatWouldNotHelp() {
+    Bench bench = new Bench(1, 6).start();
+    Chain job = bench.save();
+    bench.keepersOf(job).subList(2, 6).forEach(it -> setRoom(it, MB));
+    finish(bench, job, Content.synthetic(1, 3 * MB));
+    bench.world.runFor(300_000);
+    assertThat(bench.seated(job.id()).epoch()).isZero();
+  }
+
+  /** Each keeper has room for one of the two values, and half of them get each first. */
+  @ParameterizedTest
+  @ValueSource(ints = {6, 8})
+  void twoValuesThatSplitTheRoomDoNotBothWait(int members) {
+    Bench bench = new Bench(1, members).start();
+    bench.stations.forEach(it -> setRoom(it, 5 * MB));
+    List<Chain> jobs = List.of(bench.save(), bench.save());
+    bench.world.runFor(1_000);
+    for (int i = 0; i < members; i++) {
+      Station keeper = bench.stations.get(i);
+      Hash id = jobs.get(i % 2).id();
+      Payload value = keeper.machine.disk().payloads().make(Content.synthetic(i % 2, 3 * MB));
+      bench.outcomes.put(
+          id, Outcome.newBuilder().setValue(Bench.ANSWER).addPayloads(value).build());
+      keeper.deliver(id);
+    }
+    bench.world.runFor(300_000);
+    List<Chain> ended =
+        jobs.stream().map(job -> bench.status(job.id()).chain()).filter(Chain::hasEnded).toList();
+    assertThat(ended).hasSize(1);
+    Payload value = ended.getFirst().payloads().getFirst();
+    assertThat(bench.stations).allMatch(it -> it.machine.disk().payloads().has(value));
+  }
+
+  @Test
+  void aValueThatTooFewHaveRoomForGivesWayEvenAfterARestart() {
+    Bench bench = new Bench(1, 8).start();
+    Chain large = bench.save();
+    Chain small = bench.save();
+    List<Station> roomy = bench.keepersOf(large).subList(0, 4);
+    bench.stations.forEach(it -> setRoom(it, roomy.contains(it) ? 9 * MB : 3 * MB));
+    finish(bench, large, Content.synthetic(1, 8 * MB));
+    bench.world.runFor(30_000);
+    roomy.forEach(it -> it.machine.crash());
+    roomy.forEach(it -> it.machine.restart());
+    Content value = Content.synthetic(2, 2 * MB);
+    bench.keepersOf(large).getLast().machine.disk().payloads().make(value);
+    bench.finish(
+        small.id(),
+        Outcome.newBuilder().setValue(Bench.ANSWER).addPayloads(value.payload()).build());
+    assertThat(bench.end(small.id()).state()).isEqualTo(JobListing.State.DONE);
   }
 
   @Test

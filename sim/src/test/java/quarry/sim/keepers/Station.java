@@ -38,7 +38,7 @@ import quarry.wire.Stand;
 
 /** A peer of the {@link Bench}. It stands in for the running of roots itself. */
 final class Station implements Program, Roots {
-  record Root(Job job, Consumer<Fact> certified) {}
+  record Root(Job job, List<PeerId> keepers, Consumer<Fact> certified) {}
 
   private static final String RECORDS = "keeper_records_1";
 
@@ -183,7 +183,7 @@ final class Station implements Program, Roots {
   @Override
   public void keep(Job job, List<PeerId> committee, boolean resumed, Consumer<Fact> certified) {
     bench.ran.add(job.id());
-    roots.put(job.id(), new Root(job, certified));
+    roots.put(job.id(), new Root(job, committee, certified));
     deliver(job.id());
   }
 

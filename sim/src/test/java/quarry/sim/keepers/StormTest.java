@@ -184,7 +184,7 @@ class StormTest {
       }
     }
 
-    private void lose(Machine machine) {
+    void lose(Machine machine) {
       if (random.nextInt(3) > 0 || ++losses > MAX_LOSSES) {
         return;
       }

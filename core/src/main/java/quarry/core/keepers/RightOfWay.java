@@ -1,0 +1,40 @@
+package quarry.core.keepers;
+
+import java.util.Comparator;
+import java.util.List;
+import quarry.core.job.Job;
+
+/**
+ * Two values can each get the room of too few keepers, so that neither job ends. Then the larger
+ * gives way, or of equals the one with the greater ID, which is the same choice at every keeper.
+ */
+final class RightOfWay {
+  private record Claim(Job job, long bytes) {}
+
+  private static final Comparator<Claim> ORDER =
+      Comparator.comparingLong(Claim::bytes).thenComparing(claim -> claim.job().id());
+
+  private RightOfWay() {}
+
+  /** At most one gives way at a time, since its room may be all that is needed. */
+  static void enforce(List<Tenure> tenures, Vault vault) {
+    List<Claim> cramped =
+        tenures.stream()
+            .filter(tenure -> tenure.unstoredBytes() > 0)
+            .map(tenure -> new Claim(tenure.chain().job(), tenure.unstoredBytes()))
+            .filter(claim -> !vault.hasRoom(claim.job(), claim.bytes()))
+            .toList();
+    for (Tenure tenure : cramped.isEmpty() ? List.<Tenure>of() : tenures) {
+      Claim own = new Claim(tenure.chain().job(), tenure.stuckBytes());
+      if (own.bytes() > 0 && cramped.stream().anyMatch(other -> blocks(own, other, vault))) {
+        tenure.giveWay();
+        return;
+      }
+    }
+  }
+
+  private static boolean blocks(Claim own, Claim other, Vault vault) {
+    return ORDER.compare(other, own) < 0
+        && vault.hasRoomWithout(own.job(), other.job(), other.bytes());
+  }
+}
