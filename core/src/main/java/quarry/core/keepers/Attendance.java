@@ -88,6 +88,12 @@ final class Attendance {
     return lost;
   }
 
+  BitSet away() {
+    BitSet away = lost();
+    lost().stream().forEach(seat -> away.set(seat, isAway(seat)));
+    return away;
+  }
+
   /** The room that heirs need: none, unless all seats are lost only for want of it. */
   long neededBytes() {
     return lost().stream()

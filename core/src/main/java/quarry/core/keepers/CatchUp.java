@@ -40,9 +40,7 @@ final class CatchUp {
   CatchUp(Question question, long challenge) {
     this.challenge = challenge;
     others = question.committee().voters() - 1;
-    // So many of the others meet each quorum in b + 1 keepers.
-    needed =
-        Math.min(others - question.quorum() + question.committee().shape().lying() + 2, others);
+    needed = question.committee().answersNeeded();
   }
 
   long challenge() {

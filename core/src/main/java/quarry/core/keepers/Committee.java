@@ -40,8 +40,7 @@ public final class Committee {
             && seating.getSeatsList().stream()
                 .allMatch(seat -> seat.getToken().size() <= MAX_TOKEN_BYTES),
         "a committee has the wrong size");
-    Malformed.unless(
-        vacancies() <= (hasSpare ? 1 : shape.lying()), "a committee has too many vacant seats");
+    Malformed.unless(voters() >= shape.leastVoters(), "a committee has too many vacant seats");
     keepers =
         seating.getSeatsList().stream().map(seat -> signatures.identify(seat.getKeeper())).toList();
     Malformed.unless(
@@ -97,6 +96,11 @@ public final class Committee {
   /** A vacant seat is in no quorum. */
   int voters() {
     return shape.size() - vacancies();
+  }
+
+  /** How many others a restarted keeper asks. So many meet each quorum in b + 1 keepers. */
+  int answersNeeded() {
+    return Math.min(voters() - shape.quorum() + shape.lying() + 1, voters() - 1);
   }
 
   private int vacancies() {

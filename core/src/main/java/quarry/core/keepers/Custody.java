@@ -520,6 +520,10 @@ final class Custody implements Tenure.Holder {
       return tokens.namesThisDisk(token) ? Past.PROMISED : Past.UNKNOWN;
     }
     Entry before = store.find(chain.id());
+    if (before != null && before.rank < chain.rank() && tokens.namesThisDisk(token)) {
+      // Also if it was away, and kept its seat and its token without being asked.
+      return Past.PROMISED;
+    }
     boolean promised =
         before != null
             && before.rank + 1 == chain.rank()

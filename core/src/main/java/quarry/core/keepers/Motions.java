@@ -52,6 +52,11 @@ final class Motions implements Agreement.Agenda {
         && (!stored || (known.saved() && !hasLaterAccount(motion, known.proposal().getMotion())))) {
       return false;
     }
+    if (known != null
+        && motion.hasSuccessor()
+        && proposal.getReceiptsCount() < known.proposal().getReceiptsCount()) {
+      return false;
+    }
     Committee successor = null;
     boolean saved = stored;
     if (motion.hasSuccessor()) {
@@ -125,7 +130,10 @@ final class Motions implements Agreement.Agenda {
   public boolean accepts(Hash motion) {
     Tabled entry = entries.get(motion);
     return entry != null
-        && entry.saved()
+        && (entry.saved()
+            || (entry.successor() != null
+                && succession.lacksOnlyTheAbsent(
+                    entry.successor(), entry.proposal().getReceiptsList())))
         && (!entry.proposal().getMotion().hasRevocation()
             || Revocation.appliesTo(chain.job(), trust))
         && (entry.successor() == null || succession.isFair(entry.successor()));

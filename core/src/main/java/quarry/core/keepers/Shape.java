@@ -49,6 +49,11 @@ public record Shape(int lying, int crashed, Spare spare) {
     return withoutSpare().size() + (allowsSpare() ? 1 : 0);
   }
 
+  /** The other seats may be vacant. One that is lets a bare quorum outlive restarts. */
+  int leastVoters() {
+    return withoutSpare().size() - Math.max(lying, Math.min(1, crashed));
+  }
+
   /** Any two quorums share an honest keeper. */
   public int quorum() {
     return 2 * lying + crashed + 1 + (spare == Spare.SEATED ? 1 : 0);

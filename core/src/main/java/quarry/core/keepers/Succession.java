@@ -30,6 +30,9 @@ final class Succession {
   /** Keepers often go together, and the first to warn must not take the rest for ones that stay. */
   private static final int TICKS_FOR_WARNINGS = 3;
 
+  /** How long the same keepers must be away before a hand-over does without their receipts. */
+  private static final int TICKS_FOR_THE_ABSENT = 30;
+
   private static final int NEVER = Integer.MAX_VALUE / TICKS_PER_TURN;
   private static final int MAX_SKIPPED = Context.REACH * 3 / 4;
   private static final long COPIED_BYTES_PER_TICK = 1 << 20;
@@ -43,6 +46,8 @@ final class Succession {
   private final long ticksPerSkip;
   private final Map<PeerId, KeepersMessage.Acceptance> accepted = new HashMap<>();
   private final List<PeerId> invited = new ArrayList<>();
+  private BitSet away = new BitSet();
+  private int awayTicks;
   private int lossTicks;
   private int proposingTicks;
 
@@ -61,6 +66,8 @@ final class Succession {
 
   /** Invites keepers if it is this one's turn. Returns a proposal if it has one. */
   @Nullable Proposal tick(boolean hasMotion) {
+    awayTicks = away.equals(attendance.away()) ? awayTicks + 1 : 0;
+    away = attendance.away();
     BitSet lost = attendance.lost();
     if (lost.isEmpty()) {
       invited.clear();
@@ -124,12 +131,44 @@ final class Succession {
     BitSet lost = attendance.lost();
     List<PeerId> next =
         Context.peers(candidates(lost, lost.cardinality() + SLACK + skipped(lossTicks)));
-    return changed.stream().anyMatch(seat -> !successor.isVacant(seat) || mayVacateSpare(seat))
+    return changed.stream()
+            .anyMatch(seat -> !successor.isVacant(seat) || mayVacateSpare(seat) || isBare())
         && changed.stream()
             .allMatch(seat ->
                 successor.isVacant(seat)
                     ? attendance.isAway(seat) || mayVacateSpare(seat)
                     : lost.get(seat) && next.contains(successor.keepers().get(seat).peer()));
+  }
+
+  /** Whether a quorum has given receipts, and all who have not are away and keep their seats. */
+  boolean lacksOnlyTheAbsent(Committee successor, List<Ballot> receipts) {
+    return receipts.size() >= successor.shape().quorum()
+        && IntStream.range(0, successor.shape().size())
+            .filter(seat -> !successor.isVacant(seat))
+            .filter(seat -> receipts.stream().noneMatch(receipt -> receipt.getSeat() == seat))
+            .allMatch(seat ->
+                !committee.isVacant(seat)
+                    && attendance.isAway(seat)
+                    && successor
+                        .seating()
+                        .getSeats(seat)
+                        .equals(committee.seating().getSeats(seat)));
+  }
+
+  /** Whether a keeper that restarted now would find too few to catch up from. */
+  private boolean isBare() {
+    return reachable() <= committee.answersNeeded();
+  }
+
+  private int reachable() {
+    return committee.shape().fullSize() - attendance.away().cardinality();
+  }
+
+  /** Whether a hand-over that is short of receipts would still be better than none. */
+  private boolean doesWithoutTheAbsent(boolean hasHeirs) {
+    return awayTicks >= TICKS_FOR_THE_ABSENT
+        && away.equals(attendance.away())
+        && (isBare() || hasHeirs);
   }
 
   /**
@@ -173,10 +212,11 @@ final class Succession {
             .filter(seat -> !lost.get(seat) || attendance.isGoing(seat))
             .mapToObj(seat -> committee.keepers().get(seat).peer())
             .toList();
-    if ((guests.isEmpty() && lost.stream().noneMatch(this::wouldVacateSpare))
-        || present.size() + guests.size() < committee.shape().withoutSpare().receipts()
-        || committee.shape().fullSize() - lost.stream().filter(attendance::isAway).count()
-            < committee.shape().quorum()) {
+    boolean full =
+        (!guests.isEmpty() || lost.stream().anyMatch(this::wouldVacateSpare))
+            && present.size() + guests.size() >= committee.shape().withoutSpare().receipts();
+    if (!(full || doesWithoutTheAbsent(!guests.isEmpty()))
+        || reachable() < committee.shape().quorum()) {
       return;
     }
     guests.addAll(present);
@@ -206,7 +246,8 @@ final class Succession {
   private @Nullable Proposal propose(BitSet lost, boolean whole) {
     List<Member> heirs = new ArrayList<>(candidates(lost, reach(lost)));
     boolean awaited = heirs.removeIf(heir -> !accepted.containsKey(heir.peer()));
-    if ((heirs.isEmpty() && lost.stream().noneMatch(this::wouldVacateSpare))
+    boolean lean = !whole && doesWithoutTheAbsent(!heirs.isEmpty());
+    if ((heirs.isEmpty() && !lean && lost.stream().noneMatch(this::wouldVacateSpare))
         || lost.isEmpty()
         || (whole && awaited && heirs.size() < lost.cardinality())) {
       return null;
@@ -247,24 +288,36 @@ final class Succession {
         Seat.Builder taken = Seat.newBuilder().setKeeper(keepers.get(seat).credential());
         seating.setSeats(seat, taken.setToken(acceptance.getToken()));
         receipts.add(Agreement.ballot(seat, acceptance.getReceipt()));
-      } else if (attendance.isAway(seat) || seat == spare) {
-        seating.getSeatsBuilder(seat).setVacant(true);
       }
     }
     Shape shape = committee.shape();
-    int voters =
-        keepers.size() - (int) seating.getSeatsList().stream().filter(Seat::getVacant).count();
+    for (int seat = 0; seat < keepers.size(); seat++) {
+      if ((seat == spare
+              || (attendance.isAway(seat) && !accepted.containsKey(keepers.get(seat).peer())))
+          && voters(seating) > shape.leastVoters()) {
+        seating.getSeatsBuilder(seat).setVacant(true);
+      }
+    }
     int needed =
         shape.allowsSpare()
-            ? Math.max(voters, shape.withoutSpare().receipts())
+            ? Math.max(voters(seating), shape.withoutSpare().receipts())
             : whole ? keepers.size() : shape.receipts();
-    if (receipts.size() < needed) {
+    if (receipts.size() < needed && !(lean && isWorthProposing(seating.build(), receipts))) {
       return null;
     }
     return Proposal.newBuilder()
         .setMotion(Motion.newBuilder().setSuccessor(seating))
         .addAllReceipts(receipts)
         .build();
+  }
+
+  private static int voters(Seating.Builder seating) {
+    return (int) seating.getSeatsList().stream().filter(seat -> !seat.getVacant()).count();
+  }
+
+  private boolean isWorthProposing(Seating seating, List<Ballot> receipts) {
+    Committee successor = new Committee(seating, context.signatures());
+    return isFair(successor) && lacksOnlyTheAbsent(successor, receipts);
   }
 
   boolean hasCandidates() {

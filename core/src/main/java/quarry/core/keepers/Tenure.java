@@ -350,7 +350,7 @@ final class Tenure {
 
   /** The size of the job's value, if it is here, may be let go, and cannot get to a quorum. */
   long stuckBytes() {
-    long able = chain.committee().shape().fullSize() - attendance.lost().cardinality();
+    int able = chain.committee().shape().fullSize() - attendance.lost().cardinality();
     return able < question.quorum() ? anteroom.waitingBytes() : 0;
   }
 

@@ -127,6 +127,68 @@ class LastFiveTest {
     bench.assertAnswer(job.id());
   }
 
+  /** The losses come first, so the rest have time to vacate a seat. */
+  @ParameterizedTest(name = "{0} members lose {1} and then {2}, and gain {3}")
+  @CsvSource({
+    "3, 1, 0, 0",
+    "4, 1, 1, 0",
+    "5, 2, 0, 0",
+    "5, 2, 0, 1",
+    "6, 1, 2, 0",
+    "8, 3, 0, 0",
+    "8, 3, 0, 1"
+  })
+  void aBareQuorumOutlivesALaterBlackout(int members, int first, int second, int newcomers) {
+    Bench bench = new Bench(1, members).start();
+    Chain job = bench.save();
+    for (int losses : new int[] {first, second}) {
+      bench.up().subList(0, losses).forEach(it -> it.machine.powerOff());
+      bench.world.runFor(30_000);
+    }
+    IntStream.range(0, newcomers).forEach(_ -> bench.join());
+    bench.world.runFor(60_000);
+    // Each newcomer makes up for one more loss.
+    bench.up().subList(0, newcomers).forEach(it -> it.machine.powerOff());
+    List<Station> rest = bench.up();
+    rest.forEach(it -> it.machine.powerOff());
+    rest.forEach(it -> it.machine.restart());
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
+  /** Two go home early and the rest at night. In the morning any one of the five is missing. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void aKeeperThatWasAwayDuringAHandOverStillCounts(int missing) {
+    Bench bench = new Bench(1, 5).start();
+    Chain job = bench.save();
+    bench.stations.subList(0, 2).forEach(it -> it.machine.powerOff());
+    bench.world.runFor(60_000);
+    assertThat(bench.seated(job.id()).epoch()).isOne();
+    bench.up().forEach(it -> it.machine.powerOff());
+    Station lost = bench.stations.get(missing);
+    bench.stations.stream().filter(it -> !it.equals(lost)).forEach(it -> it.machine.restart());
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
+  @ParameterizedTest(name = "{1} of {0}")
+  @CsvSource({"3, 1", "5, 2", "8, 3"})
+  void aBareQuorumTakesTheOthersBack(int members, int away) {
+    Bench bench = new Bench(1, members).start();
+    Chain job = bench.save();
+    List<Station> absent = bench.stations.subList(0, away);
+    absent.forEach(it -> it.machine.powerOff());
+    bench.world.runFor(300_000);
+    absent.forEach(it -> it.machine.restart());
+    bench.awaitWholeCommittee(job.id(), 30_000);
+    bench.world.runFor(300_000);
+    assertThat(bench.seated(job.id()).epoch()).isEqualTo(2);
+    bench.stations.reversed().subList(0, away).forEach(it -> it.machine.powerOff());
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
   /** The three cannot tell this from one backup, beside two who are cut off and know of an end. */
   @Test
   @ExpectedToFail("with five members, two lost keepers leave too few to catch up from")
