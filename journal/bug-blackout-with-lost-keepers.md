@@ -15,7 +15,7 @@ The seat is filled again when it can be. Four members get a fourth seat likewise
 
 **Cost.** One more copy of each job. Four keepers must have room for its value, not three. Three of six that are lost unwarned at once always stop a job, where the third might have been no keeper.
 
-**What stays open.** With five members online, or three, the proof above holds: `fiveMembersOutliveTwoLossesAndABlackout` is expected to fail, and `submit --resume` finishes such a job.
+**What stays open.** With five members online, or three, the proof above holds unless [the loss is noticed first](bug-bare-quorum.md): `fiveMembersOutliveTwoLossesAndABlackout` is expected to fail, and `submit --resume` finishes such a job.
 And the seat helps little under constant faults, when it is often vacant. These are the storms of 200 that stranded a job:
 
 | Members | Most machines lost | Before | After |
