@@ -36,6 +36,8 @@ import quarry.wire.Submission;
  * otherwise. {@link Chain#verify} checks an exported result with no grid at all.
  */
 public final class Client {
+  public static final long PART_PATIENCE_MS = 2 * Errand.PATIENCE_MS;
+
   private static final long CANCEL_WAIT_MS = 6_000;
   private static final long SHORTEST_SAVE_MS = 3_000;
   private static final long STARTING_ALLOWANCE_MS = 1_000;
@@ -262,18 +264,24 @@ public final class Client {
         done);
   }
 
+  public void part(Hash id, Part part, ByteString index, Consumer<Answer<ByteString>> done) {
+    part(id, part, index, PART_PATIENCE_MS, done);
+  }
+
   /**
    * A verified part of a payload that a job's value names. It can take a minute.
    *
    * @param index the payload's, which is itself a part; empty if it has only one chunk
+   * @param patienceMs after how long the next gateway is asked as well
    */
-  public void part(Hash id, Part part, ByteString index, Consumer<Answer<ByteString>> done) {
+  public void part(
+      Hash id, Part part, ByteString index, long patienceMs, Consumer<Answer<ByteString>> done) {
     ask(
         ClientRequest.newBuilder()
             .setGetPart(ClientRequest.GetPart.newBuilder().setJobId(id.bytes()).setPart(part))
             .build(),
         60_000,
-        2 * Errand.PATIENCE_MS,
+        patienceMs,
         reply -> {
           Errand.expect(reply, reply.hasChunk());
           Malformed.unless(

@@ -189,7 +189,9 @@ public final class GridClient implements AutoCloseable {
   public void copyPayloads(Chain chain, ValueDownload.Sink sink) throws IOException {
     ValueDownload.copy(
         chain.payloads(),
-        (part, index) -> answer(done -> client.part(chain.id(), part, index, done)),
+        (part, index, patienceMs) ->
+            answer(done -> client.part(chain.id(), part, index, patienceMs, done)),
+        System::nanoTime,
         sink);
   }
 

@@ -4,12 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import quarry.core.kernel.Parts;
 import quarry.model.PayloadHash;
 import quarry.wire.Part;
@@ -17,26 +21,29 @@ import quarry.wire.Payload;
 
 /** Gets payloads' bytes in order, with a few parts on their way at once. */
 public final class ValueDownload {
-  private static final int WINDOW = 12;
-
   /** Takes each verified chunk. */
   public interface Sink {
     void take(Payload whole, ByteString chunk) throws IOException;
   }
 
   interface Source {
-    ByteString get(Part part, ByteString index) throws IOException;
+    ByteString get(Part part, ByteString index, long patienceMs) throws IOException;
   }
 
   private final Source source;
   private final Map<Payload, ByteString> indexes = new HashMap<>();
+  private final Pace pace = new Pace();
+  private final LongSupplier nanos;
+  private int numbered;
 
-  private ValueDownload(Source source) {
+  private ValueDownload(Source source, LongSupplier nanos) {
     this.source = source;
+    this.nanos = nanos;
   }
 
-  static void copy(List<Payload> payloads, Source source, Sink sink) throws IOException {
-    ValueDownload download = new ValueDownload(source);
+  static void copy(List<Payload> payloads, Source source, LongSupplier nanos, Sink sink)
+      throws IOException {
+    ValueDownload download = new ValueDownload(source, nanos);
     for (Payload payload : payloads) {
       if (!PayloadHash.isSound(payload)) {
         throw new GridException.Refused("the job's value names data that cannot exist");
@@ -51,9 +58,14 @@ public final class ValueDownload {
   }
 
   private void fetch(List<Part> parts, Sink sink) throws IOException {
+    int first = numbered;
+    numbered += parts.size();
     try {
       Iterator<ByteString> arriving =
-          parts.stream().gather(Gatherers.mapConcurrent(WINDOW, this::get)).iterator();
+          IntStream.range(0, parts.size())
+              .boxed()
+              .gather(Gatherers.mapConcurrent(Pace.WIDEST, i -> get(first + i, parts.get(i))))
+              .iterator();
       for (Part part : parts) {
         sink.take(part.getWhole(), arriving.next());
       }
@@ -62,11 +74,18 @@ public final class ValueDownload {
     }
   }
 
-  private ByteString get(Part part) {
+  private ByteString get(int number, Part part) {
     try {
-      return source.get(part, indexes.getOrDefault(part.getWhole(), ByteString.EMPTY));
+      long patienceMs = pace.begin(number);
+      long begunNanos = nanos.getAsLong();
+      ByteString bytes =
+          source.get(part, indexes.getOrDefault(part.getWhole(), ByteString.EMPTY), patienceMs);
+      pace.end(Duration.ofNanos(nanos.getAsLong() - begunNanos));
+      return bytes;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      throw new UncheckedIOException(new InterruptedIOException());
     }
   }
 }

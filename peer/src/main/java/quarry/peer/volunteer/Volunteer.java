@@ -30,6 +30,9 @@ public final class Volunteer {
 
   private static final Duration SAVE_IDLE_EVERY = Duration.ofMinutes(10);
 
+  /** So much traffic counts as work, or each crash would give a day's limit a fresh start. */
+  private static final long SAVE_TRAFFIC_BYTES = 1 << 20;
+
   private static final int FAILED_SAVES_TO_STOP = 3;
 
   /** What it can find out about the machine. */
@@ -178,6 +181,8 @@ public final class Volunteer {
   public synchronized void saveIfDue() throws IOException {
     boolean worked =
         status.getTotals().getCpuMicros() != saved.getTotals().getCpuMicros()
+            || status.getTotals().getTrafficBytes() - saved.getTotals().getTrafficBytes()
+                >= SAVE_TRAFFIC_BYTES
             || status.getRunningSteps() != saved.getRunningSteps()
             || !status.getConnection().equals(saved.getConnection());
     long ageMs = Math.abs(status.getUpdatedMs() - saved.getUpdatedMs());

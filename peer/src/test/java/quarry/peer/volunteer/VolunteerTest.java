@@ -67,6 +67,18 @@ class VolunteerTest {
   }
 
   @Test
+  void aCrashDoesNotForgetTheTrafficOfAPeerThatRunsNoSteps() throws IOException {
+    after(1);
+    volunteer.saveIfDue();
+    bytes = 8 << 20;
+    after(10);
+    volunteer.saveIfDue();
+    restart();
+    after(1);
+    assertThat(volunteer.status().getTotals().getTrafficBytes()).isEqualTo(8 << 20);
+  }
+
+  @Test
   void itTakesAQuarterOfTheCoresAndStopsOnBatteryWithinASecond() throws IOException {
     assertThat(after(1).slots()).isEqualTo(2);
     assertThat(savedReason()).isEmpty();
