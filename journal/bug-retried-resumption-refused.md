@@ -10,6 +10,9 @@
 
 **Test.** `ApiTest.aKeyedResumptionStaysOneJobWhenItsAncestorIsRunningOrDone`.
 
-**Cost.** A retry that leaves out an option of the first try gets the first job, and no longer 409.
+**Cost.** A second small file for each keyed resumption. One that an earlier release signed has none, so its ancestor is looked up again.
 
-**What failed.** An independent tester (a model) reused a key to resume another job by its name, and got the first job. A name or short ID must now be the ancestor's, or the signed job's (`ApiTest.aKeyThatResumedOneJobResumesNoOtherByItsName`).
+**What failed.** The first fix guessed whether a retry named the same ancestor. Independent testers (models) got the first job for another's name, for a name
+that starts the ancestor's ID, and with options left out. They also got 504 for a job that was done, once its ancestor was out of reach. Now a hash of the
+first try's options is kept with the key, and a silent ancestor is done without (`ApiTest.aKeyThatResumedOneJobResumesNoOtherByItsName`,
+`norOneWhoseNameStartsItsAncestorsId` and `aKeyedResumptionIsConfirmedThoughNoPeerHoldsItsAncestor`).

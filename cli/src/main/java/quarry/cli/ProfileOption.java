@@ -22,14 +22,18 @@ public final class ProfileOption {
     return UserFolders.profile();
   }
 
-  public Profile open(Output output) throws IOException {
+  public Path existingFolder() {
     if (!Profile.exists(folder())) {
       throw Problem.usage(
           folder()
               + " holds no profile. Name one with --profile or QUARRY_PROFILE;"
               + " `quarry join FILE` and `quarry grid up` make them.");
     }
-    Profile profile = Profile.open(folder());
+    return folder();
+  }
+
+  public Profile open(Output output) throws IOException {
+    Profile profile = Profile.open(existingFolder());
     profile.expiryWarning(Instant.now()).ifPresent(output::note);
     return profile;
   }

@@ -56,6 +56,8 @@ class FoldersTest {
     }
     assertThat(quarry("grid", "up", "--peers=3", "--dir", copy).expect(Exit.USAGE).err())
         .contains("a copy of this grid is running");
+    assertThat(quarry("grid", "start", "--peer=1", "--dir", copy).expect(Exit.USAGE).err())
+        .contains("a copy of this grid is running");
     quarry("grid", "down", "--dir", copy).expect(Exit.OK);
     quarry("result", id, "--profile", researcher).expect(Exit.OK);
   }
@@ -105,6 +107,23 @@ class FoldersTest {
     Profile annAgain = Profile.open(join(original, "ann"));
     quarry("revoke", "ann", "--dir", copy, "--profile", researcher).expect(Exit.OK);
     assertThat(Profile.open(researcher).trust().isRevoked(annAgain.identity())).isTrue();
+  }
+
+  @Test
+  void aGridWithARevokedPeerStartsAgain() {
+    Path grid = up("grid");
+    quarry(
+            "revoke",
+            "owner-1",
+            "--dir",
+            grid.resolve("cooperative"),
+            "--profile",
+            grid.resolve("researcher"))
+        .expect(Exit.OK);
+    quarry("grid", "down", "--dir", grid).expect(Exit.OK);
+    assertThat(quarry("peers", "--profile", up("grid").resolve("researcher")).out())
+        .contains("owner-0")
+        .doesNotContain("owner-1");
   }
 
   @Test

@@ -2,6 +2,7 @@ package quarry.peer;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -136,11 +137,20 @@ public final class DataFolder {
       if (Files.isDirectory(inner)) {
         try (Stream<Path> files = Files.list(inner)) {
           for (Path file : files.toList()) {
-            Files.delete(file);
+            if (name.equals(PayloadFiles.FOLDER_NAME)
+                ? PayloadFiles.isOwn(file)
+                : !Files.isDirectory(file)) {
+              Files.delete(file);
+            }
           }
         }
       }
-      names.add(name);
+      // This leaves a folder that holds anything else.
+      boolean _ = inner.toFile().delete();
+    }
+    try (DirectoryStream<Path> drafts =
+        Files.newDirectoryStream(folder, PrivateFiles.DRAFT_PREFIX + "[0-9]*")) {
+      drafts.forEach(draft -> names.add(String.valueOf(draft.getFileName())));
     }
     for (String name : names) {
       Files.deleteIfExists(folder.resolve(name));

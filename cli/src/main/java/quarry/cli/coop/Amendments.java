@@ -16,6 +16,8 @@ import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Profile;
 import quarry.peer.net.ClientConnection;
 import quarry.wire.Charter;
+import quarry.wire.ClientReply.Arrears;
+import quarry.wire.ClientRequest;
 
 /** Changes the grid's charter. The operator's folder may be a copy that has missed some changes. */
 record Amendments(Cooperative cooperative, GridOptions grid, Output output) {
@@ -27,6 +29,10 @@ record Amendments(Cooperative cooperative, GridOptions grid, Output output) {
   /** Signs a change in the operator's folder. */
   interface Change {
     Charter make() throws IOException;
+  }
+
+  private interface Question<T> {
+    T ask(Profile profile, Contact peer) throws IOException;
   }
 
   /** Returns once a peer has a charter with the change, and with all that came before it. */
@@ -67,14 +73,28 @@ record Amendments(Cooperative cooperative, GridOptions grid, Output output) {
     cooperative.catchUp(theirs);
   }
 
+  /** Summed over many peers. Each gets this profile's charter before it answers. */
+  Arrears arrears() throws IOException {
+    Arrears.Builder sum = Arrears.newBuilder();
+    for (Arrears one : askMany(Amendments::arrearsAt)) {
+      sum.setSeats(sum.getSeats() + Math.clamp(one.getSeats(), 0, Integer.MAX_VALUE));
+      sum.setCopies(sum.getCopies() + Math.clamp(one.getCopies(), 0, Integer.MAX_VALUE));
+    }
+    return sum.build();
+  }
+
+  private static Arrears arrearsAt(Profile profile, Contact peer) throws IOException {
+    var request =
+        ClientRequest.newBuilder().setGetArrears(ClientRequest.GetArrears.getDefaultInstance());
+    try (ClientConnection connection = ClientConnection.open(profile, peer, ANSWER_TIME)) {
+      return connection.call(request.build(), ANSWER_TIME).getArrears();
+    }
+  }
+
   /** From many peers, since one may lag or lie. */
   private List<Charter> chartersOfTheGrid(String ifNoAnswer) throws IOException {
-    Profile profile = grid.profile(output);
     List<Charter> charters =
-        grid.gateways(output).stream()
-            .limit(PEERS_ASKED)
-            .gather(Gatherers.mapConcurrent(PEERS_ASKED, peer -> charterAt(profile, peer)))
-            .flatMap(Optional::stream)
+        askMany((profile, peer) -> ClientConnection.charterAt(profile, peer, ANSWER_TIME)).stream()
             .distinct()
             .toList();
     if (charters.isEmpty()) {
@@ -83,9 +103,18 @@ record Amendments(Cooperative cooperative, GridOptions grid, Output output) {
     return charters;
   }
 
-  private static Optional<Charter> charterAt(Profile profile, Contact peer) {
+  private <T> List<T> askMany(Question<T> question) throws IOException {
+    Profile profile = grid.profile(output);
+    return grid.gateways(output).stream()
+        .limit(PEERS_ASKED)
+        .gather(Gatherers.mapConcurrent(PEERS_ASKED, peer -> answer(question, profile, peer)))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private static <T> Optional<T> answer(Question<T> question, Profile profile, Contact peer) {
     try {
-      return Optional.of(ClientConnection.charterAt(profile, peer, ANSWER_TIME));
+      return Optional.of(question.ask(profile, peer));
     } catch (IOException silent) {
       return Optional.empty();
     }

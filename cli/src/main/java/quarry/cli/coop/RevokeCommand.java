@@ -1,6 +1,7 @@
 package quarry.cli.coop;
 
 import java.io.IOException;
+import java.time.InstantSource;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -28,7 +29,7 @@ public final class RevokeCommand implements Callable<Integer> {
   @Mixin private Output output;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     Cooperative cooperative = Cooperative.open(folder.dir);
     Profile profile = grid.profile(output);
     String name = who.strip();
@@ -36,14 +37,12 @@ public final class RevokeCommand implements Callable<Integer> {
         || name.equalsIgnoreCase(profile.identity().peer().key().hex())) {
       throw Problem.usage("a revoked profile cannot tell the grid; use another member's profile");
     }
+    Amendments amendments = new Amendments(cooperative, grid, output);
+    Amendments.Change change =
+        () -> Hash.isHex(name) ? cooperative.revoke(Hash.fromHex(name)) : cooperative.revoke(name);
     Charter charter =
-        new Amendments(cooperative, grid, output)
-            .publish(
-                () ->
-                    Hash.isHex(name)
-                        ? cooperative.revoke(Hash.fromHex(name))
-                        : cooperative.revoke(name),
-                "the revocation is signed, but run this again");
+        new RevocationTurn(folder.dir, amendments::arrears, InstantSource.system(), output::note)
+            .take(() -> amendments.publish(change, "the revocation is signed, but run this again"));
     output.answer(
         Map.of("revoked", name, "charter", charter.getBody().getSerial()),
         "Revoked " + name + ". " + Amendments.TOLD);

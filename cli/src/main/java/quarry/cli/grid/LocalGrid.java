@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import quarry.cli.Patience;
 import quarry.cli.Problem;
 import quarry.cli.Quarry;
+import quarry.core.identity.Identity;
 import quarry.peer.client.GridException;
 import quarry.peer.disk.FolderLock;
 import quarry.peer.http.Access;
@@ -59,6 +60,7 @@ public final class LocalGrid {
   private final Path dir;
   private final List<Entry> peers;
   private final Ports ports = new Ports();
+  private boolean isCopy;
 
   private LocalGrid(Path dir, List<Entry> peers) {
     this.dir = dir.toAbsolutePath().normalize();
@@ -86,6 +88,7 @@ public final class LocalGrid {
       Entry peer = peers.get(i);
       Path home = Path.of(peer.data()).resolveSibling("");
       if (Files.exists(home) && !Files.isSameFile(home, dir)) {
+        isCopy = true;
         peers.set(i, new Entry(0, peer.address(), data(i).toString(), peer.slots()));
       }
     }
@@ -107,14 +110,28 @@ public final class LocalGrid {
     grid.peers.replaceAll(peer -> new Entry(0, peer.address(), peer.data(), slots));
     try {
       grid.launch(IntStream.range(0, size).boxed().toList());
-      for (int i = 0; i < size; i++) {
-        grid.awaitPeer(i, size);
+      List<Integer> members = grid.unrevoked();
+      for (int index : members) {
+        grid.awaitPeer(index, members.size());
       }
       return grid;
     } catch (IOException | RuntimeException e) {
       grid.down();
       throw e;
     }
+  }
+
+  private List<Integer> unrevoked() throws IOException {
+    Cooperative cooperative = Cooperative.open(cooperative());
+    List<Integer> indexes = new ArrayList<>();
+    for (int i = 0; i < peers.size(); i++) {
+      Identity peer = Profile.open(data(i)).identity();
+      if (!cooperative.isRevoked(peer.owner().bytes())
+          && !cooperative.isRevoked(peer.peer().key().bytes())) {
+        indexes.add(i);
+      }
+    }
+    return indexes;
   }
 
   /** It has the same keys and addresses, so the two would become one grid. */
@@ -147,6 +164,9 @@ public final class LocalGrid {
     // A peer that was killed a moment ago may still be dying.
     if (!awaitExit(peers.get(index), Duration.ofSeconds(2))) {
       throw Problem.usage("peer " + index + " is running, as process " + peers.get(index).pid());
+    }
+    if (isCopy) {
+      requireNoCopyRuns();
     }
     launch(List.of(index));
     awaitPeer(index, 0);

@@ -25,11 +25,12 @@ public final class LeaveCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Path folder = profile.open(output).folder();
+    // A damaged profile must not keep its machine from leaving.
+    Path folder = profile.existingFolder();
     if (!force) {
       DataFolder.bequeath(folder);
     }
-    if (Service.isInstalled(folder)) {
+    if (Service.hasFiles(folder)) {
       new Service(ServiceManager.ofThisMachine(), folder).remove();
     }
     DataFolder.stopPeer(folder);

@@ -57,6 +57,11 @@ final class Service {
     return Files.exists(profile.resolve(FOLDER_NAME).resolve(JAR_NAME));
   }
 
+  /** Also true of the options that a failed install has kept. */
+  static boolean hasFiles(Path profile) {
+    return isInstalled(profile) || Files.exists(profile.resolve(FOLDER_NAME).resolve(OPTIONS_NAME));
+  }
+
   String name() {
     return name;
   }
@@ -83,8 +88,12 @@ final class Service {
     return manager.definition(name, command);
   }
 
-  /** Replaces any earlier service, and returns once the peer runs. Otherwise it leaves none. */
+  /**
+   * Replaces any earlier service, and returns once the peer runs. Otherwise it leaves none, but
+   * keeps the earlier one's options for the next try.
+   */
   void install(List<String> peerOptions) throws IOException, InterruptedException {
+    List<String> earlier = peerOptions();
     remove();
     try {
       PrivateFiles.createFolder(folder);
@@ -101,6 +110,9 @@ final class Service {
       start();
     } catch (IOException e) {
       remove();
+      if (!earlier.isEmpty()) {
+        PrivateFiles.write(folder.resolve(OPTIONS_NAME), String.join("\n", earlier));
+      }
       throw new IOException("no service is installed now: " + e.getMessage(), e);
     }
   }

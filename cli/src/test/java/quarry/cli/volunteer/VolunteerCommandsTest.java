@@ -100,6 +100,20 @@ class VolunteerCommandsTest {
   }
 
   @Test
+  void aDamagedProfileAndOtherProgramsFilesStopNoLeaving() throws IOException {
+    Path folder = profile.folder();
+    Path index = Files.createDirectories(folder.resolve("payloads/@eaDir")).resolve("index");
+    Files.writeString(index, "a file server's");
+    Path notes = Files.writeString(folder.resolve("payloads/notes.txt"), "mine");
+    Daemon.start(folder, OPTIONS).close();
+    Files.writeString(folder.resolve(".draft123"), "cut short");
+    Files.write(folder.resolve("charter"), new byte[64]);
+
+    assertThat(quarry(0, "leave")).contains("did not write: payloads.");
+    assertThat(List.of(index, notes)).allMatch(Files::exists);
+  }
+
+  @Test
   void theDoctorTellsARevocationFromAPeerThatIsOff() throws IOException {
     assertThat(quarry(1, "doctor")).contains("No first contact");
     Profile contact = join("contact");

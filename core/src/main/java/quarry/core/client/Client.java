@@ -197,19 +197,25 @@ public final class Client {
    */
   public void resolve(String text, Consumer<Answer<Hash>> done) {
     String wanted = text.strip();
-    if (Hash.isHex(wanted)) {
+    if (Hash.isHex(wanted) && Job.couldBeId(Hash.fromHex(wanted))) {
       clock.after(0, () -> done.accept(new Answer.Got<>(Hash.fromHex(wanted))));
       return;
     }
     list(
         ListPart.newBuilder().setMatching(wanted).build(),
-        answer ->
-            done.accept(
-                switch (answer) {
-                  case Answer.Got<List<JobListing>> got -> pick(wanted, got.value());
-                  case Answer.Refused<List<JobListing>> no -> new Answer.Refused<>(no.reason());
-                  case Answer.Unknown<List<JobListing>> no -> new Answer.Unknown<>(no.reason());
-                }));
+        answer -> {
+          Answer<Hash> found =
+              switch (answer) {
+                case Answer.Got<List<JobListing>> got -> pick(wanted, got.value());
+                case Answer.Refused<List<JobListing>> no -> new Answer.Refused<>(no.reason());
+                case Answer.Unknown<List<JobListing>> no -> new Answer.Unknown<>(no.reason());
+              };
+          boolean isMistyped = Hash.isHex(wanted) && !(found instanceof Answer.Got);
+          done.accept(
+              isMistyped
+                  ? new Answer.Refused<>(mistyped(wanted) + ". No peer in reach lists it as a name")
+                  : found);
+        });
   }
 
   /** The live peers, as one gateway reports them. */
@@ -311,13 +317,16 @@ public final class Client {
   private void follow(ClientRequest.Find request, long waitMs, Consumer<Answer<JobStatus>> done) {
     Hash id = Hash.from(request.getJobId());
     if (!Job.couldBeId(id)) {
-      String why = "no job can have the ID " + id.hex() + ": check it for a mistyped digit";
-      clock.after(0, () -> done.accept(new Answer.Refused<>(why)));
+      clock.after(0, () -> done.accept(new Answer.Refused<>(mistyped(id.hex()))));
       return;
     }
     long boundedMs = Math.clamp(waitMs, 0, LONGEST_WAIT_MS);
     new Following(rotation, trust, signer.identity().owner(), request, boundedMs, done)
         .start(Errand.LIMIT_MS);
+  }
+
+  private static String mistyped(String id) {
+    return "no job can have the ID " + id + ": check it for a mistyped digit";
   }
 
   private static Answer<Hash> pick(String wanted, List<JobListing> newestFirst) {

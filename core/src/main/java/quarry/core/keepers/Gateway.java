@@ -82,7 +82,7 @@ final class Gateway {
         case LIST_PEERS -> listPeers(client, call);
         case GET_PART -> courier.serve(request.getGetPart(), call);
         case GET_CHUNK -> getChunk(request.getGetChunk(), call);
-        case LIST_LIES, KIND_NOT_SET ->
+        case LIST_LIES, GET_ARREARS, KIND_NOT_SET ->
             throw new Malformed("this peer does not know that kind of request");
       }
     } catch (Malformed e) {

@@ -118,7 +118,23 @@ public final class Keepers {
 
   /** The callback runs exactly once, within 15 seconds, and maybe inside this call. */
   public void serve(Identity client, ClientRequest request, Consumer<ClientReply> reply) {
-    gateway.serve(client, request, reply);
+    if (request.hasGetArrears() && context.env().trust().admits(client)) {
+      reply.accept(ClientReply.newBuilder().setArrears(arrears()).build());
+    } else {
+      gateway.serve(client, request, reply);
+    }
+  }
+
+  private ClientReply.Arrears arrears() {
+    long seats =
+        seats().stream()
+            .map(Chain::committee)
+            .filter(committee ->
+                committee.keepers().stream()
+                    .anyMatch(it ->
+                        context.env().trust().isRevoked(it) && committee.seatOf(it.peer()) >= 0))
+            .count();
+    return ClientReply.Arrears.newBuilder().setSeats(seats).setCopies(repair.backlog()).build();
   }
 
   /** Runs the action if the job turns out to have ended. A keeper of it then knows that too. */

@@ -1,6 +1,7 @@
 package quarry.core.keepers;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -45,6 +46,10 @@ final class Repair {
   private final Exchange exchange;
   private final Set<Hash> due = new LinkedHashSet<>();
   private final Set<Hash> unsettled = new LinkedHashSet<>();
+
+  /** Those of the due ones that have not been visited since the members changed. */
+  private final Set<Hash> stale = new HashSet<>();
+
   private Clock.@Nullable Timer batch;
   private boolean sweeping;
   private long listDigest;
@@ -88,6 +93,16 @@ final class Repair {
     }
   }
 
+  /** How many records are not known to be where they belong among today's members. */
+  int backlog() {
+    return listDigest == digest() ? unsettled.size() + stale.size() : store.entries().size();
+  }
+
+  /** A new charter counts, since the list drops a revoked member only a moment later. */
+  private long digest() {
+    return context.members().digest() + context.charter().getSerial();
+  }
+
   private void sweepLater() {
     if (!sweeping && !store.entries().isEmpty()) {
       sweeping = true;
@@ -104,9 +119,10 @@ final class Repair {
         entry.listers.retain(peer -> !restarted.contains(peer));
       }
     }
-    if (listDigest != context.members().digest() || !restarted.isEmpty()) {
-      listDigest = context.members().digest();
+    if (listDigest != digest() || !restarted.isEmpty()) {
+      listDigest = digest();
       due.addAll(store.entries().keySet());
+      stale.addAll(store.entries().keySet());
     }
 
     due.addAll(unsettled);
@@ -132,6 +148,7 @@ final class Repair {
     for (Hash id : due.stream().limit(VISITS_PER_BATCH).toList()) {
       due.remove(id);
       unsettled.remove(id);
+      stale.remove(id);
       Entry entry = store.find(id);
       if (entry != null) {
         visit(entry, offers);

@@ -87,11 +87,17 @@ public final class PayloadFiles {
                   .build();
           stored.put(payload, new Stored(file));
           usedBytes.addAndGet(payload.getSize());
-        } else {
+        } else if (isOwn(file)) {
           Files.delete(file);
         }
       }
     }
+  }
+
+  /** Other programs leave files and folders here too. */
+  public static boolean isOwn(Path file) {
+    String name = String.valueOf(file.getFileName());
+    return LASTING_NAME.matcher(name).matches() || name.matches("[0-9]+\\.draft");
   }
 
   public boolean has(Payload payload) {

@@ -8,9 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -20,8 +22,11 @@ import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.peer.client.Draft;
 import quarry.peer.client.GridClient;
+import quarry.peer.client.JobOptions;
+import quarry.peer.client.Json;
 import quarry.peer.client.Ticket;
 import quarry.peer.keys.MessageFile;
+import quarry.peer.keys.PrivateFiles;
 import quarry.wire.JobRecord;
 import quarry.wire.Submission;
 
@@ -33,6 +38,10 @@ public final class Retries {
   public static final String FOLDER_NAME = "http-retries";
 
   private static final MessageFile<JobRecord> FILE = new MessageFile<>("job", JobRecord.parser());
+
+  /** Beside a resumption stands a hash of the options that it was asked for with. */
+  private static final String ASKED = ".asked";
+
   private static final Duration KEPT_FOR = Duration.ofDays(1);
   private static final int MAX_KEPT = 10_000;
   private static final int PRUNE_EVERY = 500;
@@ -65,10 +74,26 @@ public final class Retries {
     notifyAll();
   }
 
+  static Problem reused(Hash job) {
+    return new Problem(Problem.Kind.KEY_REUSED, "this Idempotency-Key belongs to another job")
+        .with("id", job.hex());
+  }
+
+  private static String hash(JobOptions options) {
+    List<@Nullable Object> chosen =
+        Arrays.asList(
+            Objects.requireNonNullElse(options.name(), "").strip(),
+            options.collusion(),
+            options.priority(),
+            options.memoryMib(),
+            options.resume());
+    return Hasher.of("asked 1").add(Json.write(chosen).getBytes(UTF_8)).hash().hex();
+  }
+
   private void prune() {
     record Aged(File file, long writtenMs) {}
     long oldestMs = System.currentTimeMillis() - KEPT_FOR.toMillis();
-    File[] files = folder.toFile().listFiles();
+    File[] files = folder.toFile().listFiles((_, name) -> !name.endsWith(ASKED));
     List<Aged> newestFirst =
         Stream.of(files == null ? new File[0] : files)
             .map(file -> new Aged(file, file.lastModified()))
@@ -77,15 +102,18 @@ public final class Retries {
     for (int i = 0; i < newestFirst.size(); i++) {
       if (i >= MAX_KEPT || newestFirst.get(i).writtenMs() < oldestMs) {
         newestFirst.get(i).file().delete();
+        new File(newestFirst.get(i).file() + ASKED).delete();
       }
     }
   }
 
   final class Claim implements AutoCloseable {
     private final Path file;
+    private final Path asked;
 
     private Claim(Path file) {
       this.file = file;
+      asked = file.resolveSibling(file.getFileName() + ASKED);
     }
 
     /** Whether another request waits for the key. Its sender may have given it up. */
@@ -100,10 +128,17 @@ public final class Retries {
       return Files.exists(file) ? Job.idOf(FILE.read(file).getSubmission().getBody()) : null;
     }
 
-    /** The resumption that was signed under this key before, if one was. */
-    Submission.@Nullable Body resumption() throws IOException {
-      Submission.Body body = Files.exists(file) ? FILE.read(file).getSubmission().getBody() : null;
-      return body == null || body.getResumes().isEmpty() ? null : body;
+    /**
+     * The resumption that was signed under this key for the same options, if one was. Its
+     * ancestor's name cannot be looked up again: it may be another job's by now, or nobody's.
+     */
+    Submission.@Nullable Body resumption(JobOptions options) throws IOException {
+      boolean isSame =
+          options.resume() != null
+              && Files.exists(file)
+              && Files.exists(asked)
+              && PrivateFiles.read(asked).equals(hash(options));
+      return isSame ? FILE.read(file).getSubmission().getBody() : null;
     }
 
     /** What was signed under this key before, if anything was. */
@@ -120,18 +155,20 @@ public final class Retries {
       body.setRuntimeVersion(draft.body().getRuntimeVersion());
       Ticket ticket = new Ticket(record, draft.chunks());
       if (!body.build().equals(draft.body())) {
-        throw new Problem(Problem.Kind.KEY_REUSED, "this Idempotency-Key belongs to another job")
-            .with("id", ticket.id().hex());
+        throw reused(ticket.id());
       }
       return ticket;
     }
 
     /** Call it between {@link GridClient#sign} and sending. */
-    void keep(Ticket ticket) {
+    void keep(Ticket ticket, JobOptions options) {
       if (signed.getAndIncrement() % PRUNE_EVERY == 0) {
         prune();
       }
       try {
+        if (options.resume() != null) {
+          PrivateFiles.write(asked, hash(options));
+        }
         FILE.write(file, ticket.record());
       } catch (IOException e) {
         throw Problem.busy("this peer cannot write to its disk: " + e.getMessage(), 30);
@@ -141,6 +178,7 @@ public final class Retries {
     /** For a job that is known not to be saved, so that the next try signs afresh. */
     void forget() throws IOException {
       Files.deleteIfExists(file);
+      Files.deleteIfExists(asked);
     }
 
     @Override

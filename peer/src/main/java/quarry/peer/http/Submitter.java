@@ -2,7 +2,6 @@ package quarry.peer.http;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
@@ -91,15 +90,22 @@ final class Submitter implements AutoCloseable {
 
   private Ticket sendOnce(Upload upload, UploadRoom.Share share, Retries.Claim claim)
       throws IOException, InterruptedException {
-    Submission.Body signed = claim.resumption();
-    Draft draft =
-        signed != null && resumesTheSame(upload, signed)
-            ? draftAgain(upload, share, signed)
-            : draft(upload, share);
+    Submission.Body signed = claim.resumption(upload.options());
+    Draft draft;
+    try {
+      draft = signed != null ? draftAgain(upload, share, signed) : draft(upload, share);
+    } catch (GridException.Refused refused) {
+      // "Refused" would say that the key has saved nothing.
+      Hash earlier = claim.signed();
+      if (earlier != null) {
+        throw Retries.reused(earlier);
+      }
+      throw refused;
+    }
     Ticket ticket = claim.earlier(draft);
     if (ticket == null) {
       ticket = client.sign(draft);
-      claim.keep(ticket);
+      claim.keep(ticket, upload.options());
     }
     try {
       return send(ticket);
@@ -107,20 +113,6 @@ final class Submitter implements AutoCloseable {
       claim.forget();
       throw notSaved;
     }
-  }
-
-  /**
-   * A name is not looked up, since the first try's job may have taken it over from its ancestor.
-   */
-  private boolean resumesTheSame(Upload upload, Submission.Body signed) throws IOException {
-    if (upload.resume == null) {
-      return false;
-    }
-    String given = upload.resume.strip();
-    Hash ancestor = Hash.from(signed.getResumes());
-    return ancestor.hex().startsWith(given.toLowerCase(Locale.ROOT))
-        || given.equals(signed.getName())
-        || given.equals(client.status(ancestor).chain().job().body().getName());
   }
 
   /** The ancestor may have come back or ended since. If its files are gone, there are no chunks. */
@@ -134,7 +126,7 @@ final class Submitter implements AutoCloseable {
     try {
       return new Draft(
           draft.body(), client.files(client.status(Hash.from(signed.getResumes())).chain()));
-    } catch (GridException.Refused gone) {
+    } catch (GridException.Refused | GridException.NoAnswer gone) {
       return draft;
     }
   }

@@ -15,6 +15,9 @@ import quarry.runtime.codec.ByteOrderMark;
 
 /** Files that only their user may read. On Windows they inherit the user folder's access list. */
 public final class PrivateFiles {
+  /** Of a file that is being written, or whose writer died. */
+  public static final String DRAFT_PREFIX = ".draft";
+
   private static final int MAX_BYTES = 64 << 20;
   private static final long LONGEST_PAUSE_MS = 256;
 
@@ -40,7 +43,7 @@ public final class PrivateFiles {
     Path folder = file.toAbsolutePath().resolveSibling("");
     createFolder(folder);
     // A temporary file is born with mode 600.
-    WholeFiles.replace(file, Files.createTempFile(folder, ".draft", ""), content);
+    WholeFiles.replace(file, Files.createTempFile(folder, DRAFT_PREFIX, ""), content);
   }
 
   interface Change {

@@ -51,6 +51,7 @@ import quarry.peer.TestCooperative;
 import quarry.peer.client.Draft;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
+import quarry.peer.client.JobOptions;
 import quarry.peer.client.JobTimes;
 import quarry.peer.client.Json;
 import quarry.peer.client.Ticket;
@@ -223,7 +224,7 @@ class ApiTest {
         var body = Draft.unsigned(first.job().body()).setResumes(Hash.fromHex(ancestor).bytes());
         Ticket ticket = client.sign(new Draft(body.build(), client.files(first)));
         try (Retries.Claim claim = new Retries(daemon.profile().folder()).claim(ancestor)) {
-          claim.keep(ticket);
+          claim.keep(ticket, new JobOptions(null, null, null, null, ancestor));
         }
         if (ancestor.equals(done)) {
           // Its files are gone, so only a first try that was saved can be confirmed.
@@ -254,6 +255,44 @@ class ApiTest {
     api.post(200, "/v1/jobs/" + id + "/cancel");
     assertThat(api.save(resumption, KEY, "resuming")).isEqualTo(id);
     api.submit(409, Map.of("resume", "second", "name", "renamed"), KEY, "resuming");
+  }
+
+  @Test
+  void norOneWhoseNameStartsItsAncestorsId() throws IOException {
+    String ancestor = api.save(job("Tree", "", "binary", 100_000, 20));
+    String digits = ancestor.substring(0, 3);
+    for (String id : List.of(ancestor, api.save(job("Tree", digits, "binary", 100_000, 20)))) {
+      api.post(200, "/v1/jobs/" + id + "/cancel");
+    }
+    String id = api.save(Map.of("resume", ancestor, "priority", 2), KEY, "digits");
+    api.post(200, "/v1/jobs/" + id + "/cancel");
+    api.submit(409, Map.of("resume", digits, "priority", 2), KEY, "digits");
+    api.submit(409, Map.of("resume", ancestor), KEY, "digits");
+  }
+
+  @Test
+  void aKeyedResumptionIsConfirmedThoughNoPeerHoldsItsAncestor() throws Exception {
+    Path file = Files.writeString(folder.resolve("Fib.java"), SmallGrid.example("Fib"));
+    Draft draft = Draft.of(JobPackage.prepare(file, List.of("6"), List.of(), grid.cache), "", 1);
+    Daemon daemon = grid.daemons.getFirst();
+    try (GridClient client = GridClient.inside(daemon.profile(), daemon)) {
+      Hash nowhere = client.sign(draft).id();
+      var body = draft.body().toBuilder().setResumes(nowhere.bytes());
+      Ticket ticket = client.sign(new Draft(body.build(), draft.chunks()));
+      try (Retries.Claim claim = new Retries(daemon.profile().folder()).claim("orphan")) {
+        claim.keep(ticket, new JobOptions(null, null, null, null, "lost"));
+      }
+      api.await(client.retry(ticket).hex());
+
+      assertThat(api.save(Map.of("resume", "lost"), KEY, "orphan")).isEqualTo(ticket.id().hex());
+    }
+  }
+
+  @Test
+  void aNameMayLookLikeAnId() throws IOException {
+    String name = "ab".repeat(32);
+    String id = api.save(job("Fib", name, 3));
+    assertThat(api.get(200, "/v1/jobs/" + name).get("id").asString()).isEqualTo(id);
   }
 
   @Test
@@ -300,7 +339,8 @@ class ApiTest {
     old.getSubmissionBuilder().setBody(draft.body().toBuilder().setRuntimeVersion(25002));
     change.accept(old.getSubmissionBuilder().getBodyBuilder());
     try (Retries.Claim claim = new Retries(folder.resolve("upgraded")).claim("k")) {
-      claim.keep(new Ticket(old.build(), draft.chunks()));
+      claim.keep(
+          new Ticket(old.build(), draft.chunks()), new JobOptions(null, null, null, null, null));
       assertThat(claim.earlier(draft)).extracting(Ticket::record).isEqualTo(old.build());
     }
   }

@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.identity.Certificates;
 import quarry.core.identity.Signatures;
 import quarry.core.identity.Successions;
@@ -124,6 +125,16 @@ class RotationTest {
     invite(oldCopy, "newcomer");
     oldCopy.revoke("member");
     assertThat(oldCopy.revoke("newcomer").getBody().getRevokedList()).containsAll(keys);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the copy cannot tell such a member from a new one, who must get a new key",
+      withExceptions = AssertionError.class)
+  void aCopyThatHasRotatedRenewsAMemberWhomTheOriginalInvited() throws IOException {
+    ByteString key = invite(cooperative.operator(), "newcomer").member().getOwnerKey();
+    oldCopy.rotate();
+    assertThat(invite(oldCopy, "newcomer").member().getOwnerKey()).isEqualTo(key);
   }
 
   @Test

@@ -1,0 +1,51 @@
+package quarry.cli.coop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.wire.Charter;
+import quarry.wire.ClientReply.Arrears;
+
+/** Each look at the grid takes 20 made-up seconds. */
+class RevocationTurnTest {
+  private static final Duration LOOK = Duration.ofSeconds(20);
+
+  @TempDir Path folder;
+  private final List<String> notes = new ArrayList<>();
+  private Instant now = Instant.parse("2027-01-01T00:00:00Z");
+  private int looks;
+
+  @Test
+  void theFirstGoesAtOnceAndTheNextWhenAllSeatsAreFilled() throws Exception {
+    assertThat(looksBeforeRevoking(_ -> 9)).isZero();
+    assertThat(looksBeforeRevoking(look -> 9 - look)).isEqualTo(9);
+    assertThat(notes).noneMatch(note -> note.contains("Warning"));
+  }
+
+  @Test
+  void neitherALackOfHeirsNorALiarStopsIt() throws Exception {
+    looksBeforeRevoking(_ -> 0);
+    assertThat(looksBeforeRevoking(_ -> 1)).isEqualTo(3);
+    assertThat(notes.getLast()).contains("no heir");
+    assertThat(looksBeforeRevoking(look -> 1000 - look))
+        .isEqualTo(RevocationTurn.LONGEST_WAIT.dividedBy(LOOK));
+  }
+
+  private int looksBeforeRevoking(IntUnaryOperator seatsAtLook) throws Exception {
+    looks = 0;
+    RevocationTurn.Grid grid =
+        () -> {
+          now = now.plus(LOOK);
+          return Arrears.newBuilder().setSeats(seatsAtLook.applyAsInt(++looks)).build();
+        };
+    new RevocationTurn(folder, grid, () -> now, notes::add).take(Charter::getDefaultInstance);
+    return looks;
+  }
+}
