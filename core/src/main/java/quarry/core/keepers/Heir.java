@@ -1,5 +1,6 @@
 package quarry.core.keepers;
 
+import java.util.function.Consumer;
 import quarry.core.blobs.Blobs;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
@@ -40,6 +41,8 @@ final class Heir {
       entry.onTrial = false;
       entry.accepting = true;
       custody.fetch(chain, proposer, result -> fetched(proposer, entry, chain, result));
+    } else if (!able && !entry.keepsBlobs) {
+      decline(chain);
     }
   }
 
@@ -50,16 +53,37 @@ final class Heir {
   }
 
   private void fetched(PeerId proposer, Entry entry, Chain chain, Blobs.Result result) {
+    if (result == Blobs.Result.DISK_FULL) {
+      decline(chain);
+    }
     if (result != Blobs.Result.STORED || !store.isLatest(entry)) {
       stored(proposer, entry, chain, false);
       return;
     }
     // One token for all who ask, as any of their proposals may win.
     entry.nextToken = entry.nextToken.isEmpty() ? tokens.issue() : entry.nextToken;
+    Consumer<Boolean> done =
+        written -> {
+          if (!written) {
+            decline(chain);
+          }
+          stored(proposer, entry, chain, written);
+        };
     if (entry.durable) {
-      store.writeNote(entry, written -> stored(proposer, entry, chain, written));
+      store.writeNote(entry, done);
     } else {
-      store.write(entry, null, written -> stored(proposer, entry, chain, written));
+      store.write(entry, null, done);
+    }
+  }
+
+  /** Tells all the keepers, since one that waits to leave is seldom the one that invites. */
+  private void decline(Chain chain) {
+    KeepersMessage.Regret.Builder regret =
+        KeepersMessage.Regret.newBuilder().setJobId(chain.id().bytes()).setEpoch(chain.epoch());
+    for (PeerId keeper : chain.committee().seatedPeers()) {
+      if (!keeper.equals(context.self())) {
+        context.send(keeper, KeepersMessage.newBuilder().setRegret(regret));
+      }
     }
   }
 

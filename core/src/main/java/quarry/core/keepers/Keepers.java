@@ -106,6 +106,12 @@ public final class Keepers {
           tenure.receive(from, acceptance);
         }
       }
+      case REGRET -> {
+        Tenure tenure = tenure(message.getRegret().getJobId(), message.getRegret().getEpoch());
+        if (tenure != null) {
+          tenure.declined(peer);
+        }
+      }
       case INVENTORY -> exchange.receive(peer, message.getInventory());
       case COPY -> exchange.receive(peer, message.getCopy());
       case LISTING -> exchange.receive(peer, message.getListing());

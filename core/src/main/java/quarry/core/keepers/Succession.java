@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,7 @@ final class Succession {
   private final long ticksPerSkip;
   private final Map<PeerId, KeepersMessage.Acceptance> accepted = new HashMap<>();
   private final List<PeerId> invited = new ArrayList<>();
+  private final Set<PeerId> declined = new HashSet<>();
   private BitSet away = new BitSet();
   private int awayTicks;
   private int lossTicks;
@@ -321,7 +324,18 @@ final class Succession {
   }
 
   boolean hasCandidates() {
-    return !candidates(attendance.lost(), 1).isEmpty();
+    return !declined.containsAll(Context.peers(candidates(attendance.lost(), declined.size() + 1)));
+  }
+
+  void declined(PeerId heir) {
+    if (declined.size() < Context.REACH) {
+      declined.add(heir);
+    }
+  }
+
+  /** They may have found room since. */
+  void forgetRegrets() {
+    declined.clear();
   }
 
   private int reach(BitSet lost) {

@@ -180,9 +180,15 @@ final class Tenure {
   /** Counts each of the others as voting only once it says so again. */
   void callRoll() {
     voting.clear();
+    succession.forgetRegrets();
     IntStream.range(0, question.size()).forEach(attendance::doubt);
   }
 
+  void declined(PeerId heir) {
+    succession.declined(heir);
+  }
+
+  /** Whether any peer might take a seat, and has not said that it lacks room. */
   boolean hasHeirs() {
     return succession.hasCandidates();
   }

@@ -121,6 +121,22 @@ class BequestTest {
     bench.assertAnswer(job.id());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void membersWithoutRoomAreNoHeirs(int full) {
+    Bench bench = new Bench(1, 8).start();
+    Chain job = bench.save();
+    for (int i = 0; i < full; i++) {
+      bench.join().machine.disk().setFull(true);
+    }
+    bench.world.runFor(5_000);
+    List<Station> keepers = bench.keepersOf(job);
+    assertThat(IntStream.range(0, 3).mapToObj(i -> leave(bench, keepers.subList(i, i + 1), 1)))
+        .containsExactly(List.of(0), List.of(0), List.of(1));
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
   @Test
   void keepersThatHaveJustFallenSilentAreNotCountedOn() {
     Bench bench = new Bench(1, 8).start();
