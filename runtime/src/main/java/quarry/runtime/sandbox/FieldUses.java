@@ -12,6 +12,7 @@ import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -87,7 +88,7 @@ final class FieldUses {
               + "|merge|push|pop|compareAndSet|insert|reverse|sort|update|digest|flip|clear|reset"
               + "|and|andNot|or|xor|retainAll");
 
-  /** Its classes' {@code clear} and {@code setSeed} leave nothing of the old state. */
+  /** A {@link Reset} tries one seed, which stands for all only in its generators. */
   private static final String COMMONS_MATH = "org/apache/commons/math3/";
 
   final JobClass.Field field;
@@ -125,6 +126,7 @@ final class FieldUses {
       sites.forEach(site -> addAccess(site, assigned));
     } while (replacedDimensions > 0);
     all.sort(Comparator.comparingInt(use -> walk.orderOf(use.site())));
+    keepOneKindOfReset();
   }
 
   private void addAccess(Site site, boolean assigned) {
@@ -147,6 +149,10 @@ final class FieldUses {
   /** Whether nothing that is written ever gets out again, as with a forgotten counter. */
   boolean isNeverRead() {
     return new NeverRead(this, reach, callees).holds();
+  }
+
+  TableKeys keys() {
+    return new TableKeys(this, reach, callees);
   }
 
   /** An array that is written before it is read, and of whose elements each use can be watched. */
@@ -198,10 +204,25 @@ final class FieldUses {
   boolean keepsContracts(InvokeInstruction call) {
     JobClass own = reach.classes.find(call.owner().asInternalName());
     return own == null
-        || own.name.startsWith(COMMONS_MATH)
         || reach.classes.ancestry(own).platform().stream()
             .anyMatch(type ->
                 Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type));
+  }
+
+  private boolean mayReset(InvokeInstruction call) {
+    return keepsContracts(call)
+        || (call.typeSymbol().parameterCount() == 0
+            ? call.typeSymbol().returnType().equals(ConstantDescs.CD_void)
+            : call.owner().asInternalName().startsWith(COMMONS_MATH));
+  }
+
+  /** A generator's {@code clear} is not its {@code setSeed}. Only the first kind is checked. */
+  private void keepOneKindOfReset() {
+    String first = all.isEmpty() || !all.getFirst().resets() ? null : all.getFirst().called();
+    all.replaceAll(use ->
+        first != null && use.direct() && use.kind() == Kind.RESET && !use.called().equals(first)
+            ? new Use(use.site(), use.operand(), Kind.UPDATE, true)
+            : use);
   }
 
   private void follow(Value value) {
@@ -253,7 +274,7 @@ final class FieldUses {
       }
     } else if (isReceiver && mayChange(call.owner().asSymbol())) {
       Kind kind = kindOfMethod(call, site);
-      add(site, 0, kind == Kind.RESET && !keepsContracts(call) ? Kind.UPDATE : kind, dimensions);
+      add(site, 0, kind == Kind.RESET && !mayReset(call) ? Kind.UPDATE : kind, dimensions);
       JobClass.Method each = call.name().equalsString("forEach") ? functionOf(site, callees) : null;
       if (each != null) {
         follow(

@@ -60,7 +60,9 @@ final class Memos {
     this.callees = callees;
     this.tasks = tasks;
     uses = shared;
-    shared.values().stream().filter(of -> !of.isNeverRead()).forEach(this::find);
+    shared.values().stream()
+        .filter(of -> !of.isNeverRead() && !KnownCaches.includes(of.field, tasks))
+        .forEach(this::find);
     for (JobClass type : lastingClasses()) {
       type.instanceFields().stream()
           .filter(f -> !shared.containsKey(f))

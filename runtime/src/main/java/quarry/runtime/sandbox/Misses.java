@@ -127,7 +127,9 @@ public final class Misses {
       @Nullable Object holder, @Nullable Object key, @Nullable Object value, int table) {
     Misses misses = here();
     if (misses != null && (holder == null || misses.outlastsTheTask(holder))) {
-      misses.unfinished.add(new Unfinished(table, misses.depth, key, value));
+      if (holder == null || !misses.own.isResettable(holder)) {
+        misses.unfinished.add(new Unfinished(table, misses.depth, key, value));
+      }
       misses.rememberedBy(table).holders.add(holder);
     }
   }

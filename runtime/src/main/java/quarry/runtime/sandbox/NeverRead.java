@@ -271,7 +271,7 @@ final class NeverRead {
             case BranchInstruction branch ->
                 made.isEmpty() && method.values().flow.indexOf(branch.target()) > at;
             case NewObjectInstruction creation ->
-                PLAIN_OBJECTS.matcher(creation.className().asInternalName()).matches()
+                isPlain(creation.className().asInternalName())
                     && (method.name.startsWith("lambda$") || method.name.startsWith(Desugar.HELPER))
                     && isResult(method, at)
                     && made.add(creation.className().asInternalName());
@@ -294,6 +294,11 @@ final class NeverRead {
     return call.name().equalsString("<init>")
         ? call.typeSymbol().parameterCount() == 0
         : isBoxing(call) || TOTAL.matcher(owner + "." + call.name().stringValue()).matches();
+  }
+
+  private boolean isPlain(String type) {
+    return PLAIN_OBJECTS.matcher(type).matches()
+        || (type.equals("java/util/TreeSet") && of.keys().innerOnesSortQuietly());
   }
 
   /** Whether the method returns the value with this origin, and never another. */

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,9 @@ final class OwnStatics {
 
   /** The real scratch objects whose copies the task has cleared or filled. */
   private final Set<Object> reset = Collections.newSetFromMap(new IdentityHashMap<>(0));
+
+  /** The real objects of libraries that the task has copies of, and that later tasks reset. */
+  private final List<Object> resettable = new ArrayList<>(0);
 
   /**
    * By slot, the last miss that found it unchanged, and the fuel from which to look again. The last
@@ -157,6 +161,30 @@ final class OwnStatics {
         && !statics.survey.scratchIn(original).isEmpty();
   }
 
+  /** The object leaves the task. A library's view would show what later tasks put in its place. */
+  void blameIfViewOfScratch(Object object) {
+    if (resettable.isEmpty() || object.getClass().isArray() || StaticCopier.isMutableJdk(object)) {
+      return;
+    }
+    Snapshot behind = misses.newSnapshot();
+    behind.add(object);
+    for (Object real : resettable) {
+      if (behind.contains(Objects.requireNonNull(copies.get(real)))) {
+        Slot slot = Objects.requireNonNull(statics.survey.resets().get(real)).slot();
+        blame(
+            slot.changedAt()
+                + " overwrites "
+                + slot.field().id()
+                + ", and a task passes on a view of that: pass on a copy");
+      }
+    }
+  }
+
+  /** Whether a {@link Reset} checks all that the task leaves in this copy, even in its memos. */
+  boolean isResettable(Object copy) {
+    return resettable.stream().anyMatch(real -> Identity.same(copies.get(real), copy));
+  }
+
   boolean hasReset(@Nullable Object real) {
     return reset.contains(real);
   }
@@ -243,12 +271,16 @@ final class OwnStatics {
               + " works out a value to remember while the task has changed one that was remembered"
               + " before: change a copy of that");
     }
+    for (Object real : isOnlyTask ? List.of() : List.copyOf(resettable)) {
+      Objects.requireNonNull(statics.survey.resets().get(real))
+          .requireForgets(real, Objects.requireNonNull(copies.get(real)), statics);
+    }
   }
 
   /** But for those of its parts that are scratch space or memo tables. */
   private boolean mustStay(Original original) {
     Discipline discipline = original.slot().discipline();
-    return discipline == Discipline.RESTORE
+    return (discipline == Discipline.RESTORE && !original.slot().isKnownCache())
         || (!original.replaced()
             && (discipline == Discipline.MEMO
                 || discipline == Discipline.LAZY
@@ -259,16 +291,15 @@ final class OwnStatics {
   /** A task may change a constant by a way that the plan did not see, and later put it back. */
   private boolean isChangedNow(Slot slot, @Nullable Object real) {
     return slot.discipline() == Discipline.RESTORE
+        && !slot.isKnownCache()
         && copies.containsKey(real)
-        && compareIfDue(slot.index(), () -> watchAndCompare(slot, real));
+        && compareIfDue(slot.index(), () -> watchAndCompare(real));
   }
 
-  private boolean watchAndCompare(Slot slot, @Nullable Object real) {
-    var changes = new StaticChanges(statics.survey, copies, !statics.isCache[slot.index()]);
+  private boolean watchAndCompare(@Nullable Object real) {
+    var changes = new StaticChanges(statics.survey, copies);
     boolean differs = changes.differ(real, copyIfAny(real));
-    if (!statics.isCache[slot.index()]) {
-      changes.compared().map(copies::get).forEach(writes::addCopy);
-    }
+    changes.compared().map(copies::get).forEach(writes::addCopy);
     return differs;
   }
 
@@ -292,8 +323,7 @@ final class OwnStatics {
     if (slot.field().type().isPrimitive()) {
       return !Long.valueOf(numbers[slot.index()]).equals(original.value());
     }
-    return new StaticChanges(statics.survey, copies, !statics.isCache[slot.index()])
-        .differ(original.value(), versionOf(original));
+    return new StaticChanges(statics.survey, copies).differ(original.value(), versionOf(original));
   }
 
   private @Nullable Object versionOf(Original original) {
@@ -328,6 +358,11 @@ final class OwnStatics {
         if (scratch.isByElement() && !statics.isFirstUser(meter, scratch.slot().index())) {
           elements.watch(copies.get(scratch.object()), scratch.slot());
         }
+        if (statics.survey.resets().containsKey(scratch.object())
+            && !statics.survey.rootsOwn().get(scratch.slot().index())
+            && resettable.stream().noneMatch(known -> Identity.same(known, scratch.object()))) {
+          resettable.add(scratch.object());
+        }
       }
     }
     return copy;
@@ -348,7 +383,7 @@ final class OwnStatics {
                         + " before its tasks; change a copy");
               }
             });
-    var changes = new StaticChanges(statics.survey, copies, true);
+    var changes = new StaticChanges(statics.survey, copies);
     var _ = changes.differ(original.value(), versionOf(original));
     changes.compared().map(copies::get).forEach(undoing::addCopy);
     undoing.begin();

@@ -103,6 +103,35 @@ final class ScratchParts {
     addBuckets(shared);
   }
 
+  /**
+   * Takes in a library's object that tasks reset. A number that the {@link Reset} leaves does no
+   * harm if the object's methods assign to it before they read it.
+   */
+  void addWhatResetLeaves(FieldUses shared) {
+    var walk = new CodeWalk(reach, callees, CodeWalk.Scope.CALLS);
+    walk.visit(shared.all.getFirst().site(), true);
+    Set<JobClass.Field> ofReset = Set.copyOf(walk.accesses.keySet());
+    shared.all.stream()
+        .filter(use -> use.direct() && use.operand() == 0 && !use.called().isEmpty())
+        .forEach(use -> walk.visit(use.site(), false));
+    JobClass type = reach.classes.find(Platform.internalName(shared.field.type()));
+    for (JobClass own : type == null ? List.<JobClass>of() : reach.classes.ancestry(type).own()) {
+      for (JobClass.Field field : own.instanceFields()) {
+        List<Site> uses = walk.accessesOf(field);
+        if (field.type().isPrimitive()
+            && !ofReset.contains(field)
+            && !uses.isEmpty()
+            && uses.getFirst().instruction().opcode() == Opcode.PUTFIELD
+            && !isInConstructor(uses.getFirst())
+            && mayBeScratch(field)) {
+          byHolder
+              .computeIfAbsent(shared.field, _ -> new ArrayList<>())
+              .add(partOf(field, Discipline.ASSIGN_FIRST, 0));
+        }
+      }
+    }
+  }
+
   /** The JDK and the codec read a record's fields unseen. A memo's hit would skip a use. */
   private boolean mayBeScratch(JobClass.Field field) {
     return !field.isStatic()

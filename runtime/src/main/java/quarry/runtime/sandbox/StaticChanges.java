@@ -26,7 +26,6 @@ final class StaticChanges {
 
   private final Statics.Survey survey;
   private final IdentityHashMap<Object, Object> copies;
-  private final boolean mapsCount;
   private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
 
   /** What has yet to be compared: originals, and what stands in their places. */
@@ -38,12 +37,10 @@ final class StaticChanges {
    * For one comparison.
    *
    * @param copies the task's, by their originals
-   * @param mapsCount false if the maps are known to be caches
    */
-  StaticChanges(Statics.Survey survey, IdentityHashMap<Object, Object> copies, boolean mapsCount) {
+  StaticChanges(Statics.Survey survey, IdentityHashMap<Object, Object> copies) {
     this.survey = survey;
     this.copies = copies;
-    this.mapsCount = mapsCount;
   }
 
   boolean differ(@Nullable Object original, @Nullable Object now) {
@@ -69,7 +66,7 @@ final class StaticChanges {
   private boolean takeIn(Object old, Object copy) {
     if (copies.get(old) != copy && !standsFor(old, copy)) {
       return false;
-    } else if ((copies.get(old) == copy && !seen.add(old)) || (!mapsCount && old instanceof Map)) {
+    } else if (copies.get(old) == copy && !seen.add(old)) {
       return true;
     }
     Object[] viewed = survey.composedParts().get(old);

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.FieldUses.Kind;
@@ -62,6 +61,7 @@ final class StaticPlan {
    * @param precedesRoot whether the root's constructor may change it, so that no task comes first
    * @param dimensions how many levels of its array count as the field's own
    * @param filledBy for a companion, the number of its memo
+   * @param isKnownCache whether it is one of the {@link KnownCaches}
    */
   record Slot(
       int index,
@@ -72,25 +72,13 @@ final class StaticPlan {
       boolean isWritten,
       boolean precedesRoot,
       int dimensions,
-      int filledBy) {
+      int filledBy,
+      boolean isKnownCache) {
     /** Whether every task finds it as the initialisers left it. */
     boolean isConstant() {
-      return !isAssigned && discipline == Discipline.RESTORE && !isKnownCache();
-    }
-
-    boolean isKnownCache() {
-      return KNOWN_CACHES.matcher(field.id()).matches();
+      return !isAssigned && discipline == Discipline.RESTORE && !isKnownCache;
     }
   }
-
-  /**
-   * The fields of libraries whose maps are caches, though too roundabout for {@link Memo}: Commons
-   * Math's rules of quadrature, and its Jacobi polynomials.
-   */
-  private static final Pattern KNOWN_CACHES =
-      Pattern.compile(
-          "org\\.apache\\.commons\\.math3\\.analysis\\.(integration\\.IterativeLegendreGaussIntegrator\\.FACTORY"
-              + "|polynomials\\.PolynomialsUtils\\.JACOBI_COEFFICIENTS)");
 
   final List<Slot> slots = new ArrayList<>();
   final List<Memos.Table> tables = new ArrayList<>();
@@ -236,11 +224,10 @@ final class StaticPlan {
         && !StaticTypes.mayBeMutable(field.type(), reach.classes)) {
       return;
     }
-    Discipline discipline = writes.isEmpty() ? Discipline.RESTORE : choose(of, isDoubted);
-    if (discipline == Discipline.RESTORE
-        && written
-        && !assigned
-        && !KNOWN_CACHES.matcher(field.id()).matches()) {
+    boolean isCache = KnownCaches.includes(field, tasks);
+    Discipline discipline =
+        writes.isEmpty() || isCache ? Discipline.RESTORE : choose(of, isDoubted);
+    if (discipline == Discipline.RESTORE && written && !assigned && !isCache) {
       scratchParts.add(of);
     }
     String place =
@@ -262,7 +249,8 @@ final class StaticPlan {
               of.dimensions,
               discipline == Discipline.COMPANION
                   ? List.copyOf(memos.all.keySet()).indexOf(memos.companions.get(field))
-                  : -1));
+                  : -1,
+              isCache));
     }
     slots.addAll(own);
     if (byId.put(field.id(), own) != null) {
@@ -304,6 +292,7 @@ final class StaticPlan {
       List<Site> resetting = scratchSites.addResetsOf(of, tasks);
       resetting.forEach(read -> readModes.put(read, Statics.RESETS));
       if (!resetting.isEmpty()) {
+        scratchParts.addWhatResetLeaves(of);
         return Discipline.RESET_FIRST;
       }
     }

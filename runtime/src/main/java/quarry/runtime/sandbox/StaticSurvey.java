@@ -1,9 +1,8 @@
 package quarry.runtime.sandbox;
 
-import java.lang.classfile.Attributes;
+import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDesc;
 import java.lang.constant.ConstantDescs;
-import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -28,7 +27,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.Vector;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.StaticPlan.Discipline;
@@ -37,17 +36,7 @@ import quarry.runtime.sandbox.Statics.Scratch;
 
 /** Walks what the initialisers left in static fields, and sorts it into shared and per-step. */
 final class StaticSurvey {
-  /** The signature of a collection whose keys are all of one class. */
-  private static final Pattern ONE_KIND_OF_KEY =
-      Pattern.compile(
-          "[^<]*<Ljava/(lang/(String|Integer|Long|Short|Byte|Character|Boolean|Double|Float)"
-              + "|math/Big\\w+);.*");
-
   private static final int VISIT_FUEL = 150;
-  private static final String FASTUTIL = "it.unimi.dsi.fastutil.";
-  private static final Pattern KNOWN_TO_FORGET =
-      Pattern.compile(
-          "org\\.apache\\.commons\\.math3\\.|com\\.google\\.common\\.collect\\.|kotlin\\.collections\\.");
 
   /** What a static field, or a field of an enum constant, holds. */
   private record Root(Object value, String id, @Nullable Slot slot) {
@@ -236,7 +225,7 @@ final class StaticSurvey {
       doubted.add(slot.field().id());
     } else if (slot.discipline() == Discipline.WRITE_FIRST) {
       levelsOf(value, slot.dimensions()).getLast().forEach(row -> addScratch(row, slot, true));
-    } else if (slot.discipline() == Discipline.RESET_FIRST && forgetsWhenReset(value)) {
+    } else if (slot.discipline() == Discipline.RESET_FIRST && admitsReset(value, slot)) {
       addScratch(value, slot, false);
       if (value instanceof ByteBuffer
           && StaticCopier.writableArrayOf(value) instanceof byte[] bytes) {
@@ -250,6 +239,7 @@ final class StaticSurvey {
   /** What {@link NeverRead} cannot see in the code: whose methods a write runs, and nulls. */
   private boolean showsOldContents(Object value, Slot slot) {
     boolean isDeclared = reach.classes.find(Platform.internalName(slot.field().type())) != null;
+    TableKeys keys = Objects.requireNonNull(plan.memos.usesOf(slot.field())).keys();
     return walk(List.of(value)).objects.stream()
         .anyMatch(object ->
             (object instanceof JobObject && !isAuthors(object))
@@ -259,10 +249,11 @@ final class StaticSurvey {
                         : object instanceof Collection || object instanceof Map))
                 || (isSorted(object)
                     && (StaticCopier.comparatorOf(object) != null
-                        || hasOwnOrders()
                         || !Identity.same(object, value)
-                        || !hasOneKindOfKey(slot.field())))
-                || ((object instanceof Set || object instanceof Map) && anEqualsMayWrite())
+                        || !keys.sortQuietly(classesOf(keysOf(object)))))
+                || ((object instanceof Set || object instanceof Map)
+                    && !keys.equateQuietly(
+                        Identity.same(object, value) && keysOf(object).isEmpty()))
                 || (object instanceof Map<?, ?> map
                     && isQuiet(map)
                     && map.values().stream().anyMatch(Objects::isNull)));
@@ -274,47 +265,29 @@ final class StaticSurvey {
         || object instanceof PriorityQueue;
   }
 
-  /** A natural order throws where a new key meets an old one of another class. */
-  private static boolean hasOneKindOfKey(JobClass.Field field) {
-    return field
-        .model()
-        .findAttribute(Attributes.signature())
-        .filter(it -> ONE_KIND_OF_KEY.matcher(it.signature().stringValue()).matches())
-        .isPresent();
+  private static Set<ClassDesc> classesOf(Collection<?> keys) {
+    return keys.stream()
+        .map(key -> key instanceof Enum<?> constant ? constant.getDeclaringClass() : key.getClass())
+        .map(Platform::describe)
+        .collect(Collectors.toSet());
   }
 
-  /** A table calls it with its old keys. Those that the compiler or the sandbox made only read. */
-  private boolean anEqualsMayWrite() {
-    return reach.present().stream()
-        .filter(
-            type -> reach.classes.isAuthors(type.name) && !type.name.contains(Lambdas.NAME_PART))
-        .flatMap(type -> Stream.ofNullable(type.methods.get(KeyClasses.EQUALS)))
-        .filter(equals -> !(equals.owner.isRecord() && equals.is(AccessFlag.FINAL)))
-        .anyMatch(equals -> Writes.mayLieIn(equals, reach));
-  }
-
-  private boolean hasOwnOrders() {
-    return reach.present().stream()
-        .anyMatch(type -> type.methods.containsKey("compareTo(Ljava/lang/Object;)I"));
-  }
-
-  /** Another's {@code clear} may leave anything. fastutil's leaves its array and default value. */
-  private boolean forgetsWhenReset(Object object) {
-    String name = object.getClass().getName();
-    return !JobClassLoader.defined(object.getClass())
-        || object.getClass().isArray()
-        || KNOWN_TO_FORGET.matcher(name).lookingAt()
-        || (name.startsWith(FASTUTIL) && !looksBehindFastutil());
-  }
-
-  private boolean looksBehindFastutil() {
-    return reach.present().stream()
-        .flatMap(type -> type.methods.values().stream())
-        .filter(method ->
-            method.name.equals("elements")
-                || (method.name.equals("defaultReturnValue") && method.operandCount() == 2))
-        .flatMap(method -> plan.tasks.callersOf(method).stream())
-        .anyMatch(call -> !call.method().owner.displayName().startsWith(FASTUTIL));
+  /** Only the JDK's resets are known to forget. A library's is checked as each task ends. */
+  private boolean admitsReset(Object object, Slot slot) {
+    if (!JobClassLoader.defined(object.getClass()) || object.getClass().isArray()) {
+      return true;
+    }
+    FieldUses uses = Objects.requireNonNull(plan.memos.usesOf(slot.field()));
+    Reset reset =
+        object instanceof JobObject && !isAuthors(object)
+            ? Reset.of(object, slot, uses, SpareRoom.of(object, uses))
+            : null;
+    // Each check spends the object, so two fields must not reset it in two ways.
+    Reset other = reset == null ? null : survey.resets().putIfAbsent(object, reset);
+    if (reset != null && other != null && !other.name().equals(reset.name())) {
+      survey.unusable().put(object, Texts.getName(object.getClass()));
+    }
+    return reset != null;
   }
 
   /** Behind one of the JDK's types, its methods may do more or less than their names say. */
@@ -420,16 +393,18 @@ final class StaticSurvey {
     if (!isQuiet(object)) {
       return false;
     }
-    Collection<?> keys =
-        switch (object) {
-          case Map<?, ?> map -> map.keySet();
-          case Set<?> set -> set;
-          case PriorityQueue<?> queue -> queue;
-          default -> List.of();
-        };
-    return keys.stream()
+    return keysOf(object).stream()
         .anyMatch(
             key -> key != null && !StaticCopier.isImmutableLeaf(key) && !shared.contains(key));
+  }
+
+  private static Collection<?> keysOf(Object object) {
+    return switch (object) {
+      case Map<?, ?> map -> map.keySet();
+      case Set<?> set -> set;
+      case PriorityQueue<?> queue -> queue;
+      default -> List.of();
+    };
   }
 
   /** An order may take two keys for one. A library's table has parts of its own. */

@@ -42,6 +42,7 @@ public final class Statics {
    * @param homes for the objects that tasks copy and only read: where each is
    * @param scratch for the values of slots: the scratch space that each is or holds
    * @param overwritten scratch space and memo tables, which tasks may leave changed
+   * @param resets for scratch space that is a library's object: how tasks set it
    * @param parts for the values of slots: the scratch space within each
    * @param scratchFields the fields of each object that tasks may leave changed
    * @param keyed the values of entangled slots that hash or sort what tasks may change
@@ -59,6 +60,7 @@ public final class Statics {
       Map<Object, Home> homes,
       Map<Object, List<Scratch>> scratch,
       Set<Object> overwritten,
+      Map<Object, Reset> resets,
       Map<Object, List<UnsetParts.Unset>> parts,
       Map<Object, List<Field>> scratchFields,
       List<Object> keyed,
@@ -83,6 +85,7 @@ public final class Statics {
           new IdentityHashMap<>(),
           new IdentityHashMap<>(),
           StaticSurvey.identitySet(),
+          new IdentityHashMap<>(),
           new IdentityHashMap<>(),
           new IdentityHashMap<>(),
           new ArrayList<>(),
@@ -116,8 +119,6 @@ public final class Statics {
   /** By slot, whether what a memo works out from it may differ from one task to the next. */
   final boolean[] varies;
 
-  final boolean[] isCache;
-
   private final boolean[] shared;
   private final boolean[] flat;
   private final boolean[] mustBeSet;
@@ -145,7 +146,6 @@ public final class Statics {
     flat = new boolean[slots.size()];
     mustBeSet = new boolean[slots.size()];
     varies = new boolean[slots.size()];
-    isCache = new boolean[slots.size()];
     for (Slot slot : slots) {
       int i = slot.index();
       shared[i] = initialising == null && !(slot.isAssigned() || survey.holdsCopied().get(i));
@@ -155,7 +155,6 @@ public final class Statics {
           plan.isChangedByTasks(slot)
               && slot.discipline() != Discipline.FREE
               && !slot.discipline().isRemembered();
-      isCache[i] = slot.isKnownCache();
     }
   }
 
@@ -259,6 +258,9 @@ public final class Statics {
     Meter meter = meterHere();
     OwnStatics own = meter == null ? null : meter.own;
     Object original = own == null ? null : own.originalOf(object);
+    if (own != null && original == null) {
+      own.blameIfViewOfScratch(object);
+    }
     if (meter == null || own == null || original == null || survey.homes().containsKey(original)) {
       return false;
     }

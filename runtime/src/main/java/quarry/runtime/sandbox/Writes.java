@@ -42,11 +42,6 @@ final class Writes {
         .anyMatch(at -> mayWrite(new Site(method, at), from, reach, 0));
   }
 
-  /** Whether a call of the method may run such code. */
-  static boolean mayLieIn(JobClass.Method method, Reach reach) {
-    return mayLieIn(method, reach, 0);
-  }
-
   private static boolean mayLieIn(JobClass.Method method, Reach reach, int nesting) {
     return IntStream.range(0, method.code().size())
         .filter(at -> method.code().get(at) instanceof Instruction)

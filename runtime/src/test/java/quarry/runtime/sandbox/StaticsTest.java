@@ -3,6 +3,9 @@ package quarry.runtime.sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
+import com.google.common.collect.Multimap;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,8 +13,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.commons.math3.special.Gamma;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
@@ -49,9 +54,23 @@ class StaticsTest {
     return testsIn("initialisers.java.txt", "second-package.java.txt");
   }
 
+  @TestFactory
+  List<DynamicTest> aLibrarysResetsAndCachesShowNothingOfOtherTasks() throws IOException {
+    Map<String, byte[]> libraries = new TreeMap<>();
+    for (Class<?> library : List.of(Multimap.class, IntList.class, Gamma.class)) {
+      libraries.putAll(Jobs.libraryOf(library));
+    }
+    return testsIn(libraries, "libraries.java.txt");
+  }
+
   private static List<DynamicTest> testsIn(String... resources) {
+    return testsIn(Map.of(), resources);
+  }
+
+  private static List<DynamicTest> testsIn(Map<String, byte[]> libraries, String... resources) {
     String[] sources = Arrays.stream(resources).map(Jobs::resource).toArray(String[]::new);
     Map<String, byte[]> classes = Jobs.compile(sources);
+    classes.putAll(libraries);
     List<DynamicTest> tests = new ArrayList<>();
     List<String> lines = sources[0].lines().toList();
     for (int start = 0; start < lines.size(); start++) {
