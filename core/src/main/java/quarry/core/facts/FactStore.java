@@ -115,16 +115,25 @@ public final class FactStore {
   }
 
   /**
-   * An outcome is always kept. Of two graphs, the one of the higher rank is, and then the later.
+   * An outcome is always kept. Of two graphs, the one of the higher rank is, and then the later,
+   * unless it has got less far: an earlier holder's ledger may well be read last.
    */
   public void add(Certified fact, int rank) {
     Known task = open(fact.taskId().a());
-    if (isUsable(fact) && !task.hasOutcome() && (fact.fact().hasOutcome() || rank >= task.rank)) {
+    if (isUsable(fact)
+        && !task.hasOutcome()
+        && (fact.fact().hasOutcome() || outranks(fact, rank, task))) {
       task.factBytes = recount(task, task.factBytes, Weight.of(fact.fact()));
       task.fact = fact;
       task.cut = null;
       task.rank = rank;
     }
+  }
+
+  private static boolean outranks(Certified spawn, int rank, Known task) {
+    return (rank == task.rank && task.fact != null)
+        ? !Residue.isBehind(spawn.fact().getGraph(), task.fact.fact().getGraph())
+        : rank >= task.rank;
   }
 
   public void addCut(long taskId, ByteString cut, int rank) {

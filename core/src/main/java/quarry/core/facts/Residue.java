@@ -2,10 +2,12 @@ package quarry.core.facts;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import quarry.model.Join;
 import quarry.wire.Graph;
 import quarry.wire.Outcome;
+import quarry.wire.Task;
 import quarry.wire.Vertex;
 
 /** What is left to do of a graph that is partly resolved. */
@@ -20,6 +22,27 @@ public final class Residue {
     Vertex.Kind kind = graph.getVertices(vertex).getKind();
     return vertex == graph.getVerticesCount() - 1
         && (kind == Vertex.Kind.SPAWN || kind == Vertex.Kind.THEN);
+  }
+
+  /**
+   * Of two graphs of one task: whether the other looks like a residue of this one. It has then gone
+   * on to deeper tasks, or has only some of this one's left.
+   */
+  static boolean isBehind(Graph graph, Graph other) {
+    List<Task> tasks = tasksOf(graph);
+    List<Task> others = tasksOf(other);
+    int order = Integer.compare(leastDepth(tasks), leastDepth(others));
+    return order == 0
+        ? others.size() < tasks.size() && new HashSet<>(tasks).containsAll(others)
+        : order < 0;
+  }
+
+  private static List<Task> tasksOf(Graph graph) {
+    return graph.getVerticesList().stream().filter(Join::hasTask).map(Vertex::getTask).toList();
+  }
+
+  private static int leastDepth(List<Task> tasks) {
+    return tasks.stream().mapToInt(Task::getDepth).min().orElse(Integer.MAX_VALUE);
   }
 
   /** A graph with the result of the first join. Each but the last waits only for the next. */

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quarry.core.Script;
 import quarry.model.Hash;
 import quarry.wire.Fact;
 import quarry.wire.Payload;
+import quarry.wire.Task;
+import quarry.wire.Vertex;
 
 class FactStoreTest {
   private final Script script = new Script();
@@ -43,6 +46,30 @@ class FactStoreTest {
     FactStore.trim(List.of(store, stuffed));
     assertThat(stuffed.peek(id)).isNull();
     assertThat(store.peek(id)).isNotNull();
+  }
+
+  @Test
+  void ofTwoGraphsTheOneThatHasGotFurtherIsKeptInEitherOrder() {
+    Certified first = spawning(Script.task("a", 1), Script.task("b", 1));
+    for (Certified further :
+        List.of(spawning(Script.task("c", 8)), spawning(Script.task("b", 1)))) {
+      for (List<Certified> order : List.of(List.of(first, further), List.of(further, first))) {
+        order.forEach(fact -> store.add(fact, 4));
+        assertThat(store.take(first.taskId())).extracting(it -> it.fact()).isSameAs(further);
+      }
+    }
+  }
+
+  private Certified spawning(Task... tasks) {
+    Fact.Builder fact = Fact.newBuilder();
+    for (Task task : tasks) {
+      fact.getGraphBuilder().addVerticesBuilder().setKind(Vertex.Kind.SPAWN).setTask(task);
+    }
+    fact.getGraphBuilder()
+        .addVerticesBuilder()
+        .setKind(Vertex.Kind.ALL)
+        .addAllInputs(IntStream.range(0, tasks.length).boxed().toList());
+    return script.certified(Script.task("rounds", 0), fact);
   }
 
   private FactStore newStore() {
