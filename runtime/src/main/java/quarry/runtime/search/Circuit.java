@@ -1,6 +1,5 @@
 package quarry.runtime.search;
 
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -18,10 +17,8 @@ import quarry.wire.SearchTask;
 final class Circuit {
   private static final Object[] NONE = {};
 
-  /** With no table, it keeps so many of the latest answers that are easily found again. */
-  private static final int MAX_EASY = 1 << 18;
-
-  private static final int EASY_VISITS = 64;
+  /** With no table, it keeps so many of the latest answers of each size that met no cycle. */
+  private static final int KEPT_PER_TIER = 1 << 18;
 
   private record Key(long high, long low, int above) {}
 
@@ -31,10 +28,11 @@ final class Circuit {
   private final Answers answers;
   private final BooleanSupplier stops;
   private final Map<Key, Question> questions = new HashMap<>();
-  private final ArrayDeque<Key> easy = new ArrayDeque<>();
   private @Nullable Question root;
   private boolean usesTables;
-  private boolean isRetracing;
+
+  /** Null unless it is retracing. */
+  private @Nullable Oblivion<Key> oblivion;
 
   /** The number nearest to 0 for which every question so far would have gone the same way. */
   private int nearestAlike;
@@ -57,7 +55,7 @@ final class Circuit {
 
   /** For a probe of a game's first position. It uses no table, so all peers find the same. */
   Verdict retrace(Object start, SearchTask.Probe probe) {
-    isRetracing = true;
+    oblivion = new Oblivion<>(KEPT_PER_TIER);
     nearestAlike = probe.getAbove() < 0 ? -1 : 0;
     root = begin(start, probe.getAbove(), false);
     if (probe.getTo() > 0) {
@@ -81,7 +79,6 @@ final class Circuit {
   private Question begin(Object position, int above, boolean mayUseTables) {
     usesTables = mayUseTables;
     questions.clear();
-    easy.clear();
     root = about(position, above);
     return root;
   }
@@ -221,8 +218,8 @@ final class Circuit {
         return;
       } else if (usesTables) {
         questions.remove(key);
-      } else if (isRetracing) {
-        forgetIfEasy(key);
+      } else if (oblivion != null) {
+        forgetIfPlain(key, oblivion);
       }
       long fuel = step.calls.fuel - fuelBefore;
       if (isWorthKeeping && failure != null) {
@@ -233,13 +230,11 @@ final class Circuit {
     }
 
     /** What is forgotten follows from the walk alone, so all peers still find the same. */
-    private void forgetIfEasy(Key own) {
+    private void forgetIfPlain(Key own, Oblivion<Key> oblivion) {
       isPlain = inputs.stream().allMatch(input -> ((Question) input).isPlain);
-      if (isPlain && step.calls.visits - visitsBefore <= EASY_VISITS) {
-        easy.addLast(own);
-      }
-      if (easy.size() > MAX_EASY) {
-        questions.remove(easy.removeFirst());
+      Key old = isPlain ? oblivion.note(own, step.calls.visits - visitsBefore) : null;
+      if (old != null) {
+        questions.remove(old);
       }
     }
 
