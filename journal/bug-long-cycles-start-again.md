@@ -20,5 +20,4 @@ That is over the aim of two minutes. By reading, each machine may search the gam
 
 **What failed.** At first, a walk that met the limit on depth and began again further out counted as saved work, so a ring of 60,000 states still did not end.
 
-**Still open.** One cycle or chain that takes more fuel than a task may, some minutes, is still given up on a grid. Some bound must hold against liars, and a cycle cannot be split.
-A test in `SearchEndsTest` shows it, and is expected to fail.
+**Later.** That left [cycles that take more fuel than one task may](bug-longest-cycles-never-end.md).

@@ -12,5 +12,4 @@
 
 **Cost.** Such tasks meet only at equal depths, and each takes a step, as on a grid. What they print is shown once.
 
-**Still open.** No step sees a cycle of shared tasks that passes through a search or a checked task, so it is walked down to the limit on depth. `Turnstiles` takes seconds
-under `quarry run`, and had not ended on eight peers after 280 s. Its test is expected to fail. A cure would have to run searches inside a step, and none was tried.
+**Later.** That table gave way to [running searches inline](bug-cycles-through-searches.md), which also ends cycles through them.

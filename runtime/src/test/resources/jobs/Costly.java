@@ -59,6 +59,7 @@ public record Costly(String shape) implements Task<Object> {
         switch (shape) {
           case "tree" -> Step.forward(new Tree(0, 0));
           case "huge" -> Step.forward(new Tree(0, 9));
+          case "vast" -> Step.forward(new Tree(0, 19));
           case "ring" -> Step.forward(new Ring(0));
           case "chain" -> Step.forward(new Chain(SIZE));
           default -> Step.score(new Drawn(), START);

@@ -35,8 +35,8 @@ public final class Cuts {
    */
   public static final int FAN_OUT = 8;
 
-  /** A host stops at half of this, which is as much as one task may use. */
-  private static final long MAX_STAKE = 300 * MAX_FUEL;
+  /** A checker allows this stake whatever is claimed. It is twice what one task may use. */
+  private static final long FREE_STAKE = 300 * MAX_FUEL;
 
   private Cuts() {}
 
@@ -49,9 +49,12 @@ public final class Cuts {
     return Math.clamp(check.getMaxFuel(), 0, Long.MAX_VALUE / 2) + 16 * MAX_FUEL;
   }
 
-  /** What such a step reports. Its check takes nothing from those of the steps after it. */
-  public static long fuelWithTable(boolean isCheck, long usedFuel) {
-    return isCheck ? 0 : usedFuel;
+  /**
+   * What such a step reports. Its check takes nothing from those of the steps after it. A host
+   * claims any great stake that its table may have spared it, since a checker's may not.
+   */
+  public static long fuelWithTable(boolean isCheck, long usedFuel, long largestStake) {
+    return isCheck ? 0 : Math.max(usedFuel, 2 * largestStake > FREE_STAKE ? largestStake : 0);
   }
 
   /**
@@ -59,8 +62,15 @@ public final class Cuts {
    * way on a cycle or in unfinished shared tasks. No table holds that, so a step that gave up for
    * it would leave the next no better off.
    */
-  public static long beyondStake(long fuel, long stake) {
-    return fuel - Math.min(stake, MAX_STAKE);
+  public static long beyondStake(long fuel, long stake, long maxStake) {
+    return fuel - Math.min(stake, maxStake);
+  }
+
+  /** A host may stake any amount. A checker goes by the claim, which also sets its turn. */
+  public static long maxStake(StepOrder order) {
+    return order.hasMaxFuel()
+        ? FREE_STAKE + 2 * Math.clamp(order.getMaxFuel(), 0, Long.MAX_VALUE / 4)
+        : Long.MAX_VALUE;
   }
 
   /** Whatever its order allows, a check of a search ends here, unless it made few, long calls. */
@@ -70,7 +80,7 @@ public final class Cuts {
 
   /** A host ends its step here at any cost. One whose clock stands still has no checker. */
   public static boolean isNearlyTooLongToCheck(long ageNanos, long fuel, long stake, long calls) {
-    return ageNanos > 0 && isTooLongToCheck(beyondStake(2 * fuel, 2 * stake), 2 * calls);
+    return ageNanos > 0 && isTooLongToCheck(2 * (fuel - stake), 2 * calls);
   }
 
   /** The cut just before the call that follows so many. */

@@ -80,9 +80,16 @@ record Body(byte kind, Parcel parcel) {
     return call instanceof Body body && body.kind == CHECKED;
   }
 
-  /** Whoever checked a step that had inlined it would have to solve it, or search with no hints. */
-  static boolean isNeverInlined(Object call) {
-    return call instanceof Body body && (body.kind == CHECKED || body.kind == SEARCH);
+  static boolean isSearch(Object call) {
+    return call instanceof Body body && body.kind == SEARCH;
+  }
+
+  /**
+   * Whoever checks a step that has inlined it must solve it, or search with no hints. So it is
+   * inlined only for the sake of a shared task above it.
+   */
+  static boolean isBetterApart(Object call) {
+    return isChecked(call) || isSearch(call);
   }
 
   Rope rope() {

@@ -224,15 +224,16 @@ final class Caller {
   private Object check(@Nullable Object code, @Nullable Object input) {
     // No label of a liar's may stand for one of the task's own objects.
     Baggage claimed = new Baggage(codec);
+    Rope witnessed = Held.rope(input, codec);
     if (!(code instanceof CheckedTask<?, ?> task
-        && Held.open(input, claimed) instanceof Witnessed<?, ?> claim)) {
+        && Held.open(Parcel.of(witnessed), claimed) instanceof Witnessed<?, ?> claim)) {
       throw TaskFailure.mistake("solve() must give a Witnessed value");
     }
     // The check sees what is passed on, and cannot change that.
     ByteString value = codec.encode(claim.value(), Style.CONTENTS);
     planner.bytes = value.size();
-    planner.encodedBytes = Held.rope(input, codec).size();
-    Parcel outcome = Parcel.of(Packing.of(Rope.of(value)));
+    planner.encodedBytes = witnessed.size();
+    Object outcome = Held.of(Packing.of(Rope.of(value)));
     Object contents;
     try {
       contents = codec.decodeUntrusted(value, Style.CONTENTS);
@@ -243,7 +244,7 @@ final class Caller {
     new CheckedValue(contents, codec).mustNotPassForAConstant();
     CheckedValue.mustNotBeStatic(claim.value(), claimed, task.getClass(), codec);
     try {
-      codec.decodeUntrusted(Held.rope(input, codec).bytes(), Style.VALUE);
+      codec.decodeUntrusted(witnessed.bytes(), Style.VALUE);
       boolean accepted =
           Conformance.fits(contents, task.getClass(), CheckedTask.class, 0)
               && ((CheckedTask<Object, Object>) task).check(contents, claim.witness());

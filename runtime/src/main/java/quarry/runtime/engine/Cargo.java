@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.model.Piece;
 import quarry.model.Rope;
 import quarry.runtime.codec.Codec;
+import quarry.runtime.codec.Shelf;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;
 import quarry.wire.Task;
@@ -58,6 +59,10 @@ final class Cargo {
         .setBody(body.from(LIFT_BYTES).wire())
         .setDepth(task.getDepth() - lift - base)
         .build();
+  }
+
+  Shelf shelf() {
+    return depot.shelf();
   }
 
   boolean isLifted() {

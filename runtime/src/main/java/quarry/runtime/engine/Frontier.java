@@ -71,7 +71,9 @@ final class Frontier {
       node.vertex = active;
     } else {
       int waitedFor = input(node, 0, active);
-      node.vertex = call(Vertex.Kind.THEN, node.inputs[1], node, waitedFor);
+      boolean awaitsSolver = node.use == Body.CHECK && node.next == 0;
+      Vertex.Kind kind = awaitsSolver ? Vertex.Kind.CHECK : Vertex.Kind.THEN;
+      node.vertex = call(kind, node.inputs[1], node, waitedFor);
       vertices.get(node.vertex).setProofreads(node.use == Body.PROOFREAD);
       nextCall = node == top ? node.vertex : nextCall;
     }

@@ -1,8 +1,10 @@
 package quarry.runtime.engine;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Join;
 import quarry.model.Piece;
@@ -61,6 +63,15 @@ abstract sealed class Held {
     long size() {
       return outcome.getSerializedSize() + pieces.stream().mapToLong(it -> it.size).sum();
     }
+  }
+
+  /** Holds an encoded value. Those that a gate looks at are held as themselves. */
+  static Object of(Rope value) {
+    ByteString tag = value.size() == 1 ? value.wire() : ByteString.EMPTY;
+    if (tag.equals(Values.TRUE)) {
+      return true;
+    }
+    return tag.equals(Values.EMPTY_OPTIONAL) ? Optional.empty() : Parcel.of(value);
   }
 
   /** The value for one task to keep and change. */

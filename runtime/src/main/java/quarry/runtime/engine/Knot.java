@@ -17,8 +17,8 @@ import quarry.wire.Vertex;
 final class Knot {
   /** The step that it is part of. */
   interface Step {
-    /** Makes a call with no regard to the limit on depth. */
-    Result call(Object call, byte use, int depth, @Nullable Object input);
+    /** Makes a call with no regard to the limit on depth. Null if it was given up. */
+    @Nullable Result call(Object call, byte use, int depth, @Nullable Object input);
 
     /** Finishes a resolved node. */
     void close(Node node);
@@ -120,9 +120,10 @@ final class Knot {
       this.input = input;
     }
 
+    /** A search takes no level, and a checked task only those of its solver and its check. */
     @Override
     protected boolean isCall() {
-      return true;
+      return !Body.isBetterApart(call);
     }
 
     @Override
@@ -133,11 +134,14 @@ final class Knot {
         result = new Result(table.held, table.bytes);
         height = table.height;
         return table.held != Held.Failed.ENDLESS;
-      } else if (Body.isNeverInlined(call)) {
+      }
+      Result given = step.call(call, use, ownDepth, input);
+      if (given == null) {
         isStuck = true;
         return false;
       }
-      result = step.call(call, use, ownDepth, input);
+      result = given;
+      height = isCall() ? 0 : -1;
       width = result.held instanceof Node ? 1 : 0;
       return width == 0;
     }

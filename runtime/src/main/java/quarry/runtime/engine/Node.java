@@ -107,6 +107,15 @@ final class Node {
         : done(nothingFound(kind), 1);
   }
 
+  /** A checked task that is inlined: its solver, and then its check. */
+  static Node checking(Body checked, int depth) {
+    Node solver = new Node(Vertex.Kind.SPAWN, new Object[] {checked.as(Body.SOLVE)}, depth);
+    Node node = new Node(Vertex.Kind.THEN, new Object[] {solver, checked.as(Body.CHECK)}, depth);
+    node.use = Body.CHECK;
+    node.spawnedBytes = 2L * (checked.parcel().namedSize() + Planner.VERTEX_BYTES);
+    return node;
+  }
+
   /**
    * Whether its list is moved into payloads if it is large. One that only goes to a continuation is
    * not, since that would put a step before it, and the list's parts are small or packed already.

@@ -14,6 +14,9 @@ final class Pace {
   private static final long EAGER_NANOS = Cuts.EAGER_MS * MS;
   private static final long NEVER = Long.MAX_VALUE;
 
+  /** An inlined search may always take this long. */
+  static final long INLINE_NANOS = Cuts.GRAIN_MS * MS;
+
   /** Reading the clock costs as much as a tiny task, so it waits for some 10 us of work. */
   private static final long READ_FUEL = 50_000;
 

@@ -86,7 +86,7 @@ final class Rounds implements Tabling.Caller {
   }
 
   static boolean canCarry(Body body) {
-    return !Body.isNeverInlined(body) && body.kind() != Body.CHECK && body.kind() != Body.ROUND;
+    return !Body.isBetterApart(body) && body.kind() != Body.CHECK && body.kind() != Body.ROUND;
   }
 
   /** Whether calls like one that has taken so much are worth making only once in the grid. */

@@ -2,6 +2,7 @@ package quarry.runtime.engine;
 
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Form;
 import quarry.model.Rope;
@@ -19,16 +20,41 @@ import quarry.wire.Task;
 
 /** Carries a search's tasks. Such a body holds a {@link SearchTask}, and then the problem. */
 final class Searches implements Engine {
+  /** What a search's step goes by in ending itself. */
+  interface Pacer {
+    /** Hears of the work since it was last asked, and gives the time. It may block. */
+    long nanosAfter(long fuel, long visits);
+
+    boolean isHurried();
+
+    static Pacer of(Host host) {
+      return new Pacer() {
+        @Override
+        public long nanosAfter(long fuel, long visits) {
+          return host.nanos();
+        }
+
+        @Override
+        public boolean isHurried() {
+          return host.isHurried();
+        }
+      };
+    }
+  }
+
   private final Program program;
-  private final Host host;
+  private final Pacer pacer;
   private final Caller caller;
   private final Cargo cargo;
   private final Task running;
   private Rope problem = Rope.EMPTY;
+  private @Nullable SearchStep step;
+  private long toldFuel;
+  private long toldVisits;
 
-  Searches(Program program, Host host, Caller caller, Cargo cargo, Task running) {
+  Searches(Program program, Pacer pacer, Caller caller, Cargo cargo, Task running) {
     this.program = program;
-    this.host = host;
+    this.pacer = pacer;
     this.caller = caller;
     this.cargo = cargo;
     this.running = running;
@@ -51,7 +77,8 @@ final class Searches implements Engine {
     } catch (IOException e) {
       task = SearchTask.getDefaultInstance();
     }
-    return new SearchStep(this, program.codec(), program.memory(), task, problem.wire()).run(order);
+    step = new SearchStep(this, program.codec(), program.memory(), task, problem.wire());
+    return step.run(order);
   }
 
   @Override
@@ -96,12 +123,16 @@ final class Searches implements Engine {
 
   @Override
   public long nanos() {
-    return host.nanos();
+    long fuel = Objects.requireNonNull(step).fuel() - toldFuel;
+    long visits = step.visits() - toldVisits;
+    toldFuel += fuel;
+    toldVisits += visits;
+    return pacer.nanosAfter(fuel, visits);
   }
 
   @Override
   public boolean isHurried() {
-    return host.isHurried();
+    return pacer.isHurried();
   }
 
   private static Body body(SearchTask task, Rope problem) {

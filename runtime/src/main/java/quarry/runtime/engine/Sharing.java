@@ -169,7 +169,7 @@ final class Sharing {
 
   /** The most fuel so far that a stop inside a shared task would have lost. */
   long stake(long fuel) {
-    if (innermost != null && innermost.isWhole) {
+    if (innermost != null) {
       stake = Math.max(stake, fuel - savedFuel);
     }
     return stake;

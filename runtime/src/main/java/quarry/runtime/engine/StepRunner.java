@@ -12,6 +12,7 @@ import quarry.runtime.codec.Parcel;
 import quarry.runtime.sandbox.Meter;
 import quarry.runtime.sandbox.StepStopped;
 import quarry.runtime.search.Fixpoint.Verdict;
+import quarry.runtime.search.Memory;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
@@ -32,6 +33,9 @@ public final class StepRunner {
   private static final long FUEL_PER_PATH_ENTRY = Meter.FUEL_PER_MILLI / 200;
 
   private static final long FUEL_PER_LOOKUP = 200;
+
+  /** From this depth on, a step for each search or checked task would make too long a chain. */
+  private static final int INLINING_DEPTH = 128;
 
   /** Stands for the outcome of a call that this step cannot finish. */
   private static final Object UNFINISHED = new Object();
@@ -55,8 +59,11 @@ public final class StepRunner {
   /** The call at hand was stopped, so that rounds can take the step's task. */
   private boolean turnsToRounds;
 
-  /** The call at hand is part of a {@link Knot}, so no cut lies before it. */
-  private boolean isInKnot;
+  /** The call at hand is part of a {@link Knot} or an inlined search, so no cut lies before it. */
+  private boolean isUncut;
+
+  /** What the step's inlined searches share. Its checker would lack all else that is known here. */
+  private @Nullable Program forSearches;
 
   private @Nullable Trial trial;
 
@@ -68,6 +75,7 @@ public final class StepRunner {
 
   private long maxCalls;
   private long maxFuel;
+  private long maxStake;
   private boolean isCheck;
 
   /** The step was begun by the one before it, and its own order is still to come. */
@@ -124,7 +132,7 @@ public final class StepRunner {
     caller.vouched = false;
     outOfFuel = false;
     turnsToRounds = false;
-    isInKnot = false;
+    isUncut = false;
     rounds = null;
     try {
       return timed(endTrial(program.withInputs(() -> evaluate(order))), 1);
@@ -143,11 +151,6 @@ public final class StepRunner {
   /** From any thread: stops this run and any later one. */
   public void cancel() {
     meter.cancel();
-  }
-
-  /** Whether the latest step has left a shared task unfinished, and so out of the table. */
-  public boolean hasCutSharedTask() {
-    return sharing != null && sharing.isWithinTask();
   }
 
   /** Changes with each call. */
@@ -179,6 +182,7 @@ public final class StepRunner {
     fuel = 0;
     tasks = 0;
     workDone = 0;
+    forSearches = null;
     if (sharing != null) {
       sharing.startStep(goesOn);
     }
@@ -192,6 +196,7 @@ public final class StepRunner {
     maxCalls = Math.min(orderedCalls, limits.stepCalls());
     isOpenEnded = maxCalls == Long.MAX_VALUE && (line == null || !line.isGiven());
     isCheck = order.hasMaxFuel();
+    maxStake = Cuts.maxStake(order);
     maxFuel =
         !isCheck
             ? Long.MAX_VALUE
@@ -209,7 +214,7 @@ public final class StepRunner {
     if (body.kind() == Body.SEARCH) {
       // A search keeps to its own fuel. This only ends a visit that no host can have made.
       maxFuel = isCheck ? Cuts.maxFuelWithTable(order) : maxFuel;
-      return new Searches(program, host, caller, cargo, task).run(body, order);
+      return new Searches(program, Searches.Pacer.of(host), caller, cargo, task).run(body, order);
     } else if (body.kind() == Body.ROUND && sharing != null) {
       rounds = new Rounds(caller, cargo, sharing.table, task);
       return rounds.run(body);
@@ -229,7 +234,8 @@ public final class StepRunner {
         }
         node = push(entered);
       } else if (node == null) {
-        return report().setOutcome(cargo.outcome(current)).setVouched(caller.vouched);
+        boolean vouched = body.kind() == Body.CHECK && caller.vouched;
+        return report().setOutcome(cargo.outcome(current)).setVouched(vouched);
       } else if (accept(node, current)) {
         current = pop(node);
         continue;
@@ -245,6 +251,8 @@ public final class StepRunner {
       current = node.inputs[node.next];
       if (current instanceof Node inner) {
         inner.base = node.base;
+      } else if (Body.isBetterApart(current)) {
+        current = inline((Body) current, node.depth, node.base);
       } else {
         current = call(current, node.use, node.depth, node.base, node.value);
       }
@@ -301,8 +309,64 @@ public final class StepRunner {
     return frames > Limits.FRONTIER_FRAMES || frontierBytes + sharedBytes > Limits.FRONTIER_BYTES;
   }
 
-  private static boolean isStuck(Node node) {
-    return node.next == node.inputs.length || Body.isNeverInlined(node.inputs[node.next]);
+  private boolean isStuck(Node node) {
+    return node.next == node.inputs.length
+        || (Body.isBetterApart(node.inputs[node.next]) && !inlinesAll(node));
+  }
+
+  /**
+   * Whether a search or a checked task is inlined here. Shared tasks that were cut at each would
+   * never be kept, and no step would see a cycle among them.
+   */
+  private boolean inlinesAll(Node node) {
+    return sharing != null
+        && line != null
+        && sharing.isWithinTask()
+        && (isCheck
+            || line.isGiven()
+            || sharing.patienceNanos() > 0
+            || node.depth + node.base > INLINING_DEPTH);
+  }
+
+  /** Takes no level of depth, as in a graph. */
+  private Object inline(Body call, int depth, int base) {
+    if (Body.isChecked(call)) {
+      Node node = Node.checking(call, depth);
+      node.base = base;
+      node.unsavedFuel = fuel - Objects.requireNonNull(sharing).savedFuel;
+      return node;
+    }
+    // Outside a knot, a long search is left to the grid unless the step has as much to lose.
+    long ageNanos = pace.ageNanos();
+    long patienceNanos = Objects.requireNonNull(sharing).patienceNanos();
+    long lastNanos =
+        isCheck || isUncut
+            ? Long.MAX_VALUE
+            : ageNanos + Math.max(Math.max(ageNanos, patienceNanos), Pace.INLINE_NANOS);
+    forSearches = forSearches == null ? program.with(new Memory()) : forSearches;
+    InlineSearch search =
+        new InlineSearch(
+            forSearches,
+            caller,
+            cargo.shelf(),
+            (moreFuel, visits) -> {
+              count(moreFuel, visits, visits);
+              return givesUp() || pace.ageNanos() > lastNanos;
+            });
+    boolean wasUncut = isUncut;
+    isUncut = true;
+    Object held = search.run(call);
+    isUncut = wasUncut;
+    bytes = search.bytes;
+    return held == null ? UNFINISHED : held;
+  }
+
+  /** Whether work that no cut can lie in has to be given up. */
+  private boolean givesUp() {
+    pace.readIfDue(fuel);
+    return isCheck
+        ? beyondStake() > maxFuel || Cuts.isTooLongToCheck(beyondStake(), calls)
+        : isNearlyTooLongToCheck();
   }
 
   private boolean isDue(Node node) {
@@ -342,7 +406,7 @@ public final class StepRunner {
   }
 
   private long beyondStake() {
-    return Cuts.beyondStake(fuel, stake());
+    return Cuts.beyondStake(fuel, stake(), maxStake);
   }
 
   private long stake() {
@@ -405,9 +469,9 @@ public final class StepRunner {
   private @Nullable Object untie(Sharing.@Nullable Open closing, Sharing sharing) {
     Sharing.Open task = closing == null ? sharing.outermost() : closing;
     Knot knot = new Knot(new InKnot(), sharing.table, codec, task);
-    isInKnot = true;
+    isUncut = true;
     Verdict verdict = knot.untie(task == sharing.outermost());
-    isInKnot = false;
+    isUncut = false;
     if (verdict == Verdict.STOPPED) {
       return UNFINISHED;
     } else if (verdict == Verdict.UNSURE) {
@@ -431,9 +495,13 @@ public final class StepRunner {
 
   private final class InKnot implements Knot.Step {
     @Override
-    public Knot.Result call(Object call, byte use, int depth, @Nullable Object input) {
-      Object result = invoke(call, use, depth, 0, input);
-      return new Knot.Result(result, bytes);
+    @SuppressWarnings("ReferenceEquality")
+    public Knot.@Nullable Result call(Object call, byte use, int depth, @Nullable Object input) {
+      Object result =
+          Body.isBetterApart(call)
+              ? inline((Body) call, depth, 0)
+              : invoke(call, use, depth, 0, input);
+      return result == UNFINISHED ? null : new Knot.Result(result, bytes);
     }
 
     @Override
@@ -448,10 +516,7 @@ public final class StepRunner {
 
     @Override
     public boolean givesUp() {
-      pace.readIfDue(fuel);
-      return isCheck
-          ? beyondStake() > maxFuel || Cuts.isTooLongToCheck(beyondStake(), calls)
-          : isNearlyTooLongToCheck();
+      return StepRunner.this.givesUp();
     }
   }
 
@@ -460,11 +525,7 @@ public final class StepRunner {
     caller.base = base;
     Object result = caller.call(call, use, depth, input);
     bytes = caller.bytes;
-    calls++;
-    fuel += caller.fuel;
-    chainFuel += caller.fuel;
-    spanFuel = Math.max(spanFuel, chainFuel);
-    tasks += caller.ranJobTask ? 1 : 0;
+    count(caller.fuel, 1, caller.ranJobTask ? 1 : 0);
     workDone += caller.workDone;
     if (result instanceof Node node) {
       node.base = base;
@@ -474,6 +535,14 @@ public final class StepRunner {
       }
     }
     return result;
+  }
+
+  private void count(long moreFuel, long moreCalls, long moreTasks) {
+    calls += moreCalls;
+    fuel += moreFuel;
+    chainFuel += moreFuel;
+    spanFuel = Math.max(spanFuel, chainFuel);
+    tasks += moreTasks;
   }
 
   private Node push(Node node) {
@@ -533,7 +602,10 @@ public final class StepRunner {
   }
 
   private StepReport.Builder report() {
-    long toCheck = sharing == null ? fuel : Cuts.fuelWithTable(isCheck, fuel);
+    long toCheck =
+        sharing == null
+            ? fuel
+            : Cuts.fuelWithTable(isCheck, fuel, program.memory().staked(stake()));
     return StepReport.newBuilder().setFuel(toCheck).setTasks(tasks).setWorkDone(workDone);
   }
 
@@ -586,12 +658,12 @@ public final class StepRunner {
       if (failsInCall) {
         throw new StepStopped(StepStopped.Reason.CANCELLED, "the task is too long for a trial");
       }
-    } else if (mayTurnToRounds() && !isInKnot) {
+    } else if (mayTurnToRounds() && !isUncut) {
       turnsToRounds = Rounds.paysFor(usedFuel, pace.nanosInCall());
       if (turnsToRounds) {
         throw new StepStopped(StepStopped.Reason.CANCELLED, "rounds take over");
       }
-    } else if (cuts && top != null && !isCrowded() && !isInKnot && !isBetterLeftWhole()) {
+    } else if (cuts && top != null && !isCrowded() && !isUncut && !isBetterLeftWhole()) {
       Frontier frontier = new Frontier(top, cargo);
       StepReport report =
           timed(report(frontier, top).setBegun(frontier.nextCall()), pace.shareBeforeCall());

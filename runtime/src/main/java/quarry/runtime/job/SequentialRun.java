@@ -8,6 +8,7 @@ import quarry.runtime.engine.LargeRoot;
 import quarry.runtime.engine.Limits;
 import quarry.runtime.engine.Program;
 import quarry.runtime.engine.StepRunner;
+import quarry.runtime.engine.Walk;
 import quarry.wire.Outcome;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
@@ -60,6 +61,6 @@ public final class SequentialRun {
     tasks += report.getTasks();
     fuel += report.getFuel();
     steps++;
-    walk.take(report, runner.hasCutSharedTask() ? task : null);
+    walk.take(report);
   }
 }

@@ -3,6 +3,7 @@ package quarry.runtime.search;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Hash;
 import quarry.runtime.codec.Codec;
@@ -17,6 +18,7 @@ public final class Memory {
 
   private final Fingerprint.Secret secret = Fingerprint.Secret.draw(ThreadLocalRandom.current());
   private final Map<Hash, Incumbent> incumbents = new LinkedHashMap<>(4, 0.75f, true);
+  private final AtomicLong largestStake = new AtomicLong();
   private @Nullable Tables tables;
 
   /** Of the steps that go on past a full frontier, each of which would find the same again. */
@@ -24,6 +26,11 @@ public final class Memory {
 
   /** Whether a probe of this job has failed or gone round in circles. */
   volatile boolean hasSetbacks;
+
+  /** Notes a step's stake, and gives the largest so far. */
+  public long staked(long fuel) {
+    return largestStake.accumulateAndGet(fuel, Math::max);
+  }
 
   public Fingerprint fingerprint(Codec codec) {
     return new Fingerprint(codec, secret);

@@ -114,8 +114,9 @@ final class Narrowing {
     Probing.validate(asked);
     Timer timer = new Timer(step, order);
     BooleanSupplier isSpent = timer.beginCircuit();
-    Circuit circuit = new Circuit(step, visit, () -> order.hasMaxFuel() && isSpent.getAsBoolean());
+    Circuit circuit = new Circuit(step, visit, () -> isSpent.getAsBoolean() && order.hasMaxFuel());
     Verdict verdict = circuit.retrace(start, asked);
+    step.memory.staked(timer.stake);
     if (verdict == Verdict.STOPPED) {
       return StepReport.newBuilder().setOutOfFuel(true).setFuel(calls.fuel);
     }

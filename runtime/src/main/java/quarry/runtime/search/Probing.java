@@ -114,7 +114,8 @@ final class Probing {
     }
     return report
         .setTasks(calls.visits)
-        .setFuel(Cuts.fuelWithTable(order.hasMaxFuel(), calls.fuel));
+        .setFuel(
+            Cuts.fuelWithTable(order.hasMaxFuel(), calls.fuel, step.memory.staked(timer.stake)));
   }
 
   private StepReport.@Nullable Builder attempt(Object start) {

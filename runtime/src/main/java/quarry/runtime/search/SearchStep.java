@@ -74,6 +74,15 @@ public final class SearchStep {
     return report.setFuel(report.getFuel() + setupFuel);
   }
 
+  /** So far. */
+  public long fuel() {
+    return setupFuel + calls.fuel;
+  }
+
+  public long visits() {
+    return calls.visits;
+  }
+
   @SuppressWarnings("unchecked")
   private StepReport.Builder evaluate(StepOrder order) {
     calls.begin();

@@ -22,7 +22,7 @@ final class Timer {
   private long nextReadFuel;
 
   /** The fuel of the step's longest {@link Circuit}. */
-  private long stake;
+  long stake;
 
   /** At the latest reading. */
   long ageNanos;
@@ -72,7 +72,7 @@ final class Timer {
 
   /** Whether following a given cut has taken more than a check may, or than a host should. */
   boolean givesUp(boolean hasTable) {
-    long fuel = Cuts.beyondStake(calls.fuel, stake);
+    long fuel = Cuts.beyondStake(calls.fuel, stake, Cuts.maxStake(order));
     return order.hasMaxFuel()
         ? fuel > (hasTable ? Cuts.maxFuelWithTable(order) : order.getMaxFuel())
             || Cuts.isTooLongToCheck(fuel, calls.visits)

@@ -83,7 +83,8 @@ class HistoryTest {
     "Woods, GAME 3 false, true",
     "Woods, CYCLIC_GAME 2 false, true",
     "Woods, SHARED 3 false, true",
-    "Woods, CYCLIC_SHARED 3 false, true"
+    "Woods, CYCLIC_SHARED 3 false, true",
+    "Tolls, 7 12 false, true"
   })
   void aWornWorkerGivesWhatAFreshOneGives(String name, String args, boolean hasTable)
       throws Exception {

@@ -8,11 +8,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.SequentialRun;
 import quarry.runtime.job.TestJobs;
+import quarry.runtime.search.Memory;
 import quarry.wire.Outcome;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 
 /** Searches that are small as plain memoised programs stay small when they are cut and checked. */
@@ -39,6 +40,9 @@ class SearchEndsTest {
           SideLine      | false false    | 100   | 100   | 1
           SideLine      | true true      | 100   | 100   | !the side line
           SideLine      | false true     | 100   | 100   | !more than 1,000 moves
+          Turnstiles    | 5000 0         | 100   | 10000 | true
+          Lattice       | 30 30 true     | 100   | 1000  | 118264581564861424
+          Lattice       | 30 30 false    | 100   | 1000  | 118264581564861424
           Costly        | tree           | 10    | 1200000 | true
           Costly        | ring           | 10    | 2000000 | !does a shared task need itself?
           Costly        | chain          | 10    | 1200000 | 60000
@@ -65,19 +69,38 @@ class SearchEndsTest {
   }
 
   @Test
-  @ExpectedToFail("a step is cut at each search, so none sees the cycle")
   void aCycleThroughASearchEnds() throws Exception {
     itEndsWithinItsBudget("Turnstiles", "3 0", 100, 1000, "true");
   }
 
   @Test
-  @ExpectedToFail("a host gives up on a cycle that takes more fuel than one task may")
   void aCycleOfAnyLengthIsSolvedByTheStepThatMeetsIt() throws Exception {
     JobPackage job = TestJobs.resource("Costly", "huge");
     Program program = TestJobs.load(job);
     List<StepReport> reports =
         TestJobs.with(program, _ -> TestHost.run(program, TestHost.order(job.root()), () -> 1));
     assertThat(reports.getFirst().getTasks()).isGreaterThan(59_000);
+  }
+
+  /** The host's second run takes the cycle from its table, which the checker lacks. */
+  @Test
+  void aCheckerSolvesAsLongACycleAsIsClaimedAndNoLonger() throws Exception {
+    JobPackage job = TestJobs.resource("Costly", "vast");
+    Program host = TestJobs.load(job);
+    StepOrder.Builder order = TestHost.order(job.root());
+    firstReport(host, order);
+    StepReport recalled = firstReport(host, order);
+    assertThat(recalled.getTasks()).isLessThan(10);
+
+    order.setCut(recalled.getCut()).setMaxFuel(recalled.getFuel());
+    assertThat(firstReport(host.with(new Memory()), order).getOutcome())
+        .matches(Outcome::hasValue)
+        .isEqualTo(recalled.getOutcome());
+    assertThat(firstReport(host.with(new Memory()), order.setMaxFuel(0)).getOutOfFuel()).isTrue();
+  }
+
+  private static StepReport firstReport(Program program, StepOrder.Builder order) throws Exception {
+    return TestJobs.with(program, _ -> TestHost.run(program, order, () -> 1)).getFirst();
   }
 
   @ParameterizedTest

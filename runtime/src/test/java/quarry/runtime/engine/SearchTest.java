@@ -314,7 +314,10 @@ class SearchTest {
     Outcome together = TestJobs.with(program, _ -> crowd.solve(job.root()));
     assertThat(together).isEqualTo(alone(program, job.root()));
     assertThat(together.hasValue()).isTrue();
-    assertThat(crowd.rounds).isPositive();
+    // A liar's cut may ask for the outcome at once, and so spare the rounds.
+    Crowd honest = new Crowd(program, 1, 20_000_000).withoutLiars();
+    assertThat(TestJobs.<Outcome>with(program, _ -> honest.solve(job.root()))).isEqualTo(together);
+    assertThat(honest.rounds).isPositive();
   }
 
   @Test

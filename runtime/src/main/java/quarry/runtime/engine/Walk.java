@@ -1,4 +1,4 @@
-package quarry.runtime.job;
+package quarry.runtime.engine;
 
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -17,62 +17,49 @@ import quarry.wire.Task;
 import quarry.wire.Vertex;
 
 /** Follows the steps of one task's subtree, depth first and from left to right. */
-final class Walk {
+public final class Walk {
   /** A graph that is being resolved. */
   private static final class Level {
     final ReadyTasks ready = new ReadyTasks();
     final Join join;
     int running;
 
-    /** The task that left it, if its outcome is to be recalled. */
-    final @Nullable Task keptAs;
-
-    Level(Graph graph, @Nullable Task keptAs) {
-      this.keptAs = keptAs;
+    Level(Graph graph) {
       join = new Join(graph, ready);
     }
   }
 
   private final ArrayDeque<Level> levels = new ArrayDeque<>();
-  private final Recall recall = new Recall();
   private @Nullable Outcome outcome;
 
-  /** Takes the outcome or graph of the running step, and its task if that is to be recalled. */
-  void take(StepReport report, @Nullable Task keptAs) {
+  /** Takes the outcome or graph of the running step. */
+  public void take(StepReport report) {
     if (report.hasGraph()) {
-      levels.addLast(new Level(report.getGraph(), keptAs));
+      levels.addLast(new Level(report.getGraph()));
     } else {
       deliver(report.getOutcome());
     }
   }
 
   /** Makes the leftmost ready task the running step. Null once there is an {@link #outcome}. */
-  @Nullable Task next() {
+  public @Nullable Task next() {
     while (!levels.isEmpty()) {
       Level level = levels.getLast();
       Outcome result = level.join.result();
       if (result == null) {
         Map.Entry<Integer, Task> next = level.ready.takeFirst();
         level.running = next.getKey();
-        result = recall.of(next.getValue());
-        if (result == null) {
-          return next.getValue();
-        }
-      } else {
-        levels.removeLast();
-        if (level.keptAs != null) {
-          recall.keep(level.keptAs, result);
-        }
+        return next.getValue();
       }
+      levels.removeLast();
       deliver(result);
     }
     return null;
   }
 
   /** The payloads that this running step, or one after it, may still need. */
-  Set<Payload> payloadsFrom(Task running) {
+  public Set<Payload> payloadsFrom(Task running) {
     Set<Payload> needed = new HashSet<>(running.getPayloadsList());
-    recall.payloads().forEach(needed::add);
     for (Level level : levels) {
       List<Vertex> vertices = level.join.graph().getVerticesList();
       for (int v = 0; v < vertices.size(); v++) {
@@ -88,7 +75,7 @@ final class Walk {
     return needed;
   }
 
-  @Nullable Outcome outcome() {
+  public @Nullable Outcome outcome() {
     return outcome;
   }
 
