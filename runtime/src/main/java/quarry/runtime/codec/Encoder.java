@@ -615,6 +615,7 @@ final class Encoder {
     if (kind != null
         && !kind.isOwn()
         && kind != Kind.WRAPPER
+        && kind != Kind.COMBINATOR
         && !declared.isAssignableFrom(kind.arrivesAs)) {
       throw TaskFailure.mistake(
           "a collection declared as "

@@ -160,7 +160,9 @@ enum Kind {
    * A list over an array that is no {@code Object[]}. The name of its element class comes first,
    * and the {@link Decoder} puts an empty array in its place.
    */
-  TYPED_LIST(List.class, parts -> Arrays.asList(rest(parts).toArray((Object[]) parts.getFirst())));
+  TYPED_LIST(List.class, parts -> Arrays.asList(rest(parts).toArray((Object[]) parts.getFirst()))),
+  /** What {@code Function.identity}, {@code andThen}, {@code negate} and the like make. */
+  COMBINATOR(Object.class, Combinators::build);
 
   static final List<Kind> ALL = List.of(values());
 
@@ -285,6 +287,8 @@ enum Kind {
     boolean readOnly = READ_ONLY.matcher(type.getName()).matches();
     if (EXACTLY.containsKey(type)) {
       return EXACTLY.get(type);
+    } else if (type.isHidden() && type.getPackageName().equals("java.util.function")) {
+      return Combinators.includes(type) ? COMBINATOR : null;
     }
     for (Kind kind : CLASSES) {
       if (kind.arrivesAs.isAssignableFrom(type)) {
@@ -347,7 +351,7 @@ enum Kind {
     return switch (this) {
       case READ_ONLY_LIST, READ_ONLY_SET, READ_ONLY_TREE_SET, READ_ONLY_MAP -> false;
       case READ_ONLY_TREE_MAP, READ_ONLY_ENTRY, PRECISION, COMPARATOR, WRAPPER -> false;
-      case SOLUTION, BEST_MOVE, NULL_FREE_LIST, SINGLETON_LIST, COPIES -> false;
+      case SOLUTION, BEST_MOVE, NULL_FREE_LIST, SINGLETON_LIST, COPIES, COMBINATOR -> false;
       default -> true;
     };
   }
@@ -379,8 +383,9 @@ enum Kind {
   boolean equalsOnlyItself(Object object) {
     return this == COMPARATOR
         ? Orders.equalsOnlyItself(object)
-        : this == WRAPPER
-            && !(object instanceof List || object instanceof Set || object instanceof Map);
+        : this == COMBINATOR
+            || (this == WRAPPER
+                && !(object instanceof List || object instanceof Set || object instanceof Map));
   }
 
   /** How many parts precede the elements. */
@@ -398,6 +403,8 @@ enum Kind {
       return OwnObjects.parts(object);
     } else if (this == WRAPPER) {
       return Wrappers.parts(object);
+    } else if (this == COMBINATOR) {
+      return Combinators.parts(object);
     } else if (!isCollection() && !isMap()) {
       return fields(object);
     } else if (object.getClass() == ArrayList.class) {

@@ -5,7 +5,10 @@ import static java.lang.invoke.MethodType.methodType;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Reaches the few private fields of the JDK that the runtime cannot do without. */
 public final class JdkFields {
@@ -34,6 +37,52 @@ public final class JdkFields {
     }
   }
 
+  /** Getters for what one of the JDK's lambdas captures, in order. Such a field has no offset. */
+  public static List<MethodHandle> capturesOf(Class<?> lambda) {
+    List<MethodHandle> getters = new ArrayList<>();
+    Class<?>[] types = lambda.getDeclaredConstructors()[0].getParameterTypes();
+    try {
+      for (int i = 0; i < types.length; i++) {
+        getters.add(
+            jdksLookup()
+                .findGetter(lambda, "arg$" + (i + 1), types[i])
+                .asType(methodType(Object.class, Object.class)));
+      }
+    } catch (ReflectiveOperationException e) {
+      throw new InternalError("this JVM's lambdas cannot be read", e);
+    }
+    return getters;
+  }
+
+  /** From an {@code Object[]} of what it captures to a new lambda of that class. */
+  public static MethodHandle makerOf(Class<?> lambda) {
+    Constructor<?> constructor = lambda.getDeclaredConstructors()[0];
+    try {
+      return jdksLookup()
+          .unreflectConstructor(constructor)
+          .asSpreader(Object[].class, constructor.getParameterCount())
+          .asType(methodType(Object.class, Object[].class));
+    } catch (ReflectiveOperationException e) {
+      throw new InternalError("this JVM's lambdas cannot be made", e);
+    }
+  }
+
+  private static MethodHandles.Lookup jdksLookup() throws ReflectiveOperationException {
+    Object unsafe = unsafe();
+    Class<?> holder = unsafe.getClass();
+    Field field = find(MethodHandles.Lookup.class, "IMPL_LOOKUP");
+    Object base = holder.getMethod("staticFieldBase", Field.class).invoke(unsafe, field);
+    Object offset = holder.getMethod("staticFieldOffset", Field.class).invoke(unsafe, field);
+    return (MethodHandles.Lookup)
+        holder.getMethod("getObject", Object.class, long.class).invoke(unsafe, base, offset);
+  }
+
+  private static Object unsafe() throws ReflectiveOperationException {
+    Field instance = Class.forName("sun.misc.Unsafe").getDeclaredField("theUnsafe");
+    instance.setAccessible(true);
+    return instance.get(null);
+  }
+
   static MethodHandle intSetter(Class<?> owner, String name) {
     return access(
         find(owner, name), "putInt", methodType(void.class, Object.class, long.class, int.class));
@@ -49,11 +98,9 @@ public final class JdkFields {
 
   private static MethodHandle access(Field field, String method, MethodType type) {
     try {
-      Class<?> holder = Class.forName("sun.misc.Unsafe");
-      Field instance = holder.getDeclaredField("theUnsafe");
-      instance.setAccessible(true);
-      Object unsafe = instance.get(null);
-      Object offset = holder.getMethod("objectFieldOffset", Field.class).invoke(unsafe, field);
+      Object unsafe = unsafe();
+      Object offset =
+          unsafe.getClass().getMethod("objectFieldOffset", Field.class).invoke(unsafe, field);
       return MethodHandles.insertArguments(
           MethodHandles.lookup().bind(unsafe, method, type), 1, offset);
     } catch (ReflectiveOperationException e) {

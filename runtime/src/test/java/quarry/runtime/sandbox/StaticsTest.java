@@ -1,5 +1,6 @@
 package quarry.runtime.sandbox;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
@@ -56,10 +57,11 @@ class StaticsTest {
 
   @TestFactory
   List<DynamicTest> aLibrarysResetsAndCachesShowNothingOfOtherTasks() throws IOException {
-    Map<String, byte[]> libraries = new TreeMap<>();
-    for (Class<?> library : List.of(Multimap.class, IntList.class, Gamma.class)) {
-      libraries.putAll(Jobs.libraryOf(library));
-    }
+    Map<String, Map<String, byte[]>> libraries =
+        Map.of(
+            "com/google/", Jobs.libraryOf(Multimap.class),
+            "it/unimi/", Jobs.libraryOf(IntList.class),
+            "org/apache/", Jobs.libraryOf(Gamma.class));
     return testsIn(libraries, "libraries.java.txt");
   }
 
@@ -67,10 +69,11 @@ class StaticsTest {
     return testsIn(Map.of(), resources);
   }
 
-  private static List<DynamicTest> testsIn(Map<String, byte[]> libraries, String... resources) {
+  /** A job gets each library whose package its class names. */
+  private static List<DynamicTest> testsIn(
+      Map<String, Map<String, byte[]>> libraries, String... resources) {
     String[] sources = Arrays.stream(resources).map(Jobs::resource).toArray(String[]::new);
     Map<String, byte[]> classes = Jobs.compile(sources);
-    classes.putAll(libraries);
     List<DynamicTest> tests = new ArrayList<>();
     List<String> lines = sources[0].lines().toList();
     for (int start = 0; start < lines.size(); start++) {
@@ -85,7 +88,11 @@ class StaticsTest {
           }
           Arrays.stream(lines.get(at).split(ELSEWHERE, 2)).skip(1).forEach(expected::add);
         }
-        tests.add(dynamicTest(name, () -> check(name, classes, expected)));
+        Map<String, byte[]> used = new TreeMap<>(classes);
+        String own = new String(classes.get("Job$" + name), ISO_8859_1);
+        libraries.forEach(
+            (prefix, library) -> used.putAll(own.contains(prefix) ? library : Map.of()));
+        tests.add(dynamicTest(name, () -> check(name, used, expected)));
       }
     }
     assertThat(tests).isNotEmpty();
