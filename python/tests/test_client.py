@@ -2,6 +2,7 @@
 
 import array
 import asyncio
+import enum
 import math
 import multiprocessing
 import os
@@ -165,6 +166,18 @@ class ClientTest(unittest.TestCase):
             }""")
         value = self.client.submit(source, [1, 5000], True, 1e-9).result(PATIENCE_S)
         self.assertTrue(value == [10**5000, True, 1e-9])
+
+    def test_text_arrives_as_it_is_or_is_refused(self):
+        source = self.scratch / "Echo.java"
+        source.write_text("""
+            import quarry.api.*;
+            public record Echo(String text) implements Task<String> {
+              public Step<String> run() { return Step.done(text); }
+            }""")
+        mode = enum.Enum("Mode", {"FAST": "quick"}, type=str)
+        self.assertEqual(value_of(self.client.submit(source, mode.FAST)), "quick")
+        self.assertRaises(TypeError, self.client.submit, source, b"ab")
+        self.assertRaisesRegex(quarry.Refused, "surrogate", self.client.submit, source, "\udc80")
 
     def test_every_number_keeps_its_digits_and_its_type(self):
         source = self.scratch / "Numbers.java"

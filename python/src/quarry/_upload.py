@@ -5,8 +5,9 @@ import codecs
 import json
 import os
 import zipfile
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from decimal import Decimal
+from enum import Enum
 from pathlib import Path
 from urllib.parse import unquote
 
@@ -105,13 +106,16 @@ def _argument(value: object) -> str:
         value = int(value)
     if isinstance(value, bool | float):
         return json.dumps(value)
-    if type(value) is int:
+    if isinstance(value, int):
         # str() refuses an integer of more than 4,300 digits.
         return str(Decimal(value))
     if isinstance(value, list | tuple):
         return ",".join(map(_item, value))
-    if value is None:
-        raise TypeError("a job's argument cannot be None")
+    if isinstance(value, str):
+        # An enum that is a string prints as its class and name.
+        return str.__str__(value)
+    if value is None or isinstance(value, bytes | bytearray | Enum | Mapping | Set):
+        raise TypeError(f"a job's argument is a number, a string or a flat list, and not {value!r}")
     return str(value)
 
 

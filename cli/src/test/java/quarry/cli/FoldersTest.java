@@ -110,6 +110,21 @@ class FoldersTest {
   }
 
   @Test
+  void aStoppedGridIsWaitedForAndTheSilenceNamesTheJob() {
+    Path researcher = up("grid").resolve("researcher");
+    String id =
+        quarry("submit", example("Fib"), "--profile", researcher, "--detach", "--json", "--", 9)
+            .text("id");
+    quarry("grid", "down", "--dir", dir.resolve("grid")).expect(Exit.OK);
+    for (Shell silence :
+        List.of(
+            quarry("result", id, "--timeout=1s", "--json", "--profile", researcher),
+            quarry("cancel", id, "--json", "--profile", researcher))) {
+      assertThat(silence.expect(Exit.NO_ANSWER).text("id")).isEqualTo(id);
+    }
+  }
+
+  @Test
   void aGridWithARevokedPeerStartsAgain() {
     Path grid = up("grid");
     quarry(

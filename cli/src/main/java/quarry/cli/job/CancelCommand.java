@@ -7,9 +7,12 @@ import picocli.CommandLine.Mixin;
 import quarry.cli.Exit;
 import quarry.cli.GridOptions;
 import quarry.cli.Output;
+import quarry.cli.Problem;
 import quarry.core.client.JobStatus;
 import quarry.core.keepers.Chain;
+import quarry.model.Hash;
 import quarry.peer.client.GridClient;
+import quarry.peer.client.GridException;
 import quarry.peer.client.JobJson;
 
 /** {@code quarry cancel}. */
@@ -22,7 +25,7 @@ public final class CancelCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (GridClient client = grid.connect(output)) {
-      JobStatus status = client.cancel(job.resolve(client));
+      JobStatus status = cancel(job.resolve(client), client);
       Chain chain = status.chain();
       output.answer(
           output.isJson() ? JobJson.result(client.withValue(status)) : "",
@@ -32,6 +35,15 @@ public final class CancelCommand implements Callable<Integer> {
             default -> "The job ended first: `quarry result " + chain.id() + "` shows how.";
           });
       return chain.hasEnded() ? Exit.OK : Exit.RUNNING;
+    }
+  }
+
+  private static JobStatus cancel(Hash id, GridClient client) throws IOException {
+    try {
+      return client.cancel(id);
+    } catch (GridException.NoAnswer e) {
+      throw new Problem(Exit.NO_ANSWER, e.getMessage() + ". The job may or may not be cancelled")
+          .with("id", id.hex());
     }
   }
 }

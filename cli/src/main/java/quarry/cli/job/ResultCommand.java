@@ -59,11 +59,11 @@ public final class ResultCommand implements Callable<Integer> {
     requireFolderOf(exportFile);
     try (GridClient client = grid.connect(output)) {
       Hash id = job.resolve(client);
-      JobStatus status = client.result(id, Duration.ZERO);
-      if (!status.chain().hasEnded() && (waits || timeout != null)) {
-        Duration limit = Objects.requireNonNullElse(timeout, Follower.FOR_EVER);
-        status = new Follower(client, output).follow(id, limit, _ -> {});
-      }
+      Duration limit = Objects.requireNonNullElse(timeout, Follower.FOR_EVER);
+      JobStatus status =
+          waits || timeout != null
+              ? new Follower(client, output).follow(id, limit, _ -> {})
+              : client.result(id, Duration.ZERO);
       Chain chain = status.chain();
       if (exportFile != null && chain.hasEnded()) {
         ExportedResult.write(client.whole(chain), grid.profile(output).charter(), exportFile);

@@ -116,7 +116,12 @@ final class Upload {
 
   private static String text(String key, JsonParser in) {
     require(in.hasToken(JsonToken.VALUE_STRING), key + " must be a string");
-    return in.getString();
+    return whole(key, in.getString());
+  }
+
+  private static String whole(String key, String text) {
+    require(UTF_8.newEncoder().canEncode(text), key + " holds half of a surrogate pair");
+    return text;
   }
 
   /** A number keeps its own digits, which the root task's parameter then parses. */
@@ -127,7 +132,7 @@ final class Upload {
           in.currentToken().isScalarValue() && !in.hasToken(JsonToken.VALUE_NULL),
           "each of args must be a string, a number or a boolean");
       require(args.size() < MAX_ARGS, "a job takes at most " + MAX_ARGS + " arguments");
-      args.add(in.getString());
+      args.add(whole("args", in.getString()));
     }
   }
 
