@@ -6,6 +6,8 @@
 
 **Fix.** Java leaves a hash table's order open. So while a miss runs, each call that would go through a table of its key gets a copy in an order that follows from the contents (`KeyOrders`, `FixedOrder`). The value then depends on the key alone. A linked table cannot be reordered, so the task fails if a miss goes through one, or keeps one, that is not in that order already. So it does for elements that the order cannot tell apart.
 
+A hash table that a miss changes and puts back may now end in another order.
+
 **Test.** `memos.java.txt`, from `OrderOfASetKey` to `TextOfALinkedSetAsKey`.
 
 **Cost.** A miss walks its key once more, and sorts a set of its key each time that it goes through it. That was not timed. Where a miss breaks ties by the order of such a set, it may pick another winner than 0.2.0 did.

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,16 +68,13 @@ public final class CheckedValue {
 
   /** Whether one is a memo's collection, or a view of a static one, that the job may write to. */
   private static boolean hasKeptCollection(Set<Object> all, Baggage baggage, Codec codec) {
-    Set<@Nullable Object> readOnly = Collections.newSetFromMap(new IdentityHashMap<>());
-    all.stream()
-        .filter(it -> Kind.of(it) == Kind.WRAPPER)
-        .map(Views::shownBy)
-        .forEach(readOnly::add);
-    return all.stream()
-        .filter(it -> (it instanceof Collection || it instanceof Map) && Watch.canChange(it))
-        .filter(it -> baggage.watch.markOf(it, it) == Tag.KEPT && !readOnly.contains(it))
-        .anyMatch(
-            it -> codec.handover.mayWriteLastingCollections(Views.bottom(it).getClass().isArray()));
+    Set<@Nullable Object> readOnly = Wrappers.wrappedAmong(all);
+    return codec.handover.hasLastingCollections()
+        && all.stream()
+            .filter(it -> (it instanceof Collection || it instanceof Map) && Watch.canChange(it))
+            .filter(it -> baggage.watch.markOf(it, it) == Tag.KEPT && !readOnly.contains(it))
+            .flatMap(it -> Stream.of(it, Views.bottom(it)))
+            .anyMatch(codec.handover::mayBeWrittenIfGiven);
   }
 
   /** Throws {@link TaskFailure} if the job may compare a part with a constant that it is like. */

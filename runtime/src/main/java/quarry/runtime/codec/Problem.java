@@ -68,12 +68,28 @@ public final class Problem {
 
   /** Throws {@link TaskFailure} if the job could tell a part of the node from a memo's object. */
   public void leavesVisit(@Nullable Object node, Codec codec) {
-    if (codec.handover.watchesWhatLeaves() && codec.handover.mayHaveRemembered()) {
-      Twins.failIfComparable(
-          Reading.allIn(Collections.singletonList(node)).stream()
-              .filter(part -> Watch.canChange(part) && codec.handover.outlastsTheTask(part))
-              .filter(part -> codec.constants.numberOf(part) < 0 && numberOf(part) < 0),
-          codec.handover);
+    if (!codec.handover.mayHaveRemembered()) {
+      return;
+    }
+    Set<Object> all = Reading.allIn(Collections.singletonList(node));
+    List<Object> remembered =
+        all.stream()
+            .filter(part -> Watch.canChange(part) && codec.handover.outlastsTheTask(part))
+            .filter(part -> codec.constants.numberOf(part) < 0 && numberOf(part) < 0)
+            .toList();
+    if (remembered.isEmpty()) {
+      return;
+    }
+    Twins.failIfComparable(remembered.stream(), codec.handover);
+    Set<@Nullable Object> readOnly = Wrappers.wrappedAmong(all);
+    if (remembered.stream()
+        .anyMatch(it -> !readOnly.contains(it) && codec.handover.mayBeWrittenIfGiven(it))) {
+      throw TaskFailure.mistake(
+          "a node of the search at "
+              + codec.handover.lineOf(value.getClass())
+              + " holds an array or collection that a static memo table holds too, but each call"
+              + " gets a copy, and the job may change one of the two: give the node a copy, or make"
+              + " the objects in a static initialiser");
     }
   }
 

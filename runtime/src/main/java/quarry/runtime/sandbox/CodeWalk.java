@@ -6,6 +6,7 @@ import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -28,7 +29,10 @@ final class CodeWalk {
     ALL
   }
 
-  /** A use that makes the JVM initialise a class. It is {@code certain} if no branch skips it. */
+  /**
+   * A use that makes the JVM initialise a class. It is {@code certain} if no branch or throw skips
+   * it.
+   */
   record Touch(Site site, int order, boolean certain) {}
 
   /** The first use of each class, in order. */
@@ -122,7 +126,7 @@ final class CodeWalk {
     for (int at = flow.first(); at < order.length; at = flow.following(at)) {
       var site = new Site(method, at);
       order[at] = count++;
-      visit(site, at >= skippedUntil);
+      visit(site, at >= skippedUntil && !flow.isInATry(at));
       for (int next : flow.successors(at)) {
         skippedUntil = Math.max(skippedUntil, next);
       }
@@ -197,10 +201,24 @@ final class CodeWalk {
         .toList();
   }
 
+  /** Such an interface is initialised with each class that implements it. */
+  private static boolean hasDefaultMethod(JobClass face) {
+    return face.methods.values().stream()
+        .anyMatch(method -> !method.is(AccessFlag.STATIC) && !method.is(AccessFlag.ABSTRACT));
+  }
+
   private void touch(@Nullable JobClass type, Site site, boolean certain) {
     if (type != null && !touched.containsKey(type)) {
       touched.put(type, new Touch(site, count++, certain));
       touch(reach.classes.find(type.superName), site, certain);
+      for (JobClass face :
+          type.is(AccessFlag.INTERFACE)
+              ? List.<JobClass>of()
+              : reach.classes.ancestry(type).own()) {
+        if (face.is(AccessFlag.INTERFACE) && hasDefaultMethod(face)) {
+          touch(face, site, certain);
+        }
+      }
     }
   }
 }

@@ -1,6 +1,7 @@
 package quarry.runtime.sandbox;
 
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ConstantDescs;
 import java.util.Arrays;
@@ -8,6 +9,11 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Function;
+import java.util.stream.Collector;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +28,7 @@ public final class Compared {
     var call = (InvokeInstruction) site.instruction();
     List<Integer> compared = Equalities.operandsCompared(call, reach);
     if (Equalities.comparesUnseen(site, reach)) {
-      Support.call(code.ldc(site.place()), Compared.class, "unseen");
+      writeBeforeStream(call, site.place(), code, freeSlot);
     } else if (!compared.isEmpty()) {
       var operands = new Spill(code, call, freeSlot);
       for (int operand : compared) {
@@ -42,8 +48,65 @@ public final class Compared {
     }
   }
 
-  /** For rewritten code: the JDK may compare objects that no operand holds. */
-  public static void unseen(String place) {
+  /** A stream's elements are seen as they pass, and a collector's keys as they are made. */
+  private static void writeBeforeStream(
+      InvokeInstruction call, String place, CodeBuilder code, int freeSlot) {
+    if (call.name().equalsString("distinct")) {
+      if (call.opcode() != Opcode.INVOKESPECIAL) {
+        Support.call(code.ldc(place), Compared.class, "elements");
+      }
+    } else if (Equalities.takesKeyFunction(call)) {
+      var operands = new Spill(code, call, freeSlot);
+      Support.call(operands.load(0).ldc(place), Compared.class, "keys");
+      IntStream.range(1, operands.types.size()).forEach(operands::load);
+    }
+  }
+
+  /** Writes what follows the call. */
+  static void writeAfter(Site site, Reach reach, CodeBuilder code) {
+    if (site.instruction() instanceof InvokeInstruction call
+        && call.opcode() == Opcode.INVOKESTATIC
+        && !Equalities.takesKeyFunction(call)
+        && Equalities.comparesUnseen(site, reach)
+        && reach.checker.check(call) instanceof Checker.Call) {
+      Support.call(code.ldc(site.place()), Compared.class, "collected");
+    }
+  }
+
+  /** For rewritten code: the stream, with a look at each element. */
+  public static @Nullable Stream<?> elements(@Nullable Stream<?> stream, String place) {
+    if (stream == null
+        || Meter.current().comparisonWatcher == null
+        || stream instanceof JobObject
+        || stream instanceof JobRecord) {
+      unseen(place);
+      return stream;
+    }
+    return stream.peek(element -> one(null, element, place));
+  }
+
+  /** For rewritten code: the function, with a look at each result. */
+  public static @Nullable Function<Object, ?> keys(
+      @Nullable Function<Object, ?> key, String place) {
+    return key == null || Meter.current().comparisonWatcher == null
+        ? key
+        : element -> seen(key.apply(element), place);
+  }
+
+  /** For rewritten code: the collector, with a look at each element. */
+  public static Collector<Object, ?, ?> collected(Collector<Object, ?, ?> collector, String place) {
+    return Meter.current().comparisonWatcher == null
+        ? collector
+        : Collectors.mapping(element -> seen(element, place), collector);
+  }
+
+  private static Object seen(Object object, String place) {
+    one(null, object, place);
+    return object;
+  }
+
+  /** The JDK may compare objects that no operand holds. */
+  private static void unseen(String place) {
     var watcher = Meter.current().comparisonWatcher;
     if (watcher != null) {
       watcher.accept(null, place);

@@ -57,6 +57,12 @@ final class Equalities {
       return;
     }
     boolean isUntyped = comparesUnseen(site, reach);
+    ClassDesc key =
+        isUntyped && takesKeyFunction(call) ? resultOf(site.method(), operands, reach) : null;
+    if (key != null) {
+      add(key, site.place(), reach.classes);
+      return;
+    }
     for (int operand : operands.isEmpty() ? List.<Integer>of() : operandsCompared(call, reach)) {
       isUntyped |= !Spill.typesOf(call).get(operand).equals(CD_Object);
       for (int origin : operands.get(operand)) {
@@ -127,6 +133,47 @@ final class Equalities {
                 .flatMap(Set::stream)
                 .allMatch(
                     origin -> origin >= 0 && makesNoSet(values.instruction(origin), reach, 0)));
+  }
+
+  /** Whether such a call compares what its first argument makes of the elements. */
+  static boolean takesKeyFunction(InvokeInstruction call) {
+    return call.type().stringValue().startsWith("(Ljava/util/function/Function;");
+  }
+
+  /** The type of what the first operand gives, if that is a lambda which is made right there. */
+  private static @Nullable ClassDesc resultOf(
+      JobClass.Method method, List<Set<Integer>> operands, Reach reach) {
+    int origin =
+        operands.isEmpty() || operands.getFirst().size() != 1
+            ? -1
+            : operands.getFirst().iterator().next();
+    if (origin < 0
+        || !(reach.checker.check(method.values().instruction(origin))
+            instanceof Checker.OwnCall(JobClass.Method factory))
+        || !factory.name.equals(Lambdas.FACTORY)) {
+      return null;
+    }
+    JobClass.Method body = factory.owner.methods.get("apply(Ljava/lang/Object;)Ljava/lang/Object;");
+    // Its method calls a bridge, whose last call is the body or boxes the result.
+    InvokeInstruction bridge = body == null ? null : lastCallOf(body);
+    InvokeInstruction last =
+        bridge != null
+                && reach.checker.check(bridge) instanceof Checker.OwnCall(JobClass.Method callee)
+            ? lastCallOf(callee)
+            : null;
+    return last == null
+        ? null
+        : last.name().equalsString("<init>")
+            ? last.owner().asSymbol()
+            : last.typeSymbol().returnType();
+  }
+
+  private static @Nullable InvokeInstruction lastCallOf(JobClass.Method method) {
+    return method.code().reversed().stream()
+        .filter(InvokeInstruction.class::isInstance)
+        .map(InvokeInstruction.class::cast)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Whether it makes a list or the like, or a lambda that does nothing else. */

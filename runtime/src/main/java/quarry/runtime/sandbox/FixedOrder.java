@@ -18,19 +18,33 @@ final class FixedOrder {
   private static final int PART_FUEL = 8;
 
   /** Where one object belongs. */
-  record Rank(String kind, @Nullable Comparable<Object> plain, long print) {}
+  record Rank(String kind, @Nullable Comparable<Object> plain, long print, int hash) {}
 
   static final Comparator<Rank> ASCENDING =
       Comparator.comparing(Rank::kind)
           .thenComparing(Rank::plain, Comparator.nullsFirst(Comparator.naturalOrder()))
-          .thenComparingLong(Rank::print);
+          .thenComparingLong(Rank::print)
+          .thenComparingInt(Rank::hash);
 
   private FixedOrder() {}
 
   @SuppressWarnings("unchecked") // Only objects of one kind are compared.
   static Rank rankOf(@Nullable Object object) {
     return new Rank(
-        kindOf(object), isPlain(object) ? (Comparable<Object>) object : null, printOf(object, 0));
+        kindOf(object),
+        isPlain(object) ? (Comparable<Object>) object : null,
+        printOf(object, 0),
+        hashOf(object));
+  }
+
+  /** A static object has one hash code in every task. A memo's has another in each. */
+  private static int hashOf(@Nullable Object object) {
+    Meter meter = Meter.current();
+    return object instanceof JobObject
+            && meter.statics.keyClasses.equalsOnlyItself(object)
+            && Statics.own(meter).misses.tableOf(object) == null
+        ? Hashes.hashCode(object)
+        : 0;
   }
 
   private static boolean isPlain(@Nullable Object object) {
@@ -54,7 +68,8 @@ final class FixedOrder {
     Meter.current().tick(PART_FUEL);
     if (object == null || nesting > MAX_NESTING) {
       return 0;
-    } else if (isPlain(object)) {
+    } else if (StaticCopier.isImmutableLeaf(object)
+        && !(object instanceof Set || object instanceof Map)) {
       return printOfPlain(object);
     }
     long print = kindOf(object).hashCode();
@@ -71,15 +86,18 @@ final class FixedOrder {
     return switch (object) {
       case JobObject _ -> print + printOfAll(KeyClasses.partsOf(object), nesting);
       case Set<?> set ->
-          set.stream().mapToLong(it -> ObjectState.mix(1, printOf(it, nesting + 1))).sum();
+          set.stream()
+              .mapToLong(it -> ObjectState.mix(Long.MIN_VALUE, printOf(it, nesting + 1)))
+              .sum();
       case Map<?, ?> map -> printOf(map.entrySet(), nesting);
-      case BitSet bits -> Arrays.stream(bits.toLongArray()).reduce(1, ObjectState::mix);
+      case BitSet bits ->
+          Arrays.stream(bits.toLongArray()).reduce(Long.MIN_VALUE, ObjectState::mix);
       default -> print + printOfAll(KeyClasses.partsOf(object), nesting);
     };
   }
 
   private static long printOfAll(Collection<? extends @Nullable Object> parts, int nesting) {
-    long print = 1;
+    long print = ObjectState.mix(Long.MIN_VALUE, parts.size());
     for (Object part : parts) {
       print = ObjectState.mix(print, printOf(part, nesting + 1));
     }

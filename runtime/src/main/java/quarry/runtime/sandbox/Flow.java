@@ -25,6 +25,7 @@ final class Flow {
   private final Map<Label, Integer> targets = new HashMap<>();
   private final Map<Integer, List<Integer>> jumpers = new HashMap<>();
   private final BitSet handlers = new BitSet();
+  private final BitSet tried = new BitSet();
   private final BitSet heads = new BitSet();
 
   Flow(List<CodeElement> code) {
@@ -40,6 +41,10 @@ final class Flow {
     for (int at = 0; at < code.size(); at++) {
       if (code.get(at) instanceof ExceptionCatch handler) {
         handlers.set(indexOf(handler.handler()));
+        if (handler.catchType().isPresent()) {
+          int start = indexOf(handler.tryStart());
+          tried.set(start, Math.max(start, indexOf(handler.tryEnd())));
+        }
       }
       for (int target : jumps(at)) {
         jumpers.computeIfAbsent(target, _ -> new ArrayList<>()).add(at);
@@ -62,6 +67,11 @@ final class Flow {
 
   boolean isHandler(int at) {
     return handlers.get(at);
+  }
+
+  /** Whether a {@code catch} covers the instruction. */
+  boolean isInATry(int at) {
+    return tried.get(at);
   }
 
   boolean hasHandlers() {

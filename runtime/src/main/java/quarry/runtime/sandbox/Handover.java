@@ -55,7 +55,7 @@ public final class Handover {
   public final Lookalikes lookalikes;
   public final StandIns standIns;
 
-  private final boolean writesCollections;
+  private final ForeignWrites foreignWrites;
   private final boolean comparesObjects;
   private final Statics statics;
 
@@ -69,7 +69,7 @@ public final class Handover {
     guarded = types.tableKinds;
     lookalikes = plan.lookalikes;
     standIns = statics.standIns;
-    writesCollections = CollectionWrites.anyIn(reach, plan);
+    foreignWrites = new ForeignWrites(reach, plan);
     Footprints all = new Footprints(reach);
     comparesObjects = Comparisons.anyOfObjects(reach);
     for (JobClass type : reach.present()) {
@@ -214,10 +214,19 @@ public final class Handover {
     return !isPrimitiveArray(object) || arraysWritten.contains(object.getClass());
   }
 
-  /** Whether tasks have collections that outlast them, and may write to one that they are given. */
-  public boolean mayWriteLastingCollections(boolean orTheirArrays) {
-    return (writesCollections || orTheirArrays)
-        && (hasMemos() || !statics.survey.homes().isEmpty());
+  /** Whether tasks have memos or static collections. */
+  public boolean hasLastingCollections() {
+    return hasMemos() || !statics.survey.homes().isEmpty();
+  }
+
+  /** Whether a task that is given this object, which is no view, may write to it. */
+  public boolean mayBeWrittenIfGiven(Object object) {
+    return switch (object) {
+      case JobObject _ -> true;
+      case Object[] _ -> foreignWrites.toArrays;
+      case Collection<?> _, Map<?, ?> _ -> foreignWrites.toCollections;
+      default -> mayBeWritten(object);
+    };
   }
 
   private static boolean isPrimitiveArray(Object object) {

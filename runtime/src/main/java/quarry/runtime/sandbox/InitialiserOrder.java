@@ -23,6 +23,9 @@ import quarry.runtime.sandbox.CodeWalk.Scope;
  */
 final class InitialiserOrder {
   private static final String INITIALISER = "<clinit>()V";
+  private static final String IN_A_CYCLE =
+      ", whose initialiser needs that class in turn: their values depend on which is used first;"
+          + " move the fields into one class";
 
   private final Reach reach;
   private final Callees callees;
@@ -34,6 +37,12 @@ final class InitialiserOrder {
 
   private final Map<JobClass, CodeWalk> wholeWalks = new HashMap<>();
 
+  /** An initialiser sets and uses the tasks' scratch space. */
+  record ScratchUse(String className, String fieldId) {}
+
+  /** Those that are known. If running the initialisers shows more, the load starts again. */
+  final Set<ScratchUse> scratchUses;
+
   /** The fields that an initialiser uses which plain Java may run in the midst of a task. */
   final Set<String> lateFields = new HashSet<>();
 
@@ -43,7 +52,8 @@ final class InitialiserOrder {
   /** Those of them whose initialisers change other classes. None of their code may run. */
   final Set<String> barred = new TreeSet<>();
 
-  InitialiserOrder(Reach reach, Callees callees, StaticPlan plan) {
+  InitialiserOrder(Reach reach, Callees callees, StaticPlan plan, Set<ScratchUse> scratchUses) {
+    this.scratchUses = new HashSet<>(scratchUses);
     this.reach = reach;
     this.callees = callees;
     this.plan = plan;
@@ -64,6 +74,14 @@ final class InitialiserOrder {
           check(type, initialiser.getValue(), field, early.contains(type));
         }
       }
+      if (isAuthors(type) && !early.contains(type) && mayStartOthersUnseen(type)) {
+        plan.initialiserSites.addReentrant(type);
+      }
+    }
+    for (StaticPlan.Slot slot : plan.slots) {
+      initialisers.keySet().stream()
+          .filter(type -> scratchUses.contains(new ScratchUse(type.name, slot.field().id())))
+          .forEach(type -> addOverwrites(type, slot));
     }
     plan.hasLateReads =
         lateFields.stream()
@@ -75,10 +93,74 @@ final class InitialiserOrder {
     return new ArrayList<>(order);
   }
 
+  /** Scratch space is safe for the initialiser that sets it, but not for the task around that. */
+  private void addOverwrites(JobClass type, StaticPlan.Slot slot) {
+    CodeWalk.Touch use = tasks.touched.get(type);
+    if (use != null
+        && use.certain()
+        && tasks.accessesOf(slot.field()).stream()
+            .allMatch(it -> tasks.orderOf(it) > use.order())) {
+      return;
+    }
+    for (JobClass used : reach.present()) {
+      if (reach.classes.ancestry(used).own().stream()
+          .filter(each -> each != reach.main())
+          .anyMatch(each -> startedBy(each).contains(type))) {
+        plan.initialiserSites.addOverwrite(used, slot);
+      }
+    }
+  }
+
+  /** By way of a stored function, or a method that the JDK calls back. */
+  private boolean mayStartOthersUnseen(JobClass type) {
+    CodeWalk walk = wholeWalkOf(type);
+    return walk.touched.keySet().stream()
+            .anyMatch(it ->
+                it != type && isAuthors(it) && initialisers.containsKey(it) && !isBeforeTasks(it))
+        || walk.accesses.keySet().stream()
+            .anyMatch(field ->
+                isAnothers(field, type) && StaticTypes.mayBeMutable(field.type(), reach.classes));
+  }
+
+  /**
+   * The initialiser of the one class has read a field of the other, whose own was still running.
+   */
+  void checkCycle(String className, String runningName, String place) throws Refusal {
+    JobClass type = Objects.requireNonNull(reach.classes.find(className));
+    JobClass running = Objects.requireNonNull(reach.classes.find(runningName));
+    if (isAuthors(type)
+        && !(isCertain(tasks, running) && comesFirst(running, type))
+        && !isOnlyStartedBy(type, running)) {
+      throw new Refusal(
+          place
+              + ", in the initialiser of "
+              + type.displayName()
+              + ", uses a field of "
+              + running.displayName()
+              + IN_A_CYCLE);
+    }
+  }
+
+  private boolean isOnlyStartedBy(JobClass type, JobClass starter) {
+    return startedBy(starter).contains(type) && comesFirst(starter, type);
+  }
+
   private boolean isAnothers(JobClass.Field field, JobClass type) {
     return (field.isStatic() || reach.classes.isEnum(field.owner()))
         && field.owner() != type
         && (field.isStatic() || !reach.classes.isSubtype(field.owner(), type));
+  }
+
+  /** The number of the field's memo if that initialiser must leave its values alone, or else -1. */
+  int memoToKeep(String className, JobClass.Field field) {
+    JobClass type = plan.memos.all.containsKey(field) ? reach.classes.find(className) : null;
+    return type == null || !isAuthors(type) || isBeforeTasks(type) || !isAnothers(field, type)
+        ? -1
+        : List.copyOf(plan.memos.all.keySet()).indexOf(field);
+  }
+
+  JobClass.Field fieldOfMemo(int table) {
+    return List.copyOf(plan.memos.all.keySet()).get(table);
   }
 
   boolean isMain(String className) {
@@ -110,15 +192,23 @@ final class InitialiserOrder {
       return List.of();
     }
     CodeWalk walk = walkOf(type, Scope.CALLS);
+    // The initialisers that it sets off may hand it what they take from other classes.
+    Set<JobClass.Field> accessed = new LinkedHashSet<>(walk.accesses.keySet());
+    Set<JobClass> started = startedBy(type);
+    initialisers.forEach((each, its) -> {
+      if (isAuthors(each) && started.contains(each) && !isBeforeTasks(each)) {
+        accessed.addAll(its.accesses.keySet());
+      }
+    });
     Set<JobClass> near = new LinkedHashSet<>(walk.touched.keySet());
-    walk.accesses.keySet().forEach(field -> near.add(field.owner()));
+    accessed.forEach(field -> near.add(field.owner()));
     near.remove(type);
     // A function or an object may lead to its class's other fields, but an array cannot.
     return near.stream()
         .flatMap(other -> other.fields.values().stream())
         .filter(field -> field.isStatic() || reach.classes.isEnum(field.owner()))
         .filter(field -> !plan.memos.isMemo(field))
-        .filter(field -> !field.type().isArray() || walk.accesses.containsKey(field))
+        .filter(field -> !field.type().isArray() || accessed.contains(field))
         .toList();
   }
 
@@ -128,10 +218,7 @@ final class InitialiserOrder {
     CodeWalk walk = walkOf(type, Scope.CALLS);
     Site first = firstUse(type, walk, field);
     StaticPlan.Slot slot = plan.slotOf(field.id());
-    if (!setsFirst(
-            slot,
-            new FieldUses(
-                field, reach, callees, walk.accessesOf(field).isEmpty() ? wholeWalkOf(type) : walk))
+    if (!isSharedScratch(type, walk.accessesOf(field).isEmpty() ? wholeWalkOf(type) : walk, field)
         && !(slot != null && slot.isKnownCache())) {
       checkChange(type, first, field);
     }
@@ -171,8 +258,19 @@ final class InitialiserOrder {
   }
 
   private boolean isLate(JobClass type, CodeWalk walk, JobClass.Field field) {
-    return !isBeforeTasks(type)
-        && !setsFirst(plan.slotOf(field.id()), new FieldUses(field, reach, callees, walk));
+    return !isBeforeTasks(type) && !isSharedScratch(type, walk, field);
+  }
+
+  /** Notes the use if it is one, so that tasks get the checks for it. */
+  private boolean isSharedScratch(JobClass type, CodeWalk walk, JobClass.Field field) {
+    StaticPlan.Slot slot = plan.slotOf(field.id());
+    if (slot == null || !setsFirst(slot, new FieldUses(field, reach, callees, walk))) {
+      return false;
+    }
+    if (slot.discipline() != StaticPlan.Discipline.FREE) {
+      scratchUses.add(new ScratchUse(type.name, field.id()));
+    }
+    return true;
   }
 
   /** Libraries have many cycles, which are harmless unless they come back to a field. */
@@ -198,13 +296,7 @@ final class InitialiserOrder {
         && startedBy(other).contains(type)
         && !comesFirst(type, other)
         && !comesFirst(other, type)) {
-      refuse(
-          type,
-          sites.getFirst(),
-          "uses "
-              + field.id()
-              + ", whose initialiser needs that class in turn: their values"
-              + " depend on which is used first; move the fields into one class");
+      refuse(type, sites.getFirst(), "uses " + field.id() + IN_A_CYCLE);
     }
     if (isAuthors(other)
         && field.isStatic()
@@ -301,8 +393,8 @@ final class InitialiserOrder {
   }
 
   /** Scratch space, or a field that is never read, which an initialiser uses as tasks do. */
-  private static boolean setsFirst(StaticPlan.@Nullable Slot slot, FieldUses uses) {
-    if (slot == null || uses.all.isEmpty()) {
+  private static boolean setsFirst(StaticPlan.Slot slot, FieldUses uses) {
+    if (uses.all.isEmpty()) {
       return false;
     }
     FieldUses.Kind first = uses.all.getFirst().kind();

@@ -28,6 +28,12 @@ final class InitialiserWrites {
   /** A running initialiser. A field has no entry until its own class is initialised. */
   private record Watch(List<JobClass.Field> near, Map<JobClass.Field, Before> before) {}
 
+  /** An initialiser read a field of a class whose own had set it off. */
+  private record Cycle(String className, String running) {}
+
+  final InitialisersMemos memos;
+
+  private final Map<Cycle, String> cycles = new LinkedHashMap<>();
   private final InitialiserOrder order;
   private final Supplier<Snapshot> snapshots;
   private final Map<String, Class<?>> classes = new HashMap<>();
@@ -39,6 +45,7 @@ final class InitialiserWrites {
   InitialiserWrites(InitialiserOrder order, List<Class<?>> loaded, Supplier<Snapshot> snapshots) {
     this.order = order;
     this.snapshots = snapshots;
+    memos = new InitialisersMemos(snapshots);
     loaded.forEach(type -> classes.put(type.getName().replace('.', '/'), type));
   }
 
@@ -50,6 +57,9 @@ final class InitialiserWrites {
 
   void ends(String className) {
     initialised.add(className);
+    memos
+        .changedBy(className)
+        .forEach(table -> changes.add(new Change(className, order.fieldOfMemo(table))));
     Watch watch = running.remove(className);
     if (watch != null) {
       watch
@@ -68,7 +78,20 @@ final class InitialiserWrites {
   /** The running initialisers have come to a use of the field, by whatever calls. */
   void used(Deque<String> classNames, JobClass.Field field) {
     if (!classNames.isEmpty() && !order.isMain(classNames.getLast())) {
-      uses.add(new Change(classNames.getFirst(), field));
+      boolean isFirst = uses.add(new Change(classNames.getFirst(), field));
+      int table = isFirst ? order.memoToKeep(classNames.getFirst(), field) : -1;
+      if (table >= 0) {
+        memos.usedBy(classNames.getFirst(), table);
+      }
+    }
+  }
+
+  /** The running initialisers have come to a read of one of that class's fields. */
+  void reading(Deque<String> classNames, String owner) {
+    if (classNames.contains(owner)
+        && !classNames.getFirst().equals(owner)
+        && !order.isMain(classNames.getLast())) {
+      cycles.computeIfAbsent(new Cycle(classNames.getFirst(), owner), _ -> Guards.here());
     }
   }
 
@@ -76,6 +99,9 @@ final class InitialiserWrites {
   void check() throws Refusal {
     for (Change change : changes) {
       order.checkChange(change.className(), change.field());
+    }
+    for (Map.Entry<Cycle, String> cycle : cycles.entrySet()) {
+      order.checkCycle(cycle.getKey().className(), cycle.getKey().running(), cycle.getValue());
     }
     for (Change use : uses) {
       order.checkUse(use.className(), use.field());

@@ -78,6 +78,19 @@ public final class Initialising {
     }
   }
 
+  /** For rewritten code: precedes a read of one of that class's static fields. */
+  public static void reading(String className) {
+    Initialising notes = Meter.current().statics.initialising;
+    if (notes != null) {
+      notes.writes.reading(notes.running, className);
+    }
+  }
+
+  /** What sees the misses of the running initialisers. */
+  static InitialisersMemos memos() {
+    return Objects.requireNonNull(Meter.current().statics.initialising).writes.memos;
+  }
+
   /** For rewritten code: the innermost initialiser ends well. */
   public static void ends() {
     Initialising notes = Meter.current().statics.initialising;

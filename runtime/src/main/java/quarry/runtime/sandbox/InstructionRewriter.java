@@ -65,6 +65,7 @@ final class InstructionRewriter {
    */
   void watch(int at, int line, Runnable itself) {
     var site = new Site(method, at);
+    staticPlan.initialiserSites.writeBefore(site, code);
     if (!isInitialiser) {
       report(site);
     }
@@ -74,6 +75,9 @@ final class InstructionRewriter {
         code,
         firstFreeSlot,
         () -> staticPlan.scratchSites.write(site, code, firstFreeSlot, itself));
+    if (!isInitialiser && !staticPlan.tables.isEmpty()) {
+      Compared.writeAfter(site, reach, code);
+    }
   }
 
   /** Lets those who watch see what the instruction may write to, or compare. */

@@ -3,6 +3,7 @@ package quarry.runtime.sandbox;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +29,8 @@ final class Loading {
 
   /** Fields that turn out not to hold what the plan took them to. The load starts again. */
   private final Set<String> doubted = new TreeSet<>();
+
+  private final Set<InitialiserOrder.ScratchUse> scratchUses = new HashSet<>();
 
   private long fuelLeft = INITIALISER_FUEL;
 
@@ -80,8 +83,9 @@ final class Loading {
         new Reach(classes, new Checker(classes, Set.copyOf(uninitialised), Set.copyOf(barred)));
     var callees = new Callees(reach);
     var plan = new StaticPlan(reach, callees, doubted);
-    var initialisers = new InitialiserOrder(reach, callees, plan);
+    var initialisers = new InitialiserOrder(reach, callees, plan, scratchUses);
     List<JobClass> order = initialisers.classes();
+    scratchUses.addAll(initialisers.scratchUses);
     barred.addAll(initialisers.barred);
     if (uninitialised.addAll(initialisers.spoilt)) {
       return null;
@@ -116,7 +120,8 @@ final class Loading {
     meter.throwIfStopped();
     barred.addAll(initialisers.barred);
     boolean isDoubted = doubted.addAll(survey.doubted);
-    if (uninitialised.addAll(initialisers.spoilt) || isDoubted) {
+    boolean needsChecks = scratchUses.addAll(initialisers.scratchUses);
+    if (uninitialised.addAll(initialisers.spoilt) || isDoubted || needsChecks) {
       fuelLeft = fuelBefore;
       return null;
     }

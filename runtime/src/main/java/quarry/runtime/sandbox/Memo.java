@@ -11,6 +11,7 @@ import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.IncrementInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.OperatorInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.util.ArrayList;
@@ -309,12 +310,13 @@ final class Memo {
     return read.method() == method && read.at() < test && onlyLeadsToTest(read.at());
   }
 
-  /** Whether just one side of that branch can lead to the store. */
+  /** Whether that branch is the test of a list that grows, or only spares it the loop. */
   boolean decidesOnMiss(int branch) {
     return values.flow.successors(branch).stream()
-            .filter(side -> after(side, branch).get(store.site().at()))
-            .count()
-        == 1;
+                .filter(side -> after(side, branch).get(store.site().at()))
+                .count()
+            == 1
+        && (branch == test || GrowingLists.onlySkips(values, branch, miss));
   }
 
   /** Any way to it that goes round the test must be chosen by the key alone. */
@@ -413,7 +415,11 @@ final class Memo {
       test = grows() ? at - 1 - i : i;
       if (values.flow.code.get(test) instanceof BranchInstruction
           && values.operandsOf(test).stream().anyMatch(o -> dependsOn(o, found, new HashSet<>()))
-          && (grows() || comparesWithConstants(test, found))
+          && (grows()
+              ? GrowingLists.loopsBack(store.site(), test)
+                  && GrowingLists.asksIfShort(
+                      store.site(), test, o -> dependsOn(o, found, new HashSet<>()))
+              : comparesWithConstants(test, found))
           && splitsAt(found, stored)) {
         return true;
       }
@@ -439,6 +445,14 @@ final class Memo {
     hit.andNot(sides.get(missSide));
     region.clear();
     region.or(miss);
+    if (grows()) {
+      // A goal such as n + 1 is worked out in each turn, and goes into no item.
+      miss.stream()
+          .filter(at -> values.instruction(at) instanceof OperatorInstruction)
+          .filter(at -> values.usersOf(at).stream().allMatch(user -> user.at() == test))
+          .filter(at -> !dependsOn(Set.of(at), found, new HashSet<>()))
+          .forEach(region::clear);
+    }
     if (!miss.get(store.site().at()) || grows()) {
       return miss.get(store.site().at());
     }

@@ -112,11 +112,20 @@ final class MemoInputs {
             .allMatch(at -> !flow.reachable(origin, at).get(test) && isEarlyWork(at));
   }
 
-  /** A lambda has only what it captures, which is judged on its own. */
+  /** A lambda has only what it captures. */
+  private boolean mayHaveState(int origin) {
+    if (origin >= 0
+        && values.instruction(origin) instanceof InvokeInstruction call
+        && call.name().equalsString(Lambdas.FACTORY)) {
+      return values.operandsOf(origin).stream()
+          .flatMap(Set::stream)
+          .anyMatch(it -> it >= origin || mayHaveState(it));
+    }
+    return MemoKey.mayChange(method, origin, reach.classes);
+  }
+
   private boolean mayChangeBetweenTurns(int origin) {
-    return MemoKey.mayChange(method, origin, reach.classes)
-        && !(values.instruction(origin) instanceof InvokeInstruction call
-            && call.name().equalsString(Lambdas.FACTORY))
+    return mayHaveState(origin)
         && values.usersOf(origin).stream()
             .filter(user -> region.get(user.at()))
             .map(user -> values.instruction(user.at()).opcode())

@@ -1,5 +1,8 @@
 package quarry.runtime.sandbox;
 
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_int;
+
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
@@ -10,6 +13,7 @@ import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,6 +43,9 @@ final class MemoSites {
   private final Map<Site, Set<Integer>> opening = new HashMap<>();
 
   private final Map<Site, Set<Integer>> lookups = new HashMap<>();
+
+  /** The calls of {@code get} on lists that grow. */
+  private final Set<Site> grownReads = new HashSet<>();
 
   private final KeySources sources;
   private final List<Memo> all = new ArrayList<>();
@@ -126,6 +133,14 @@ final class MemoSites {
     return site.instruction().opcode().name().matches("ATHROW|[IL](DIV|REM)|.ALOAD");
   }
 
+  void addGrowingList(FieldUses of) {
+    of.all.stream()
+        .filter(use -> use.direct() && use.kind() == Kind.LOOKUP)
+        .map(Use::site)
+        .filter(site -> Spill.typesOf(site.instruction()).equals(List.of(CD_Object, CD_int)))
+        .forEach(grownReads::add);
+  }
+
   /** A read of an object's field that would show whether an earlier task has set it. */
   void addPeek(int table, Site read) {
     add(peeks, read, table);
@@ -136,6 +151,9 @@ final class MemoSites {
     call(ending, site, code, "ends");
     for (int table : peeks.getOrDefault(site, Set.of())) {
       Support.call(code.dup().loadConstant(table), Misses.class, "peeks");
+    }
+    if (grownReads.contains(site)) {
+      Support.call(code.dup2(), GrowingLists.class, "reading");
     }
     MemoKey.Check check = keyChecks.get(site);
     if (check != null) {

@@ -76,6 +76,8 @@ public final class Misses {
       }
       misses.entered[misses.depth] = table;
       misses.begun += misses.depth++ == 0 ? 1 : 0;
+    } else {
+      Initialising.memos().depth++;
     }
   }
 
@@ -85,6 +87,8 @@ public final class Misses {
     if (misses != null) {
       misses.running[table]--;
       misses.depth--;
+    } else {
+      Initialising.memos().depth--;
     }
   }
 
@@ -131,6 +135,8 @@ public final class Misses {
         misses.unfinished.add(new Unfinished(table, misses.depth, key, value));
       }
       misses.rememberedBy(table).holders.add(holder);
+    } else if (misses == null && holder == null) {
+      Initialising.memos().stored(table, value);
     }
   }
 
@@ -158,6 +164,8 @@ public final class Misses {
     OwnStatics own = Meter.current().own;
     if (own != null) {
       own.misses.finish(table);
+    } else if (Statics.isInitialising()) {
+      Initialising.memos().finish(table);
     }
   }
 

@@ -9,9 +9,13 @@ import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * @param rest anything else, in a form that {@code deepEquals} compares
  */
 record ObjectState(List<@Nullable Object> parts, @Nullable Object rest) {
+  /** A hash table, whose parts after the first are so many keys, and then any values. */
+  private record Unordered(int size) {}
+
   /** The JDK's fields that keep a view once it is made, or that only count changes. */
   private static final Pattern NO_STATE =
       Pattern.compile("keySet|values|entrySet|navigableKeySet|descendingMap|.*View|modCount");
@@ -59,7 +66,13 @@ record ObjectState(List<@Nullable Object> parts, @Nullable Object rest) {
     } else if (object instanceof JobRecord record) {
       return new ObjectState(Arrays.asList(record.quarry$fields()), null);
     } else if (StaticCopier.isMutableJdk(object)) {
-      Object rest = object instanceof BitSet bits ? bits.clone() : StaticCopier.stateOf(object);
+      Object rest =
+          switch (object) {
+            case BitSet bits -> bits.clone();
+            case HashTables.OfElements<?> set -> new Unordered(set.size());
+            case HashTables.OfKeys<?, ?> map -> new Unordered(map.size());
+            default -> StaticCopier.stateOf(object);
+          };
       return new ObjectState(StaticCopier.contents(object), rest);
     }
     List<@Nullable Object> parts = new ArrayList<>();
@@ -78,7 +91,27 @@ record ObjectState(List<@Nullable Object> parts, @Nullable Object rest) {
 
   boolean matches(ObjectState later) {
     return Objects.deepEquals(rest, later.rest)
-        && Arrays.equals(parts.toArray(), later.parts.toArray(), (a, b) -> isSame(a, b) ? 0 : 1);
+        && (Arrays.equals(parts.toArray(), later.parts.toArray(), (a, b) -> isSame(a, b) ? 0 : 1)
+            || (rest instanceof Unordered(int size) && matchesInAnyOrder(later, size)));
+  }
+
+  private boolean matchesInAnyOrder(ObjectState later, int size) {
+    Map<@Nullable Object, Integer> plain = new HashMap<>();
+    IdentityHashMap<@Nullable Object, Integer> others = new IdentityHashMap<>();
+    Function<@Nullable Object, Map<@Nullable Object, Integer>> placesFor =
+        key -> key != null && Identity.isPlainValue(key) ? plain : others;
+    for (int i = 1; i <= size; i++) {
+      placesFor.apply(parts.get(i)).put(parts.get(i), i);
+    }
+    for (int i = 1; i <= size; i++) {
+      Integer old = placesFor.apply(later.parts.get(i)).remove(later.parts.get(i));
+      if (old == null
+          || (parts.size() > 1 + size
+              && !isSame(parts.get(old + size), later.parts.get(i + size)))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   @SuppressWarnings("ReferenceEquality")

@@ -4,8 +4,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -64,6 +67,12 @@ final class OwnStatics {
 
   /** The count of {@link #writes} at that time. */
   private final long[] writesBefore;
+
+  /** By slot, the classes that the task has used whose initialisers use it. */
+  private final Map<Integer, Set<String>> overwriters = new HashMap<>(0);
+
+  /** By slot, the last of those that came after the task had set it. */
+  private final Map<Integer, String> overwrittenBy = new HashMap<>(0);
 
   private boolean hasKeyed;
 
@@ -139,6 +148,37 @@ final class OwnStatics {
   void assign(int slot, long value, long real) {
     replace(slot, real);
     numbers[slot] = value;
+  }
+
+  /**
+   * Plain Java may run that initialiser now. A variable must then be set again. The task may have
+   * an object's contents in hand, and fails.
+   */
+  void mayOverwrite(String className, Slot slot) {
+    int index = slot.index();
+    if (!overwriters.computeIfAbsent(index, _ -> new HashSet<>()).add(className)) {
+      return;
+    }
+    if (isAssigned[index]) {
+      isSet[index] = false;
+      overwrittenBy.put(index, className);
+    } else if (originals.stream().anyMatch(it -> it.slot().index() == index)) {
+      overwrittenBy.put(index, className);
+      failIfOverwritten(slot);
+    }
+  }
+
+  void failIfOverwritten(Slot slot) {
+    String className = overwrittenBy.get(slot.index());
+    if (className != null) {
+      throw Guards.forbiddenHere(
+          "has "
+              + slot.field().id()
+              + " in use when it first comes to "
+              + className
+              + ", whose initialiser plain Java may run just then, and which overwrites that field:"
+              + " give the initialiser a variable of its own");
+    }
   }
 
   void wasReset(Object copy) {
@@ -405,9 +445,9 @@ final class OwnStatics {
               + " sets on first use"
               + ADVICE);
     }
+    isSet[index] = true;
     if (!isAssigned[index]) {
       isAssigned[index] = true;
-      isSet[index] = true;
       originals.add(new Original(slot, real, true));
     }
   }

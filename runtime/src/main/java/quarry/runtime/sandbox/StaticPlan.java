@@ -85,6 +85,7 @@ final class StaticPlan {
   final CodeWalk tasks;
   final Comparands comparands;
   final Lookalikes lookalikes;
+  final InitialiserSites initialiserSites;
   final Memos memos;
   final MemoSites memoSites;
   final KeyClasses keyClasses;
@@ -115,6 +116,7 @@ final class StaticPlan {
     }
     comparands = new Comparands(reach, tasks);
     lookalikes = new Lookalikes(reach);
+    initialiserSites = new InitialiserSites(reach);
     memos = new Memos(reach, callees, tasks, uses);
     memoSites = new MemoSites(reach);
     keyClasses = memos.all.isEmpty() ? new KeyClasses() : new KeyClasses(reach, tasks);
@@ -197,6 +199,9 @@ final class StaticPlan {
     boolean isOfObjects = !field.isStatic() && !reach.classes.isEnum(field.owner());
     for (Memo memo : found) {
       memoSites.add(tables.size(), isOfObjects, memo, writes);
+    }
+    if (found.getFirst().grows() && !isOfObjects) {
+      memoSites.addGrowingList(Objects.requireNonNull(memos.usesOf(field)));
     }
     memoSites.addOpenEntries(tables.size(), found, Objects.requireNonNull(memos.usesOf(field)));
     List<Integer> variables =

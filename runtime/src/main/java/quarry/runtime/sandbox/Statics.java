@@ -122,6 +122,7 @@ public final class Statics {
   private final boolean[] shared;
   private final boolean[] flat;
   private final boolean[] mustBeSet;
+  private final boolean[] mayPrecedeRoot;
 
   /** For the initialisers, which may write anything. */
   Statics(Initialising initialising, StaticPlan plan) {
@@ -145,12 +146,14 @@ public final class Statics {
     shared = new boolean[slots.size()];
     flat = new boolean[slots.size()];
     mustBeSet = new boolean[slots.size()];
+    mayPrecedeRoot = new boolean[slots.size()];
     varies = new boolean[slots.size()];
     for (Slot slot : slots) {
       int i = slot.index();
       shared[i] = initialising == null && !(slot.isAssigned() || survey.holdsCopied().get(i));
       flat[i] = survey.flat().get(i);
       mustBeSet[i] = initialising == null && slot.discipline().mustBeSet();
+      mayPrecedeRoot[i] = slot.precedesRoot() || plan.initialiserSites.isOverwritten(slot);
       varies[i] =
           plan.isChangedByTasks(slot)
               && slot.discipline() != Discipline.FREE
@@ -205,6 +208,14 @@ public final class Statics {
       initialising.writes.used(initialising.running, slots.get(slot).field());
     }
     return initialising != null;
+  }
+
+  /** For rewritten code: precedes a use of a class whose initialiser uses that scratch space. */
+  public static void mayOverwrite(String className, int slot) {
+    Meter meter = Meter.current();
+    if (meter.statics.initialising == null) {
+      own(meter).mayOverwrite(className, meter.statics.slots.get(slot));
+    }
   }
 
   /** For rewritten code: a call that clears or fills the object has returned. */
@@ -338,7 +349,7 @@ public final class Statics {
 
   /** Whether plain Java would show this task the field as the initialisers left it. */
   boolean isFirstUser(Meter meter, int slot) {
-    return meter.isFirstTask && !slots.get(slot).precedesRoot();
+    return meter.isFirstTask && !mayPrecedeRoot[slot];
   }
 
   /** Fails a task that must not read the field yet. Gives whether later reads need no check. */
@@ -354,6 +365,9 @@ public final class Statics {
                 ? own.misses.isRunning(slot.filledBy())
                 : slot.discipline() == Discipline.RESET_FIRST && own.hasReset(real));
     if (!isSet && mode < RESETS) {
+      if (own != null) {
+        own.failIfOverwritten(slot);
+      }
       throw Guards.forbiddenHere(
           "reads "
               + slot.field().id()

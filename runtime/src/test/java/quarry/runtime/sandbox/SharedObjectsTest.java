@@ -36,6 +36,11 @@ class SharedObjectsTest {
     return casesIn("lending.java.txt");
   }
 
+  @TestFactory
+  List<DynamicTest> withLateInitialisers() {
+    return casesIn("late.java.txt");
+  }
+
   /**
    * A case starts with its name, and with what its failure says if it has no value on a grid. A
    * search gives its value.
