@@ -2,6 +2,7 @@ package quarry.core.keepers;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,10 @@ import quarry.wire.StoredListing;
 /** Researchers' lists of jobs. Whoever holds a record sees to it that the list has its line. */
 final class Index {
   private static final int MAX_LISTED = 50_000;
+
+  /** Finding the oldest lines reads the whole list, so this many go at once. */
+  private static final int MOST_TRIMMED = 2_500;
+
   private static final String TABLE = "keeper_listings_1";
   private static final int MAX_ROWS = 200_000;
   static final int MAX_LISTING_BYTES = 4 << 10;
@@ -33,6 +38,10 @@ final class Index {
   private final Context context;
   private final Disk disk;
   private final Map<OwnerId, Integer> rowsByOwner = new HashMap<>();
+
+  /** The date of the newest job that a list has lost for lack of room. */
+  private final Map<OwnerId, Long> trimmedMs = new HashMap<>();
+
   private final Map<Hash, Write> writing = new HashMap<>();
   private int rows;
   private long nextSweepMs = Long.MIN_VALUE;
@@ -68,7 +77,7 @@ final class Index {
     return row != null && rank != Chain.ENDED && ageMs(row) > retentionMs() / 2 ? 0 : rank;
   }
 
-  /** Calls back once the line is on disk. */
+  /** Calls back once the line is on disk, or at once if its list is full of newer ones. */
   void put(JobListing listing, Runnable stored) {
     Hash id = verify(listing, context.signatures());
     OwnerId owner = ownerOf(listing);
@@ -85,11 +94,16 @@ final class Index {
       }
       return;
     }
-    if (known == 0) {
-      if (rows >= MAX_ROWS || rowsByOwner.getOrDefault(owner, 0) >= MAX_LISTED) {
+    if (underWay == null && disk.get(TABLE, key(owner, id)) == null) {
+      if (createdMs(listing) < trimmedMs.getOrDefault(owner, Long.MIN_VALUE)) {
+        stored.run();
         return;
+      } else if (rowsByOwner.getOrDefault(owner, 0) >= MAX_LISTED + MOST_TRIMMED) {
+        trim(owner);
+      } else if (rows >= MAX_ROWS) {
+        trim(Collections.max(rowsByOwner.entrySet(), Map.Entry.comparingByValue()).getKey());
       }
-      count(owner);
+      count(owner, 1);
     }
     Write write = new Write(rankOf(listing), new ArrayList<>(List.of(stored)));
     writing.put(id, write);
@@ -107,8 +121,7 @@ final class Index {
 
   KeepersMessage.ListTell.Builder list(OwnerId owner, ListPart part) {
     ListParts.requireSplits(part.getSplits());
-    ByteString prefix = owner.bytes();
-    List<ByteString> keys = disk.keys(TABLE).stream().filter(it -> it.startsWith(prefix)).toList();
+    List<ByteString> keys = keysOf(owner);
     var tell =
         KeepersMessage.ListTell.newBuilder().setSplits(ListParts.splitsFor(part, keys.size()));
     if (tell.getSplits() > part.getSplits()) {
@@ -132,7 +145,7 @@ final class Index {
   private static List<JobListing> newest(List<JobListing> lines, Predicate<JobCard.Body> matches) {
     return lines.stream()
         .filter(line -> matches.test(line.getCard().getBody()))
-        .sorted(Comparator.comparingLong(line -> -line.getCard().getBody().getCreatedMs()))
+        .sorted(Comparator.comparingLong(line -> -createdMs(line)))
         .limit(2)
         .toList();
   }
@@ -145,13 +158,14 @@ final class Index {
     nextSweepMs = context.nowMs() + SWEEP_EVERY_MS;
     rows = 0;
     rowsByOwner.clear();
+    trimmedMs.clear();
     List<Disk.Change> deletions = new ArrayList<>();
     for (ByteString key : disk.keys(TABLE)) {
       StoredListing row = read(key);
       if (row == null || ageMs(row) > retentionMs()) {
         deletions.add(new Disk.Change(TABLE, key, null));
       } else {
-        count(OwnerId.from(key.substring(0, Hash.BYTES)));
+        count(OwnerId.from(key.substring(0, Hash.BYTES)), 1);
       }
     }
     if (!deletions.isEmpty()) {
@@ -159,9 +173,33 @@ final class Index {
     }
   }
 
-  private void count(OwnerId owner) {
-    rows++;
-    rowsByOwner.merge(owner, 1, Integer::sum);
+  /** Drops a list's oldest lines, or a name would go on meaning an old job. */
+  private void trim(OwnerId owner) {
+    List<Map.Entry<ByteString, Long>> lines = new ArrayList<>();
+    for (ByteString key : keysOf(owner)) {
+      StoredListing row = read(key);
+      lines.add(Map.entry(key, row == null ? Long.MIN_VALUE : createdMs(row.getListing())));
+    }
+    lines.sort(Map.Entry.comparingByValue());
+    var oldest = lines.subList(0, Math.min(MOST_TRIMMED, Math.ceilDiv(lines.size(), 10)));
+    oldest.forEach(line -> trimmedMs.put(owner, line.getValue()));
+    count(owner, -oldest.size());
+    disk.write(
+        oldest.stream().map(line -> new Disk.Change(TABLE, line.getKey(), null)).toList(), _ -> {});
+  }
+
+  private List<ByteString> keysOf(OwnerId owner) {
+    ByteString prefix = owner.bytes();
+    return disk.keys(TABLE).stream().filter(it -> it.startsWith(prefix)).toList();
+  }
+
+  private void count(OwnerId owner, int more) {
+    rows += more;
+    rowsByOwner.merge(owner, more, Integer::sum);
+  }
+
+  private static long createdMs(JobListing listing) {
+    return listing.getCard().getBody().getCreatedMs();
   }
 
   private @Nullable StoredListing read(ByteString key) {

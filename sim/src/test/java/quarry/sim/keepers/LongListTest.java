@@ -45,6 +45,18 @@ class LongListTest {
     assertThat(lines).allMatch(count -> count <= 1000);
   }
 
+  @Test
+  void aNameMeansItsNewestJobWhenTheListIsFull() {
+    for (int i = 0; i <= 53_007; i++) {
+      list(i);
+      bench.world.runFor(3);
+    }
+    bench.world.runFor(10_000);
+    assertThat(resolve("job 7")).isEqualTo(new Answer.Got<>(id(53_007)));
+    assertThat(resolve(id(2_500).hex().substring(0, 12))).isEqualTo(new Answer.Got<>(id(2_500)));
+    assertThat(resolve(id(2_499).hex().substring(0, 12))).isNotInstanceOf(Answer.Got.class);
+  }
+
   private Answer<Hash> resolve(String text) {
     return bench.await(done -> bench.client().resolve(text, done), 10_000);
   }
