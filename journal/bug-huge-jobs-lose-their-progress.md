@@ -11,11 +11,20 @@ the recursion ended in 315 s and a formula of 99,990 in 189 s, with no loan lost
 
 **Cost.** They are slow: each tiny task is lent, signed and verified by itself.
 
-**Still open.** A tester's run of the recursion on eight peers counted 19 times its tasks in 150 s. On eight peers that shared three cores, it lost most of its figures at some hand-overs, and had not ended after ten minutes.
-Its graphs do not fit a message, so each new holder runs the way down again from the cuts. By reading, facts that it has not reached by the next hand-over are lost, and orphans below give up after 30 s.
-Hand-overs grow rarer with a job's age. In the simulator, a depth of 30,000 ends in 28 s with each leaf run 6.6 times. `DeepRecursionTest` shows it, and is expected to fail.
+**Three more causes.** A tester found that the recursion still did not end. [Tiny tasks](bug-tiny-tasks-of-huge-jobs.md) now stay in one step. With leaves of 0.3 ms, traces of the simulator and of eight real peers showed these.
 
-**What failed.** A trace at depth 30,000 shows that most repeated runs are backups of holders that already have their outcome, and are certifying some 10,000 joins each.
-Their ledgers of 5 to 10 MB come after the reader has gone on. Giving a holder a millisecond for each level above its task cut the backups from 21 to 12, but not the runs (4.5 a leaf, then 5.0):
+| Cause | Fix | Test |
+|---|---|---|
+| Each of a graph's 256 tiny joins got a certificate, which weighed five times the join in its parent's check. That took so long that holders were backed up | Results lighter than a certificate are checked with their parent, up to what one item holds | `DeepRecursionTest`: 5.3 runs for each step and 26 s before, 2.2 to 2.5 and 7 s on eight seeds after |
+| A backup that had been handed a task counted as in its first step while it read the ledger. It was backed up after 3 s, and handed on next to nothing | It counts as having spawned | `LendingTest.aBackupThatHasBeenHandedTheTask...` |
+| Thieves finished leaves twice as fast as the holder joined them. Some 60,000 results piled up, of which a ledger holds 30,000 | Past 8,192 nodes, a holder that is busy with quick steps places no more deferred tasks | `PileUpTest` |
+
+A backup that hangs after a hand-over now costs a part of the task's age, as a liar's always could.
+
+**What is left.** Such jobs keep their progress, and are slow. On eight peers that shared five cores, 90,000 leaves of 0.3 ms took 220 s as a formula, and the recursion had certified two thirds of its levels after 330 s.
+In the simulator, a depth of 99,000 ends in 22 s with 4.1 to 4.6 runs for each step, since holders that await a long chain of checks are still backed up.
+Once, a peer that had just handed the root over got it again, and worked beside its successor for a minute. That was not traced.
+
+**What failed.** Before those causes were known, giving a holder a millisecond for each level above its task cut the backups from 21 to 12, but not the runs (4.5 a leaf, then 5.0):
 the shallow loans wait longest and gain least. It would also have let a liar stall every round of a long loop for longer, so it was dropped.
 Patience by the size that a holder reports would be a liar's for the asking. A cure probably needs progress that a lender can verify.

@@ -27,11 +27,22 @@ import quarry.wire.Progress;
 
 /** Decides what of one job's own evidence gets a certificate, and gathers that into batches. */
 public final class Batcher implements Prover {
+  /** About the {@link Own#weight} of a certified fact. */
+  private static final long FACT_MICROS = 1_000;
+
+  /** With a spawn that is a crumb too, they must still fold into one item. */
+  private static final long MOST_CRUMBS_MICROS = Timings.BATCH_MICROS - 2 * Timings.CRUMB_MICROS;
 
   /** Small results under one parent, which wait to be checked as a part of it. */
   private static final class Crumbs {
     final Set<Node> nodes = new LinkedHashSet<>();
     long weight;
+
+    /** Certificates for the tiniest would weigh more in the parent's check than they do. */
+    boolean needCertificates() {
+      return weight
+          >= Math.clamp(FACT_MICROS * nodes.size(), Timings.CRUMB_MICROS, MOST_CRUMBS_MICROS);
+    }
   }
 
   private final Env env;
@@ -85,7 +96,7 @@ public final class Batcher implements Prover {
     } else {
       Crumbs siblings = crumbs.computeIfAbsent(parent, _ -> new Crumbs());
       siblings.weight += siblings.nodes.add(node) ? own.weight() : 0;
-      if (siblings.weight >= Timings.CRUMB_MICROS) {
+      if (siblings.needCertificates()) {
         crumbs.remove(parent);
         siblings.nodes.forEach(this::enqueue);
       }

@@ -274,6 +274,11 @@ public final class Lending {
     PeerId successor = back.getSuccessor().isEmpty() ? null : PeerId.from(back.getSuccessor());
     remove(loan);
     if (!loans.isEmpty()) {
+      // It may need longer than a step to take the ledger in, and would pass none of that on.
+      loans.stream()
+          .filter(it -> it.holder.equals(successor) && it.sinceMs >= loan.sinceMs)
+          .filter(it -> it.stage == LoanMessage.Stage.FIRST_STEP)
+          .forEach(it -> it.stage = LoanMessage.Stage.SPAWNED);
       if (loan.backup
           && back.getLacksPayloads()
           && back.getTrouble().isEmpty()

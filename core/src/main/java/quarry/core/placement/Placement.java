@@ -21,6 +21,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.kernel.Timings;
 import quarry.core.loans.Deadline;
 import quarry.core.loans.Loan;
+import quarry.model.Hash;
 import quarry.wire.Fact;
 import quarry.wire.LoanMessage;
 import quarry.wire.Progress;
@@ -35,6 +36,9 @@ public final class Placement implements Placer {
   /** While fewer tasks are on offer, so many more that the graph has deferred get a place. */
   private static final int WINDOW = 256;
 
+  /** Of the results that wait for their joins, a ledger holds a few times as many. */
+  private static final int BACKED_UP_NODES = 8192;
+
   final Site site;
   final TaskGraph graph;
   final Shelf shelf;
@@ -46,6 +50,7 @@ public final class Placement implements Placer {
   private final Set<Place> running = new LinkedHashSet<>();
   private long serial;
   private boolean widening;
+  private long steppedMs;
 
   /** {@code giveUp} hears of a root that this machine cannot finish. */
   public Placement(
@@ -178,6 +183,15 @@ public final class Placement implements Placer {
     }
   }
 
+  /** Whether this peer waits for that one to do the task. */
+  public boolean isLentTo(Hash taskId, PeerId holder) {
+    Node node = graph.find(taskId);
+    Place place = node == null ? null : places.get(node);
+    return place != null
+        && place.state == Place.State.LENT
+        && place.loans.all().stream().anyMatch(loan -> loan.holder().equals(holder));
+  }
+
   public boolean isRunning(Node node) {
     Place place = places.get(node);
     return place != null && place.state == Place.State.RUNNING;
@@ -217,6 +231,7 @@ public final class Placement implements Placer {
     recovery.settle();
     if (!widening
         && shelf.ready() < WINDOW
+        && !isBehind()
         && graph.widen(WINDOW, shelf.speculativeCount() < WINDOW)) {
       // They may all be settled at once, and the next lot is an event of its own.
       widening = true;
@@ -309,6 +324,7 @@ public final class Placement implements Placer {
 
   void stepped(Place place, StepReport report) {
     Node node = place.node;
+    steppedMs = site.nowMs();
     if (!report.hasOutcome() && !report.hasGraph()) {
       site.account().attained(site.account().attainedMicros() + report.getCpuMicros());
       place.troubled(report.getTrouble());
@@ -354,6 +370,13 @@ public final class Placement implements Placer {
     if (next != null && next.turn != null && !rota.owesAny()) {
       site.services().scheduler().carryOn(next.turn);
     }
+  }
+
+  /** Whether results pile up faster than this peer's own quick steps can use them. */
+  private boolean isBehind() {
+    return graph.size() > BACKED_UP_NODES
+        && site.nowMs() - steppedMs < Timings.LONG_STEP_MS
+        && isBusy();
   }
 
   private int demand() {

@@ -95,7 +95,13 @@ final class Holdings {
     Share share = job == null ? null : shares.get(job.id().a());
     Holding held =
         job == null || share == null ? null : share.holdings.get(job.taskId(lend.getTask()));
-    if (held != null) {
+    if (job != null
+        && share != null
+        && share.placement.isLentTo(job.taskId(lend.getTask()), lender.peer())) {
+      // Each would wait for the other.
+      refuse(lender, lend);
+      return;
+    } else if (held != null) {
       heedUnserved(held, lend);
       if (claim(held, lender, lend.getTicket(), lend.getTerms())
           && lend.getEarlierCount() > 0
@@ -120,8 +126,7 @@ final class Holdings {
         || !env.trust().reliesOn(lender)
         || byTicket.containsKey(lend.getTicket())
         || (share != null && !share.job.id().equals(job.id()))) {
-      var back = LoanMessage.GiveBack.newBuilder().setTicket(lend.getTicket());
-      WorkMessages.send(env, lender.peer(), LoanMessage.newBuilder().setGiveBack(back));
+      refuse(lender, lend);
     } else {
       take(lender, shares.computeIfAbsent(job.id().a(), _ -> newShare.apply(job)), lend, finder);
     }
@@ -184,6 +189,11 @@ final class Holdings {
         library.close(share.job);
       }
     }
+  }
+
+  private void refuse(Identity lender, LoanMessage.Lend lend) {
+    var back = LoanMessage.GiveBack.newBuilder().setTicket(lend.getTicket());
+    WorkMessages.send(env, lender.peer(), LoanMessage.newBuilder().setGiveBack(back));
   }
 
   private boolean claim(Holding holding, Identity lender, long ticket, LoanMessage.Terms terms) {

@@ -141,6 +141,23 @@ class LendingTest {
     assertThat(lending.loans()).hasSize(2);
   }
 
+  @Test
+  void aBackupThatHasBeenHandedTheTaskGetsAPartOfItsAgeToReadTheLedger() {
+    long first = lend(1);
+    report(1, first, LoanMessage.Stage.SPAWNED);
+    script.pass(60_000);
+    long second = lend(2);
+    var back = LoanMessage.GiveBack.newBuilder().setSuccessor(script.id(2).bytes());
+    lender.givenBack(script.who(1), back.setTicket(first).build());
+
+    script.pass(10_000);
+    report(2, second, LoanMessage.Stage.FIRST_STEP);
+    assertThat(due).isEqualTo(Deadline.Due.NOTHING);
+    script.pass(20_000);
+    report(2, second, LoanMessage.Stage.FIRST_STEP);
+    assertThat(due).isEqualTo(Deadline.Due.AN_IDLE_CORE);
+  }
+
   private long lend(int host) {
     lending.lend(script.id(host), List.of());
     return script.takeSent().getLast().message().getWork().getLoan().getLend().getTicket();

@@ -7,36 +7,20 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import quarry.core.Script;
-import quarry.core.checks.Scrutiny;
-import quarry.core.cores.Scheduler;
-import quarry.core.facts.Defences;
 import quarry.core.facts.FactStore;
 import quarry.core.facts.Own;
-import quarry.core.facts.Provenance;
-import quarry.core.graph.Node;
-import quarry.core.graph.Prover;
 import quarry.core.graph.Root;
-import quarry.core.graph.TaskGraph;
-import quarry.core.homes.Readings;
 import quarry.core.kernel.Timings;
-import quarry.core.loans.Lender;
-import quarry.core.loans.Suspects;
 import quarry.wire.Fact;
 import quarry.wire.LoanMessage;
-import quarry.wire.StepReport;
 import quarry.wire.Task;
-import quarry.wire.Vertex;
 
 /** A holder has lent all its four tasks. No deadline is kept here, so only the backstop acts. */
-class StandstillTest implements Prover {
+class StandstillTest extends Stage {
   private static final Task TOP = Script.task("top", 0);
   private static final List<Task> PARTS =
       IntStream.range(0, 4).mapToObj(i -> Script.task("part " + i, 1)).toList();
 
-  private final Script script = new Script();
-  private final Site site = newSite();
-  private final TaskGraph graph = new TaskGraph(script.job, script.env.clock());
-  private final Placement placement = new Placement(site, graph, (_, _) -> {});
   private Root root;
   private Standstill standstill;
 
@@ -45,14 +29,7 @@ class StandstillTest implements Prover {
     graph.start(placement, this);
     root = graph.hold(TOP, false, () -> {});
     standstill = new Standstill(placement, root);
-    StepReport.Builder step = StepReport.newBuilder();
-    Vertex.Builder all = Vertex.newBuilder().setKind(Vertex.Kind.ALL);
-    for (Task part : PARTS) {
-      all.addInputs(step.getGraph().getVerticesCount());
-      step.getGraphBuilder().addVerticesBuilder().setKind(Vertex.Kind.SPAWN).setTask(part);
-    }
-    step.getGraphBuilder().addVertices(all);
-    graph.accept(root.node(), Own.ofStep(script.job, root.node().id(), TOP, step.build()));
+    graph.accept(root.node(), Own.ofStep(script.job, root.node().id(), TOP, spawning(PARTS)));
     PARTS.forEach(_ -> placement.offering().lend(script.who(1), false));
   }
 
@@ -105,34 +82,4 @@ class StandstillTest implements Prover {
         .filter(place -> place != null && place.staysHere && place.loans.isEmpty())
         .count();
   }
-
-  private Site newSite() {
-    var lies = script.peer.work().lies();
-    var scheduler = new Scheduler(script.env, script.peer.payloads(), () -> {});
-    return new Site(
-        new Site.Services(
-            script.env,
-            script.standing,
-            scheduler,
-            script.peer.payloads(),
-            new Lender(script.env, script.standing),
-            new Readings(script.env, script.members),
-            new Scrutiny(script.env, lies, Defences.DEFAULT),
-            () -> 0),
-        scheduler.open(script.job),
-        new FactStore(script.job, new Provenance(script.standing, lies, Defences.DEFAULT)),
-        new Suspects(script.env, script.standing),
-        new StepTimes());
-  }
-
-  @Override
-  public void prove(Node node) {}
-
-  @Override
-  public boolean isAsked(Node node) {
-    return false;
-  }
-
-  @Override
-  public void withdraw(Node node) {}
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Order;
@@ -17,9 +16,6 @@ class DeepRecursionTest {
   private static final double MOST_RUNS = 3;
 
   @Test
-  @ExpectedToFail(
-      value = "each hand-over of a deep recursion runs its way down again",
-      withExceptions = AssertionError.class)
   void itsTasksRunAboutOnceAndOnceMoreForTheCheck() throws Exception {
     FutureTask<Double> runs = new FutureTask<>(DeepRecursionTest::runsPerStep);
     // The oracle is a plain recursion.
