@@ -6,6 +6,6 @@
 
 **Fix.** A field in `KnownCaches` is never a memo, and may be left changed. Each entry of these caches follows exactly from its key. The tables for derivatives count only if the job never asks for their arrays.
 
-**What stays.** `DfpField` keeps its constants at the highest precision so far, so naming it could change a value. `TestUtils` and `reseedRandomGenerator` read the clock. These still fail, and the manual says what to write.
+**What stays.** `DfpField` keeps its constants at the highest precision so far, so naming it could change a value. It still fails, and the manual says what to write.
 
 **Test.** `StaticsTest.aLibrarysResetsAndCachesShowNothingOfOtherTasks`.

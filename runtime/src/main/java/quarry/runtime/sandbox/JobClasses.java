@@ -233,7 +233,7 @@ final class JobClasses {
       if (model.majorVersion() > ClassFile.JAVA_25_VERSION) {
         throw new IllegalArgumentException(name + " is too new; compile with --release 25");
       }
-      for (ClassModel plain : Desugar.of(model)) {
+      for (ClassModel plain : Desugar.of(UnusedGenerators.deferClock(model))) {
         if (parsed.put(plain.thisClass().asInternalName(), new JobClass(plain)) != null) {
           throw new IllegalArgumentException(name + " makes a class that exists already");
         }
