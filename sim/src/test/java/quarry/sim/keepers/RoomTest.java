@@ -123,6 +123,32 @@ class RoomTest {
     assertThat(bench.stations).allMatch(it -> it.machine.disk().payloads().has(value));
   }
 
+  /** The researcher's share admits one more value, and each keeper gets another of six first. */
+  @ParameterizedTest(name = "{0} keepers are lost")
+  @ValueSource(ints = {0, 2, 3})
+  void oneOfManyJobsGetsTheLastOfAShare(int lost) {
+    StormTest.seeds(2).forEach(seed -> raceForTheLastOfAShare(seed, lost));
+  }
+
+  private static void raceForTheLastOfAShare(int seed, int lost) {
+    Bench bench = new Bench(seed, 8).start();
+    bench.stations.forEach(it -> setRoom(it, 20 * MB));
+    finish(bench, bench.save(), Content.synthetic(99, 9 * MB));
+    List<Chain> jobs = Stream.generate(() -> bench.save()).limit(6).toList();
+    bench.world.runFor(5_000);
+    bench.stations.subList(0, lost).forEach(it -> it.machine.powerOff());
+    for (int i = 0; i < jobs.size(); i++) {
+      Station maker = bench.up().get(i % bench.up().size());
+      Hash id = jobs.get(i).id();
+      Payload value = maker.machine.disk().payloads().make(Content.synthetic(i, 2 * MB));
+      bench.outcomes.put(
+          id, Outcome.newBuilder().setValue(Bench.ANSWER).addPayloads(value).build());
+      maker.deliver(id);
+    }
+    bench.world.runFor(60_000);
+    assertThat(jobs).as("seed %d", seed).anyMatch(job -> bench.status(job.id()).chain().hasEnded());
+  }
+
   @Test
   void aValueThatTooFewHaveRoomForGivesWayEvenAfterARestart() {
     Bench bench = new Bench(1, 8).start();
