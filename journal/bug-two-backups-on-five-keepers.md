@@ -10,7 +10,7 @@ It caught up from the backups, and then vouched for them.
 
 **Fix.** There are two parts.
 
-- A database notices that it was restored. It names an empty file and that file's time of creation, which no copy keeps, and the file is replaced after each write.
+- A database notices that it was restored. It names an empty file and that file's time of creation, which no copy keeps, and the file is replaced at each start and before each vote is sent.
 - A keeper that knows of its loss counts only once every keeper has answered. It needs one more answer itself, unless those who answer have caught up.
 
 So any number of restored folders and emptied disks is withstood beside the b + 1, while one keeper remembers the vote.
@@ -18,14 +18,16 @@ So any number of restored folders and emptied disks is withstood beside the b + 
 **Tests.** `SecondEndTest.oneKeeperThatRemembersIsEnough` has 14 mixtures on four to eight members, and `StampsTest` the ways to restore a file.
 In `scripts/model-check`, `UNSTAMPED_DISKS` and `NO_EXTRA_ANSWER` are the old rules.
 
-**Cost.** Three more syncs at each start, and every 2 s while a peer writes. A grid that is copied whole, or whose files all change owner, needs all keepers of an
+**Cost.** Four more syncs at each start and each stored vote, so once for each end of a job at each keeper. A grid that is copied whole, or whose files all change owner, needs all keepers of an
 unfinished job back. Beside c lost keepers, an emptied or restored one no longer helps a restarted one to catch up.
 
 **What failed.** An heir did not store its disk's name with its promise, so after a restart it took itself for restored. `RevivalTest` found that.
+And the stamp was first replaced 2 s after a write. A model tester crashed two peers within that time, put their `peer.db` back, and got two ends.
 
 ## What stays open
 
 With under eight members, two drives that go back to images of themselves still give two ends. So do two whole folders from backups that an earlier release wrote, which have no stamp.
+The same tester showed it with two folders that were left behind after a copy, and later used again. Nothing has touched such a folder, so it is an image too.
 `SecondEndTest.twoDriveImagesGiveNoSecondEndOnASmallGrid` is expected to fail.
 
 No rule prevents that and also outlives one lost machine and a power cut. An image is the same, bit for bit, as a drive that was only switched off. So A, B, D and E

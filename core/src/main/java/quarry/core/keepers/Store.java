@@ -157,7 +157,12 @@ final class Store {
   }
 
   void putVotes(Hash id, Votes votes, Consumer<Boolean> done) {
-    disk.write(List.of(new Disk.Change(VOTES, id.bytes(), rowOf(votes))), done);
+    List<Disk.Change> changes = List.of(new Disk.Change(VOTES, id.bytes(), rowOf(votes)));
+    if (votes.hasLock() || votes.hasEntry() || votes.getClosed()) {
+      disk.pledge(changes, done);
+    } else {
+      disk.write(changes, done);
+    }
   }
 
   private ByteString rowOf(Votes votes) {

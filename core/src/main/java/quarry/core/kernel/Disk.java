@@ -21,6 +21,14 @@ public interface Disk {
   void write(List<Change> changes, Consumer<Boolean> done);
 
   /**
+   * A write that must never be forgotten unawares. By its callback, going back to an earlier backup
+   * changes the {@link #lineage}.
+   */
+  default void pledge(List<Change> changes, Consumer<Boolean> done) {
+    write(changes, done);
+  }
+
+  /**
    * Whether, as of the last write, there is room for new jobs beside what the saved ones will need.
    * A small write does not show that, since it can reuse space on a disk that is full.
    */
@@ -28,7 +36,8 @@ public interface Disk {
 
   /**
    * A number that stays the same through restarts, and changes whenever the tables are found to
-   * come from a backup or a copy. It begins as 0. An image of a whole drive goes unnoticed.
+   * come from a backup or a copy. It begins as 0. An image of a whole drive goes unnoticed, and so
+   * does a return to the original after a copy has been used.
    */
   long lineage();
 

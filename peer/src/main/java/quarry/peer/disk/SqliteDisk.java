@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.kernel.Disk;
@@ -37,10 +37,7 @@ public final class SqliteDisk implements Disk, AutoCloseable {
 
   private static final long RESERVED_DRIVE_BYTES = 64 << 20;
 
-  /** How long after a write the backups from before it are outdated. */
-  private static final long STAMP_AFTER_MS = 2_000;
-
-  private record Write(List<Change> changes, long bytes, Consumer<Boolean> done) {}
+  private record Write(List<Change> changes, long bytes, boolean pledge, Consumer<Boolean> done) {}
 
   private final Path folder;
   private final Database reader;
@@ -49,14 +46,12 @@ public final class SqliteDisk implements Disk, AutoCloseable {
   private final Executor loop;
   private final Monitor monitor;
   private final Queue<Write> queue = new ConcurrentLinkedQueue<>();
-  private final ScheduledThreadPoolExecutor thread =
-      new ScheduledThreadPoolExecutor(
-          1, Thread.ofPlatform().daemon().name("quarry-disk").factory());
+  private final ExecutorService thread =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("quarry-disk").factory());
   private volatile long quotaBytes;
   private volatile boolean hasRoom = true;
   private volatile boolean damaged;
   private volatile long usedBytes;
-  private volatile boolean stampIsDue;
   private long queuedBytes;
 
   public SqliteDisk(Path folder, long quotaBytes, Executor loop, Monitor monitor)
@@ -82,7 +77,6 @@ public final class SqliteDisk implements Disk, AutoCloseable {
       monitor.event("disk_restored", FILE_NAME + " is a copy, or has taken another's place");
     }
     stamp();
-    thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
   }
 
   /** How many rows a table has, in a folder whose peer is not running. */
@@ -169,6 +163,15 @@ public final class SqliteDisk implements Disk, AutoCloseable {
 
   @Override
   public void write(List<Change> changes, Consumer<Boolean> done) {
+    enqueue(changes, false, done);
+  }
+
+  @Override
+  public void pledge(List<Change> changes, Consumer<Boolean> done) {
+    enqueue(changes, true, done);
+  }
+
+  private void enqueue(List<Change> changes, boolean pledge, Consumer<Boolean> done) {
     long bytes = 0;
     for (Change change : changes) {
       ByteString value = change.value();
@@ -180,12 +183,8 @@ public final class SqliteDisk implements Disk, AutoCloseable {
       return;
     }
     queuedBytes += bytes;
-    queue.add(new Write(List.copyOf(changes), bytes, done));
+    queue.add(new Write(List.copyOf(changes), bytes, pledge, done));
     thread.execute(this::commitGroup);
-    if (!stampIsDue) {
-      stampIsDue = true;
-      var _ = thread.schedule(this::stamp, STAMP_AFTER_MS, TimeUnit.MILLISECONDS);
-    }
   }
 
   @Override
@@ -202,9 +201,6 @@ public final class SqliteDisk implements Disk, AutoCloseable {
   @Override
   public void close() throws IOException {
     thread.close();
-    if (stampIsDue) {
-      stamp();
-    }
     try {
       reader.close();
       writer.close();
@@ -230,11 +226,16 @@ public final class SqliteDisk implements Disk, AutoCloseable {
       return;
     }
     boolean together = problemWith(changes) == null;
+    boolean stamped = false;
     for (Write write : group) {
       // One write that does not fit must not fail the rest, least of all a deletion.
       String problem = together ? null : problemWith(write.changes());
       if (problem != null) {
         monitor.event("disk_writes_failed", problem);
+      }
+      if (problem == null && write.pledge() && !stamped) {
+        stamp();
+        stamped = together;
       }
       loop.execute(() -> {
         queuedBytes -= write.bytes();
@@ -246,7 +247,6 @@ public final class SqliteDisk implements Disk, AutoCloseable {
 
   /** Without a new stamp the last one holds, so a full drive stops nothing. */
   private void stamp() {
-    stampIsDue = false;
     try {
       if (!damaged) {
         stamps.renew();

@@ -85,10 +85,16 @@ public final class Stamps {
         Files.delete(file);
       }
     }
+    PrivateFiles.syncName(stamp);
   }
 
   private Path file(long name) {
     return folder.resolve(HexFormat.of().toHexDigits(name));
+  }
+
+  /** File servers and desktops put entries of their own into any folder. */
+  public static boolean isOwn(Path file) {
+    return String.valueOf(file.getFileName()).matches("[0-9a-f]{16}");
   }
 
   private List<Path> files() throws IOException {
@@ -96,7 +102,7 @@ public final class Stamps {
       return List.of();
     }
     try (Stream<Path> files = Files.list(folder)) {
-      return files.toList();
+      return files.filter(Stamps::isOwn).toList();
     }
   }
 

@@ -19,6 +19,9 @@ import quarry.peer.Metrics;
 
 /** A database knows a restart from each way of putting a backup in its place. */
 class StampsTest {
+  private static final List<Change> ROW =
+      List.of(new Change("t", ByteString.EMPTY, ByteString.EMPTY));
+
   private final Metrics metrics = new Metrics(_ -> {});
   private Path data;
   private Path backup;
@@ -67,16 +70,25 @@ class StampsTest {
   }
 
   @Test
-  void aWriteOutdatesTheBackupsOfARunningPeer() throws IOException {
-    List<Path> before;
+  void aPledgeOutdatesTheBackupsOfARunningPeerBeforeItIsReported() throws IOException {
     try (SqliteDisk disk = open(data)) {
-      Path first = stamps(data).getFirst();
-      write(disk);
-      eventually("a new stamp", () -> !Files.exists(first));
-      before = stamps(data);
-      write(disk);
+      for (int i = 0; i < 2; i++) {
+        Path earlier = stamps(data).getFirst();
+        CompletableFuture<Boolean> outdated = new CompletableFuture<>();
+        disk.pledge(ROW, written -> outdated.complete(written && !Files.exists(earlier)));
+        assertThat(outdated.join()).isTrue();
+      }
     }
-    assertThat(stamps(data)).doesNotContainAnyElementsOf(before);
+    assertThat(run(data)).isZero();
+  }
+
+  @Test
+  void whatOthersPutBesideTheStampIsLeftAlone() throws IOException {
+    Path foreign = Files.createDirectories(data.resolve(Stamps.FOLDER_NAME).resolve("@eaDir/a"));
+    assertThat(run(data)).isZero();
+    assertThat(run(data)).isZero();
+    assertThat(foreign).exists();
+    assertThat(stamps(data)).hasSize(2);
   }
 
   private long run(Path folder) throws IOException {
@@ -92,7 +104,7 @@ class StampsTest {
 
   private static void write(SqliteDisk disk) {
     CompletableFuture<Boolean> done = new CompletableFuture<>();
-    disk.write(List.of(new Change("t", ByteString.EMPTY, ByteString.EMPTY)), done::complete);
+    disk.write(ROW, done::complete);
     assertThat(done.join()).isTrue();
   }
 
