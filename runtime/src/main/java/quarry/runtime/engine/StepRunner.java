@@ -34,9 +34,6 @@ public final class StepRunner {
 
   private static final long FUEL_PER_LOOKUP = 200;
 
-  /** From this depth on, a step for each search or checked task would make too long a chain. */
-  private static final int INLINING_DEPTH = 128;
-
   /** Stands for the outcome of a call that this step cannot finish. */
   private static final Object UNFINISHED = new Object();
 
@@ -311,21 +308,15 @@ public final class StepRunner {
 
   private boolean isStuck(Node node) {
     return node.next == node.inputs.length
-        || (Body.isBetterApart(node.inputs[node.next]) && !inlinesAll(node));
+        || (Body.isBetterApart(node.inputs[node.next]) && !inlinesAll());
   }
 
   /**
    * Whether a search or a checked task is inlined here. Shared tasks that were cut at each would
    * never be kept, and no step would see a cycle among them.
    */
-  private boolean inlinesAll(Node node) {
-    return sharing != null
-        && line != null
-        && sharing.isWithinTask()
-        && (isCheck
-            || line.isGiven()
-            || sharing.patienceNanos() > 0
-            || node.depth + node.base > INLINING_DEPTH);
+  private boolean inlinesAll() {
+    return sharing != null && sharing.isWithinTask();
   }
 
   /** Takes no level of depth, as in a graph. */

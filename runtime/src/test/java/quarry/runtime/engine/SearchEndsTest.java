@@ -41,6 +41,7 @@ class SearchEndsTest {
           SideLine      | true true      | 100   | 100   | !the side line
           SideLine      | false true     | 100   | 100   | !more than 1,000 moves
           Turnstiles    | 5000 0         | 100   | 10000 | true
+          Subsets       | 4095           | 10    | 1000  | 479001600
           Lattice       | 30 30 true     | 100   | 1000  | 118264581564861424
           Lattice       | 30 30 false    | 100   | 1000  | 118264581564861424
           Costly        | tree           | 10    | 1200000 | true
