@@ -10,4 +10,4 @@
 
 **Cost.** Any static collection that can change counts as one that the job may change, and so does an array of a type that any task writes to. Such a task must give back a copy.
 
-**Later.** A write to a memo's collection, or to a view of a static one, was still lost. Such a value now fails the task too, if the job may write to any collection that it has not just made (`ForeignWrites`). A reversed set or a flattened collection has the same mark, and so fails with them in a job that has memos or static collections. The cases are `CheckedMemoListIsChanged` and the two after it. The mark cannot go on with the value, since a liar could leave it out.
+**Later.** A write to a memo's collection, or to a view of a static one, was still lost. Such a value now fails the task too, if the job may write to any collection that it has not just made (`ForeignWrites`). A reversed set or a flattened collection had the same mark, and now has its own (`Tag.REBUILT`), so that it still runs (`CheckedOwnListBesideAMemo`). The cases are `CheckedMemoListIsChanged` and the two after it. The mark cannot go on with the value, since a liar could leave it out.

@@ -14,4 +14,4 @@
 
 The same tester found that a set's `addFirst` and `addLast` passed for calls that compare nothing, so a set of a memo's arrays had four elements for two. Now only those of lists and queues do (`MemosArraysAtTheEndOfASet`).
 
-**Later.** Another tester found that writes were lost too: to a memo's array in a node, or in the answer. A node may no longer hold a memo's array or collection that the job may write to (`NodeChangesAMemosArrayForAWhile`, `AnswerHoldsAMemosArray`). Each node of a search that has filled a memo is now walked once.
+**Later.** Another tester found that writes were lost too: to a memo's array in a node, or in the answer. A node may no longer hold a memo's array or collection that the job may write to (`NodeChangesAMemosArrayForAWhile`, `AnswerHoldsAMemosArray`). Nor may the start node (`StartNodeChangesAMemosArrayForAWhile`), as reading the fix suggested. Each node of a search that has filled a memo is now walked once.

@@ -81,8 +81,14 @@ public final class Baggage implements JobRecord.Copier {
   }
 
   /** What the run was given goes into a search. Throws {@link TaskFailure} if it must not. */
-  public void startsSearch() {
+  public void startsSearch(Object searched, @Nullable Object start) {
     watch.failIfComparable();
+    Set<Object> readOnly = Reading.allIn(List.of(searched));
+    Twins.failIfWritable(
+        Reading.allIn(Collections.singletonList(start)),
+        it -> watch.isLasting(it, it) && !readOnly.contains(it),
+        searched,
+        codec.handover);
   }
 
   /** Unpacks a search's problem, which must be of that type. */

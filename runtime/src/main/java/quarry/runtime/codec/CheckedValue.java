@@ -57,24 +57,16 @@ public final class CheckedValue {
             .filter(
                 it -> Watch.canChange(it) && !(it.getClass().isArray() && Array.getLength(it) == 0))
             .anyMatch(codec.handover::mayBeWritten)
-        || hasKeptCollection(all, baggage, codec)) {
+        || Twins.mayBeWritten(
+            all,
+            it -> !it.getClass().isArray() && baggage.watch.isLasting(it, it),
+            codec.handover)) {
       throw TaskFailure.mistake(
           "the checked task at "
               + codec.handover.lineOf(task)
               + " gives back an array or collection that a static field holds, or a view of one, but only its contents"
               + " are passed on, and the job may change one of the two: give back a copy or an index");
     }
-  }
-
-  /** Whether one is a memo's collection, or a view of a static one, that the job may write to. */
-  private static boolean hasKeptCollection(Set<Object> all, Baggage baggage, Codec codec) {
-    Set<@Nullable Object> readOnly = Wrappers.wrappedAmong(all);
-    return codec.handover.hasLastingCollections()
-        && all.stream()
-            .filter(it -> (it instanceof Collection || it instanceof Map) && Watch.canChange(it))
-            .filter(it -> baggage.watch.markOf(it, it) == Tag.KEPT && !readOnly.contains(it))
-            .flatMap(it -> Stream.of(it, Views.bottom(it)))
-            .anyMatch(codec.handover::mayBeWrittenIfGiven);
   }
 
   /** Throws {@link TaskFailure} if the job may compare a part with a constant that it is like. */

@@ -77,6 +77,10 @@ class Decoder extends Reader {
   @Override
   @Nullable Object watched(byte mark, @Nullable Object object) {
     Malformed.unless(!isUntrusted, NOT_CANONICAL);
+    if (mark == Tag.REBUILT) {
+      baggage.watch.rebuilt(Objects.requireNonNull(object));
+      return watch(Tag.KEPT, object);
+    }
     return mark == Tag.WATCHED && isKnownByContents
         ? labelled(Labels.watched(watchedCount++), object)
         : watch(mark, object);

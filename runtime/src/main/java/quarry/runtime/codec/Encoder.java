@@ -282,7 +282,7 @@ final class Encoder {
       out.tag(Tag.WATCHED, 0);
     }
     if (lasting != 0) {
-      out.tag(lasting, 0);
+      out.tag(lasting == Tag.KEPT && !outlastsTheTask(value, original) ? Tag.REBUILT : lasting, 0);
     }
   }
 
@@ -318,11 +318,16 @@ final class Encoder {
   }
 
   /** Whether a change to its copy would miss something that no task is given. */
-  @SuppressWarnings("ReferenceEquality")
   private boolean staysBehind(Object value, Object original) {
     return Originals.isFlattened(Views.bottom(value))
-        || baggage.isRemembered(original)
         || Route.growsAtItsFront(value)
+        || outlastsTheTask(value, original);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean outlastsTheTask(Object value, Object original) {
+    return baggage.watch.isLasting(value, original)
+        || baggage.isRemembered(original)
         || (original != value && codec.constants.numberOf(original) >= 0)
         || (Views.isLiveEntry(original) && baggage.isStaticEntry(original));
   }

@@ -7,6 +7,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
 import quarry.runtime.sandbox.JobRecord;
@@ -72,24 +73,15 @@ public final class Problem {
       return;
     }
     Set<Object> all = Reading.allIn(Collections.singletonList(node));
-    List<Object> remembered =
-        all.stream()
-            .filter(part -> Watch.canChange(part) && codec.handover.outlastsTheTask(part))
-            .filter(part -> codec.constants.numberOf(part) < 0 && numberOf(part) < 0)
-            .toList();
-    if (remembered.isEmpty()) {
-      return;
-    }
-    Twins.failIfComparable(remembered.stream(), codec.handover);
-    Set<@Nullable Object> readOnly = Wrappers.wrappedAmong(all);
-    if (remembered.stream()
-        .anyMatch(it -> !readOnly.contains(it) && codec.handover.mayBeWrittenIfGiven(it))) {
-      throw TaskFailure.mistake(
-          "a node of the search at "
-              + codec.handover.lineOf(value.getClass())
-              + " holds an array or collection that a static memo table holds too, but each call"
-              + " gets a copy, and the job may change one of the two: give the node a copy, or make"
-              + " the objects in a static initialiser");
+    Predicate<Object> isRemembered =
+        part ->
+            Watch.canChange(part)
+                && codec.handover.outlastsTheTask(part)
+                && codec.constants.numberOf(part) < 0
+                && numberOf(part) < 0;
+    if (all.stream().anyMatch(isRemembered)) {
+      Twins.failIfComparable(all.stream().filter(isRemembered), codec.handover);
+      Twins.failIfWritable(all, isRemembered, value, codec.handover);
     }
   }
 

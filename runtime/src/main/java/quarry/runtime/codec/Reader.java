@@ -269,7 +269,7 @@ abstract class Reader {
         standsIn(copy, Kind.ALL.get(kind), questions);
         yield copy;
       }
-      case Tag.WATCHED, Tag.TIED, Tag.KEPT -> watched(tag, marked(tag));
+      case Tag.WATCHED, Tag.TIED, Tag.KEPT, Tag.REBUILT -> watched(tag, marked(tag));
       case Tag.LABELLED -> labelled(label(), marked(tag));
       case Tag.SHOWING -> showing(label(), null, marked(tag));
       case Tag.ROUTED -> showing(label(), text(), marked(tag));

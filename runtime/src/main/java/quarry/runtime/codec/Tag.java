@@ -132,6 +132,9 @@ final class Tag {
    */
   static final byte STAND_IN = 43;
 
+  /** Like {@link #KEPT}, for a copy of something that no static field or memo table holds. */
+  static final byte REBUILT = 44;
+
   static final List<Class<?>> PRIMITIVES =
       List.of(
           boolean.class,
@@ -158,7 +161,7 @@ final class Tag {
     return switch (tag) {
       case LABELLED, WATCHED -> 1;
       case SHOWING, ROUTED -> 2;
-      case TIED, KEPT -> 3;
+      case TIED, KEPT, REBUILT -> 3;
       default -> startsObject(tag) || tag == FACED || tag == STAND_IN ? 4 : 0;
     };
   }

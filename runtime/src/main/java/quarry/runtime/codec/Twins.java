@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +100,34 @@ final class Twins {
         .ifPresent(place -> {
           throw comparedAt(place);
         });
+  }
+
+  /**
+   * Whether the job may write to one of those objects that is lasting, and in no read-only wrapper.
+   */
+  static boolean mayBeWritten(Set<Object> all, Predicate<Object> isLasting, Handover handover) {
+    Set<@Nullable Object> readOnly = Collections.newSetFromMap(new IdentityHashMap<>());
+    all.stream()
+        .filter(it -> Kind.of(it) == Kind.WRAPPER)
+        .map(Views::shownBy)
+        .forEach(readOnly::add);
+    return all.stream()
+        .filter(it -> Watch.canChange(it) && isLasting.test(it) && !readOnly.contains(it))
+        .flatMap(it -> Stream.of(it, Views.bottom(it)))
+        .anyMatch(handover::mayBeWrittenIfGiven);
+  }
+
+  /** Nothing watches what a search's calls write either, so any write that the job has counts. */
+  static void failIfWritable(
+      Set<Object> inNode, Predicate<Object> isLasting, Object problem, Handover handover) {
+    if (mayBeWritten(inNode, isLasting, handover)) {
+      throw TaskFailure.mistake(
+          "a node of the search at "
+              + handover.lineOf(problem.getClass())
+              + " holds an array or collection that a static field or memo table holds too, but each call"
+              + " gets a copy, and the job may change one of the two: give the node a copy, or make"
+              + " the objects in a static initialiser");
+    }
   }
 
   private static TaskFailure comparedAt(String place) {

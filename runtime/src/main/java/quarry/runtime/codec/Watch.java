@@ -35,6 +35,9 @@ final class Watch {
   private final List<Given> given = new ArrayList<>();
   private @Nullable IdentityHashMap<Object, Byte> marks;
 
+  /** Those of the marked objects that came as {@link Tag#REBUILT}, with what lies behind them. */
+  private @Nullable Set<Object> rebuilt;
+
   /** Otherwise no array of primitives need be hashed. */
   private boolean marksPrimitives;
 
@@ -51,6 +54,7 @@ final class Watch {
       twins = null;
       marksPrimitives = false;
       given.clear();
+      rebuilt = null;
     }
   }
 
@@ -60,6 +64,17 @@ final class Watch {
       return 0;
     }
     return marks.getOrDefault(object, marks.getOrDefault(original, (byte) 0));
+  }
+
+  void rebuilt(Object object) {
+    rebuilt = rebuilt == null ? Collections.newSetFromMap(new IdentityHashMap<>()) : rebuilt;
+    rebuilt.add(Views.bottom(object));
+  }
+
+  /** Whether the object arrived as a copy of what a static field or a memo table holds. */
+  boolean isLasting(Object object, Object original) {
+    return markOf(object, original) == Tag.KEPT
+        && (rebuilt == null || !rebuilt.contains(Views.bottom(object)));
   }
 
   /** A marked object has arrived. It needs no check if the running code cannot write to it. */

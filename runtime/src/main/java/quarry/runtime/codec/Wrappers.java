@@ -2,7 +2,6 @@ package quarry.runtime.codec;
 
 import java.util.Collection;
 import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -51,16 +50,6 @@ final class Wrappers {
       Collections.unmodifiableMap(Map.of()).entrySet().getClass();
 
   private Wrappers() {}
-
-  /** What the wrappers among those objects hide, by identity. */
-  static Set<@Nullable Object> wrappedAmong(Set<Object> objects) {
-    Set<@Nullable Object> wrapped = Collections.newSetFromMap(new IdentityHashMap<>());
-    objects.stream()
-        .filter(it -> Kind.of(it) == Kind.WRAPPER)
-        .map(Views::shownBy)
-        .forEach(wrapped::add);
-    return wrapped;
-  }
 
   static List<Object> parts(Object wrapper) {
     int number = 0;

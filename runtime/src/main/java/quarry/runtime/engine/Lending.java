@@ -62,7 +62,7 @@ final class Lending {
         && parts.get(0) instanceof Record problem
         && parts.get(2) instanceof String name
         && parts.get(3) instanceof Double limit) {
-      planner.baggage.startsSearch();
+      planner.baggage.startsSearch(problem, parts.get(1));
       Form.Goal goal = Form.Goal.valueOf(name);
       call = planner.spawned(Searches.first(goal, problem, parts.get(1), limit, loan));
       if (goal == Form.Goal.SCORE) {

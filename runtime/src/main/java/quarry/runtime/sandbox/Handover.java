@@ -214,11 +214,6 @@ public final class Handover {
     return !isPrimitiveArray(object) || arraysWritten.contains(object.getClass());
   }
 
-  /** Whether tasks have memos or static collections. */
-  public boolean hasLastingCollections() {
-    return hasMemos() || !statics.survey.homes().isEmpty();
-  }
-
   /** Whether a task that is given this object, which is no view, may write to it. */
   public boolean mayBeWrittenIfGiven(Object object) {
     return switch (object) {

@@ -31,6 +31,7 @@ final class InitialiserOrder {
   private final Callees callees;
   private final StaticPlan plan;
   private final CodeWalk tasks;
+  private final List<JobClass.Field> memoFields;
 
   /** What each initialiser runs: an author's of the author's code, and a library's of any. */
   private final Map<JobClass, CodeWalk> initialisers = new LinkedHashMap<>();
@@ -58,6 +59,7 @@ final class InitialiserOrder {
     this.callees = callees;
     this.plan = plan;
     tasks = plan.tasks;
+    memoFields = List.copyOf(plan.memos.all.keySet());
     for (JobClass type : reach.present()) {
       if (type.methods.containsKey(INITIALISER)) {
         initialisers.put(type, walkOf(type, isAuthors(type) ? Scope.AUTHORS : Scope.CALLS));
@@ -156,11 +158,15 @@ final class InitialiserOrder {
     JobClass type = plan.memos.all.containsKey(field) ? reach.classes.find(className) : null;
     return type == null || !isAuthors(type) || isBeforeTasks(type) || !isAnothers(field, type)
         ? -1
-        : List.copyOf(plan.memos.all.keySet()).indexOf(field);
+        : memoFields.indexOf(field);
   }
 
   JobClass.Field fieldOfMemo(int table) {
-    return List.copyOf(plan.memos.all.keySet()).get(table);
+    return memoFields.get(table);
+  }
+
+  boolean fillsOnce(int table) {
+    return Objects.requireNonNull(plan.memos.all.get(fieldOfMemo(table))).getFirst().fillsOnce;
   }
 
   boolean isMain(String className) {

@@ -34,6 +34,7 @@ final class InitialiserWrites {
   final InitialisersMemos memos;
 
   private final Map<Cycle, String> cycles = new LinkedHashMap<>();
+  private final Set<Integer> filled = new HashSet<>();
   private final InitialiserOrder order;
   private final Supplier<Snapshot> snapshots;
   private final Map<String, Class<?>> classes = new HashMap<>();
@@ -84,6 +85,14 @@ final class InitialiserWrites {
         memos.usedBy(classNames.getFirst(), table);
       }
     }
+  }
+
+  /** A collection that is filled all at once is itself the value. */
+  void missEnds(int table) {
+    if (order.fillsOnce(table) && filled.add(table)) {
+      valuesOf(order.fieldOfMemo(table)).parts().forEach(value -> memos.stored(table, value));
+    }
+    memos.finish(table);
   }
 
   /** The running initialisers have come to a read of one of that class's fields. */

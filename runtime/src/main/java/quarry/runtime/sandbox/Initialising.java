@@ -91,6 +91,10 @@ public final class Initialising {
     return Objects.requireNonNull(Meter.current().statics.initialising).writes.memos;
   }
 
+  static void missEnds(int table) {
+    Objects.requireNonNull(Meter.current().statics.initialising).writes.missEnds(table);
+  }
+
   /** For rewritten code: the innermost initialiser ends well. */
   public static void ends() {
     Initialising notes = Meter.current().statics.initialising;

@@ -92,7 +92,8 @@ final class MemoSites {
     memo.work().filter(this::mayUseStatics).forEach(site -> add(working, site, table));
     all.add(memo);
     boolean hasSources = sources.add(memo, table);
-    if (own.stream().anyMatch(use -> use.kind() != Kind.FILL)
+    if (memo.fillsOnce
+        || own.stream().anyMatch(use -> use.kind() != Kind.FILL)
         || (hasSources && memo.store.kind() != Kind.FILL)) {
       memo.miss.stream().forEach(at -> addEnds(memo, at, table));
     }

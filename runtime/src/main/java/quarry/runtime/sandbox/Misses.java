@@ -165,7 +165,7 @@ public final class Misses {
     if (own != null) {
       own.misses.finish(table);
     } else if (Statics.isInitialising()) {
-      Initialising.memos().finish(table);
+      Initialising.missEnds(table);
     }
   }
 
