@@ -1,6 +1,6 @@
 # A committee that was down to its quorum was stranded by its next restart
 
-**How it showed.** On five members, two keepers were lost. However much later one of the other three restarted, the job never ended. The same held for one of three, and for three of eight.
+**How it showed.** On five members, two keepers were lost. However much later one of the other three restarted, the job never ended. The same held for three of eight.
 One newcomer did not help. It was on the round's list of known bugs, with [two](bug-last-five-keepers.md) [proofs](bug-blackout-with-lost-keepers.md) that no rule is safe.
 
 **Cause.** The proofs hold for one committee. They overlook that the quorum which is left can decide on another before anyone restarts. It could not, since a successor needed receipts from a quorum plus c.
@@ -14,8 +14,11 @@ keeper needs one answer fewer, which the rest can give. The other absent keepers
 
 **Rejected.** Vacating a seat at the first absence. One sleeping laptop would then cost the job one of the two losses that it must outlive.
 
-**What stays open.** A restart in the 20 s or so before that hand-over, such as a power cut that takes the disks with it. There the proofs hold, as long as one old image of a drive is to be withstood.
-`fiveMembersOutliveTwoLossesAndABlackout` and `eightMembersOutliveThreeSilentKeepersAndARestart` are expected to fail.
+**What failed.** Three keepers first vacated a seat too. A model tester showed that one sleeper and one loss then stranded a job for good, which 0.2.0 finished. No rule gives both: if B and C
+may decide without A, then A and a restarted B cannot know that they have not. So three keepers stay as they were (`aSleeperAndThePromisedLossesStrandNothing`).
+
+**What stays open.** On three keepers, a loss and any later restart. On more, a restart in the 20 s or so before that hand-over, such as a power cut that takes the disks with it. There the proofs hold, as long as one old image of a drive is to be withstood.
+`threeMembersOutliveALossAndALaterBlackout`, `fiveMembersOutliveTwoLossesAndABlackout` and `eightMembersOutliveThreeSilentKeepersAndARestart` are expected to fail.
 
 ## Storms on small grids
 

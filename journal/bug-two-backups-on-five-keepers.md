@@ -18,11 +18,13 @@ So any number of restored folders and emptied disks is withstood beside the b + 
 **Tests.** `SecondEndTest.oneKeeperThatRemembersIsEnough` has 14 mixtures on four to eight members, and `StampsTest` the ways to restore a file.
 In `scripts/model-check`, `UNSTAMPED_DISKS` and `NO_EXTRA_ANSWER` are the old rules.
 
-**Cost.** Four more syncs at each start and each stored vote, so once for each end of a job at each keeper. A grid that is copied whole, or whose files all change owner, needs all keepers of an
-unfinished job back. Beside c lost keepers, an emptied or restored one no longer helps a restarted one to catch up.
+**Cost.** Four more syncs at each start and each stored vote, so once for each end of a job at each keeper. A restored keeper counts as lost until it has caught up, unless all answer. So a grid that is copied whole needs all keepers of an
+unfinished job back. And a model tester showed that one lost machine, a power cut and one restored folder of five, or two of eight, now strand a job that 0.2.0 finished. To the keepers
+that looks the same as a backup and an image beside a keeper that is cut off and knows of an end. One end comes first, so they wait.
 
 **What failed.** An heir did not store its disk's name with its promise, so after a restart it took itself for restored. `RevivalTest` found that.
 And the stamp was first replaced 2 s after a write. A model tester crashed two peers within that time, put their `peer.db` back, and got two ends.
+The stamp also went by its last change of status, so `chmod -R` counted as a restore. It now does only on file systems that keep no time of birth.
 
 ## What stays open
 
@@ -41,4 +43,4 @@ see exactly what they would if nobody had cancelled, C were lost, and A and B ha
 | Cancel only with four votes of five | No cancellation while two are away, and a hand-over can still be decided twice |
 
 The second is safe, but breaks the promise of a result in ordinary use, while the bug needs two images at once, a split and a cancellation.
-`LastFiveTest.fiveMembersOutliveOneLossAndRestartsAtOnce` is that case. After going back to an image, run `touch stamps/*` in the peer's folder before it starts.
+`LastFiveTest.fiveMembersOutliveOneLossAndRestartsAtOnce` is that case. After going back to an image, run `rm stamps/*` in the peer's folder before it starts.

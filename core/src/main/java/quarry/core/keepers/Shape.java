@@ -49,9 +49,12 @@ public record Shape(int lying, int crashed, Spare spare) {
     return withoutSpare().size() + (allowsSpare() ? 1 : 0);
   }
 
-  /** The other seats may be vacant. One that is lets a bare quorum outlive restarts. */
+  /**
+   * The other seats may be vacant. One that is lets a bare quorum outlive restarts. Three seats
+   * have none to give: the two that were left could outlive no loss.
+   */
   int leastVoters() {
-    return withoutSpare().size() - Math.max(lying, Math.min(1, crashed));
+    return withoutSpare().size() - Math.max(lying, crashed > 1 ? 1 : 0);
   }
 
   /** Any two quorums share an honest keeper. */

@@ -158,9 +158,13 @@ final class Succession {
                         .equals(committee.seating().getSeats(seat)));
   }
 
-  /** Whether a keeper that restarted now would find too few to catch up from. */
+  /**
+   * Whether a keeper that restarted now would find too few to catch up from, and a vacant seat can
+   * mend that.
+   */
   private boolean isBare() {
-    return reachable() <= committee.answersNeeded();
+    return reachable() <= committee.answersNeeded()
+        && committee.voters() > committee.shape().leastVoters();
   }
 
   private int reachable() {

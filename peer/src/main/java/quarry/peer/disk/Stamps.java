@@ -7,9 +7,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.security.SecureRandom;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +30,9 @@ public final class Stamps {
 
   private static final String TABLE = "disk_stamp_1";
   private static final int ROW_BYTES = 3 * Long.BYTES;
+
+  /** A stamp's time of writing, so that a true time of birth stands out. */
+  private static final FileTime LONG_AGO = FileTime.from(Instant.parse("2000-01-01T00:00:00Z"));
 
   private final SecureRandom random = new SecureRandom();
   private final Path folder;
@@ -71,6 +76,7 @@ public final class Stamps {
     Path stamp = file(next);
     try (FileChannel made =
         FileChannel.open(stamp, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      Files.setLastModifiedTime(stamp, LONG_AGO);
       made.force(true);
     }
     PrivateFiles.syncName(stamp);
@@ -106,10 +112,16 @@ public final class Stamps {
     }
   }
 
-  /** On Unix no program can set the time of a file's last change of status. */
+  /**
+   * Where no time of birth is kept, or it follows the time of writing, the last change of status
+   * stands in. No copy keeps that either, but a change of owner or mode moves it too.
+   */
   private static long madeAtNanos(Path file) throws IOException {
-    boolean unix = file.getFileSystem().supportedFileAttributeViews().contains("unix");
-    return ((FileTime) Files.getAttribute(file, unix ? "unix:ctime" : "creationTime"))
+    BasicFileAttributes times = Files.readAttributes(file, BasicFileAttributes.class);
+    boolean hasBirth =
+        !times.creationTime().equals(times.lastModifiedTime())
+            || !file.getFileSystem().supportedFileAttributeViews().contains("unix");
+    return (hasBirth ? times.creationTime() : (FileTime) Files.getAttribute(file, "unix:ctime"))
         .to(TimeUnit.NANOSECONDS);
   }
 }

@@ -2,6 +2,7 @@ package quarry.peer.disk;
 
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static quarry.peer.Eventually.eventually;
 
 import com.google.protobuf.ByteString;
@@ -44,8 +45,7 @@ class StampsTest {
   @Test
   void aCopyWithAllItsAttributesGetsANewLineageOnce() throws IOException {
     run(data);
-    long stampedMs = Files.getLastModifiedTime(stamps(data).getFirst()).toMillis();
-    eventually("the file system's clock ticks", () -> System.currentTimeMillis() > stampedMs + 50);
+    awaitATick();
     try (Stream<Path> files = Files.walk(data)) {
       for (Path file : files.toList()) {
         Files.copy(file, backup.resolve(data.relativize(file)), COPY_ATTRIBUTES);
@@ -89,6 +89,25 @@ class StampsTest {
     assertThat(run(data)).isZero();
     assertThat(foreign).exists();
     assertThat(stamps(data)).hasSize(2);
+  }
+
+  @Test
+  void aChangeOfModeIsNoRestoreButAMissingStampIs() throws IOException {
+    run(data);
+    Path stamp = stamps(data).getFirst();
+    assumeThat(Files.getAttribute(stamp, "creationTime"))
+        .as("this file system keeps times of birth")
+        .isNotEqualTo(Files.getLastModifiedTime(stamp));
+    awaitATick();
+    assertThat(stamp.toFile().setExecutable(true)).isTrue();
+    assertThat(run(data)).isZero();
+    Files.delete(stamps(data).getFirst());
+    assertThat(run(data)).isNotZero();
+  }
+
+  private static void awaitATick() {
+    long nowMs = System.currentTimeMillis();
+    eventually("the file system's clock ticks", () -> System.currentTimeMillis() > nowMs + 50);
   }
 
   private long run(Path folder) throws IOException {

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.keepers.Chain;
 import quarry.core.keepers.Shape;
+import quarry.sim.world.Machine;
 import quarry.sim.world.SimDisk;
 
 /** A committee that is down to its quorum, and one of whom restarts. */
@@ -129,15 +130,7 @@ class LastFiveTest {
 
   /** The losses come first, so the rest have time to vacate a seat. */
   @ParameterizedTest(name = "{0} members lose {1} and then {2}, and gain {3}")
-  @CsvSource({
-    "3, 1, 0, 0",
-    "4, 1, 1, 0",
-    "5, 2, 0, 0",
-    "5, 2, 0, 1",
-    "6, 1, 2, 0",
-    "8, 3, 0, 0",
-    "8, 3, 0, 1"
-  })
+  @CsvSource({"5, 2, 0, 0", "5, 2, 0, 1", "6, 1, 2, 0", "8, 3, 0, 0", "8, 3, 0, 1"})
   void aBareQuorumOutlivesALaterBlackout(int members, int first, int second, int newcomers) {
     Bench bench = new Bench(1, members).start();
     Chain job = bench.save();
@@ -173,7 +166,7 @@ class LastFiveTest {
   }
 
   @ParameterizedTest(name = "{1} of {0}")
-  @CsvSource({"3, 1", "5, 2", "8, 3"})
+  @CsvSource({"5, 2", "8, 3"})
   void aBareQuorumTakesTheOthersBack(int members, int away) {
     Bench bench = new Bench(1, members).start();
     Chain job = bench.save();
@@ -187,6 +180,30 @@ class LastFiveTest {
     bench.stations.reversed().subList(0, away).forEach(it -> it.machine.powerOff());
     bench.finish(job.id());
     bench.assertAnswer(job.id());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 8})
+  void aSleeperAndThePromisedLossesStrandNothing(int members) {
+    Bench bench = new Bench(1, members).start();
+    Chain job = bench.save();
+    Machine sleeper = bench.stations.getLast().machine;
+    sleeper.pause(Machine.SleepClock.LEAPS);
+    bench.world.runFor(60_000);
+    int losses = job.committee().shape().crashed();
+    bench.stations.subList(0, losses).forEach(it -> it.machine.powerOff());
+    bench.world.runFor(60_000);
+    sleeper.resume();
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "three keepers cannot vacate a seat and still outlive a sleeper and a loss",
+      withExceptions = AssertionError.class)
+  void threeMembersOutliveALossAndALaterBlackout() {
+    aBareQuorumOutlivesALaterBlackout(3, 1, 0, 0);
   }
 
   /** The three cannot tell this from one backup, beside two who are cut off and know of an end. */
