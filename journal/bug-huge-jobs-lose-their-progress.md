@@ -21,7 +21,7 @@ the recursion ended in 315 s and a formula of 99,990 in 189 s, with no loan lost
 
 A backup that hangs after a hand-over now costs a part of the task's age, as a liar's always could.
 
-**What is left.** Such jobs keep their progress, and are slow. On eight peers that shared five cores, 90,000 leaves of 0.3 ms took 220 s as a formula, and the recursion had certified two thirds of its levels after 330 s.
+**What is left.** Such jobs keep their progress, and are slow. On eight peers that shared five cores, 90,000 leaves of 0.3 ms took 220 s as a formula, and the recursion of 99,000 took 499 s.
 In the simulator, a depth of 99,000 ends in 22 s with 4.1 to 4.6 runs for each step, since holders that await a long chain of checks are still backed up.
 Once, a peer that had just handed the root over got it again, and worked beside its successor for a minute. That was not traced.
 

@@ -23,7 +23,7 @@ Changes that only add demands, or follow a new signature or version number, are 
 | `JdkCallsTest` (new since 0.2.0) | The message starts with `Job`, for `Job.run` | Accepted; a little looser | Read. Two added cases overflow outside `run`. The line is still exact |
 | `IsolationTest`, `SpoiltWorkerTest`, `ProcessWorkersTest` | Wait for events; one JDK method is interpreted | Accepted | Read. A stuck worker must now end, but within the test's 120 s, where it had to rest after 10 |
 | `HungryRivalsTest`, `RareHeapsTest`, `ClientLoopsTest` | The simulator's own heap; shorter limits | Accepted | Read |
-| `OneFalseHintTest`, `HintedGraphTest`, `LargeGraphTest` | Not taken in | A gap | Read. Tests without real processes stand for them, such as `HintsTest` and `LargeGraphsTest` |
+| `OneFalseHintTest`, `HintedGraphTest`, `LargeGraphTest` | Not taken in | A gap | Read. Tests without real processes stand for them, such as `HintsTest` and `LargeGraphsTest`. Run once, unchanged, on real processes before the release: all three pass |
 | The lab's `retention`; both `Campus` scenarios | No second read of expired results; no `LONG_BATCHES` | Accepted | Read. Every other lab run now fails without that read, and the lie is new |
 | `FullDisksTest.aJobThatNoPeerHasRoomFor…` | 300 s for 60, and five seeds | **Hid a slow recovery. 60 s restored**, and [fixed](bug-lost-data-is-made-again-late.md) | 4 seeds of 12 took 69 to 95 s. Now 20 seeds end in time |
 | [The promise check's scenarios](promise-check-0.3.md#changes-to-the-check-after-a-run) | Sharper faults and controls, `revoke_busy` with shorter rounds, `stuck` removed | Accepted | Read: their list, `renewal` and `revoke_busy`. `stuck` was a job that is rightly refused; only `IsolationTest` has that case now |
