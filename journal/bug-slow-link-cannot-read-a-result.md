@@ -11,3 +11,4 @@
 **Test.** `ValueDownloadTest`.
 
 **Cost.** About three more round trips at the start of a download. A link too slow for one part of 256 KiB in a minute, copies included, still fails.
+Peers had [the same fault](bug-slow-link-floods-a-peers-fetch.md).

@@ -84,7 +84,8 @@ public final class Client {
         draft,
         record -> {
           signed.accept(record);
-          save(record, chunks, Math.max(0, deadlineMs - clock.nowMs()), done);
+          long leftMs = Math.max(0, deadlineMs - clock.nowMs());
+          save(record, chunks, saving -> saving.save(leftMs), done);
         },
         done);
   }
@@ -135,7 +136,7 @@ public final class Client {
 
   /** Sends the same signed job again. However often that is done, it is one job. */
   public void retry(JobRecord signed, Function<Hash, ByteString> chunks, Consumer<Submitted> done) {
-    save(signed, chunks, saveLimitMs, done);
+    save(signed, chunks, saving -> saving.saveAgain(saveLimitMs), done);
   }
 
   public long saveLimitMs() {
@@ -145,7 +146,7 @@ public final class Client {
   /** What comes on top of that limit, if a job's data has to be fetched and then sent again. */
   public static long roundTripMs(Job job) {
     long bytes = job.blobBytes();
-    return bytes > Chunks.CHUNK_BYTES ? 2 * bytes / Saving.SLOWEST_BYTES_PER_MS : 0;
+    return bytes > Chunks.CHUNK_BYTES ? 2 * bytes / Uplink.USUAL_BYTES_PER_MS : 0;
   }
 
   /** Where the job stands now. Any member may ask. */
@@ -299,7 +300,10 @@ public final class Client {
   }
 
   private void save(
-      JobRecord record, Function<Hash, ByteString> chunks, long limitMs, Consumer<Submitted> done) {
+      JobRecord record,
+      Function<Hash, ByteString> chunks,
+      Consumer<Saving> begin,
+      Consumer<Submitted> done) {
     Chain chain;
     try {
       chain = Chain.verify(record, trust.signatures());
@@ -307,7 +311,7 @@ public final class Client {
       refuse(e, done);
       return;
     }
-    new Saving(rotation, trust, chain, chunks, done).save(limitMs);
+    begin.accept(new Saving(rotation, trust, chain, chunks, done));
   }
 
   private void refuse(Malformed why, Consumer<Submitted> done) {

@@ -17,4 +17,9 @@ public interface Gateways {
    * clock's thread: with the reply, or with null if the link failed. The client has its own timers.
    */
   void send(int gateway, ClientRequest request, Consumer<@Nullable ClientReply> reply);
+
+  /** Whether a long reply has been arriving from it slowly in the last few seconds. */
+  default boolean sendsSlowly(int gateway) {
+    return false;
+  }
 }

@@ -11,6 +11,11 @@ import quarry.wire.ClientRequest;
 final class Rotation {
   static final String LATE = "a peer did not answer in time";
 
+  /** How long a part or a chunk is waited for while it arrives. It leaves time for a second try. */
+  private static final long SLOW_REPLY_MS = 30_000;
+
+  private static final long LOOK_AGAIN_MS = 500;
+
   /** Reads a reply. Throws {@link Malformed} if it is a lie or of no use. */
   interface Reader {
     void read(ClientReply reply);
@@ -47,43 +52,60 @@ final class Rotation {
    */
   void ask(
       int gateway, ClientRequest request, long patienceMs, Reader reader, Consumer<String> failed) {
-    Call call = new Call(reader, failed);
-    Clock.Timer timer =
-        clock.after(
-            patienceMs,
-            () -> {
-              // Or every later errand would spend its time on the same silent gateways.
-              if (preferred() == gateway) {
-                prefer(gateway + 1);
-              }
-              call.fail(LATE);
-            });
-    gateways.send(
-        gateway,
-        request,
-        reply -> {
-          timer.cancel();
-          call.read(reply);
-        });
+    Call call = new Call(gateway, reader, failed);
+    boolean isForBytes = request.hasGetPart() || request.hasGetChunk();
+    call.await(patienceMs, isForBytes ? clock.nowMs() + SLOW_REPLY_MS : Long.MIN_VALUE);
+    gateways.send(gateway, request, call::read);
   }
 
-  private static final class Call {
+  private final class Call {
+    private final int gateway;
     private final Reader reader;
     private final Consumer<String> failed;
+    private Clock.Timer timer = () -> {};
+    private boolean wasSlow;
     private boolean hasFailed;
 
-    Call(Reader reader, Consumer<String> failed) {
+    Call(int gateway, Reader reader, Consumer<String> failed) {
+      this.gateway = gateway;
       this.reader = reader;
       this.failed = failed;
     }
 
+    void await(long patienceMs, long slowUntilMs) {
+      timer =
+          clock.after(
+              patienceMs,
+              () -> {
+                // A copy from the next gateway would share the link with the bytes that flow.
+                if (clock.nowMs() < slowUntilMs && gateways.sendsSlowly(gateway)) {
+                  wasSlow = true;
+                  await(LOOK_AGAIN_MS, slowUntilMs);
+                } else {
+                  passOver();
+                  fail(LATE);
+                }
+              });
+    }
+
+    /** Or every later errand would spend its time on the same silent or slow gateways. */
+    private void passOver() {
+      if (preferred() == gateway) {
+        prefer(gateway + 1);
+      }
+    }
+
     void read(@Nullable ClientReply reply) {
+      timer.cancel();
       if (reply == null) {
         fail("a peer could not be reached");
         return;
       }
       try {
         reader.read(reply);
+        if (wasSlow && !hasFailed) {
+          passOver();
+        }
       } catch (Malformed e) {
         fail(String.valueOf(e.getMessage()));
       }

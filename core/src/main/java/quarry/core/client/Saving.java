@@ -1,10 +1,6 @@
 package quarry.core.client;
 
 import com.google.protobuf.ByteString;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -24,20 +20,15 @@ import quarry.wire.ClientRequest;
  * answer is never "busy": whoever has the signed job can have it saved until it is too old.
  */
 final class Saving extends Errand<Submitted> {
-  private static final int CHUNKS_PER_REQUEST = 4;
-
   /** The time to upload is not counted for this many gateways, as the first may be full or die. */
   private static final int UNCOUNTED_UPLOADS = 2;
 
   private static final long POLL_MS = PATIENCE_MS / 4;
 
-  /** The slowest upload or copy that is waited for: 256 KB a second. */
-  static final long SLOWEST_BYTES_PER_MS = 256;
-
   private final Trust trust;
   private final Chain signed;
   private final Function<Hash, ByteString> chunks;
-  private final Set<ByteString> chunkHashes = new LinkedHashSet<>();
+  private final Uplink uplink = new Uplink();
   private final long bytes;
   private long deadlineMs;
 
@@ -56,6 +47,8 @@ final class Saving extends Errand<Submitted> {
   private @Nullable String shortfall;
 
   private boolean held;
+  private boolean isUploading;
+  private boolean hasLeftSlowGateway;
 
   Saving(
       Rotation rotation,
@@ -67,11 +60,10 @@ final class Saving extends Errand<Submitted> {
     this.trust = trust;
     this.signed = signed;
     this.chunks = chunks;
-    signed.job().blobs().forEach(blob -> chunkHashes.addAll(blob.getChunkHashesList()));
     bytes = signed.job().blobBytes();
     if (bytes > Chunks.CHUNK_BYTES) {
       uploadBytesLeft = UNCOUNTED_UPLOADS * bytes;
-      copyingMsLeft = bytes / SLOWEST_BYTES_PER_MS;
+      copyingMsLeft = bytes / Uplink.USUAL_BYTES_PER_MS;
     }
   }
 
@@ -85,12 +77,29 @@ final class Saving extends Errand<Submitted> {
     start(limitMs);
   }
 
+  /** As {@link #save}, but goes on where an earlier try got furthest. */
+  void saveAgain(long limitMs) {
+    if (isSmall() || rotation.count() < 2) {
+      save(limitMs);
+      return;
+    }
+    long endMs = clock.nowMs() + limitMs;
+    Runnable goOn = () -> save(Math.max(0, endMs - clock.nowMs()));
+    new Survey(rotation, new Upload(signed.job(), chunks), goOn).begin(signed);
+  }
+
   @Override
   void attempt(int gateway) {
-    // Small code goes along unasked, which saves a round trip.
-    boolean small = bytes <= Chunks.CHUNK_BYTES / 4;
+    if (isUploading) {
+      uplink.unanswered();
+    }
     endUpload(0);
-    new Try(gateway).send(small ? List.copyOf(chunkHashes) : List.of());
+    new Try(gateway).begin();
+  }
+
+  /** Small code goes along unasked, which saves a round trip. */
+  private boolean isSmall() {
+    return bytes <= uplink.portionBytes() && bytes <= Uplink.FIRST_PORTION_BYTES;
   }
 
   @Override
@@ -121,32 +130,41 @@ final class Saving extends Errand<Submitted> {
   private final class Try {
     private final int gateway;
     private final int turn = turn();
-    private final Set<ByteString> sent = new HashSet<>();
+    private final Upload upload = new Upload(signed.job(), chunks);
+    private long carried;
     private long askedMs;
+    private boolean hasAnswered;
     private boolean wasCopying;
 
     Try(int gateway) {
       this.gateway = gateway;
     }
 
-    void send(List<ByteString> hashes) {
+    void begin() {
+      send(isSmall() ? upload.all() : ClientRequest.Save.newBuilder());
+    }
+
+    private void send(ClientRequest.Save.Builder save) {
       if (!isCurrent()) {
         return;
       }
-      ClientRequest.Save.Builder save = ClientRequest.Save.newBuilder().setRecord(signed.record());
-      hashes.forEach(hash -> save.addChunks(chunks.apply(Hash.from(hash))));
-      sent.addAll(hashes);
-      long carried = save.getChunksList().stream().mapToLong(ByteString::size).sum();
+      carried =
+          save.getChunksList().stream().mapToLong(ByteString::size).sum()
+              + save.getPiece().getData().size();
+      isUploading = carried > 0;
       long uncounted = Math.min(carried, uploadBytesLeft);
       uploadBytesLeft -= uncounted;
-      uploadMs = uncounted / SLOWEST_BYTES_PER_MS;
+      uploadMs = uplink.allowanceMs(uncounted);
       askedMs = clock.nowMs();
       uploadedSinceMs = askedMs;
       resetDeadline(uploadMs + (wasCopying ? PATIENCE_MS : 0));
+      // A gateway that has not yet answered may be dead.
+      long carryingMs =
+          hasAnswered ? uplink.allowanceMs(carried) : carried / Uplink.USUAL_BYTES_PER_MS;
       ask(
           gateway,
-          ClientRequest.newBuilder().setSave(save).build(),
-          (wasCopying ? 2 : 1) * PATIENCE_MS + carried / SLOWEST_BYTES_PER_MS,
+          ClientRequest.newBuilder().setSave(save.setRecord(signed.record())).build(),
+          (wasCopying ? 2 : 1) * PATIENCE_MS + carryingMs,
           this::read);
     }
 
@@ -155,11 +173,13 @@ final class Saving extends Errand<Submitted> {
     }
 
     private void read(ClientReply reply) {
+      hasAnswered = true;
       if (isCurrent()) {
+        isUploading = false;
         endUpload(reply.hasReceipts() ? Keepers.SAVE_ANSWER_MS : 0);
       }
       if (reply.hasMissing()) {
-        upload(reply.getMissing().getChunkHashesList());
+        goOn(reply.getMissing());
       } else if (reply.hasReceipts()) {
         judge(reply.getReceipts());
       } else {
@@ -167,14 +187,25 @@ final class Saving extends Errand<Submitted> {
       }
     }
 
-    private void upload(List<ByteString> missing) {
-      List<ByteString> next = missing.stream().distinct().limit(CHUNKS_PER_REQUEST).toList();
-      Malformed.unless(
-          !next.isEmpty()
-              && chunkHashes.containsAll(next)
-              && next.stream().noneMatch(sent::contains),
-          "a peer does not keep the job's data");
-      send(next);
+    private void goOn(ClientReply.Missing missing) {
+      long bytesLeft = upload.bytesLeft(missing);
+      if (carried > 0 && isCurrent()) {
+        uplink.carried(carried, clock.nowMs() - askedMs);
+        if (isWorthLeaving(bytesLeft)) {
+          hasLeftSlowGateway = true;
+          moveOn(turn, "a peer takes the job's data slowly");
+          return;
+        }
+      }
+      send(upload.next(missing, uplink.portionBytes()));
+    }
+
+    /** The slow link may be the gateway's. If the next is slow too, it is the client's own. */
+    private boolean isWorthLeaving(long bytesLeft) {
+      return uplink.isSlow()
+          && !hasLeftSlowGateway
+          && rotation.count() > 1
+          && bytesLeft > Math.max(Chunks.CHUNK_BYTES, bytes / 2);
     }
 
     private void judge(ClientReply.Receipts reply) {
@@ -201,7 +232,7 @@ final class Saving extends Errand<Submitted> {
       overtimeMs += copiedMs;
       wasCopying = true;
       resetDeadline(0);
-      clock.after(POLL_MS, () -> send(List.of()));
+      clock.after(POLL_MS, () -> send(ClientRequest.Save.newBuilder()));
     }
   }
 }

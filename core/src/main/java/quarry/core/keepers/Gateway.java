@@ -47,6 +47,7 @@ final class Gateway {
   /** Saves a polling client's gateway the search, and the keepers the sending of the record. */
   private final Lru<Hash, Chain> followed = new Lru<>(64);
 
+  private final Pieces pieces = new Pieces();
   private int calls;
 
   Gateway(Context context, Store store, Door door, Custody custody, Courier courier) {
@@ -169,19 +170,24 @@ final class Gateway {
     Chain chain = Chain.verify(request.getRecord(), context.signatures());
     Malformed.unless(chain.job().owner().equals(client.owner()), "only its owner can submit a job");
     Malformed.unless(request.getChunksCount() <= MAX_CHUNKS_PER_SAVE, "too many chunks at once");
-    store(chain, request.getChunksList(), call);
+    store(
+        chain,
+        request.hasPiece() ? pieces.add(chain.id(), request.getPiece()) : request.getChunksList(),
+        call);
   }
 
   /** Stores the chunks in turn, and then asks for the rest or goes to the keepers. */
   private void store(Chain chain, List<ByteString> chunks, Call call) {
     List<Hash> missing = context.blobs().missing(chain.job());
     if (missing.isEmpty()) {
+      pieces.forget(chain.id());
       SaveInquiry inquiry = new SaveInquiry(context, call, chain);
       register(inquiry);
       inquiry.begin();
     } else if (chunks.isEmpty()) {
       ClientReply.Missing.Builder reply = ClientReply.Missing.newBuilder();
       missing.forEach(hash -> reply.addChunkHashes(hash.bytes()));
+      reply.setHeldBytes(pieces.held(chain.id(), reply.getChunkHashes(0)).size());
       call.answer(ClientReply.newBuilder().setMissing(reply));
     } else {
       int[] writing = {chunks.size()};

@@ -1,5 +1,6 @@
 package quarry.core.kernel;
 
+import java.util.Set;
 import quarry.core.identity.PeerId;
 import quarry.wire.Message;
 
@@ -13,4 +14,9 @@ public interface Network {
 
   /** Never blocks and never delivers inside this call. A peer may send to itself. */
   void send(PeerId to, Message message);
+
+  /** The peers from which a long message has been arriving slowly in the last few seconds. */
+  default Set<PeerId> slowSenders() {
+    return Set.of();
+  }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Clock;
@@ -56,6 +57,11 @@ final class Lookups implements Network {
     } else {
       env.network().send(to, message);
     }
+  }
+
+  @Override
+  public Set<PeerId> slowSenders() {
+    return env.network().slowSenders();
   }
 
   private void seek(PeerId peer) {

@@ -39,11 +39,21 @@ public final class Download {
   /** Parts this near to being asked for are worth another peer's wait. */
   private static final int SOON_PARTS = 16;
 
+  /** A part may wait this long behind others on a slow link, besides the time of its own bytes. */
+  private static final long SLOW_QUEUE_MS = 30_000;
+
+  private static final long SLOWEST_BYTES_PER_MS = 8;
+  private static final long LOOK_AGAIN_MS = 500;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private static final class Source {
     final PeerId peer;
     final Standing standing;
+
+    /** When each part that it has not answered was asked for, be that request given up or not. */
+    final Map<Part, Long> owedSinceMs = new HashMap<>();
+
     int pending;
     int failures;
     boolean lied;
@@ -127,7 +137,11 @@ public final class Download {
   void receive(PeerId from, TransferMessage.Answer answer, List<PeerId> others) {
     Source source = sources.get(from);
     Part part = answer.getPart();
-    if (source == null || source.lied || !isOpen(part)) {
+    if (source == null) {
+      return;
+    }
+    source.owedSinceMs.remove(part);
+    if (source.lied || !isOpen(part)) {
       return;
     }
     others.forEach(other -> addSource(other, MAX_SOURCES));
@@ -147,7 +161,11 @@ public final class Download {
 
   void unreachable(PeerId peer) {
     Source source = sources.get(peer);
-    if (source != null && source.pending > 0) {
+    if (source == null) {
+      return;
+    }
+    source.owedSinceMs.clear();
+    if (source.pending > 0) {
       failAllOf(source);
       proceed();
     }
@@ -252,19 +270,70 @@ public final class Download {
     source.pending++;
     window(source).usedBytes += part.getSize();
     total.usedBytes += part.getSize();
+    if (isComing(part, source)) {
+      awaitSlowly(part, source);
+      return;
+    }
+    source.owedSinceMs.put(part, clock.nowMs());
     Clock.Timer overdue =
         clock.after(
             source.standing.allowanceMs(window(source), terms.patienceMs() - failingMs()),
-            () -> {
-              fail(part, source, true);
-              proceed();
-            });
+            () -> overdue(part, source));
     requests.put(part, new Request(source, clock.nowMs(), source.failures, overdue));
     var want =
         TransferMessage.Want.newBuilder()
             .setPart(part)
             .setInsists(failingMs() >= terms.insistsAfterMs());
     transfers.send(source.peer, TransferMessage.newBuilder().setWant(want));
+  }
+
+  /** Bytes that flow are no failure, and copies of them would only fill a slow link. */
+  private void overdue(Part part, Source source) {
+    if (!isComing(part, source)) {
+      fail(part, source, true);
+    } else {
+      source.standing.failed(window(source), terms.tries() - 1);
+      if (isOwnLinkSlow() || !hasQuickerThan(source)) {
+        awaitSlowly(part, source);
+        return;
+      }
+      forget(part);
+      again.add(part);
+    }
+    proceed();
+  }
+
+  private void awaitSlowly(Part part, Source source) {
+    failingSinceMs = NEVER;
+    long sentMs = source.owedSinceMs.getOrDefault(part, clock.nowMs());
+    Clock.Timer timer = clock.after(LOOK_AGAIN_MS, () -> overdue(part, source));
+    requests.put(part, new Request(source, sentMs, source.failures, timer));
+  }
+
+  /** Whether the source's answer is likely on its way, or queued behind bytes that are. */
+  private boolean isComing(Part part, Source source) {
+    Long sinceMs = source.owedSinceMs.get(part);
+    if (sinceMs == null || source.lied) {
+      return false;
+    }
+    long ageMs = clock.nowMs() - sinceMs;
+    return transfers.env.network().slowSenders().contains(source.peer)
+        ? ageMs < SLOW_QUEUE_MS + part.getSize() / SLOWEST_BYTES_PER_MS
+        : ageMs < Standing.LONGEST_ALLOWANCE_MS && isOwnLinkSlow();
+  }
+
+  /** One slow sender may have a slow link of its own. */
+  private boolean isOwnLinkSlow() {
+    return transfers.env.network().slowSenders().size() > 1;
+  }
+
+  private boolean hasQuickerThan(Source slow) {
+    return sources.values().stream()
+        .anyMatch(other ->
+            !other.lied
+                && other.failures == 0
+                && other.restsUntilMs <= clock.nowMs()
+                && other.standing.slowness < slow.standing.slowness);
   }
 
   private void write(Part part, ByteString data, Source source, @Nullable Request request) {
@@ -334,7 +403,9 @@ public final class Download {
     again.add(part);
     failingSinceMs = Math.min(failingSinceMs, clock.nowMs());
     // Judged only at a failure, since waiting for room is no sign that nobody serves it.
-    hopeless = failingMs() >= terms.patienceMs();
+    hopeless =
+        failingMs() >= terms.patienceMs()
+            && sources.values().stream().noneMatch(source -> isComing(part, source));
   }
 
   private void forget(Part part) {

@@ -14,7 +14,7 @@ final class Standing {
   private static final long ALLOWANCE_MS = 400;
 
   /** Several fit into a fetch's patience, or two lost messages would end it. Late answers count. */
-  private static final long LONGEST_ALLOWANCE_MS = 10_000;
+  static final long LONGEST_ALLOWANCE_MS = 10_000;
 
   private static final long SLOW_BYTES_PER_MS = 1024;
 

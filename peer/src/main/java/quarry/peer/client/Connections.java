@@ -46,6 +46,12 @@ final class Connections implements Transport {
   }
 
   @Override
+  public boolean sendsSlowly(int gateway) {
+    ClientConnection connection = links.get(gateway).connection;
+    return connection != null && connection.sendsSlowly();
+  }
+
+  @Override
   public void warm(int gateways) {
     links.stream().limit(gateways).forEach(link -> inBackground(link::open));
   }

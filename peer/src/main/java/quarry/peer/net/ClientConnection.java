@@ -23,6 +23,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import quarry.core.identity.Identity;
+import quarry.core.kernel.Trickle;
 import quarry.model.Malformed;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
@@ -44,6 +45,7 @@ public final class ClientConnection implements AutoCloseable {
   private final OutputStream out;
   private final Identity server;
   private final FrameDecoder decoder = FrameDecoder.forClient();
+  private final Trickle trickle = new Trickle();
   private final AtomicLong lastId = new AtomicLong();
   private final Map<Long, CompletableFuture<ClientReply>> calls = new ConcurrentHashMap<>();
 
@@ -117,6 +119,16 @@ public final class ClientConnection implements AutoCloseable {
   /** False once the connection has broken. A peer closes one that is silent for a minute. */
   public boolean isOpen() {
     return !tcp.isClosed();
+  }
+
+  public boolean sendsSlowly() {
+    synchronized (trickle) {
+      return trickle.isSlow(nowMs());
+    }
+  }
+
+  private static long nowMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
   /** Sends the request. The future fails with an IOException if the connection breaks. */
@@ -194,6 +206,9 @@ public final class ClientConnection implements AutoCloseable {
         byte[] body = new byte[FrameDecoder.bodyBytes(header)];
         in.readFully(body);
         Frame frame = decoder.accept(header, ByteBuffer.wrap(body));
+        synchronized (trickle) {
+          trickle.note(decoder.missingBytes(), nowMs());
+        }
         if (frame != null) {
           return frame;
         }

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Clock;
+import quarry.core.kernel.Trickle;
 import quarry.peer.keys.Address;
 import quarry.wire.Frame;
 import quarry.wire.Frame.Hello;
@@ -43,6 +44,7 @@ final class Link implements Wire.Reader {
   private final Clock clock;
   private final RateLimit rate;
   private final Listener listener;
+  private final Trickle trickle = new Trickle();
 
   private boolean awaitingSign;
   private int silentTicks;
@@ -111,6 +113,10 @@ final class Link implements Wire.Reader {
     return silentTicks > PING_AFTER_TICKS;
   }
 
+  boolean sendsSlowly() {
+    return trickle.isSlow(clock.nowMs());
+  }
+
   void send(Frame frame) {
     idleTicks = 0;
     // A client may be stopped at a terminal for as long as its user likes.
@@ -152,6 +158,10 @@ final class Link implements Wire.Reader {
     if (silentTicks == PING_AFTER_TICKS && !byeSent) {
       wire.send(signal(Signal.PING));
     }
+    if (sendsSlowly() && !isClient() && !byeSent) {
+      // Its own ping waits behind what it is sending.
+      wire.send(signal(Signal.PONG));
+    }
     sayByeWhenDrained();
   }
 
@@ -161,6 +171,7 @@ final class Link implements Wire.Reader {
     awaitingSign = !isClient() && wire.hasUnsent();
     silentTicks = 0;
     idleTicks = 0;
+    trickle.note(wire.decoder().missingBytes(), clock.nowMs());
     long delayMs =
         rate.delayMs(
             clock.nowMs(),

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Network;
@@ -89,6 +91,14 @@ public final class TlsNetwork implements Network {
     if (direct || !relaying.send(to, message)) {
       routes.send(to, Frame.newBuilder().setMessage(message).build());
     }
+  }
+
+  @Override
+  public Set<PeerId> slowSenders() {
+    return routes.inUse().stream()
+        .filter(Link::sendsSlowly)
+        .map(Link::peer)
+        .collect(Collectors.toSet());
   }
 
   /** Opens a link to whoever answers there. Calls one of the two back, later. */

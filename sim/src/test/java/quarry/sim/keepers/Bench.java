@@ -36,6 +36,7 @@ final class Bench {
   final Limits limits;
   final List<Station> stations = new ArrayList<>();
   final Laptop laptop;
+  final SlowLink slowLink;
 
   /** What the root of each job comes to, once the test has let it finish. */
   final Map<Hash, Outcome> outcomes = new HashMap<>();
@@ -53,6 +54,7 @@ final class Bench {
   Bench(long seed, int peers, Limits limits) {
     this.limits = limits;
     world = new World(seed);
+    slowLink = new SlowLink(world);
     Shape shape = Shape.forOwners(peers);
     world
         .cooperative()

@@ -13,10 +13,16 @@ import quarry.wire.ClientRequest;
 /** A researcher of the {@link Bench}. A gateway that is down is simply silent to it. */
 final class Laptop {
   final Machine machine;
+
+  /** A gateway that it reaches without crossing that gateway's slow link. */
+  Station ownPeer;
+
   private final SimNetwork network;
+  private final SlowLink slowLink;
 
   Laptop(Bench bench) {
     network = bench.world.network();
+    slowLink = bench.slowLink;
     machine = bench.world.addMachine(0);
     machine.boot(_ -> (_, _) -> {});
   }
@@ -34,6 +40,11 @@ final class Laptop {
           public void send(int gateway, ClientRequest request, Consumer<ClientReply> reply) {
             call(known.get(gateway), request, reply);
           }
+
+          @Override
+          public boolean sendsSlowly(int gateway) {
+            return slowLink.slowSendersTo(machine.id()).contains(known.get(gateway).machine.id());
+          }
         };
     Env env = machine.env();
     return new Client(env.signer(), env.trust(), gateways, env.clock(), env.random());
@@ -45,10 +56,19 @@ final class Laptop {
           ClientReply told = gateway.gatewayLie.apply(request, honest);
           if (told != null) {
             int bytes = told.getSerializedSize();
-            network.carry(gateway.machine, machine, bytes, () -> reply.accept(told));
+            carry(gateway.machine, machine, bytes, () -> reply.accept(told));
           }
         };
     Runnable serve = () -> gateway.keepers.serve(machine.identity(), request, back);
-    network.carry(machine, gateway.machine, request.getSerializedSize(), serve);
+    carry(machine, gateway.machine, request.getSerializedSize(), serve);
+  }
+
+  private void carry(Machine from, Machine to, int bytes, Runnable action) {
+    Runnable pass = () -> network.carry(from, to, bytes, action);
+    if (ownPeer != null && (ownPeer.machine.equals(from) || ownPeer.machine.equals(to))) {
+      pass.run();
+    } else {
+      slowLink.carry(from.id(), to.id(), bytes, pass);
+    }
   }
 }

@@ -46,17 +46,18 @@ final class Station implements Program, Roots {
   final Map<Hash, Root> roots = new HashMap<>();
   Keepers keepers;
   Membership membership;
+  BlobStore blobs;
 
   /** What it makes of its honest reply to a client. Null is silence. */
   BiFunction<ClientRequest, ClientReply, ClientReply> gatewayLie = (_, reply) -> reply;
 
   private final Bench bench;
-  private BlobStore blobs;
   private PayloadStore payloads;
 
   Station(Bench bench, Machine machine) {
     this.bench = bench;
     this.machine = machine;
+    machine.wrap(bench.slowLink::wrap);
   }
 
   /** The outcome of the job's root, with a vote from each of the signers. */

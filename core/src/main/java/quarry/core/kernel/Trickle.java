@@ -1,0 +1,41 @@
+package quarry.core.kernel;
+
+/** Tells whether one sender's long messages arrive slowly. */
+public final class Trickle {
+  private static final long SLOW_BYTES_PER_MS = 1024;
+  private static final long GRACE_MS = 100;
+
+  /** Connections that share a full link each stall for seconds at a time. */
+  private static final long LASTS_MS = 5_000;
+
+  private int missingBytes;
+  private int wholeBytes;
+  private long begunMs;
+  private long movedMs;
+  private long slowUntilMs = Long.MIN_VALUE;
+
+  /** To be told after each packet how much of a long message is still to come. */
+  public void note(int missing, long nowMs) {
+    if (missing == missingBytes) {
+      return;
+    }
+    boolean begins = missing > missingBytes;
+    missingBytes = missing;
+    movedMs = nowMs;
+    if (begins) {
+      wholeBytes = missing;
+      begunMs = nowMs;
+    } else if (isBehind(nowMs)) {
+      slowUntilMs = nowMs + LASTS_MS;
+    }
+  }
+
+  public boolean isSlow(long nowMs) {
+    return nowMs < slowUntilMs
+        || (missingBytes > 0 && nowMs < movedMs + LASTS_MS && isBehind(nowMs));
+  }
+
+  private boolean isBehind(long nowMs) {
+    return nowMs - begunMs > GRACE_MS + (wholeBytes - missingBytes) / SLOW_BYTES_PER_MS;
+  }
+}

@@ -1,0 +1,181 @@
+package quarry.sim.keepers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.core.blobs.Blobs;
+import quarry.core.client.Answer;
+import quarry.core.client.Client;
+import quarry.core.client.Submitted;
+import quarry.core.identity.PeerId;
+import quarry.core.keepers.Chain;
+import quarry.core.kernel.Parts;
+import quarry.model.Hash;
+import quarry.sim.world.SimPayloads.Content;
+import quarry.wire.ClientReply;
+import quarry.wire.Outcome;
+import quarry.wire.Part;
+import quarry.wire.Submission;
+
+/**
+ * Bytes cross a slow link about once, and arrive. Speeds are in kbit/s; all times are simulated.
+ */
+class SlowLinksTest {
+  private static final int MB = 1_000_000;
+
+  private final Bench bench = new Bench(1, 12).start();
+
+  private static ByteString bytes(int size) {
+    byte[] bytes = new byte[size];
+    new SplittableRandom(size).nextBytes(bytes);
+    return ByteString.copyFrom(bytes);
+  }
+
+  private Submission.Body.Builder draft(int inputBytes) {
+    return bench.draft().addInputs(bench.blob("data", bytes(inputBytes)));
+  }
+
+  private Bench.Attempt submit(Client client, int inputBytes, long limitMs) {
+    Bench.Attempt attempt = bench.begin(client, draft(inputBytes));
+    assertThat(bench.world.runUntil(() -> attempt.reply != null, limitMs)).isTrue();
+    return attempt;
+  }
+
+  private static long twiceTheTimeMs(long bytes, int speed) {
+    return 10_000 + 2 * 8 * bytes / speed;
+  }
+
+  private List<PeerId> keepers(Chain job) {
+    return job.committee().peers();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 600, 1000, 4000})
+  void aLargeInputIsSavedAtTheFirstTry(int speed) {
+    bench.slowLink.narrow(bench.laptop.machine, speed);
+    assertThat(submit(bench.client(), 6 * MB, twiceTheTimeMs(6 * MB, speed)).reply)
+        .isInstanceOf(Submitted.Saved.class);
+    assertThat(bench.slowLink.offeredBytes).isLessThan(7 * MB);
+  }
+
+  @Test
+  void aSmallInputIsAnsweredInTenSecondsAndEachRetryGoesOnFromTheLast() {
+    bench.slowLink.narrow(bench.laptop.machine, 400);
+    Bench.Attempt attempt = submit(bench.client(), MB, 10_000);
+    assertThat(attempt.reply).isInstanceOf(Submitted.Unknown.class);
+    Submitted reply = attempt.reply;
+    // The bytes take 20 seconds, and each command knows the gateways in another order.
+    for (Station first : bench.stations.subList(0, 3)) {
+      bench.world.runFor(60_000);
+      reply = bench.retry(bench.client(first), attempt.ticket);
+    }
+    assertThat(reply).isInstanceOf(Submitted.Saved.class);
+    assertThat(bench.slowLink.offeredBytes).isLessThan(MB * 5 / 4);
+  }
+
+  @Test
+  void anUploadLeavesAGatewayWhoseOwnLinkIsSlow() {
+    Station slow = bench.stations.getFirst();
+    bench.slowLink.narrow(slow.machine, 1000);
+    assertThat(submit(bench.client(slow), 6 * MB, 20_000).reply)
+        .isInstanceOf(Submitted.Saved.class);
+  }
+
+  @Test
+  void aGatewayThatForgetsPiecesIsSentWholeChunks() {
+    Station gateway = bench.stations.getFirst();
+    gateway.gatewayLie =
+        (_, reply) -> {
+          ClientReply.Builder told = reply.toBuilder();
+          if (reply.hasMissing()) {
+            told.getMissingBuilder().clearHeldBytes();
+          }
+          return told.build();
+        };
+    assertThat(submit(bench.laptop.client(List.of(gateway)), 3 * MB, 10_000).reply)
+        .isInstanceOf(Submitted.Saved.class);
+  }
+
+  @Test
+  void keepersGetAnInputFromAGatewayOnASlowLink() {
+    Station gateway = bench.stations.getFirst();
+    Bench.Attempt attempt = bench.begin(bench.laptop.client(List.of(gateway)), draft(3 * MB));
+    bench.laptop.ownPeer = gateway;
+    bench.slowLink.narrow(gateway.machine, 1000);
+    bench.world.runFor(twiceTheTimeMs(4 * 3 * MB, 1000));
+    assertThat(bench.retry(bench.laptop.client(List.of(gateway)), attempt.ticket))
+        .isInstanceOf(Submitted.Saved.class);
+    assertThat(bench.slowLink.offeredBytes).isLessThan(8 * 3 * MB);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {600, 1000, 4000})
+  void aWorkerFetchesAnInput(int speed) {
+    Chain job = bench.save(draft(6 * MB));
+    Station worker = bench.join();
+    bench.world.runFor(10_000);
+    bench.slowLink.narrow(worker.machine, speed);
+    Blobs.Result result =
+        bench.await(
+            done -> worker.blobs.fetch(job.job(), Blobs.Use.KEEPING, keepers(job), done),
+            twiceTheTimeMs(6 * MB, speed));
+    assertThat(result).isEqualTo(Blobs.Result.STORED);
+    assertThat(bench.slowLink.offeredBytes).isLessThan(2 * 6 * MB);
+  }
+
+  @Test
+  void aSourceOnASlowLinkDoesNotHoldUpAFetchThatOthersCanServe() {
+    Chain job = bench.save(draft(6 * MB));
+    Station worker = bench.join();
+    bench.world.runFor(10_000);
+    bench.slowLink.narrow(bench.keepersOf(job).getFirst().machine, 600);
+    Blobs.Result result =
+        bench.await(
+            done -> worker.blobs.fetch(job.job(), Blobs.Use.KEEPING, keepers(job), done), 4_000);
+    assertThat(result).isEqualTo(Blobs.Result.STORED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 600, 1000})
+  void aPeerWithNoCopyRelaysAValue(int speed) {
+    Content value = Content.real(bytes(5 * MB));
+    Chain job = bench.save();
+    bench.keepersOf(job).getFirst().machine.disk().payloads().make(value);
+    bench.finish(
+        job.id(), Outcome.newBuilder().setValue(Bench.ANSWER).addPayloads(value.payload()).build());
+    bench.end(job.id());
+    Station peer = bench.join();
+    bench.world.runFor(10_000);
+    bench.slowLink.narrow(peer.machine, speed);
+    Client client = bench.laptop.client(List.of(peer));
+    bench.laptop.ownPeer = peer;
+    long startMs = bench.world.nowMs();
+    ByteString index = ByteString.EMPTY;
+    for (Part part : Parts.of(value.payload())) {
+      ByteString known = index;
+      ByteString got =
+          Bench.got(
+              bench.<Answer<ByteString>>await(
+                  done -> client.part(job.id(), part, known, done), 61_000));
+      index = index.isEmpty() ? got : index;
+    }
+    assertThat(bench.world.nowMs() - startMs).isLessThan(twiceTheTimeMs(5 * MB, speed));
+    assertThat(bench.slowLink.offeredBytes).isLessThan(2 * 5 * MB);
+  }
+
+  @Test
+  void aClientFetchesAnInputOnce() {
+    Chain job = bench.save(draft(MB));
+    bench.slowLink.narrow(bench.laptop.machine, 600);
+    Hash hash = Hash.from(job.job().body().getInputs(0).getChunkHashes(0));
+    ByteString chunk =
+        Bench.got(bench.await(done -> bench.client().chunk(job.job(), hash, done), 61_000));
+    assertThat(chunk).isEqualTo(bytes(MB));
+    assertThat(bench.slowLink.offeredBytes).isLessThan(2 * MB);
+  }
+}
