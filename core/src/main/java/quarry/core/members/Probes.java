@@ -79,6 +79,9 @@ final class Probes {
                 end(peer, Outcome.UNSURE);
               } else if (probe.pings < PINGS) {
                 pingAndWait(peer, probe);
+              } else if (env.network().slowSenders().contains(peer)) {
+                // Its answer waits behind the bytes that are arriving from it.
+                end(peer, Outcome.ANSWERED);
               } else {
                 end(peer, Outcome.SILENT);
               }

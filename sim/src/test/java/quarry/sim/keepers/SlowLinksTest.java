@@ -16,6 +16,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.keepers.Chain;
 import quarry.core.kernel.Parts;
 import quarry.model.Hash;
+import quarry.sim.world.Machine;
 import quarry.sim.world.SimPayloads.Content;
 import quarry.wire.ClientReply;
 import quarry.wire.Outcome;
@@ -149,8 +150,12 @@ class SlowLinksTest {
     bench.finish(
         job.id(), Outcome.newBuilder().setValue(Bench.ANSWER).addPayloads(value.payload()).build());
     bench.end(job.id());
-    Station peer = bench.join();
     bench.world.runFor(10_000);
+    Station peer =
+        bench.stations.stream()
+            .filter(it -> !it.machine.disk().payloads().has(value.payload()))
+            .findFirst()
+            .orElseThrow();
     bench.slowLink.narrow(peer.machine, speed);
     Client client = bench.laptop.client(List.of(peer));
     bench.laptop.ownPeer = peer;
@@ -165,7 +170,27 @@ class SlowLinksTest {
       index = index.isEmpty() ? got : index;
     }
     assertThat(bench.world.nowMs() - startMs).isLessThan(twiceTheTimeMs(5 * MB, speed));
-    assertThat(bench.slowLink.offeredBytes).isLessThan(2 * 5 * MB);
+    assertThat(bench.slowLink.offeredBytes).isBetween(5L * MB, 2L * 5 * MB);
+  }
+
+  @Test
+  void aPeerWhoseHeartbeatsWaitBehindItsDataIsNotTakenForDead() {
+    Machine busy = bench.stations.getFirst().machine;
+    bench.slowLink.narrow(busy, 1000);
+    bench.stations.forEach(to -> bench.slowLink.carry(busy.id(), to.machine.id(), MB, () -> {}));
+    bench.world.network().filter((from, _, _) -> !from.equals(busy));
+    bench.world.runFor(20_000);
+    assertThat(verdictsOfAllBut(busy)).isZero();
+    // With the last of its data, the last sign of life is gone.
+    bench.world.runFor(120_000);
+    assertThat(verdictsOfAllBut(busy)).isPositive();
+  }
+
+  private long verdictsOfAllBut(Machine machine) {
+    return bench.stations.stream()
+        .filter(station -> !station.machine.equals(machine))
+        .mapToLong(station -> station.machine.monitor().value("members_verdicts"))
+        .sum();
   }
 
   @Test
