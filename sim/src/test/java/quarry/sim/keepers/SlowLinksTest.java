@@ -8,9 +8,11 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.blobs.Blobs;
 import quarry.core.client.Answer;
 import quarry.core.client.Client;
+import quarry.core.client.JobStatus;
 import quarry.core.client.Submitted;
 import quarry.core.identity.PeerId;
 import quarry.core.keepers.Chain;
@@ -184,6 +186,23 @@ class SlowLinksTest {
     // With the last of its data, the last sign of life is gone.
     bench.world.runFor(120_000);
     assertThat(verdictsOfAllBut(busy)).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail("a keeper whose answer waits behind its data counts as not answering")
+  void aJobWhoseKeepersAreSendingDataIsNotCalledStranded() {
+    Chain job = bench.save();
+    Station gateway = bench.strangersTo(job).getFirst();
+    List<Machine> busy = bench.keepersOf(job).stream().limit(4).map(it -> it.machine).toList();
+    bench.slowLink.narrow(gateway.machine, 1000);
+    busy.forEach(from -> bench.slowLink.carry(from.id(), gateway.machine.id(), MB, () -> {}));
+    bench
+        .world
+        .network()
+        .filter((from, to, _) -> !busy.contains(from) || !to.equals(gateway.machine));
+    Client client = bench.laptop.client(List.of(gateway));
+    JobStatus status = Bench.got(bench.await(done -> client.status(job.id(), done), 10_000));
+    assertThat(status.isStranded()).isFalse();
   }
 
   private long verdictsOfAllBut(Machine machine) {
