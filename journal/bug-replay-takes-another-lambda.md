@@ -11,3 +11,5 @@
 **Test.** `MendedRunTest.aLambdaIsFollowedWhenItChangesPlacesWithALikeOne` and `capturesWithNoNamesAreNotMatchedByPosition`. The case of an added lambda in `anEditThatTheTaskCannotFollowIsNamed` now mends the failed one too, since an unedited one is found.
 
 **Cost.** A mend of two like lambdas at once, or of one while another is added, is refused with what to do.
+
+**What failed.** The first text of a lambda's code left out its cases and targets, and a second tester got another lambda that differed only in those (`lambdasThatDifferOnlyInTheirCasesAreToldApart`).

@@ -6,10 +6,10 @@
 
 **Cause.** A revoked peer is dropped at once, so it cannot vote for its heir or serve a copy. The command neither waited for the hand-overs nor kept other revocations out.
 
-**Fix.** Revocations from one folder take turns. Each first asks the peers that its profile knows for their seats beside a revoked keeper, and for records that may lack copies. It waits while those shrink, for at most ten minutes after the last revocation.
+**Fix.** Revocations from one folder take turns. Each first asks the peers that its profile knows for their seats beside a revoked keeper, and for results that are still being copied. It waits until there are none, for at most ten minutes after the last revocation.
 
 **Test.** `RevocationTurnTest`, and `ArrearsTest` for the counts.
 
-**Cost.** A new client request in protocol 3. The first revocation is as quick as before. A later one waits for the hand-overs, and 30 s more on a busy grid. It goes on, with a warning, if there are no heirs. Two copies of the folder do not wait for each other.
+**Cost.** A new client request in protocol 3. The first revocation is as quick as before. A later one waits for the hand-overs: 5 to 51 s each with 200 jobs on a busy machine. A liar or a stranded job can make that ten minutes. It asks at most 32 peers, and two copies of the folder do not wait for each other.
 
-**What failed.** A fixed gap of 5 s was too short for 200 jobs. Letting revoked peers vote until they are replaced was not tried, since it would keep a stolen key connected.
+**What failed.** A fixed gap of 5 s was too short for 200 jobs. Giving up after 30 s with no progress let a second tester lose a result of 61 MiB, whose heirs had 2 Mbit/s. Letting revoked peers vote until they are replaced was not tried, since it would keep a stolen key connected.

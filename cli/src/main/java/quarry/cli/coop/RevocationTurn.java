@@ -24,9 +24,6 @@ record RevocationTurn(Path folder, Grid grid, InstantSource clock, Consumer<Stri
   /** A peer can claim any arrears, and must not put off its own revocation for longer. */
   static final Duration LONGEST_WAIT = Duration.ofMinutes(10);
 
-  /** Arrears that do not shrink for so long may be for want of heirs or of room. */
-  static final Duration PATIENCE = Duration.ofSeconds(30);
-
   private static final Duration POLL = Duration.ofMillis(200);
 
   /** The peers that the operator knows. */
@@ -54,26 +51,22 @@ record RevocationTurn(Path folder, Grid grid, InstantSource clock, Consumer<Stri
   }
 
   private void awaitHandOvers(long untilMs) throws IOException, InterruptedException {
-    long fewestSeats = Long.MAX_VALUE;
-    long fewestCopies = Long.MAX_VALUE;
-    for (long shrunkMs = clock.millis(); clock.millis() < untilMs; Thread.sleep(POLL)) {
-      Arrears left = grid.arrears();
-      if (left.getSeats() + left.getCopies() == 0) {
+    if (clock.millis() >= untilMs || isSettled()) {
+      return;
+    }
+    note.accept("Waiting for the jobs and results of the member who was revoked last to move.");
+    while (!isSettled()) {
+      if (clock.millis() >= untilMs) {
+        note.accept(
+            "Warning: some have not moved in ten minutes, and further revocations may lose them.");
         return;
-      } else if (fewestSeats == Long.MAX_VALUE) {
-        note.accept("Waiting for the jobs and results of the member who was revoked last to move.");
       }
-      if (left.getSeats() < fewestSeats || left.getCopies() < fewestCopies) {
-        shrunkMs = clock.millis();
-      } else if (clock.millis() - shrunkMs > PATIENCE.toMillis()) {
-        break;
-      }
-      fewestSeats = Math.min(fewestSeats, left.getSeats());
-      fewestCopies = Math.min(fewestCopies, left.getCopies());
+      Thread.sleep(POLL);
     }
-    if (fewestSeats > 0 && fewestSeats < Long.MAX_VALUE) {
-      note.accept(
-          "Warning: some jobs have found no heir for a revoked keeper, and further revocations may strand them.");
-    }
+  }
+
+  private boolean isSettled() throws IOException {
+    Arrears left = grid.arrears();
+    return left.getSeats() + left.getCopies() == 0;
   }
 }

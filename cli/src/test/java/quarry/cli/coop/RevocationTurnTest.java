@@ -30,12 +30,11 @@ class RevocationTurnTest {
   }
 
   @Test
-  void neitherALackOfHeirsNorALiarStopsIt() throws Exception {
+  void aSlowCopyIsWaitedForAndALiarOnlyForTenMinutes() throws Exception {
     looksBeforeRevoking(_ -> 0);
-    assertThat(looksBeforeRevoking(_ -> 1)).isEqualTo(3);
-    assertThat(notes.getLast()).contains("no heir");
-    assertThat(looksBeforeRevoking(look -> 1000 - look))
-        .isEqualTo(RevocationTurn.LONGEST_WAIT.dividedBy(LOOK));
+    assertThat(looksBeforeRevoking(look -> look < 12 ? 1 : 0)).isEqualTo(12);
+    assertThat(looksBeforeRevoking(_ -> 1)).isEqualTo(RevocationTurn.LONGEST_WAIT.dividedBy(LOOK));
+    assertThat(notes.getLast()).contains("Warning");
   }
 
   private int looksBeforeRevoking(IntUnaryOperator seatsAtLook) throws Exception {

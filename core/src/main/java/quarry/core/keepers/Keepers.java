@@ -133,8 +133,9 @@ public final class Keepers {
 
   private ClientReply.Arrears arrears() {
     long seats =
-        seats().stream()
-            .map(Chain::committee)
+        custody.tenures().stream()
+            .filter(Tenure::hasHeirs)
+            .map(tenure -> tenure.chain().committee())
             .filter(committee ->
                 committee.keepers().stream()
                     .anyMatch(it ->

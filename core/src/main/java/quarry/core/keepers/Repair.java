@@ -47,12 +47,17 @@ final class Repair {
   private final Set<Hash> due = new LinkedHashSet<>();
   private final Set<Hash> unsettled = new LinkedHashSet<>();
 
-  /** Those of the due ones that have not been visited since the members changed. */
+  /** Those that a revocation may have cost a copy, until that is made up for. */
   private final Set<Hash> stale = new HashSet<>();
 
   private Clock.@Nullable Timer batch;
   private boolean sweeping;
   private long listDigest;
+  private long serial;
+
+  /** The member list drops a revoked member only a moment after the charter does. */
+  private long charterNewUntilMs = Long.MIN_VALUE;
+
   private Hash cursor = new Hash(0, 0, 0, 0);
 
   Repair(Context context, Store store, Tokens tokens, Custody custody, Exchange exchange) {
@@ -64,6 +69,7 @@ final class Repair {
   }
 
   void start() {
+    serial = context.charter().getSerial();
     sweepLater();
   }
 
@@ -93,14 +99,16 @@ final class Repair {
     }
   }
 
-  /** How many records are not known to be where they belong among today's members. */
+  /** How many results are still being copied since the charter last changed. */
   int backlog() {
-    return listDigest == digest() ? unsettled.size() + stale.size() : store.entries().size();
+    boolean isSwept =
+        serial == context.charter().getSerial()
+            && (!isCharterNew() || listDigest == context.members().digest());
+    return isSwept ? stale.size() : store.entries().size();
   }
 
-  /** A new charter counts, since the list drops a revoked member only a moment later. */
-  private long digest() {
-    return context.members().digest() + context.charter().getSerial();
+  private boolean isCharterNew() {
+    return context.nowMs() < charterNewUntilMs;
   }
 
   private void sweepLater() {
@@ -119,10 +127,17 @@ final class Repair {
         entry.listers.retain(peer -> !restarted.contains(peer));
       }
     }
-    if (listDigest != digest() || !restarted.isEmpty()) {
-      listDigest = digest();
+    boolean isAmended = serial != context.charter().getSerial();
+    if (isAmended) {
+      serial = context.charter().getSerial();
+      charterNewUntilMs = context.nowMs() + LATE_MS;
+    }
+    if (isAmended || listDigest != context.members().digest() || !restarted.isEmpty()) {
+      listDigest = context.members().digest();
       due.addAll(store.entries().keySet());
-      stale.addAll(store.entries().keySet());
+      if (isCharterNew()) {
+        stale.addAll(store.entries().keySet());
+      }
     }
 
     due.addAll(unsettled);
@@ -148,14 +163,24 @@ final class Repair {
     for (Hash id : due.stream().limit(VISITS_PER_BATCH).toList()) {
       due.remove(id);
       unsettled.remove(id);
-      stale.remove(id);
       Entry entry = store.find(id);
       if (entry != null) {
         visit(entry, offers);
       }
+      if (stale.contains(id) && !isBeingCopied(store.find(id))) {
+        stale.remove(id);
+      }
     }
     offers.forEach(exchange::offer);
     visitLater(BUSY_BATCH_MS);
+  }
+
+  private boolean isBeingCopied(@Nullable Entry entry) {
+    return entry != null
+        && entry.hasEnded()
+        && custody.holding(entry) == Holding.WHOLE
+        && Placement.of(context, entry, Holding.WHOLE).unconfirmed().stream()
+            .anyMatch(peer -> entry.holders.of(peer) == Holding.SAVING);
   }
 
   private void visit(Entry entry, Map<PeerId, List<Item>> offers) {

@@ -72,7 +72,8 @@ public record Translation(Version from, Version to) {
     Malformed.unless(
         !site.captures().contains(LambdaSite.UNNAMED),
         "the task holds " + describe(site) + ", whose variables have no names without javac -g");
-    return found.getFirst();
+    // Their texts may agree where their code does not, so those that look alike keep their order.
+    return found.get(Math.min(withCode(site, before).indexOf(site), found.size() - 1));
   }
 
   /** What the lambda has become, or nothing if that is in doubt. */

@@ -1,5 +1,7 @@
 package quarry.runtime.sandbox;
 
+import static java.util.stream.Collectors.joining;
+
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
@@ -7,8 +9,14 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.attribute.LocalVariableInfo;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.LookupSwitchInstruction;
+import java.lang.classfile.instruction.SwitchCase;
+import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
@@ -16,7 +24,9 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Where a lambda stands in the source. Unlike its class's name, that outlasts most edits.
@@ -80,15 +90,27 @@ public record LambdaSite(
   private static String code(ClassModel host, InvokeDynamicInstruction call) {
     return body(host, call)
         .map(body ->
-            body.elementStream()
-                .filter(Instruction.class::isInstance)
-                .map(it ->
-                    it instanceof InvokeDynamicInstruction inner && makesLambda(inner)
-                        ? code(host, inner)
-                        : it.toString())
-                .toList()
-                .toString())
+            body.elementStream().map(it -> text(host, (CodeAttribute) body, it)).collect(joining()))
         .orElseGet(() -> call.bootstrapArgs().get(1).toString());
+  }
+
+  /** An instruction's own text leaves out its cases and targets. */
+  private static String text(ClassModel host, CodeAttribute code, CodeElement element) {
+    Function<SwitchCase, String> jump = it -> it.caseValue() + ">" + code.labelToBci(it.target());
+    return switch (element) {
+      case InvokeDynamicInstruction inner when makesLambda(inner) -> "{" + code(host, inner) + "}";
+      case BranchInstruction it -> it + ">" + code.labelToBci(it.target());
+      case TableSwitchInstruction it ->
+          it.cases().stream().map(jump).toList() + ">" + code.labelToBci(it.defaultTarget());
+      case LookupSwitchInstruction it ->
+          it.cases().stream().map(jump).toList() + ">" + code.labelToBci(it.defaultTarget());
+      case ExceptionCatch it ->
+          it.catchType()
+              + ""
+              + Stream.of(it.tryStart(), it.tryEnd(), it.handler()).map(code::labelToBci).toList();
+      case Instruction it -> it.toString();
+      default -> "";
+    };
   }
 
   private static List<String> captures(ClassModel host, InvokeDynamicInstruction call) {

@@ -109,6 +109,29 @@ class MendedRunTest {
   }
 
   @Test
+  void lambdasThatDifferOnlyInTheirCasesAreToldApart() throws Exception {
+    String join =
+        "return all.then(v -> Step.done(switch (v.size()) { case %d -> Job.scale(); default -> -1L; }));";
+    String job =
+        JOB.replaceFirst(
+            "(?s)return (Step.all\\(List.of\\(new Leaf\\(1\\), new Leaf\\(2\\)\\)\\)).*?;\\s*}",
+            "var all = $1; if (n < 0) "
+                + join.formatted(3)
+                + join.formatted(2)
+                + "} static long scale() { return Long.parseLong(\"x\"); }");
+
+    assertThat(
+            mend(
+                job,
+                "\"x\"",
+                "\"5\"",
+                "if (n < 0) " + join.formatted(3) + join.formatted(2),
+                "if (n >= 0) " + join.formatted(2) + join.formatted(3)))
+        .isEqualTo(5L);
+    assertThat(mend(job, "\"x\"", "\"5\"")).isEqualTo(5L);
+  }
+
+  @Test
   void capturesWithNoNamesAreNotMatchedByPosition() throws Exception {
     Path cache = folder.resolve("cache");
     JobPackage job =
