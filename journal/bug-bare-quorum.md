@@ -11,6 +11,7 @@ keeper needs one answer fewer, which the rest can give. The other absent keepers
 **Tests.** `LastFiveTest`: `aBareQuorumOutlivesALaterBlackout`, `aKeeperThatWasAwayDuringAHandOverStillCounts` and `aBareQuorumTakesTheOthersBack`. `scripts/model-check` searches a vacant seat among five, and among six with a liar.
 
 **Cost.** The keeper of the vacated seat has no vote until a quorum of the others seats it again. If two of the other four are lost for good before that, the job is stranded. It used to go on then, if nobody had restarted.
+A model tester showed that on real peers, and `fiveMembersOutliveTwoLossesWhileTwoSleep` is expected to fail. It needs four of five away at once, where the bug needed three.
 
 **Rejected.** Vacating a seat at the first absence. One sleeping laptop would then cost the job one of the two losses that it must outlive.
 

@@ -20,7 +20,7 @@ In `scripts/model-check`, `UNSTAMPED_DISKS` and `NO_EXTRA_ANSWER` are the old ru
 
 **Cost.** Four more syncs at each start and each stored vote, so once for each end of a job at each keeper. A restored keeper counts as lost until it has caught up, unless all answer. So a grid that is copied whole needs all keepers of an
 unfinished job back. And a model tester showed that one lost machine, a power cut and one restored folder of five, or two of eight, now strand a job that 0.2.0 finished. To the keepers
-that looks the same as a backup and an image beside a keeper that is cut off and knows of an end. One end comes first, so they wait.
+that looks the same as a backup and an image beside a keeper that is cut off and knows of an end. One end comes first, so they wait, and `LastFiveTest.fiveMembersOutliveALossABackupAndABlackout` is expected to fail.
 
 **What failed.** An heir did not store its disk's name with its promise, so after a restart it took itself for restored. `RevivalTest` found that.
 And the stamp was first replaced 2 s after a write. A model tester crashed two peers within that time, put their `peer.db` back, and got two ends.

@@ -99,7 +99,7 @@ public final class Stamps {
   }
 
   /** File servers and desktops put entries of their own into any folder. */
-  public static boolean isOwn(Path file) {
+  private static boolean isOwn(Path file) {
     return String.valueOf(file.getFileName()).matches("[0-9a-f]{16}");
   }
 

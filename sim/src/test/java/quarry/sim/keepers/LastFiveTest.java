@@ -206,6 +206,35 @@ class LastFiveTest {
     aBareQuorumOutlivesALaterBlackout(3, 1, 0, 0);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "one of the two sleepers has lost its seat, and too few are left to give it back",
+      withExceptions = AssertionError.class)
+  void fiveMembersOutliveTwoLossesWhileTwoSleep() {
+    Bench bench = new Bench(1, 5).start();
+    Chain job = bench.save();
+    List<Station> sleepers = bench.stations.subList(3, 5);
+    sleepers.forEach(it -> it.machine.pause(Machine.SleepClock.LEAPS));
+    bench.world.runFor(60_000);
+    bench.stations.subList(0, 2).forEach(it -> it.machine.powerOff());
+    sleepers.forEach(it -> it.machine.resume());
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a restored keeper counts as lost, since another's disk may be an old image",
+      withExceptions = AssertionError.class)
+  void fiveMembersOutliveALossABackupAndABlackout() {
+    Bench bench = new Bench(1, 5).start();
+    Chain job = bench.save();
+    Machine restored = bench.keepersOf(job).getLast().machine;
+    restored.crash();
+    restored.disk().restoreFiles(restored.disk().snapshot());
+    loseKeepersInABlackout(bench, job, 1);
+  }
+
   /** The three cannot tell this from one backup, beside two who are cut off and know of an end. */
   @Test
   @ExpectedToFail("with five members, two lost keepers leave too few to catch up from")
