@@ -6,10 +6,11 @@
 
 **Cause.** Lambdas of one method paired off in order, and captures with no names by position.
 
-**Fix.** Lambdas pair off by their code. An edited one is taken only if nothing else could be it, and captures with no names are refused.
+**Fix.** A lambda is taken only if its place and its code agree, and captures with no names are refused.
 
-**Test.** `MendedRunTest.aLambdaIsFollowedWhenItChangesPlacesWithALikeOne` and `capturesWithNoNamesAreNotMatchedByPosition`. The case of an added lambda in `anEditThatTheTaskCannotFollowIsNamed` now mends the failed one too, since an unedited one is found.
+**Test.** `MendedRunTest.aLambdaThatChangesPlacesWithALikeOneIsNotTakenForIt` and `capturesWithNoNamesAreNotMatchedByPosition`. The case of an added lambda in `anEditThatTheTaskCannotFollowIsNamed` now mends the failed one too, since an unedited one is found.
 
-**Cost.** A mend of two like lambdas at once, or of one while another is added, is refused with what to do.
+**Cost.** A mend of two like lambdas at once, or of one while another is added or moved, is refused with what to do.
 
 **What failed.** The first text of a lambda's code left out its cases and targets, and a second tester got another lambda that differed only in those (`lambdasThatDifferOnlyInTheirCasesAreToldApart`).
+Following a lambda by its code alone also went wrong, where one's mended code was another's old code. A lambda that is replaced by another in its place still cannot be told from one that was edited.

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
@@ -54,52 +54,47 @@ public record Translation(Version from, Version to) {
     }
   }
 
-  /** An edit may reorder a method's lambdas, so they pair off by their code and their captures. */
+  /** A lambda has no name, so its place among like ones and its code must tell the same story. */
   private LambdaSite counterpart(LambdaSite site) {
     List<LambdaSite> before = from.beside(site);
     List<LambdaSite> after = to.beside(site);
-    List<LambdaSite> found = withCode(site, after);
-    if (found.size() < withCode(site, before).size()) {
-      found =
-          found.isEmpty()
-              ? edited(site, without(before, after), without(after, before))
-              : List.of();
-    }
+    List<LambdaSite> same = withCode(site, after);
+    boolean isSure =
+        before.size() == after.size()
+            ? keepsItsPlace(site, before, after)
+                && (!same.isEmpty()
+                    || withCode(site, to.lambdas).size() < withCode(site, from.lambdas).size())
+            : same.size() == 1 && (isWithin(before, after) || isWithin(after, before));
     Malformed.unless(
-        !found.isEmpty(),
-        "the task holds %s, where like ones were edited too, or added or removed. Mend it alone"
+        isSure,
+        "the task holds %s, where like ones were edited too, moved, or added or removed. Mend it alone"
             .formatted(describe(site)));
     Malformed.unless(
         !site.captures().contains(LambdaSite.UNNAMED),
         "the task holds " + describe(site) + ", whose variables have no names without javac -g");
-    // Their texts may agree where their code does not, so those that look alike keep their order.
-    return found.get(Math.min(withCode(site, before).indexOf(site), found.size() - 1));
+    return before.size() == after.size() ? after.get(before.indexOf(site)) : same.getFirst();
   }
 
-  /** What the lambda has become, or nothing if that is in doubt. */
-  private static List<LambdaSite> edited(
-      LambdaSite site, List<LambdaSite> gone, List<LambdaSite> come) {
-    if (kinds(gone) != kinds(come)) {
-      return List.of();
-    } else if (kinds(gone) == 1) {
-      return come;
-    }
-    Predicate<LambdaSite> alike =
-        it -> Set.copyOf(it.captures()).equals(Set.copyOf(site.captures()));
-    List<LambdaSite> like = come.stream().filter(alike).toList();
-    return kinds(like) == 1 && kinds(gone.stream().filter(alike).toList()) == 1 ? like : List.of();
-  }
-
-  private static long kinds(List<LambdaSite> sites) {
-    return sites.stream().map(LambdaSite::code).distinct().count();
+  /** Two that were both edited may have changed places, unless their captures tell them apart. */
+  private static boolean keepsItsPlace(
+      LambdaSite site, List<LambdaSite> before, List<LambdaSite> after) {
+    int place = before.indexOf(site);
+    Set<String> captures = Set.copyOf(site.captures());
+    boolean isEdited = !after.get(place).code().equals(site.code());
+    return !isEdited
+        || IntStream.range(0, before.size())
+            .filter(i -> i != place && !before.get(i).code().equals(after.get(i).code()))
+            .allMatch(i ->
+                Set.copyOf(after.get(place).captures()).equals(captures)
+                    && !Set.copyOf(before.get(i).captures()).equals(captures));
   }
 
   private static List<LambdaSite> withCode(LambdaSite site, List<LambdaSite> sites) {
     return sites.stream().filter(it -> it.code().equals(site.code())).toList();
   }
 
-  private static List<LambdaSite> without(List<LambdaSite> sites, List<LambdaSite> others) {
-    return sites.stream().filter(it -> withCode(it, others).isEmpty()).toList();
+  private static boolean isWithin(List<LambdaSite> some, List<LambdaSite> all) {
+    return some.stream().allMatch(it -> withCode(it, some).size() <= withCode(it, all).size());
   }
 
   private static String describe(LambdaSite site) {

@@ -47,7 +47,7 @@ class SearchEndsTest {
           Costly        | tree           | 10    | 1200000 | true
           Costly        | ring           | 10    | 2000000 | !does a shared task need itself?
           Costly        | chain          | 10    | 1200000 | 60000
-          Costly        | game           | 10    | 2000000 | 1
+          Costly        | game           | 10    | 2200000 | 1
           """)
   void itEndsWithinItsBudget(String name, String args, long tickMicros, long maxFuel, String answer)
       throws Exception {

@@ -92,7 +92,7 @@ class MendedRunTest {
   }
 
   @Test
-  void aLambdaIsFollowedWhenItChangesPlacesWithALikeOne() throws Exception {
+  void aLambdaThatChangesPlacesWithALikeOneIsNotTakenForIt() throws Exception {
     String failing = "return all.then(parts -> Step.done(parts.get(9).sum()));";
     String mended = failing.replace("9", "1");
     String other = "return all.then(parts -> Step.done(-1L));";
@@ -102,10 +102,21 @@ class MendedRunTest {
             "(?s)return (Step.all\\(List.of\\(new Leaf\\(1\\), new Leaf\\(2\\)\\)\\)).*?;",
             "var all = $1; " + both);
 
-    assertThat(mend(job, both, "if (n <= 0) " + other + mended)).isEqualTo(2L);
-    assertThatThrownBy(() -> mend(job, both, "if (n <= 0) " + other.replace("-1", "-2") + mended))
-        .isInstanceOf(RefusedJob.class)
-        .hasMessageContaining("Mend it alone");
+    assertThat(mend(job, failing, mended)).isEqualTo(2L);
+    for (String doubtful :
+        List.of(
+            "if (n <= 0) " + other + mended,
+            "if (n <= 0) " + other.replace("-1", "-2") + mended,
+            "if (n > 0) " + mended + failing,
+            "if (n < 0) "
+                + other.replace("-1", "-2")
+                + other
+                + "} static Step<Long> moved(Step<List<Part>> all) {"
+                + failing)) {
+      assertThatThrownBy(() -> mend(job, both, doubtful))
+          .isInstanceOf(RefusedJob.class)
+          .hasMessageContaining("Mend it alone");
+    }
   }
 
   @Test
@@ -120,14 +131,14 @@ class MendedRunTest {
                 + join.formatted(2)
                 + "} static long scale() { return Long.parseLong(\"x\"); }");
 
-    assertThat(
+    assertThatThrownBy(() ->
             mend(
                 job,
                 "\"x\"",
                 "\"5\"",
                 "if (n < 0) " + join.formatted(3) + join.formatted(2),
                 "if (n >= 0) " + join.formatted(2) + join.formatted(3)))
-        .isEqualTo(5L);
+        .hasMessageContaining("Mend it alone");
     assertThat(mend(job, "\"x\"", "\"5\"")).isEqualTo(5L);
   }
 
