@@ -33,7 +33,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [One job could read and change another's exceptions](bug-exceptions-reach-other-jobs.md)
 - [Tasks wrote to one array through a static buffer](bug-static-buffer-is-shared.md)
 - [A job got two ends](bug-second-end.md)
-- [Two restored backups give a small grid's job two ends (open)](bug-two-backups-on-five-keepers.md)
+- [Restored backups gave a job two ends (open for images of whole drives)](bug-two-backups-on-five-keepers.md)
 - [The hash codes of the JDK's enums differed between peers](bug-enum-hashes-show-addresses.md)
 - [A job's own stream class ran the JDK's streams in parallel](bug-streams-run-on-real-threads.md)
 - [Python ran another root task than the command](bug-python-runs-another-root.md)
@@ -50,6 +50,9 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A cheat with a hundred false values went uncaught at f = 0](bug-frequent-cheat-goes-uncaught.md)
 - [A game with a cycle failed at a position that its score did not depend on](bug-needless-position-fails-a-game.md)
 - [What 0.2.0 got wrong would have outlived it](bug-old-shunnings.md)
+- [`replay --with` ran the wrong lambda](bug-replay-takes-another-lambda.md)
+- [HTTP and Python gave a doubtful result with no warning](bug-convicted-left-out-of-results.md)
+- [Python changed some arguments silently](bug-python-text-arguments.md)
 
 ### Plain Java
 
@@ -74,6 +77,17 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [Initialisers saw other values than in plain Java, and libraries' collections were trusted](bug-late-initialisers-unseen.md)
 - [A search gave a wrong optimum when its data was set on first use](bug-memos-arrays-in-searches.md)
 - [A checked task that gave back a static array lost writes to it](bug-checked-task-gives-a-static.md)
+- [A travelled view could be cast to `ArrayList`](bug-cast-of-a-travelled-view.md)
+- [Commons Math's polynomials, Stirling numbers and derivatives failed](bug-commons-math-caches.md)
+- [`Function.identity()` and `f.andThen(g)` could not travel](bug-composed-functions-stay-behind.md)
+- [A library's class ran without the changes of its failed initialiser](bug-failed-initialiser-registers-nothing.md)
+- [A list that grows on demand showed how far earlier tasks had taken it](bug-growing-list-shows-its-length.md)
+- [Initialisers that plain Java runs amid a task gave other values](bug-initialisers-amid-a-task.md)
+- [A library's `clear` was trusted to forget everything](bug-library-clear-trusted.md)
+- [A set that was never read showed its old keys by an `equals` that threw](bug-old-keys-shown-by-equals.md)
+- [A memo's value showed the order of the set that was its key](bug-order-of-a-key.md)
+- [Any `groupingBy` or `distinct` refused a job that passed on a memo's arrays](bug-streams-seemed-to-compare-everything.md)
+- [Commons Math's tests and distributions failed for a generator that they never used](bug-unused-generators-read-the-clock.md)
 
 ### Lost jobs and results
 
@@ -97,6 +111,10 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [One peer with no room kept newcomers from getting a result](bug-full-peer-delays-copies.md)
 - [On a small grid, a blackout with two lost disks stranded jobs](bug-blackout-with-lost-keepers.md)
 - [A result could not be read although good copies existed](bug-good-copies-out-of-reach.md)
+- [`leave` erased a machine that had signed for a seat](bug-leave-erases-a-promised-heir.md)
+- [Revocations in a row lost other members' jobs](bug-revocations-at-once.md)
+- [A committee that was down to its quorum was stranded by its next restart](bug-bare-quorum.md)
+- [Jobs on small grids lost their spare seat, or never got it](bug-spare-seat-missing.md)
 
 ### Security and crashes
 
@@ -140,6 +158,9 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [Advice walked the whole proof again in every step](bug-advice-walks-the-proof.md)
 - [Long cycles and chains were given up and started again for ever](bug-long-cycles-start-again.md)
 - [Shared tasks above a search took exponential time under `quarry run`](bug-shared-tasks-above-a-search.md)
+- [A cycle through a search or a checked task did not end](bug-cycles-through-searches.md)
+- [A cycle that took more fuel than one task may was started again for ever](bug-longest-cycles-never-end.md)
+- [The second walk of an endless probe could fill the heap](bug-retrace-fills-the-heap.md)
 
 ### Other jobs and calls that did not end, or were late
 
@@ -165,9 +186,15 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [Idle peers waited far longer than two seconds for work](bug-idle-peers-wait-too-long.md)
 - [With thousands of jobs, list and names stopped working](bug-long-list-fails.md)
 - [A reader that stalled kept every large result from the others](bug-stalled-reader.md)
-- [Finished rounds sometimes run again after a blackout](bug-rounds-run-again.md)
+- [Finished rounds sometimes ran again after a blackout](bug-rounds-run-again.md)
 - [A job that had waited for disk room took minutes to end](bug-lost-data-is-made-again-late.md)
 - [A holder that awaited its checks was backed up too soon](bug-early-backups-of-checked-tasks.md)
+- [A recursion 99,000 deep and a formula of 90,000 took minutes on a grid](bug-tiny-tasks-of-huge-jobs.md)
+- [Two peers each waited for the other to do one task](bug-holders-wait-for-each-other.md)
+- [Two large values kept each other out](bug-values-split-the-room.md)
+- [A large result could not be read over a slow link](bug-slow-link-cannot-read-a-result.md)
+- [A job with a large input was never saved over a slow uplink](bug-slow-uplink-never-saves-a-job.md)
+- [A peer on a slow link flooded it, and gave up its fetches](bug-slow-link-floods-a-peers-fetch.md)
 
 ### Other broken promises
 
@@ -175,24 +202,35 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A cancel did not stop an audit](bug-cancel-does-not-stop-an-audit.md)
 - [A volunteer who gave one core had two busy for minutes](bug-core-limit-is-passed.md)
 - [A project as an editor saves it was busy for ever, or a bug in Quarry](bug-editors-projects.md)
+- [A failed `service install` forgot the service's options](bug-failed-install-forgets-options.md)
 - [Status and profiles showed false figures](bug-false-figures.md)
 - [`status` said "a long task is running" when none was](bug-false-long-task.md)
+- [Other programs' files stopped a peer and `leave`](bug-foreign-files-in-a-profile.md)
 - [A peer that stopped on a full drive raised the alarm for bugs](bug-full-drive-called-a-bug.md)
+- [A member with no room stopped `quarry leave`](bug-full-heir-stops-leave.md)
+- [A full list of jobs took no new ones](bug-full-list-hides-new-jobs.md)
 - [After an upgrade, a retry with the same Idempotency-Key got 409](bug-key-reused-after-upgrade.md)
 - [`submit` refused a root task that `run` accepted](bug-large-root-refused.md)
 - [The Java client threw on the status of a job with a large value](bug-large-value-in-status.md)
 - [`quarry limits` erased comments and did not know "none"](bug-limits-file.md)
+- [A local grid did not start after a revocation, and its copy joined it](bug-local-grid-with-a-revoked-peer.md)
+- [A name of 64 hex digits found no job](bug-name-like-an-id.md)
 - [An offline peer logged every dial](bug-offline-peer-floods-its-log.md)
 - [Release 0.2.0 opened data that it could not read](bug-old-release-opens-new-data.md)
 - [Two taps cancelled a job, and the page showed false things](bug-page-cancels-by-accident.md)
 - [A full disk made a valid job "refused", and bad jobs gave 500](bug-passing-trouble-refused.md)
 - [An ended job's profile differed between peers](bug-profiles-differ.md)
 - [The release failed in an accented folder, and lacked its debugger](bug-release-does-not-start.md)
+- [A restored folder that was then rotated cannot renew later members](bug-renewal-after-restore-and-rotation.md)
 - [Following the upgrade steps took away the right to submit](bug-renewal-drops-terms.md)
+- [A retired or revoked job was called certified](bug-retired-job-called-certified.md)
 - [A keyed retry of a resumption was refused though its job was saved](bug-retried-resumption-refused.md)
 - [submit said "refused" of a saved job if its ticket did not fit the disk](bug-saved-but-refused.md)
 - [The profile of a search showed almost no span](bug-searches-have-no-span.md)
+- [A peer that sent large values over a slow link was taken for dead](bug-sender-on-a-slow-link-is-taken-for-dead.md)
+- [A crash forgot ten minutes of traffic](bug-traffic-forgotten-in-a-crash.md)
 - [A failed fetch was called a result that does not repeat](bug-unfetched-checks.md)
+- [`result --wait` did not wait for a silent grid](bug-wait-gives-up-at-once.md)
 - [A job's figures stood still with no reason given](bug-wait-without-a-reason.md)
 
 ### Tests
@@ -203,3 +241,4 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [Fault tests that were changed or deleted with no second reader](bug-tests-changed-after-a-failure.md)
 - [Tests that passed only on some seeds](bug-tests-that-passed-by-their-seed.md)
 - [The worker's tests hung or timed out on a busy machine](bug-worker-tests-hang.md)
+- [A search's test passed or failed by the garbage collector](bug-budget-depended-on-the-collector.md)

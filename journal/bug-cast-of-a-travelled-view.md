@@ -2,6 +2,8 @@
 
 **How it showed.** `(ArrayList<Integer>) part` succeeded for a `subList` that had travelled, where plain Java throws. And a job that passed a view failed if it called `getClass` on any `Object` anywhere, which 0.2.0 had run. Both were known issues.
 
+**Found by** a developer (a model), with programs aimed at the rules for views.
+
 **Cause.** The encoder judged from the whole job's code whether anything could tell a view from its copy. It had to leave casts out, since the compiler's own look the same.
 
 **Fix.** The copy now carries the numbers of the casts and tests that would show it (`Tag.STAND_IN`), and each of those looks at its operand as it runs (`StandIns`). Only a task that really asks fails, at that line.

@@ -2,6 +2,8 @@
 
 **How it showed.** Seen in a trace of a deep recursion. A recursion of 3,000 on four simulated peers did it on each of twelve seeds.
 
+**Found by** a developer (a model), in a trace of a deep recursion.
+
 **Cause.** While a parent has two holders, both lend its child. When that loan was late, each gave the backup to the other, who only waited for the same holder. Those backups did nothing, and started the deadline again.
 
 **Fix.** A peer gives back a loan from the peer to which it has lent that task.
