@@ -11,3 +11,5 @@
 **Test.** The `Combinator` cases of `SharedObjectsTest.written`.
 
 **Cost.** One more kind of value, at the end of the list, so stored values read as before. `JdkFields` now relies on the names that the JDK gives to a lambda's captures.
+
+**Later.** A tester found that `equals` could tell such a function from a memo's. It now follows the rule for a memo's lambdas (`MemosComposedFunctionIsCompared`).

@@ -6,7 +6,7 @@
 
 **Fix.**
 
-- A task's first use of such a class unsets the scratch variable, or fails if the task has the scratch object in hand (`InitialiserSites`).
+- A task's first use of such a class unsets the scratch variable or array, or fails if the task has the scratch object in hand (`InitialiserSites`).
 - A late initialiser must leave memos' values, and a collection that is filled on first use, as they were (`InitialisersMemos`), and the arrays that the initialisers which it sets off can reach.
 - A read of a class whose initialiser is still running is noted as it happens, and held to the rule for cycles.
 - An interface with a default method is initialised with its classes. No use inside a `try` with a `catch` is certain.

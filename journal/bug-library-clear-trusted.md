@@ -11,3 +11,5 @@
 **Test.** `StaticsTest.aLibrarysResetsAndCachesShowNothingOfOtherTasks`.
 
 **Cost.** For each such object, a task pays one more copy, two resets and a comparison. A task fails if it iterates over a library's static hash table that has grown, even if the order does not matter to it.
+
+**Later.** A tester found that `forEach(S::add)` counted as an unknown use, and refused programs that 0.2.0 ran. Uses are now followed into a lambda (`FilledByAMethodReference`).

@@ -4,12 +4,10 @@
 
 **Cause.** A job's hash tables iterate in insertion order, which `equals` ignores. Only linked sets were refused as keys, and those always, even where nothing looked at their order.
 
-**Fix.** Java leaves a hash table's order open. So while a miss runs, each call that would go through a table of its key gets a copy in an order that follows from the contents (`KeyOrders`, `FixedOrder`). The value then depends on the key alone. A linked table cannot be reordered, so the task fails if a miss goes through one, or keeps one, that is not in that order already. So it does for elements that the order cannot tell apart.
-
-A hash table that a miss changes and puts back may now end in another order.
+**Fix.** A miss may go through a table of its key only if that is in the one order that all tasks agree on (`FixedOrder`): ascending, or as a static list has the elements. Otherwise the task fails at that line (`KeyOrders`). Asking the table is always allowed, and a copy of it inherits the rule.
 
 **Test.** `memos.java.txt`, from `OrderOfASetKey` to `TextOfALinkedSetAsKey`.
 
-**Cost.** A miss walks its key once more, and sorts a set of its key each time that it goes through it. That was not timed. Where a miss breaks ties by the order of such a set, it may pick another winner than 0.2.0 did.
+**Cost.** Right programs that 0.2.0 ran fail if they go through a key that was filled in another order. A `TreeSet` mends them. Each miss, and each `computeIfAbsent`, walks its key once more, which was not timed.
 
-**What lost.** Refusing such keys would have stopped every travelling salesman that is keyed by the cities left. Reordering the table in place breaks a caller that is iterating over it, and writes to constants that threads share.
+**What failed.** The first fix gave the miss a sorted copy, since Java leaves a hash table's order open, and refused next to nothing. But an unchanged set has one order. Another tester's memo gave weights by position, the caller matched them to the same set, and the value was silently wrong. Sorting every table of such a job would have ended the documented insertion order.

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.DataFlow.Operand;
 
@@ -140,6 +141,30 @@ final class FieldUses {
 
   boolean has(Kind kind) {
     return all.stream().anyMatch(use -> use.kind() == kind);
+  }
+
+  /** The uses, with what a lambda does with the value in place of its being captured. */
+  Stream<Use> withinLambdas() {
+    return withinLambdas(new HashSet<>());
+  }
+
+  private Stream<Use> withinLambdas(Set<JobClass.Field> captures) {
+    return all.stream()
+        .filter(use ->
+            !(use.called().equals("requireNonNull")
+                && use.site().method().values().usersOf(use.site().at()).isEmpty()))
+        .flatMap(use -> {
+          if (!(use.direct()
+              && use.kind() == Kind.ESCAPE
+              && reach.checker.check(use.site().instruction())
+                  instanceof Checker.OwnField(JobClass.Field capture)
+              && capture.owner().name.contains(Lambdas.NAME_PART))) {
+            return Stream.of(use);
+          }
+          return captures.add(capture)
+              ? new FieldUses(capture, reach, callees, walk).withinLambdas(captures)
+              : Stream.empty();
+        });
   }
 
   List<Use> writes() {

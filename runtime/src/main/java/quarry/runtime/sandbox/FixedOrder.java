@@ -1,35 +1,83 @@
 package quarry.runtime.sandbox;
 
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An order of objects that depends on their contents alone. Numbers, strings and enums of one class
- * ascend. Objects that it cannot tell apart are tied.
+ * An order of objects that is the same in every task. Numbers and enums ascend. Other objects come
+ * as the static arrays and collections first list them, and the rest after those, strings
+ * ascending.
  */
 final class FixedOrder {
   private static final int MAX_NESTING = 5;
   private static final int PART_FUEL = 8;
+  private static final int MAX_LISTED = 1_000;
 
   /** Where one object belongs. */
-  record Rank(String kind, @Nullable Comparable<Object> plain, long print, int hash) {}
+  private record Rank(String kind, @Nullable Comparable<Object> plain, long print, int hash) {}
 
-  static final Comparator<Rank> ASCENDING =
+  private static final Comparator<Rank> ASCENDING =
       Comparator.comparing(Rank::kind)
           .thenComparing(Rank::plain, Comparator.nullsFirst(Comparator.naturalOrder()))
           .thenComparingLong(Rank::print)
           .thenComparingInt(Rank::hash);
 
-  private FixedOrder() {}
+  /** It changes only while the job is loaded. */
+  private final Map<Rank, Integer> listed = new HashMap<>();
+
+  /** Takes in what the static fields of that class list, unless that is long. */
+  void follow(Class<?> type) {
+    for (Field field : JobFields.declaredFields(type)) {
+      Object value = Modifier.isStatic(field.getModifiers()) ? JobFields.read(field, null) : null;
+      Collection<?> elements =
+          value == null || KeyOrders.bottomOf(value) instanceof JobObject
+              ? List.of()
+              : elementsOf(value);
+      if (elements.size() <= MAX_LISTED) {
+        elements.stream()
+            .filter(it -> !(it instanceof Number || it instanceof Character || it instanceof Enum))
+            .forEach(it -> listed.putIfAbsent(rankOf(it), listed.size()));
+      }
+    }
+  }
+
+  /** Whether the keys of the set or map are in this order, with no tie. */
+  boolean holds(Object table) {
+    Comparator<Rank> order =
+        Comparator.<Rank>comparingInt(it -> listed.getOrDefault(it, Integer.MAX_VALUE))
+            .thenComparing(ASCENDING);
+    Rank last = null;
+    for (Object key : elementsOf(table)) {
+      Rank rank = rankOf(key);
+      if (last != null && order.compare(last, rank) >= 0) {
+        return false;
+      }
+      last = rank;
+    }
+    return true;
+  }
+
+  private static Collection<?> elementsOf(Object object) {
+    return switch (object) {
+      case JobRecord _ -> List.of();
+      case Object[] elements -> Arrays.asList(elements);
+      case Collection<?> elements -> elements;
+      case Map<?, ?> map -> map.keySet();
+      default -> List.of();
+    };
+  }
 
   @SuppressWarnings("unchecked") // Only objects of one kind are compared.
-  static Rank rankOf(@Nullable Object object) {
+  private static Rank rankOf(@Nullable Object object) {
     return new Rank(
         kindOf(object),
         isPlain(object) ? (Comparable<Object>) object : null,
@@ -42,7 +90,7 @@ final class FixedOrder {
     Meter meter = Meter.current();
     return object instanceof JobObject
             && meter.statics.keyClasses.equalsOnlyItself(object)
-            && Statics.own(meter).misses.tableOf(object) == null
+            && (meter.own == null || meter.own.misses.tableOf(object) == null)
         ? Hashes.hashCode(object)
         : 0;
   }

@@ -4,6 +4,7 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Finds out whether tasks may write to a collection, or an array of objects, that they have not
@@ -36,7 +37,8 @@ final class ForeignWrites {
       toArrays |= !isOwn(site, 0);
     } else if (instruction instanceof InvokeInstruction call
         && reach.checker.check(call) instanceof Checker.Call jdk) {
-      toCollections |= fillsWhatItIsGiven(call) || (writesCollection(call, jdk) && !isOwn(site, 0));
+      toCollections |=
+          fillsWhatItIsGiven(site, call) || (writesCollection(call, jdk) && !isOwn(site, 0));
       if (jdk.rule().has("writes")) {
         int argument = jdk.rule().number("writes");
         toArrays |=
@@ -47,9 +49,21 @@ final class ForeignWrites {
     }
   }
 
-  private static boolean fillsWhatItIsGiven(InvokeInstruction call) {
+  /** A supplier that captures nothing, such as {@code ArrayList::new}, is given nothing. */
+  private static boolean fillsWhatItIsGiven(Site site, InvokeInstruction call) {
+    int supplier = call.typeSymbol().parameterList().indexOf(Platform.describe(Supplier.class));
+    DataFlow values = site.method().values();
     return call.owner().name().equalsString("java/util/stream/Collectors")
-        && call.type().stringValue().contains("Supplier");
+        && supplier >= 0
+        && !values.operandsOf(site.at()).stream()
+            .skip(supplier)
+            .limit(1)
+            .flatMap(Set::stream)
+            .allMatch(origin ->
+                origin >= 0
+                    && values.instruction(origin) instanceof InvokeInstruction maker
+                    && maker.name().equalsString(Lambdas.FACTORY)
+                    && maker.typeSymbol().parameterCount() == 0);
   }
 
   private static boolean writesCollection(InvokeInstruction call, Checker.Call jdk) {

@@ -74,9 +74,19 @@ final class InstructionRewriter {
         () -> method.owner.place(method, line),
         code,
         firstFreeSlot,
-        () -> staticPlan.scratchSites.write(site, code, firstFreeSlot, itself));
+        () ->
+            staticPlan.scratchSites.write(
+                site, code, firstFreeSlot, () -> watchOrders(site, itself)));
     if (!isInitialiser && !staticPlan.tables.isEmpty()) {
       Compared.writeAfter(site, reach, code);
+    }
+  }
+
+  private void watchOrders(Site site, Runnable itself) {
+    if (!isInitialiser && staticPlan.memoSites.keysMayHaveOrders()) {
+      OrderSites.write(site, reach, code, firstFreeSlot, itself);
+    } else {
+      itself.run();
     }
   }
 
@@ -139,9 +149,6 @@ final class InstructionRewriter {
             .anyMatch(o -> o.contains(DataFlow.parameter(0)))) {
       code.invokespecial(Platform.describe(JobEntry.class), INIT_NAME, call.typeSymbol());
     } else {
-      if (!isInitialiser && staticPlan.memoSites.keysMayHaveOrders()) {
-        OrderSites.writeBefore(call, use, code, firstFreeSlot);
-      }
       new PlatformCall(code, call, use, firstFreeSlot).write();
     }
   }

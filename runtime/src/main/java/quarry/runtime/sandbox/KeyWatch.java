@@ -189,7 +189,7 @@ public final class KeyWatch {
   void mustNotShow(List<Object> callers, Snapshot remembered, int table) {
     if (callers.stream()
             .filter(part -> KeyOrders.isLinked(part) && remembered.contains(part))
-            .filter(part -> !KeyOrders.isInOrder(part))
+            .filter(part -> !statics.order.holds(part))
             .count()
         > 0) {
       blameForOrder(table);

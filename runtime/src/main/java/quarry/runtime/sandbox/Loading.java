@@ -117,6 +117,9 @@ final class Loading {
     notes.writes.check();
     var survey = new StaticSurvey(notes, reach, plan, initialisers.lateFields);
     Statics statics = survey.survey(loaded);
+    if (plan.memoSites.keysMayHaveOrders()) {
+      loaded.forEach(statics.order::follow);
+    }
     meter.throwIfStopped();
     barred.addAll(initialisers.barred);
     boolean isDoubted = doubted.addAll(survey.doubted);

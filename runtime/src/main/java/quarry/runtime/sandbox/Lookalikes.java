@@ -86,10 +86,7 @@ public final class Lookalikes {
         }
       }
       if (reach.classes.isAuthors(type.name)) {
-        // An equals method asks for the class of its own kind.
-        type.methods.values().stream()
-            .filter(method -> reach.isReached(method) && !method.name.equals("equals"))
-            .forEach(this::read);
+        type.methods.values().stream().filter(reach::isReached).forEach(this::read);
       }
     }
   }
@@ -97,6 +94,9 @@ public final class Lookalikes {
   private void read(JobClass.Method method) {
     for (int at = 0; at < method.code().size(); at++) {
       Site site = new Site(method, at);
+      if (method.name.equals("equals") && !isAboutAPart(site)) {
+        continue;
+      }
       if (method.code().get(at) instanceof TypeCheckInstruction test) {
         readTest(site, test);
       } else if (method.code().get(at) instanceof Instruction test
@@ -123,6 +123,16 @@ public final class Lookalikes {
         reflective.add(site);
       }
     }
+  }
+
+  /** An {@code equals} method asks whether its argument is itself, or of its own kind. */
+  private static boolean isAboutAPart(Site site) {
+    return site.method().code().get(site.at()) instanceof Instruction instruction
+        && (instruction instanceof TypeCheckInstruction
+            || (instruction instanceof InvokeInstruction
+                && site.method().values().operandsOf(site.at()).stream()
+                    .flatMap(Set::stream)
+                    .allMatch(origin -> origin >= 0)));
   }
 
   private void readTest(Site site, TypeCheckInstruction test) {

@@ -151,8 +151,8 @@ final class OwnStatics {
   }
 
   /**
-   * Plain Java may run that initialiser now. A variable must then be set again. The task may have
-   * an object's contents in hand, and fails.
+   * Plain Java may run that initialiser now. A variable or an array must then be set again. The
+   * task may have another object's contents in hand, and fails.
    */
   void mayOverwrite(String className, Slot slot) {
     int index = slot.index();
@@ -162,6 +162,11 @@ final class OwnStatics {
     if (isAssigned[index]) {
       isSet[index] = false;
       overwrittenBy.put(index, className);
+    } else if (slot.discipline() == Discipline.WRITE_FIRST) {
+      originals.stream()
+          .filter(it -> it.slot().index() == index)
+          .flatMap(it -> statics.survey.scratchIn(it.value()).stream())
+          .forEach(scratch -> elements.forget(copies.get(scratch.object())));
     } else if (originals.stream().anyMatch(it -> it.slot().index() == index)) {
       overwrittenBy.put(index, className);
       failIfOverwritten(slot);

@@ -70,7 +70,10 @@ enum SpareRoom {
   /** For the object of a static field with these uses. */
   static SpareRoom of(Object object, FieldUses field) {
     List<Use> uses =
-        field.all.stream().filter(use -> use.direct() && use.kind() != FieldUses.Kind.GET).toList();
+        field
+            .withinLambdas()
+            .filter(use -> use.direct() && use.kind() != FieldUses.Kind.GET)
+            .toList();
     String name = object.getClass().getName();
     boolean isOrdered =
         object instanceof Queue

@@ -113,6 +113,7 @@ public final class Statics {
   final Survey survey;
   final KeyClasses keyClasses;
   final StaticCopier copier;
+  final FixedOrder order = new FixedOrder();
   final StandIns standIns = new StandIns();
   final boolean watchesBytes;
 

@@ -22,7 +22,6 @@ import java.util.IntSummaryStatistics;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
@@ -97,12 +96,13 @@ public final class Texts {
   }
 
   private static String textOfContents(Object object) {
+    KeyOrders.goingThrough(object);
     return switch (object) {
       case Collection<?> all when inheritsText(all) ->
-          join(inKeyOrder(all), "[", "]", element -> partOf(all, "Collection", element));
+          join(all, "[", "]", element -> partOf(all, "Collection", element));
       case Map<?, ?> map when inheritsText(map) ->
           join(
-              inKeyOrder(map.entrySet()),
+              map.entrySet(),
               "{",
               "}",
               entry ->
@@ -137,11 +137,6 @@ public final class Texts {
                   + "@"
                   + Integer.toHexString(Hashes.hashCode(object));
     };
-  }
-
-  @SuppressWarnings("unchecked")
-  private static <E> Collection<E> inKeyOrder(Collection<E> all) {
-    return (Collection<E>) Objects.requireNonNull(KeyOrders.inOrder(all));
   }
 
   /** A job's class that only implements the interface has the text of any other object. */

@@ -26,6 +26,13 @@ public final class WrittenElements {
     }
   }
 
+  /** The task must write each element again. */
+  void forget(@Nullable Object array) {
+    all.computeIfPresent(array, (_, old) -> new Watched(array, old.slot(), new BitSet()));
+    latest = NONE;
+    previous = NONE;
+  }
+
   boolean isAllWritten(@Nullable Object array) {
     Watched watched = all.get(array);
     return watched != null && watched.written().nextClearBit(0) >= Costs.arrayLength(array);
