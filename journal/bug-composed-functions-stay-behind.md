@@ -12,4 +12,4 @@
 
 **Cost.** One more kind of value, at the end of the list, so stored values read as before. `JdkFields` now relies on the names that the JDK gives to a lambda's captures.
 
-**Later.** A tester found that `equals` could tell such a function from a memo's. It now follows the rule for a memo's lambdas (`MemosComposedFunctionIsCompared`).
+**Later.** A tester found that `equals` could tell such a function from a memo's. It now follows the rule for a memo's lambdas (`MemosComposedFunctionIsCompared`), as do the JDK's comparators. An `isEqual` that arrives counts as a comparison of what it holds.

@@ -4,10 +4,10 @@
 
 **Cause.** A job's hash tables iterate in insertion order, which `equals` ignores. Only linked sets were refused as keys, and those always, even where nothing looked at their order.
 
-**Fix.** A miss may go through a table of its key only if that is in the one order that all tasks agree on (`FixedOrder`): ascending, or as a static list has the elements. Otherwise the task fails at that line (`KeyOrders`). Asking the table is always allowed, and a copy of it inherits the rule.
+**Fix.** A miss may go through a table of its key only if that is in the one order that all tasks agree on (`FixedOrder`): ascending, or as a static list has the elements. Otherwise the task fails at that line (`KeyOrders`). Asking the table is always allowed, and a copy of it inherits the rule. So is a loop or stream that `Folds` proves to give the same in any order, which keeps most dynamic programs over sets running.
 
 **Test.** `memos.java.txt`, from `OrderOfASetKey` to `TextOfALinkedSetAsKey`.
 
-**Cost.** Right programs that 0.2.0 ran fail if they go through a key that was filled in another order. A `TreeSet` mends them. Each miss, and each `computeIfAbsent`, walks its key once more, which was not timed.
+**Cost.** Right programs that 0.2.0 ran fail if they go through a key that was filled in another order, in a way that is not proved, as in picking a winner or summing doubles. A `TreeSet` mends them. Each miss, and each `computeIfAbsent`, walks its key once more, which was not timed.
 
 **What failed.** The first fix gave the miss a sorted copy, since Java leaves a hash table's order open, and refused next to nothing. But an unchanged set has one order. Another tester's memo gave weights by position, the caller matched them to the same set, and the value was silently wrong. Sorting every table of such a job would have ended the documented insertion order.

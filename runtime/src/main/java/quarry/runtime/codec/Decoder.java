@@ -244,6 +244,9 @@ class Decoder extends Reader {
         String name = (String) Objects.requireNonNull(parts.getFirst());
         parts.set(0, array(name, List.of()));
       }
+      if (kind == Kind.COMBINATOR && "Predicate.isEqual".equals(parts.getFirst())) {
+        codec.handover.mayCompare(parts.getLast(), "a Predicate.isEqual" + baggage.place());
+      }
       if (kind != Kind.LINK) {
         return kind.build(parts);
       }

@@ -235,10 +235,7 @@ final class Equalities {
    * @param evenUntyped whether code counts that does not show what it compares
    */
   @Nullable String placeOf(Class<?> type, boolean evenUntyped) {
-    boolean isComposed =
-        type.isHidden()
-            && type.getPackageName().equals("java.util.function")
-            && type.getDeclaredFields().length > 0;
+    boolean isComposed = type.isHidden() && type.getDeclaredFields().length > 0;
     if (!type.isArray()
         && !isComposed
         && (!Shape.isLambda(type) || Identity.Single.class.isAssignableFrom(type))) {

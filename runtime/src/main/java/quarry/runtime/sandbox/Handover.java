@@ -236,6 +236,13 @@ public final class Handover {
     }
   }
 
+  /** The running task has been given something that gives this object to {@code equals}. */
+  public void mayCompare(@Nullable Object object, String place) {
+    if (statics.meterHere() != null) {
+      Compared.one(null, object, place);
+    }
+  }
+
   /** Whether the object, which is no plain value, equals no other. */
   public boolean equalsOnlyItself(Object object) {
     return statics.keyClasses.equalsOnlyItself(object);

@@ -84,7 +84,13 @@ final class InstructionRewriter {
 
   private void watchOrders(Site site, Runnable itself) {
     if (!isInitialiser && staticPlan.memoSites.keysMayHaveOrders()) {
-      OrderSites.write(site, reach, code, firstFreeSlot, itself);
+      OrderSites.write(
+          site,
+          reach,
+          origin -> staticPlan.memoSites.isPartOfAKey(site, origin),
+          code,
+          firstFreeSlot,
+          itself);
     } else {
       itself.run();
     }

@@ -60,6 +60,11 @@ final class MemoSites {
     return sources.slotsOf(method) + (catches(method) ? 1 : 0);
   }
 
+  /** Whether the site is in a miss whose key determines the value with that origin. */
+  boolean isPartOfAKey(Site site, int origin) {
+    return all.stream().anyMatch(memo -> memo.isInMiss(site) && memo.key.determines(origin));
+  }
+
   boolean keysMayHaveOrders() {
     return sources.mayHaveOrders();
   }

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -40,7 +41,13 @@ final class OrderSites {
   private OrderSites() {}
 
   /** Writes the call, which {@code itself} does, with what goes before and after it. */
-  static void write(Site site, Reach reach, CodeBuilder code, int freeSlot, Runnable itself) {
+  static void write(
+      Site site,
+      Reach reach,
+      IntPredicate isKeys,
+      CodeBuilder code,
+      int freeSlot,
+      Runnable itself) {
     if (!(site.instruction() instanceof InvokeInstruction call)) {
       itself.run();
       return;
@@ -62,7 +69,7 @@ final class OrderSites {
       Support.call(code.dup_x1().swap(), KeyOrders.class, "copied");
     } else {
       List<Integer> shown = operandsShown(call, use, isAuthors, reach);
-      if (!shown.isEmpty()) {
+      if (!shown.isEmpty() && !Folds.hideTheOrder(site, reach, isKeys)) {
         var operands = new Spill(code, call, freeSlot);
         shown.forEach(i ->
             Support.call(
