@@ -13,4 +13,4 @@
 **Cost.** A mend of two like lambdas at once, or of one while another is added or moved, is refused with what to do.
 
 **What failed.** The first text of a lambda's code left out its cases and targets, and a second tester got another lambda that differed only in those (`lambdasThatDifferOnlyInTheirCasesAreToldApart`).
-Following a lambda by its code alone also went wrong, where one's mended code was another's old code. A lambda that is replaced by another in its place still cannot be told from one that was edited.
+Following a lambda by its code alone also went wrong, where one's mended code was another's old code. So did taking the one in its place, where it had moved to a new method; that is refused now.

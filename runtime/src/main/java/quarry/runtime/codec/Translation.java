@@ -61,9 +61,7 @@ public record Translation(Version from, Version to) {
     List<LambdaSite> same = withCode(site, after);
     boolean isSure =
         before.size() == after.size()
-            ? keepsItsPlace(site, before, after)
-                && (!same.isEmpty()
-                    || withCode(site, to.lambdas).size() < withCode(site, from.lambdas).size())
+            ? keepsItsPlace(site, before, after) && (!same.isEmpty() || !mayHaveMoved(site))
             : same.size() == 1 && (isWithin(before, after) || isWithin(after, before));
     Malformed.unless(
         isSure,
@@ -73,6 +71,13 @@ public record Translation(Version from, Version to) {
         !site.captures().contains(LambdaSite.UNNAMED),
         "the task holds " + describe(site) + ", whose variables have no names without javac -g");
     return before.size() == after.size() ? after.get(before.indexOf(site)) : same.getFirst();
+  }
+
+  /** Whether another method has gained a like lambda. Those inside lambdas come with an edit. */
+  private boolean mayHaveMoved(LambdaSite site) {
+    return to.lambdas.stream()
+        .filter(it -> it.type().equals(site.type()) && !it.method().contains(".lambda$"))
+        .anyMatch(it -> to.beside(it).size() > from.beside(it).size());
   }
 
   /** Two that were both edited may have changed places, unless their captures tell them apart. */

@@ -112,7 +112,7 @@ class MendedRunTest {
                 + other.replace("-1", "-2")
                 + other
                 + "} static Step<Long> moved(Step<List<Part>> all) {"
-                + failing)) {
+                + mended)) {
       assertThatThrownBy(() -> mend(job, both, doubtful))
           .isInstanceOf(RefusedJob.class)
           .hasMessageContaining("Mend it alone");
