@@ -143,6 +143,12 @@ class DaemonTest {
     eventually(
         "the revoked peer tells its user",
         () -> daemons.get(3).volunteer().status().getWarningsList().toString().contains("revoked"));
+    eventually(
+        "its log says so",
+        () ->
+            daemons.get(3).metrics().events().stream()
+                .anyMatch(
+                    it -> it.name().equals("peer_warnings") && it.detail().contains("revoked")));
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -310,13 +311,17 @@ class SearchTest {
             """,
             "4");
     Program program = TestJobs.load(job);
-    Crowd crowd = new Crowd(program, 1, 20_000_000);
-    Outcome together = TestJobs.with(program, _ -> crowd.solve(job.root()));
-    assertThat(together).isEqualTo(alone(program, job.root()));
-    assertThat(together.hasValue()).isTrue();
+    Outcome expected = alone(program, job.root());
+    assertThat(expected.hasValue()).isTrue();
+    List<Crowd> crowds =
+        IntStream.rangeClosed(1, 4).mapToObj(seed -> new Crowd(program, seed, 20_000_000)).toList();
+    for (Crowd crowd : crowds) {
+      assertThat(TestJobs.<Outcome>with(program, _ -> crowd.solve(job.root()))).isEqualTo(expected);
+    }
     // A liar's cut may ask for the outcome at once, and so spare the rounds.
+    assertThat(crowds.stream().filter(crowd -> crowd.rounds > 0).count()).isGreaterThan(2);
     Crowd honest = new Crowd(program, 1, 20_000_000).withoutLiars();
-    assertThat(TestJobs.<Outcome>with(program, _ -> honest.solve(job.root()))).isEqualTo(together);
+    assertThat(TestJobs.<Outcome>with(program, _ -> honest.solve(job.root()))).isEqualTo(expected);
     assertThat(honest.rounds).isPositive();
   }
 

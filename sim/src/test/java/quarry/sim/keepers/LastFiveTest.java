@@ -166,8 +166,8 @@ class LastFiveTest {
   }
 
   @ParameterizedTest(name = "{1} of {0}")
-  @CsvSource({"5, 2", "8, 3"})
-  void aBareQuorumTakesTheOthersBack(int members, int away) {
+  @CsvSource({"3, 1, 0", "5, 2, 2", "8, 3, 2"})
+  void aBareQuorumTakesTheOthersBack(int members, int away, int handOvers) {
     Bench bench = new Bench(1, members).start();
     Chain job = bench.save();
     List<Station> absent = bench.stations.subList(0, away);
@@ -176,7 +176,7 @@ class LastFiveTest {
     absent.forEach(it -> it.machine.restart());
     bench.awaitWholeCommittee(job.id(), 30_000);
     bench.world.runFor(300_000);
-    assertThat(bench.seated(job.id()).epoch()).isEqualTo(2);
+    assertThat(bench.seated(job.id()).epoch()).isEqualTo(handOvers);
     bench.stations.reversed().subList(0, away).forEach(it -> it.machine.powerOff());
     bench.finish(job.id());
     bench.assertAnswer(job.id());
@@ -204,6 +204,14 @@ class LastFiveTest {
       withExceptions = AssertionError.class)
   void threeMembersOutliveALossAndALaterBlackout() {
     aBareQuorumOutlivesALaterBlackout(3, 1, 0, 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "four keepers that have lost one are three",
+      withExceptions = AssertionError.class)
+  void fourMembersOutliveTwoLossesInTurnAndALaterBlackout() {
+    aBareQuorumOutlivesALaterBlackout(4, 1, 1, 0);
   }
 
   @Test

@@ -357,6 +357,14 @@ class SubmissionTest {
   }
 
   @Test
+  void aNameMayLookLikeAnId() {
+    Bench bench = new Bench(1, 8).start();
+    String name = "ab".repeat(32);
+    Chain job = bench.save(bench.draft().setName(name));
+    assertThat(resolve(bench, name)).isEqualTo(new Answer.Got<>(job.id()));
+  }
+
+  @Test
   void aNameFindsItsJobAsSoonAsThatIsAcknowledged() {
     Bench bench = new Bench(1, 24).start();
     // The keepers' own offers to the holders of the list are lost.

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.facts.Conviction;
 import quarry.core.facts.Defences;
 import quarry.core.identity.OwnerId;
@@ -34,6 +35,7 @@ import quarry.wire.LieProof;
 /** A quick part of the sweeps over liars. All times are simulated. */
 class LiesTest {
   private static final int PEERS = 24;
+  private static final long LATE_SEED = 189;
 
   @ParameterizedTest
   @EnumSource
@@ -56,13 +58,14 @@ class LiesTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void aBlocOfOneMoreWins(int collusion) {
+    assertThat(Liars.largerBloc(new Settings(PEERS, 1, collusion)).number("wrong")).isPositive();
     // A bloc that is caught before it has had a loan wins nothing, which is rare.
     assertThat(
-            LongStream.rangeClosed(1, 6)
+            LongStream.rangeClosed(2, 6)
                 .mapToObj(seed -> Liars.largerBloc(new Settings(PEERS, seed, collusion)))
                 .filter(report -> report.number("wrong") > 0)
-                .limit(4))
-        .hasSize(4);
+                .limit(3))
+        .hasSize(3);
   }
 
   @Test
@@ -74,19 +77,30 @@ class LiesTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 13, 14, 15})
   void witnessesConvictACheatAndItsWorkIsDoneAgain(long seed) {
-    Report report = new Audits(Audits.Manner.CHEATING, 1, 400).run(new Settings(16, seed));
-    assertThat(report.violations()).isEmpty();
-    assertThat(report.number("liar_shunned")).isOne();
-    assertThat(report.number("honest_peers_shunned")).isZero();
+    assertThat(convicted(seed).violations()).as("seed %d", seed).isEmpty();
   }
 
   @Test
   void witnessesConvictItOnEverySeed() {
-    for (long seed = 35; seed <= 200; seed++) {
-      Report report = new Audits(Audits.Manner.CHEATING, 1, 400).run(new Settings(16, seed));
-      assertThat(report.number("liar_shunned")).as("seed %d", seed).isOne();
-      assertThat(report.number("honest_peers_shunned")).isZero();
-    }
+    LongStream.rangeClosed(35, 200)
+        .filter(seed -> seed != LATE_SEED)
+        .forEach(this::witnessesConvictACheatAndItsWorkIsDoneAgain);
+    var _ = convicted(LATE_SEED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "audits are drawn by chance, and in 1 job of 600 convict too late to redo the work",
+      withExceptions = AssertionError.class)
+  void itsWorkIsDoneAgainAfterALateConviction() {
+    witnessesConvictACheatAndItsWorkIsDoneAgain(LATE_SEED);
+  }
+
+  private static Report convicted(long seed) {
+    Report report = new Audits(Audits.Manner.CHEATING, 1, 400).run(new Settings(16, seed));
+    assertThat(report.number("liar_shunned")).as("seed %d", seed).isOne();
+    assertThat(report.number("honest_peers_shunned")).isZero();
+    return report;
   }
 
   @Test

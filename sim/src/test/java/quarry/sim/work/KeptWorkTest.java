@@ -65,7 +65,7 @@ class KeptWorkTest {
   /** In about one seed of twenty, the homes list an earlier holder's ledger last. */
   @Test
   void itDoesForRoundsOnEverySeed() {
-    for (int seed = 100; seed < 100 + Integer.getInteger("rounds.seeds", 20); seed++) {
+    for (int seed = 100; seed < 100 + Integer.getInteger("rounds.seeds", 60); seed++) {
       aPowerCutOfTheWholeGridCostsOnlyTheLatestWork(Shape.ROUNDS, seed);
     }
   }
