@@ -19,7 +19,7 @@ A model tester showed that on real peers, and `fiveMembersOutliveTwoLossesWhileT
 may decide without A, then A and a restarted B cannot know that they have not. So three keepers stay as they were (`aSleeperAndThePromisedLossesStrandNothing`).
 
 **What stays open.** On three keepers, a loss and any later restart. On more, a restart in the 20 s or so before that hand-over, such as a power cut that takes the disks with it. There the proofs hold, as long as one old image of a drive is to be withstood.
-`threeMembersOutliveALossAndALaterBlackout`, `fiveMembersOutliveTwoLossesAndABlackout` and `eightMembersOutliveThreeSilentKeepersAndARestart` are expected to fail.
+`threeMembersOutliveALossAndALaterBlackout`, `fourMembersOutliveTwoLossesInTurnAndALaterBlackout`, `fiveMembersOutliveTwoLossesAndABlackout` and `eightMembersOutliveThreeSilentKeepersAndARestart` are expected to fail.
 
 ## Storms on small grids
 

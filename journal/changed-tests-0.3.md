@@ -2,7 +2,7 @@
 
 A model that wrote none of these changes compared every test, judge and scenario with 5bc5b4b, and the known bugs' first reproductions with
 their versions here. "Shifts" are ten shifts of the world's seed. "Read" means that the diff was read and nothing was run.
-Changes that only add demands, or follow a new signature or version number, are left out. The reviewer's own replacements had no second reader.
+Changes that only add demands, or follow a new signature or version number, are left out. [A second review](#since-4986a894) read the reviewer's own replacements.
 
 | Test | What changed | Verdict | Evidence |
 |---|---|---|---|
@@ -27,3 +27,28 @@ Changes that only add demands, or follow a new signature or version number, are 
 | The lab's `retention`; both `Campus` scenarios | No second read of expired results; no `LONG_BATCHES` | Accepted | Read. Every other lab run now fails without that read, and the lie is new |
 | `FullDisksTest.aJobThatNoPeerHasRoomFor…` | 300 s for 60, and five seeds | **Hid a slow recovery. 60 s restored**, and [fixed](bug-lost-data-is-made-again-late.md) | 4 seeds of 12 took 69 to 95 s. Now 20 seeds end in time |
 | [The promise check's scenarios](promise-check-0.3.md#changes-to-the-check-after-a-run) | Sharper faults and controls, `revoke_busy` with shorter rounds, `stuck` removed | Accepted | Read: their list, `renewal` and `revoke_busy`. `stuck` was a job that is rightly refused; only `IsolationTest` has that case now |
+
+## Since 4986a894
+
+Another model, which wrote none of them, read every test, resource and model that lost lines after 4986a894, also those that were both added and changed since. No lab or audit scenario changed.
+Its own repairs had no second reader.
+
+| Test | What changed | Verdict | Evidence |
+|---|---|---|---|
+| `LiesTest.witnessesConvictItOnEverySeed` | It no longer asked for the right value | **Weaker. Restored** | 165 seeds pass. Seed 189 [ends wrong](bug-frequent-cheat-goes-uncaught.md), and is expected to fail |
+| `LastFiveTest` | Three rows with three keepers went | **Weaker. Restored** | One passes, with no hand-over. One was already expected to fail. Four members that lose two in turn [are stranded](bug-bare-quorum.md) by a restart, and that is now expected to fail too |
+| `KeptWorkTest.itDoesForRoundsOnEverySeed` | 20 seeds for 300 | Weaker, for time. **Now 60** | All 300 pass, in 8 minutes |
+| `SearchTest.roundsHandBack…` | Rounds were demanded only without liars | Weaker. **Now also with them**, in 3 seeds of 4 | Seed 1 has none, and the next five have 9 |
+| `DaemonTest.warningsAbout…` | Became `WarningLogTest` | Right, but nothing showed that a peer logs a warning. **Added** | |
+| `LiesTest.aBlocOfOneMoreWins` (first review) | 4 of 6 seeds, for seed 1 | **Seed 1 must be among them** | The bloc wins 16 runs of 18 |
+| `SearchEndsTest`, the costly chain | 1,200,000 million fuel for 500,000, and faster filler | Looser, with need | Five seeds take one, two or three walks of 361,000, on three workers |
+| `PlainJava` | The oracle makes all tasks of `any` and `first` | Accepted | The 335 cases of `sharing` and `statics` pass with the old one too |
+| `committee.pml` | Stamps, the spare seat, the worth of answers | As strict | No setting or assertion went. All eight planted bugs are found. The safe searches were not run again |
+| `MendedRunTest`, the twin | The lambda is edited too | As strict | The old edit leaves the lambda as it was, and it is now rightly followed |
+| `DeadlineTest`, `ApiTest`, `StampsTest`, `RevocationTurnTest`, `runtime-25003.txt`, the messages in the sandbox's cases | They follow changed behaviour | As exact | Read. `ScratchFields` must now give its value |
+| `KnownDifferencesTest`, `FullDisksTest`, `WorkTest`, `DeepRecursionTest`, `ChaosTest`, `SecondEndTest`, `StaticsTest` | Expected failures must now pass | Stricter | Read. Each deleted program is among the sandbox's cases |
+| `StandstillTest`, `BequestTest`, the keepers' fixtures, `SimDisk`; the first review's `CrewTest`, `FindingWorkTest`, `TornTableTest`, `WorkTest`, `FullDisksTest` | Moved set-up; restorations | As strict | Read |
+
+**Do the new tests need their fixes?** With the heart of each fix undone, a case failed in `TrialTest`, `OblivionTest`, `ValueDownloadTest`, `ServiceTest` and `RevocationTurnTest`, and so did the new cases of
+`VolunteerTest`, `VolunteerCommandsTest` and `FoldersTest`, two of `MendedRunTest` and four of `ApiTest`. `InlinedSearchTest`'s cycles had not ended after 90 s, where they take 7; its other two cases only guard the new code.
+`ApiTest.aNameMayLookLikeAnId` passed, since the HTTP server remembers fresh names. `SubmissionTest` now has a case of that name, which fails without the fix.
