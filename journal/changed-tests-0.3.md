@@ -42,6 +42,8 @@ Its own repairs had no second reader.
 | `DaemonTest.warningsAbout…` | Became `WarningLogTest` | Right, but nothing showed that a peer logs a warning. **Added** | |
 | `LiesTest.aBlocOfOneMoreWins` (first review) | 4 of 6 seeds, for seed 1 | **Seed 1 must be among them** | The bloc wins 16 runs of 18 |
 | `SearchEndsTest`, the costly chain | 1,200,000 million fuel for 500,000, and faster filler | Looser, with need | Five seeds take one, two or three walks of 361,000, on three workers |
+| `SearchEndsTest`, the costly game | 2,200,000 for 2,000,000, [after a failure by chance](bug-budget-depended-on-the-collector.md) | Looser, with need. **Now also 1,500,000 for each worker** | One worker takes 1,441,000 with either table, and a second 721,000 with a new one |
+| Six memos over sets; two moved lambdas in `MendedRunTest` | Must be refused, where they had to give their value | Less runs, with need; as exact | Read. The rules that ran them gave [wrong](bug-order-of-a-key.md) [values](bug-replay-takes-another-lambda.md) for other programs. None of them was a case at 4986a894 |
 | `PlainJava` | The oracle makes all tasks of `any` and `first` | Accepted | The 335 cases of `sharing` and `statics` pass with the old one too |
 | `committee.pml` | Stamps, the spare seat, the worth of answers | As strict | No setting or assertion went. All eight planted bugs are found. The safe searches were not run again |
 | `MendedRunTest`, the twin | The lambda is edited too | As strict | The old edit leaves the lambda as it was, and it is now rightly followed |

@@ -31,6 +31,9 @@ final class Crowd {
   int spoiltCutsConfirmed;
   int rounds;
 
+  /** Of each worker's own steps. */
+  final long[] hostedFuel = new long[3];
+
   /** Sees each step of a host's. */
   BiConsumer<Task, StepReport> watcher = (_, _) -> {};
 
@@ -45,7 +48,7 @@ final class Crowd {
     this.program = program;
     this.longestTickNanos = longestTickNanos;
     random = new Random(seed);
-    workers = Stream.generate(this::newWorker).limit(3).toList();
+    workers = Stream.generate(this::newWorker).limit(hostedFuel.length).toList();
   }
 
   /** No cut is then spoilt. */
@@ -96,7 +99,9 @@ final class Crowd {
   /** The host's report, or one that checkers gave for a liar's cut. Either must be true. */
   private StepReport step(Task task) {
     steps++;
-    StepReport report = run(anyWorker(), order(task).setEager(random.nextBoolean()));
+    Program host = anyWorker();
+    StepReport report = run(host, order(task).setEager(random.nextBoolean()));
+    hostedFuel[workers.indexOf(host)] += report.getFuel();
     rounds += task.getBody().byteAt(0) == Body.ROUND ? 1 : 0;
     watcher.accept(task, report);
     StepOrder.Builder check = order(task).setCut(report.getCut()).setMaxFuel(report.getFuel());

@@ -3,6 +3,7 @@ package quarry.runtime.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +20,9 @@ import quarry.wire.StepReport;
 /** Searches that are small as plain memoised programs stay small when they are cut and checked. */
 class SearchEndsTest {
   private static final long MILLION = 1_000_000;
+
+  /** What the costliest row takes on one worker. How many repeat a part depends on their tables. */
+  private static final long MAX_FUEL_OF_A_WORKER = 1_500_000 * MILLION;
 
   /** The budget is in millions of fuel. An answer after "!" is part of a failure. */
   @ParameterizedTest
@@ -59,6 +63,7 @@ class SearchEndsTest {
         (_, report) -> {
           fuel[0] += report.getFuel();
           assertThat(fuel[0]).as("fuel").isLessThan(maxFuel * MILLION);
+          assertThat(Arrays.stream(crowd.hostedFuel)).allMatch(own -> own < MAX_FUEL_OF_A_WORKER);
           assertThat(crowd.steps).as("steps").isLessThan(2000);
         };
     Outcome outcome = TestJobs.with(program, _ -> crowd.solveInOrder(job.root()));
