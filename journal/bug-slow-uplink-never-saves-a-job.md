@@ -18,3 +18,4 @@ gateway, and waits up to 1.5 s of its limit for them. Two lying gateways in a ro
 megabyte keeps its 10 seconds, so below about 1 Mbit/s it can need a few retries.
 
 **What failed.** Allowing each request a multiple of its time at the last measured speed: a chunk's short tail passes at once, and the next request was late.
+Changing the gateway blindly: a second tester got "no answer" when the next ones were silent. The client now changes only to one that has answered (`butNotForOnesThatAreSilent`).

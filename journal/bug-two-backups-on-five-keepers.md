@@ -26,6 +26,8 @@ that looks the same as a backup and an image beside a keeper that is cut off and
 And the stamp was first replaced 2 s after a write. A model tester crashed two peers within that time, put their `peer.db` back, and got two ends.
 The stamp also went by its last change of status, so `chmod -R` counted as a restore. It now does only on file systems that keep no time of birth.
 
+A keeper also voted when its stamp could not be replaced, and a model tester got two ends on drives with no inodes left. Such a vote now fails like any other write (`StampsTest.aPledgeFailsIfTheStampCannotBeReplaced`).
+
 ## What stays open
 
 With under eight members, two drives that go back to images of themselves still give two ends. So do two whole folders from backups that an earlier release wrote, which have no stamp.

@@ -135,6 +135,8 @@ final class Saving extends Errand<Submitted> {
     private long askedMs;
     private boolean hasAnswered;
     private boolean wasCopying;
+    private boolean hasAskedNext;
+    private boolean nextAnswers;
 
     Try(int gateway) {
       this.gateway = gateway;
@@ -192,12 +194,29 @@ final class Saving extends Errand<Submitted> {
       if (carried > 0 && isCurrent()) {
         uplink.carried(carried, clock.nowMs() - askedMs);
         if (isWorthLeaving(bytesLeft)) {
-          hasLeftSlowGateway = true;
-          moveOn(turn, "a peer takes the job's data slowly");
-          return;
+          if (nextAnswers) {
+            hasLeftSlowGateway = true;
+            moveOn(turn, "a peer takes the job's data slowly");
+            return;
+          }
+          askNext();
         }
       }
       send(upload.next(missing, uplink.portionBytes()));
+    }
+
+    /** The upload goes on meanwhile, since silent gateways would use up the time limit. */
+    private void askNext() {
+      if (!hasAskedNext) {
+        hasAskedNext = true;
+        var save = ClientRequest.Save.newBuilder().setRecord(signed.record());
+        rotation.ask(
+            (gateway + 1) % rotation.count(),
+            ClientRequest.newBuilder().setSave(save).build(),
+            LIMIT_MS,
+            reply -> nextAnswers = reply.hasMissing() || reply.hasReceipts(),
+            _ -> {});
+      }
     }
 
     /** The slow link may be the gateway's. If the next is slow too, it is the client's own. */

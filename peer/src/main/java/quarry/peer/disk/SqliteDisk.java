@@ -230,29 +230,32 @@ public final class SqliteDisk implements Disk, AutoCloseable {
     for (Write write : group) {
       // One write that does not fit must not fail the rest, least of all a deletion.
       String problem = together ? null : problemWith(write.changes());
+      if (problem == null && write.pledge() && !stamped) {
+        problem = stamp();
+        stamped = together && problem == null;
+      }
       if (problem != null) {
         monitor.event("disk_writes_failed", problem);
       }
-      if (problem == null && write.pledge() && !stamped) {
-        stamp();
-        stamped = together;
-      }
+      boolean written = problem == null;
       loop.execute(() -> {
         queuedBytes -= write.bytes();
-        write.done().accept(problem == null);
+        write.done().accept(written);
       });
     }
     tidy(together);
   }
 
-  /** Without a new stamp the last one holds, so a full drive stops nothing. */
-  private void stamp() {
+  /** Replaces the stamp, or says why it could not. The last one then holds, and no pledge does. */
+  private @Nullable String stamp() {
     try {
       if (!damaged) {
         stamps.renew();
       }
+      return null;
     } catch (IOException | SQLException e) {
       monitor.count("disk_tidying_failed", 1);
+      return "a new stamp cannot be made: " + e;
     }
   }
 

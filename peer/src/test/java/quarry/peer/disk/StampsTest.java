@@ -83,6 +83,20 @@ class StampsTest {
   }
 
   @Test
+  void aPledgeFailsIfTheStampCannotBeReplaced() throws IOException {
+    try (SqliteDisk disk = open(data)) {
+      Files.createFile(
+          Files.move(data.resolve(Stamps.FOLDER_NAME), backup)
+              .resolveSibling("data")
+              .resolve(Stamps.FOLDER_NAME));
+      CompletableFuture<Boolean> written = new CompletableFuture<>();
+      disk.pledge(ROW, written::complete);
+      assertThat(written.join()).isFalse();
+      write(disk);
+    }
+  }
+
+  @Test
   void whatOthersPutBesideTheStampIsLeftAlone() throws IOException {
     Path foreign = Files.createDirectories(data.resolve(Stamps.FOLDER_NAME).resolve("@eaDir/a"));
     assertThat(run(data)).isZero();

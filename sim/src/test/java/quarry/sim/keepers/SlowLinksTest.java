@@ -90,6 +90,16 @@ class SlowLinksTest {
   }
 
   @Test
+  void butNotForOnesThatAreSilent() {
+    List<Station> known = bench.stations.subList(0, 3);
+    known.subList(1, 3).forEach(it -> it.machine.pause(Machine.SleepClock.LEAPS));
+    bench.world.runFor(20_000);
+    bench.slowLink.narrow(bench.laptop.machine, 1000);
+    assertThat(submit(bench.laptop.client(known), 3 * MB, twiceTheTimeMs(3 * MB, 1000)).reply)
+        .isInstanceOf(Submitted.Saved.class);
+  }
+
+  @Test
   void aGatewayThatForgetsPiecesIsSentWholeChunks() {
     Station gateway = bench.stations.getFirst();
     gateway.gatewayLie =
