@@ -11,10 +11,12 @@ A host gives a search up after 100 ms, or as long as the step has run or is to b
 
 **Test.** `Turnstiles`, `Subsets` and `Lattice` in `SearchEndsTest`. `InlinedSearchTest` compares random graphs with brute force, with liars, and at the limit on depth with steps of one call.
 
-**Cost.** An inlined solver or search is repeated by its checker, on one core, and shares no table with other steps. A search that a cycle leads to runs on one core however long it is.
-Any other long search below a shared task wastes 100 ms first, and may run again if that task is met again.
+**Cost.** An inlined solver or search is repeated by its checker, on one core.
+A long search below a shared task wastes 100 ms first, and may run again if that task is met again.
 
 **What failed.** At first a host inlined them only in a deep task, or one that it had cut before. Each state of a wide, shallow table was then cut once, and 32,768 of them had no end on eight peers after 130 s.
+
+This fix also [hid the tasks after a long search in a cycle](bug-long-search-in-a-cycle-hides-siblings.md), and [began each step's games with an empty table](bug-inlined-games-start-cold.md).
 
 **A changed test.** In `SearchTest.roundsHandBackWhatTheyCannotCarry` a liar asks the checkers for the root's outcome at once. They used to stop at the search, so that rounds began after all. Now they give the right value,
 so the test asks for rounds in a second run with no liar.

@@ -11,6 +11,7 @@ import quarry.model.Piece;
 import quarry.model.Rope;
 import quarry.runtime.codec.Shelf;
 import quarry.runtime.sandbox.StepStopped;
+import quarry.runtime.search.Incumbents;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;
 import quarry.wire.StepOrder;
@@ -28,6 +29,7 @@ final class InlineSearch implements Searches.Pacer {
   }
 
   private final Program program;
+  private final Incumbents incumbents;
   private final Caller caller;
   private final Step step;
   private final Map<Payload, ByteString> payloads = new HashMap<>();
@@ -37,8 +39,9 @@ final class InlineSearch implements Searches.Pacer {
   /** The encoded size of its outcome. */
   long bytes;
 
-  InlineSearch(Program program, Caller caller, Shelf shelf, Step step) {
+  InlineSearch(Program program, Incumbents incumbents, Caller caller, Shelf shelf, Step step) {
     this.program = program;
+    this.incumbents = incumbents;
     this.caller = caller;
     this.step = step;
     cargo = new Cargo(program.codec(), new Scratch(payloads, shelf));
@@ -50,7 +53,7 @@ final class InlineSearch implements Searches.Pacer {
     try {
       for (Task task = cargo.task(search.rope(), 0); task != null; task = walk.next()) {
         Body body = Body.parse(cargo.unload(task.getBody()));
-        Searches searches = new Searches(program, this, caller, cargo, task);
+        Searches searches = new Searches(program, incumbents, this, caller, cargo, task);
         walk.take(searches.run(body, StepOrder.getDefaultInstance()).build());
         searches.nanos();
       }
@@ -75,6 +78,11 @@ final class InlineSearch implements Searches.Pacer {
   @Override
   public boolean isHurried() {
     return false;
+  }
+
+  @Override
+  public boolean isInlined() {
+    return true;
   }
 
   private Object held(Outcome outcome) {

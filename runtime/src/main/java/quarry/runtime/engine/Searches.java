@@ -11,6 +11,7 @@ import quarry.runtime.codec.Loan;
 import quarry.runtime.codec.Parcel;
 import quarry.runtime.codec.Style;
 import quarry.runtime.search.Engine;
+import quarry.runtime.search.Incumbents;
 import quarry.runtime.search.SearchStep;
 import quarry.wire.Outcome;
 import quarry.wire.SearchTask;
@@ -26,6 +27,10 @@ final class Searches implements Engine {
     long nanosAfter(long fuel, long visits);
 
     boolean isHurried();
+
+    default boolean isInlined() {
+      return false;
+    }
 
     static Pacer of(Host host) {
       return new Pacer() {
@@ -43,6 +48,7 @@ final class Searches implements Engine {
   }
 
   private final Program program;
+  private final Incumbents incumbents;
   private final Pacer pacer;
   private final Caller caller;
   private final Cargo cargo;
@@ -52,8 +58,15 @@ final class Searches implements Engine {
   private long toldFuel;
   private long toldVisits;
 
-  Searches(Program program, Pacer pacer, Caller caller, Cargo cargo, Task running) {
+  Searches(
+      Program program,
+      Incumbents incumbents,
+      Pacer pacer,
+      Caller caller,
+      Cargo cargo,
+      Task running) {
     this.program = program;
+    this.incumbents = incumbents;
     this.pacer = pacer;
     this.caller = caller;
     this.cargo = cargo;
@@ -133,6 +146,16 @@ final class Searches implements Engine {
   @Override
   public boolean isHurried() {
     return pacer.isHurried();
+  }
+
+  @Override
+  public boolean isInlined() {
+    return pacer.isInlined();
+  }
+
+  @Override
+  public Incumbents incumbents() {
+    return incumbents;
   }
 
   private static Body body(SearchTask task, Rope problem) {

@@ -12,7 +12,7 @@ import quarry.runtime.codec.Parcel;
 import quarry.runtime.sandbox.Meter;
 import quarry.runtime.sandbox.StepStopped;
 import quarry.runtime.search.Fixpoint.Verdict;
-import quarry.runtime.search.Memory;
+import quarry.runtime.search.Incumbents;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
@@ -59,8 +59,8 @@ public final class StepRunner {
   /** The call at hand is part of a {@link Knot} or an inlined search, so no cut lies before it. */
   private boolean isUncut;
 
-  /** What the step's inlined searches share. Its checker would lack all else that is known here. */
-  private @Nullable Program forSearches;
+  /** Of the step's inlined searches. No cut names their leaves, so a checker would lack others. */
+  private @Nullable Incumbents incumbents;
 
   private @Nullable Trial trial;
 
@@ -179,7 +179,7 @@ public final class StepRunner {
     fuel = 0;
     tasks = 0;
     workDone = 0;
-    forSearches = null;
+    incumbents = null;
     if (sharing != null) {
       sharing.startStep(goesOn);
     }
@@ -211,7 +211,9 @@ public final class StepRunner {
     if (body.kind() == Body.SEARCH) {
       // A search keeps to its own fuel. This only ends a visit that no host can have made.
       maxFuel = isCheck ? Cuts.maxFuelWithTable(order) : maxFuel;
-      return new Searches(program, Searches.Pacer.of(host), caller, cargo, task).run(body, order);
+      return new Searches(
+              program, program.memory().incumbents, Searches.Pacer.of(host), caller, cargo, task)
+          .run(body, order);
     } else if (body.kind() == Body.ROUND && sharing != null) {
       rounds = new Rounds(caller, cargo, sharing.table, task);
       return rounds.run(body);
@@ -327,17 +329,12 @@ public final class StepRunner {
       node.unsavedFuel = fuel - Objects.requireNonNull(sharing).savedFuel;
       return node;
     }
-    // Outside a knot, a long search is left to the grid unless the step has as much to lose.
-    long ageNanos = pace.ageNanos();
-    long patienceNanos = Objects.requireNonNull(sharing).patienceNanos();
-    long lastNanos =
-        isCheck || isUncut
-            ? Long.MAX_VALUE
-            : ageNanos + Math.max(Math.max(ageNanos, patienceNanos), Pace.INLINE_NANOS);
-    forSearches = forSearches == null ? program.with(new Memory()) : forSearches;
+    long lastNanos = lastNanosInline();
+    incumbents = incumbents == null ? new Incumbents() : incumbents;
     InlineSearch search =
         new InlineSearch(
-            forSearches,
+            program,
+            incumbents,
             caller,
             cargo.shelf(),
             (moreFuel, visits) -> {
@@ -350,6 +347,18 @@ public final class StepRunner {
     isUncut = wasUncut;
     bytes = search.bytes;
     return held == null ? UNFINISHED : held;
+  }
+
+  /**
+   * The age at which a host gives up what it begins to inline now. A long search is left to the
+   * grid, as are the tasks after it that may make it needless, unless the step has as much to lose.
+   */
+  private long lastNanosInline() {
+    long ageNanos = pace.ageNanos();
+    long patienceNanos = Objects.requireNonNull(sharing).patienceNanos();
+    return isCheck
+        ? Long.MAX_VALUE
+        : ageNanos + Math.max(Math.max(ageNanos, patienceNanos), Pace.INLINE_NANOS);
   }
 
   /** Whether work that no cut can lie in has to be given up. */
@@ -485,9 +494,19 @@ public final class StepRunner {
   }
 
   private final class InKnot implements Knot.Step {
+    /** How many checked tasks are under way. Like a search, they are given up if they are long. */
+    private int solvers;
+
+    private long lastNanos;
+
     @Override
     @SuppressWarnings("ReferenceEquality")
     public Knot.@Nullable Result call(Object call, byte use, int depth, @Nullable Object input) {
+      if (solvers > 0 && use != Body.CHECK && pace.ageNanos() > lastNanos) {
+        return null;
+      } else if (Body.isChecked(call) && solvers++ == 0) {
+        lastNanos = lastNanosInline();
+      }
       Object result =
           Body.isBetterApart(call)
               ? inline((Body) call, depth, 0)
@@ -497,6 +516,7 @@ public final class StepRunner {
 
     @Override
     public void close(Node node) {
+      solvers -= node.use == Body.CHECK ? 1 : 0;
       nameInFailure(node);
     }
 

@@ -63,7 +63,7 @@ final class Bounding {
             .add(goal.toBuilder().clearFrom().clearTo().clearPart().build())
             .hash();
     name = search.a();
-    incumbent = step.memory.incumbent(search);
+    incumbent = step.engine.incumbents().of(search);
     descent = new Descent(problem, step.start(), goal, calls, incumbent);
     from = Paths.of(goal.getFromList());
     to = Paths.of(goal.getToList());

@@ -36,4 +36,10 @@ public interface Engine {
 
   /** Whether others have come to want work since the step was ordered. */
   boolean isHurried();
+
+  /** Whether it is part of a larger step, whose report has no place for advice. */
+  boolean isInlined();
+
+  /** The leaves that the step may prune with. */
+  Incumbents incumbents();
 }

@@ -1,11 +1,8 @@
 package quarry.runtime.search;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import quarry.model.Hash;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Fingerprint;
 
@@ -14,12 +11,11 @@ import quarry.runtime.codec.Fingerprint;
  * true, and any of it may be forgotten.
  */
 public final class Memory {
-  private static final int MAX_SEARCHES = 64;
-
   private final Fingerprint.Secret secret = Fingerprint.Secret.draw(ThreadLocalRandom.current());
-  private final Map<Hash, Incumbent> incumbents = new LinkedHashMap<>(4, 0.75f, true);
   private final AtomicLong largestStake = new AtomicLong();
   private @Nullable Tables tables;
+
+  public final Incumbents incumbents = new Incumbents();
 
   /** Of the steps that go on past a full frontier, each of which would find the same again. */
   public final Backoff trials = new Backoff();
@@ -42,12 +38,5 @@ public final class Memory {
       tables = Tables.get();
     }
     return tables;
-  }
-
-  synchronized Incumbent incumbent(Hash search) {
-    if (incumbents.size() > MAX_SEARCHES) {
-      incumbents.remove(incumbents.keySet().iterator().next());
-    }
-    return incumbents.computeIfAbsent(search, _ -> new Incumbent());
   }
 }

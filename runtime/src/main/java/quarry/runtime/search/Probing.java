@@ -146,7 +146,7 @@ final class Probing {
                     bound == FAILED
                         ? Objects.requireNonNull(failure)
                         : engine.outcome(bound > above));
-    if (order.hasMaxFuel()) {
+    if (order.hasMaxFuel() || engine.isInlined()) {
       return report;
     }
     Adviser adviser = new Adviser(visit, calls, scores, probe.getPly());

@@ -17,6 +17,8 @@ import quarry.runtime.job.SequentialRun;
 import quarry.runtime.job.TestJobs;
 import quarry.runtime.search.Memory;
 import quarry.wire.Outcome;
+import quarry.wire.StepOrder;
+import quarry.wire.StepReport;
 import quarry.wire.Task;
 import quarry.wire.Vertex;
 
@@ -106,6 +108,60 @@ class InlinedSearchTest {
     assertThat(first)
         .extracting(Vertex::getKind)
         .containsExactly(Vertex.Kind.SPAWN, Vertex.Kind.THEN, Vertex.Kind.SPAWN, Vertex.Kind.CHECK);
+  }
+
+  /** The lock would take some seconds, and the exit beside it makes it needless. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLongOneInACycleDoesNotHideTheTasksAfterIt(boolean searches) throws Exception {
+    JobPackage job = TestJobs.resource("Locked", "22", "" + searches, "true");
+    Program host = TestJobs.load(job);
+    StepReport report = firstReport(host, TestHost.order(job.root()), 1_000_000);
+    assertThat(report.getGraph().getVerticesList())
+        .anyMatch(vertex -> vertex.getKind() == Vertex.Kind.ANY && vertex.getInputsCount() == 3);
+    assertThat(report.getTasks()).isLessThan(1 << 20);
+    assertThat(checked(host, job.root(), report).getGraph()).isEqualTo(report.getGraph());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCycleThatNeedsALongOneStillEnds(boolean searches) throws Exception {
+    JobPackage job = TestJobs.resource("Locked", "14", "" + searches, "false");
+    Program program = TestJobs.load(job);
+    Crowd crowd = new Crowd(program, 1, 1_000_000_000).withoutLiars();
+    crowd.watcher = (_, _) -> assertThat(crowd.steps).isLessThan(200);
+    Outcome outcome = TestJobs.with(program, _ -> crowd.solveInOrder(job.root()));
+    assertThat(TestJobs.answerOf(outcome)).isEqualTo(true);
+    assertThat(crowd.steps).isGreaterThan(1);
+  }
+
+  @Test
+  void aGameUsesWhatEarlierStepsProvedAndItsCheckerNeedNot() throws Exception {
+    JobPackage job = TestJobs.resource("Book", "1");
+    Program host = TestJobs.load(job);
+    Task next = TestJobs.resource("Book", "2").root();
+    StepReport cold = firstReport(host.with(new Memory()), TestHost.order(next), 1);
+    firstReport(host, TestHost.order(job.root()), 1);
+    StepReport warm = firstReport(host, TestHost.order(next), 1);
+
+    assertThat(warm.getTasks()).isLessThan(cold.getTasks() / 2);
+    assertThat(warm.getOutcome())
+        .matches(Outcome::hasValue)
+        .isEqualTo(cold.getOutcome())
+        .isEqualTo(checked(host, next, warm).getOutcome());
+  }
+
+  /** By a worker that knows nothing. */
+  private static StepReport checked(Program program, Task task, StepReport report)
+      throws Exception {
+    StepOrder.Builder check =
+        TestHost.order(task).setCut(report.getCut()).setMaxFuel(report.getFuel());
+    return firstReport(program.with(new Memory()), check, 1);
+  }
+
+  private static StepReport firstReport(Program program, StepOrder.Builder order, long tickNanos)
+      throws Exception {
+    return TestJobs.with(program, _ -> TestHost.run(program, order, () -> tickNanos)).getFirst();
   }
 
   /** One call to a step, each by a worker that knows nothing. */
