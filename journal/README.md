@@ -161,6 +161,8 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A cycle through a search or a checked task did not end](bug-cycles-through-searches.md)
 - [A cycle that took more fuel than one task may was started again for ever](bug-longest-cycles-never-end.md)
 - [The second walk of an endless probe could fill the heap](bug-retrace-fills-the-heap.md)
+- [A long search in a cycle hid a true task after it](bug-long-search-in-a-cycle-hides-siblings.md)
+- [Games below shared tasks began each step with an empty table](bug-inlined-games-start-cold.md)
 
 ### Other jobs and calls that did not end, or were late
 

@@ -53,7 +53,9 @@ final class Repair {
   private Clock.@Nullable Timer batch;
   private boolean sweeping;
   private long listDigest;
-  private long serial;
+
+  /** At a start any charter is new, since a revocation may have come just before. */
+  private long serial = -1;
 
   /** The member list drops a revoked member only a moment after the charter does. */
   private long charterNewUntilMs = Long.MIN_VALUE;
@@ -69,7 +71,6 @@ final class Repair {
   }
 
   void start() {
-    serial = context.charter().getSerial();
     sweepLater();
   }
 

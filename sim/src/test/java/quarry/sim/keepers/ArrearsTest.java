@@ -38,6 +38,12 @@ class ArrearsTest {
         bench.world.network().filter((_, _, message) -> !message.getKeepers().hasCopy());
     bench.world.runFor(20_000);
     assertThat(arrears()).anyMatch(it -> it.getCopies() > 0);
+    for (Station station : bench.up()) {
+      station.machine.crash();
+      station.machine.restart();
+    }
+    bench.world.runFor(20_000);
+    assertThat(arrears()).anyMatch(it -> it.getCopies() > 0);
     stall.undo();
     bench.world.runFor(60_000);
     assertThat(arrears()).containsOnly(ClientReply.Arrears.getDefaultInstance());
