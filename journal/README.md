@@ -225,6 +225,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [The release failed in an accented folder, and lacked its debugger](bug-release-does-not-start.md)
 - [A restored folder that was then rotated cannot renew later members](bug-renewal-after-restore-and-rotation.md)
 - [Following the upgrade steps took away the right to submit](bug-renewal-drops-terms.md)
+- [Replacing all first contacts split the grid for half an hour](bug-replaced-contacts-split-the-grid.md)
 - [A retired or revoked job was called certified](bug-retired-job-called-certified.md)
 - [A keyed retry of a resumption was refused though its job was saved](bug-retried-resumption-refused.md)
 - [submit said "refused" of a saved job if its ticket did not fit the disk](bug-saved-but-refused.md)

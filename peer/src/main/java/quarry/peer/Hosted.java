@@ -185,6 +185,7 @@ final class Hosted implements Receiver, Suspends.Sleeper {
       return;
     }
     boolean alone = members.size() <= 1;
+    contacts.forgetGone(members);
     contacts.tick(alone);
     reachability.tick();
     Member.Presence next = reachability.presence(offer.mostlyAwake());

@@ -127,6 +127,16 @@ class DaemonTest {
   }
 
   @Test
+  void aFirstContactThatComesBackWithANewKeyIsMetAgain() throws IOException {
+    startGrid(3);
+    Profile successor = cooperative.join("successor");
+    Daemon old = daemons.removeFirst();
+    old.close();
+    daemons.add(Daemon.start(successor.folder(), DaemonOptions.dedicated(old.address(), 0)));
+    eventually("all know all", () -> daemons.stream().allMatch(daemon -> alive(daemon) == 3));
+  }
+
+  @Test
   void aRevocationShownToOnePeerReachesTheProfilesOfAll() throws IOException {
     startGrid(4);
     Profile operator = cooperative.join("operator");

@@ -4,14 +4,18 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.core.identity.PeerId;
 import quarry.core.members.Member;
+import quarry.core.members.Members;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Profile;
 
@@ -24,11 +28,19 @@ public final class FirstContacts {
   /** Now and then even in company, so that two halves of a grid that never met become one. */
   private static final int IN_COMPANY_TICKS = 1800;
 
+  /** A contact that is not listed so long after it was met has gone. */
+  private static final int LISTED_WITHIN_TICKS = 10;
+
+  /** About so many members look for a contact that has gone, however large the grid is. */
+  private static final int SEEKERS = 16;
+
+  private record Meeting(PeerId peer, long tick, double draw) {}
+
   private final Host host;
   private final TlsNetwork network;
   private final Profile profile;
   private final Consumer<Member> introduce;
-  private final Set<Contact> met = new HashSet<>();
+  private final Map<Contact, Meeting> met = new HashMap<>();
   private final Queue<Contact> untried = new ArrayDeque<>();
 
   /** The failures since the last success, each of which is logged once. */
@@ -36,6 +48,7 @@ public final class FirstContacts {
 
   private int backoffTicks = 1;
   private int ticksSinceTry = IN_COMPANY_TICKS;
+  private long ticks;
   private boolean metAll;
   private @Nullable String trouble;
 
@@ -51,7 +64,23 @@ public final class FirstContacts {
     return trouble;
   }
 
+  /** A contact that has gone may return with a new key, and know nobody. Only a dial finds it. */
+  public void forgetGone(Members members) {
+    boolean hasGone =
+        met.values()
+            .removeIf(it ->
+                ticks - it.tick() > LISTED_WITHIN_TICKS
+                    && it.draw() * members.size() < SEEKERS
+                    && !it.peer().equals(host.self())
+                    && !members.isAlive(it.peer()));
+    if (hasGone) {
+      metAll = false;
+      backoffTicks = 1;
+    }
+  }
+
   public void tick(boolean alone) {
+    ticks++;
     // Company proves little: peers that start together can form islands, each with a contact.
     boolean searching = alone || !metAll;
     if (++ticksSinceTry < (searching ? backoffTicks : IN_COMPANY_TICKS)) {
@@ -63,9 +92,9 @@ public final class FirstContacts {
     backoffTicks = Math.min(backoffTicks + growth, longest);
     try {
       List<Contact> contacts = new ArrayList<>(profile.contacts());
-      metAll = met.containsAll(contacts);
+      metAll = met.keySet().containsAll(contacts);
       if (searching && !alone) {
-        contacts.removeAll(met);
+        contacts.removeAll(met.keySet());
       }
       Collections.shuffle(contacts);
       // A peer that is alone tries the next contact as soon as one fails, and not a tick later.
@@ -87,7 +116,8 @@ public final class FirstContacts {
     network.meet(
         contact,
         member -> {
-          met.add(contact);
+          met.put(
+              contact, new Meeting(member.peer(), ticks, ThreadLocalRandom.current().nextDouble()));
           if (!member.peer().equals(host.self())) {
             untried.clear();
             backoffTicks = 1;
