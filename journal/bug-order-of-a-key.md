@@ -11,3 +11,8 @@
 **Cost.** Right programs that 0.2.0 ran fail if they go through a key that was filled in another order, in a way that is not proved, as in picking a winner or summing doubles. A `TreeSet` mends them. Each miss, and each `computeIfAbsent`, walks its key once more, which was not timed.
 
 **What failed.** The first fix gave the miss a sorted copy, since Java leaves a hash table's order open, and refused next to nothing. But an unchanged set has one order. Another tester's memo gave weights by position, the caller matched them to the same set, and the value was silently wrong. Sorting every table of such a job would have ended the documented insertion order.
+
+A third tester then found loops that `Folds` passed wrongly: a count that is reset, a copy that `removeIf` prunes by itself, and a `throw`. Those now fail (`LoopResetsItsCount` to `LoopThrowsAnElement`).
+
+**Still open.** A loop that passes the proof can show the order by a tie between 0.0 and -0.0, by identity hashes of new objects, or by the message of an exception from a method that it calls.
+By reading, it can also by replacing values in a copy of a map. 0.2.0 was as wrong. Refusing these would refuse every such loop that takes a least `double` or calls a method. `KnownDifferencesTest` is expected to fail.
