@@ -55,7 +55,13 @@ from audit.promises.scenarios.limits import (
     true_bounds,
     widest,
 )
-from audit.promises.scenarios.members import renewal, revoke, revoke_busy, revoke_researcher
+from audit.promises.scenarios.members import (
+    new_contacts,
+    renewal,
+    revoke,
+    revoke_busy,
+    revoke_researcher,
+)
 from audit.promises.scenarios.neighbours import comb, glutton, heavy, overflow, rivals, snoop
 from audit.promises.scenarios.networks import (
     bridge,
@@ -82,7 +88,7 @@ EXTRA += [curfew, rot, cramped, no_room, shutdown, amnesia, queued_retry, stubbo
 EXTRA += [crowded, exodus, desertion, slow_leave, slow_desertion, last_five, forgetful]
 EXTRA += [leave_and_crash, emptied_cancel, restored_cancel, faded_cancel]
 EXTRA += [evictions, cached_inputs, overfill, locked, roomless]
-EXTRA += [revoke, revoke_busy, revoke_researcher, renewal]
+EXTRA += [revoke, revoke_busy, revoke_researcher, renewal, new_contacts]
 EXTRA += [snoop, overflow, glutton, comb, rivals, heavy]
 EXTRA += [deepest, widest, graphs, bulk, slow_links, long_shared, true_bounds]
 SCENARIOS = {scenario.__name__: scenario for scenario in DEFAULT + EXTRA}

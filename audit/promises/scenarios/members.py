@@ -1,10 +1,10 @@
-"""Members who are revoked, and members who renew."""
+"""Members who are revoked, renew, or join again."""
 
 import time
 
-from audit.promises.machines import Peer, Watch, each, wait_for
+from audit.promises.machines import CONTACTS, Peer, Watch, each, wait_for
 from audit.promises.run import Run
-from audit.promises.scenarios.crashes import kill_all, replace
+from audit.promises.scenarios.crashes import kill_all, leave, replace
 from audit.promises.scenarios.keepers import APART_S, lose_pairs, waiting_job
 
 SPREAD_S = 3  # For a new charter to reach a small grid.
@@ -145,3 +145,18 @@ def renewal(run: Run) -> None:
     run.expect_ends("P2", "a job outlives two pairs of keepers who had renewed", [job], 45)
     replace(keepers[:4])
     run.hold(APART_S)
+
+
+def new_contacts(run: Run) -> None:
+    """All first contacts leave, and join again with new keys, so they know only each other."""
+    with run.quiet():
+        contacts = run.peers[:CONTACTS]
+        run.fault("leave", contacts)
+        for peer in contacts:
+            leave(run, peer)
+        run.hold(APART_S)
+        replace(contacts)
+        t0 = run.now()
+        whole = wait_for(run.is_whole, 60)
+        what = "the grid finds its new first contacts, in 60 s"
+        run.expect("P11", what, whole, f"{run.now() - t0:.0f} s")
