@@ -73,11 +73,11 @@ Each run had a lane of nine cores. Builds of newer commits briefly shared them, 
 | b443ed0e | `--seed 1072320797 --peers 5 --no-load emptied_cancel restored_cancel` | 8 | 204 | **Two ends**, after backups |
 
 That is 1,831 saved jobs and 26,114 calls, with no wrong value and no lost job. Each time the judge noticed all 20 planted violations.
-The three real ones are the product's, and the README's [known issues](../README.md#known-issues) have them:
+The three real ones were the product's. At that time:
 
-- On five members, a job that was read as cancelled was read with its value 9 s later, after two backups were restored. `SecondEndTest` is expected to fail on that.
-- The recursion had not ended after 150 s, and counted 58 million tasks. `DeepRecursionTest` is expected to fail on its repeated work.
-- The formula had done 61,043 tasks after 90 s, with 45,954 ready and one peer at work. No test is expected to fail on that.
+- On five members, a job that was read as cancelled was read with its value 9 s later, after two backups were restored. `SecondEndTest` was expected to fail on that.
+- The recursion had not ended after 150 s, and counted 58 million tasks. `DeepRecursionTest` was expected to fail on its repeated work.
+- The formula had done 61,043 tasks after 90 s, with 45,954 ready and one peer at work. No test was expected to fail on that.
 
 The cores were about half idle under those two, so crowding does not explain them. Both were then cancelled, so their values were not seen.
 
@@ -86,8 +86,9 @@ So the stall in `overfill` was not checked again.
 
 ## After the last fixes
 
-A third model, which wrote neither the product nor the check, made these runs, each with a fresh seed, and changed nothing in the check.
-Each run had eight or nine cores to itself, while other work ran on the rest of the machine. Each took the newest commit, since fixes were still landing.
+A third model, which wrote neither the product nor the check, made these runs. All but one had a fresh seed. It added `new_contacts`, and changed nothing else in the check.
+Each run had a lane of eight or nine cores, while other work ran on the machine. Python's tests shared the lane of `slow_leave` for a minute or two.
+Fixes were still landing, so the runs are on several commits, of which 81b58466 is the last.
 
 | Commit | Options | Saved | Calls | Violations |
 |---|---|---|---|---|
@@ -98,20 +99,39 @@ Each run had eight or nine cores to itself, while other work ran on the rest of 
 | fe06b226 | `--seed 745059358 long_idle needle wake clocks wrong_date full_restart bridge star sieve large lids setback` | 243 | 3,030 | None |
 | 947e66f4 | `--seed 377529029 --no-load revoke_busy revoke_researcher renewal locked crowded` | 381 | 3,147 | None. The revoked member held the root, so only the new job tested it |
 | 3dc8db27 | `--seed 320115369 --peers 18 --no-load exodus desertion slow_desertion` | 21 | 330 | **The grid stays split in two**, which gave 33 violations |
+| 4398d87f | `--seed 996360619 --peers 10 --liars 1 --no-load stubborn` | 88 | 959 | None. `LONG_BATCHES` took 28 s, and the other 12 lies 3 to 9 |
+| 4398d87f | `--seed 74409405 --peers 5 --no-load emptied_cancel restored_cancel` | 8 | 140 | None |
+| e0a40d86 | `--seed 30474618 --peers 8 --no-load true_bounds long_shared graphs bulk widest deepest` | 29 | 268 | None. `widest` and `deepest` took 1 s each, and the larger graph 35 s |
+| e0a40d86 | `--seed 677592076 --peers 9 --no-load emptied_cancel restored_cancel last_five` | 13 | 212 | None |
+| ce57c613 | `--seed 320115369 --peers 18 --no-load exodus desertion slow_desertion` | 21 | 216 | None. The split's seed again, but other peers left, so it does not show the fix |
+| ce57c613 | `--seed 1021483161` | 572 | 8,820 | None |
+| ce57c613 | `--seed 420351184 --peers 5 --no-load emptied_cancel restored_cancel` | 8 | 141 | None |
+| 81b58466 | `--seed 332959586 --no-load new_contacts` | 13 | 109 | None. The grid was whole 1 s after the contacts had started |
+| 3dc8db27 | `--seed 1067351680 --no-load new_contacts` | 13 | 143 | **The split**, with 16 violations. A control, on the commit that first showed it |
+| 81b58466 | `--seed 291879410 --peers 7 --slots 2 --mix tricky --cancels 0.3 strike split old_disks damage blackout` | 171 | 2,196 | None |
+| 81b58466 | `--seed 66508248 --no-load slow_leave leave_and_crash` | 17 | 145 | None |
+| 81b58466 | `--seed 399823851 --mix searches flapping stale_address flood revoke stranded` | 441 | 4,186 | None |
+| 81b58466 | `--seed 747256489 --peers 8 --no-load true_bounds long_shared graphs bulk widest deepest` | 29 | 257 | None |
+| 81b58466 | `python3 -m audit local DIR` | 46 | 204 | None |
+| 81b58466 | `--seed 225452072 --peers 9 --no-load emptied_cancel restored_cancel last_five` | 13 | 213 | None |
+| 81b58466 | `--seed 1028859871 --peers 8 --no-load no_room cramped rot full_disks queued_retry amnesia` | 15 | 172 | None. One answer in `queued_retry` took 10.1 s, within the judge's allowance |
+
+The 22 runs of `audit.promises` saved 3,048 jobs and made 40,351 calls, with no wrong value, second end or lost job. Each time the judge noticed all 20 planted violations.
 
 In the split, nine keepers left in turn, and all three first contacts were among them. They joined again with new keys and empty folders, and met only each other.
-For the five minutes until the run ended, neither half could read the other's jobs. By reading, the old peers call on contacts by key, and dial a known contact's address again only rarely.
+For the five minutes until the run ended, neither half could read the other's jobs. [The bug's entry](bug-replaced-contacts-split-the-grid.md) has the cause and the fix.
+A seed does not fix the keys, and so not the keepers. `new_contacts` therefore replaces the three contacts on purpose.
 
 ## What it found
 
 | Fault | State at its last run |
 |---|---|
-| On five members, two restored backups and a split give a job two ends. The two count each other's answers when they catch up | open at b443ed0e |
-| `quarry leave` erased a seat after 3 s, handed over or not. With 70 MiB of input and links of 20 Mbit/s, four who left in turn stranded a job | mended by 0a98b7b0, where half of such leavers are refused although peers have room. One run at 28b7b4f6 had no violation |
+| On five members, two restored backups and a split give a job two ends. The two count each other's answers when they catch up | seen up to b443ed0e, and not at 4398d87f or ce57c613. The README's [known issues](../README.md#known-issues) have the cases that remain, which the check does not make |
+| `quarry leave` erased a seat after 3 s, handed over or not. With 70 MiB of input and links of 20 Mbit/s, four who left in turn stranded a job | mended by 0a98b7b0, where half of such leavers are refused although peers have room. The runs at 28b7b4f6 and 81b58466 had no violation |
 | One researcher's results that wait for room fill the caches, and another's job stalls | seen up to 0f532a49, and not in one run at 81a0d396 |
-| A recursion 99,000 deep does not end in 150 s, and a formula of 90,000 tasks not in 90 | both open at 060dc036, on half-idle cores |
-| On seven members, a blackout with two lost disks strands jobs. By reading, each of the three keepers that are left needs three others | seen in two runs of two up to 0f532a49, and in neither of those at 060dc036 and 28b7b4f6 |
-| If all first contacts are replaced at once, newcomers form a second grid, which the first does not find for minutes | open at 3dc8db27 |
+| A recursion 99,000 deep does not end in 150 s, and a formula of 90,000 tasks not in 90 | seen up to 060dc036. Each took 1 s at e0a40d86 |
+| On seven members, a blackout with two lost disks strands jobs. By reading, each of the three keepers that are left needs three others | seen in two runs of two up to 0f532a49, and in none of those at 060dc036, 28b7b4f6 and 81b58466 |
+| If all first contacts are replaced at once, newcomers form a second grid, which the first does not find for minutes | mended by ce57c613. `new_contacts` fails at 3dc8db27 and passes at 81b58466 |
 
 ## Changes to the check after a run
 
@@ -125,10 +145,12 @@ No time limit was raised.
 | `revoke_busy` | Its rounds are shorter, and it waits until the other peers have worked for longer than a round. It had stopped as inconclusive |
 | `stuck` | Removed. Its initialiser passed the limit of 10 s, so the job was rightly refused |
 | `slow_leave`, `overfill` | Each gained a control |
+| `new_contacts` | Added, since `desertion` replaces all first contacts only by chance |
 
 ## Not shown
 
 - `renewal`, `locked`, `forgetful` and `glutton` pass on 0.2.0, so they do not reach the bugs that they were written for. `stubborn` needs liars that 0.2.0 lacks.
-- Not run on 0.2.0: `stubborn`, `overflow`, `comb`, `heavy`, `bulk`, `widest`, `deepest`, `faded_cancel`, `roomless`, and those with slow links.
-- Each of the README's lines has run on some commit of 0.3.0, but no one commit had the whole check.
+- Not run on 0.2.0: `stubborn`, `overflow`, `comb`, `heavy`, `bulk`, `widest`, `deepest`, `faded_cancel`, `roomless`, `new_contacts`, and those with slow links.
+- Each of the README's lines has run on some commit of 0.3.0, but no one commit had the whole check. 81b58466 had 7 of the 19.
+- Not run after the last fixes: the lines with 14 peers (last at 060dc036) and `snoop` (last at 28b7b4f6). The sandbox has changed since both.
 - No liar of the lab poisons a shared task or a constant. `Strain.java` has jobs for one.
