@@ -118,6 +118,11 @@ Fixes were still landing, so the runs are on several commits, of which 81b58466 
 
 The 22 runs of `audit.promises` saved 3,048 jobs and made 40,351 calls, with no wrong value, second end or lost job. Each time the judge noticed all 20 planted violations.
 
+A developer (a model) then ran the two lines that were left, unchanged, at 81b58466. Neither had a violation: `--seed 1679` with 14 peers and two liars saved 269 jobs
+in 5,044 calls, and `--seed 29649` with `snoop` 31 in 357.
+
+In the simulator, `chaos-all` on 12 peers passed 3,000 fresh seeds from 3,000,000 at 1a7363d4, and 3,000 from 3,100,000 at 81b58466. They ran 26,240 jobs.
+
 In the split, nine keepers left in turn, and all three first contacts were among them. They joined again with new keys and empty folders, and met only each other.
 For the five minutes until the run ended, neither half could read the other's jobs. [The bug's entry](bug-replaced-contacts-split-the-grid.md) has the cause and the fix.
 A seed does not fix the keys, and so not the keepers. `new_contacts` therefore replaces the three contacts on purpose.
@@ -151,6 +156,5 @@ No time limit was raised.
 
 - `renewal`, `locked`, `forgetful` and `glutton` pass on 0.2.0, so they do not reach the bugs that they were written for. `stubborn` needs liars that 0.2.0 lacks.
 - Not run on 0.2.0: `stubborn`, `overflow`, `comb`, `heavy`, `bulk`, `widest`, `deepest`, `faded_cancel`, `roomless`, `new_contacts`, and those with slow links.
-- Each of the README's lines has run on some commit of 0.3.0, but no one commit had the whole check. 81b58466 had 7 of the 19.
-- Not run after the last fixes: the lines with 14 peers (last at 060dc036) and `snoop` (last at 28b7b4f6). The sandbox has changed since both.
+- Each of the README's lines has run on some commit of 0.3.0, but no one commit had the whole check. 81b58466 had 9 of the 19.
 - No liar of the lab poisons a shared task or a constant. `Strain.java` has jobs for one.
