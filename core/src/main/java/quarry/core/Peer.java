@@ -35,6 +35,9 @@ public final class Peer {
   private final Stealing stealing;
   private final Keepers keepers;
 
+  /** The machine is about to shut down or to sleep. */
+  private boolean isStopping;
+
   /** Simulated peers share one {@code rosters}, and so the memory of their member lists. */
   public Peer(Env env, Rosters rosters) {
     this(env, rosters, Defences.DEFAULT, Limits.DEFAULT);
@@ -121,6 +124,7 @@ public final class Peer {
    * Hands over loans and jobs before a shutdown. Calls back when done, or when it has tried enough.
    */
   public void leave(Runnable done) {
+    isStopping = true;
     membership.setGoing(true);
     work.leave(() -> keepers.leave(() -> membership.leave(done)));
   }
@@ -132,9 +136,8 @@ public final class Peer {
   public void bequeath(IntConsumer done) {
     membership.setGoing(true);
     keepers.bequeath(left -> {
-      if (left > 0) {
-        membership.setGoing(false);
-        keepers.stay();
+      if (!isStopping) {
+        stay();
       }
       done.accept(left);
     });
@@ -142,6 +145,7 @@ public final class Peer {
 
   /** Hands over as for a shutdown, but stays a member: the machine is about to sleep. */
   public void doze(Runnable done) {
+    isStopping = true;
     membership.setGoing(true);
     work.leave(() -> {});
     keepers.leave(done);
@@ -149,9 +153,15 @@ public final class Peer {
 
   /** Ends a {@link #doze}, whether the machine slept or not. */
   public void wake(int slots) {
-    membership.setGoing(false);
-    keepers.stay();
+    isStopping = false;
+    stay();
     work.setSlots(slots);
+  }
+
+  private void stay() {
+    if (keepers.stay()) {
+      membership.setGoing(false);
+    }
   }
 
   /** The running jobs in whose committees this peer sits. */

@@ -1,5 +1,7 @@
 package quarry.core.keepers;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
@@ -49,6 +51,12 @@ public final class Keepers {
   private final Repair repair;
   private final Courier courier;
   private final Gateway gateway;
+
+  /** Who waits for the bequest that is under way. */
+  private @Nullable IntConsumer testator;
+
+  /** Whether a bequest has found that nothing needs this disk. */
+  private boolean isReleased;
 
   public Keepers(Env env, Members members, BlobStore blobs, PayloadStore payloads, Roots roots) {
     this(env, members, blobs, payloads, roots, Limits.DEFAULT);
@@ -177,18 +185,37 @@ public final class Keepers {
 
   /**
    * As {@link #leave}, and also passes its results on, for as long as that gets anywhere. Calls
-   * back with the number of jobs that still need this disk.
+   * back with the number of jobs that still need this disk. A call that comes meanwhile starts
+   * nothing, and gets the answer in place of the first.
    */
   public void bequeath(IntConsumer done) {
-    setLeaving(true);
-    custody.tenures().forEach(Tenure::callRoll);
-    Bequest bequest = new Bequest(context, store, vault, custody, exchange, done);
-    new Departure(context, store, custody, exchange, bequest::begin).poll();
+    boolean isUnderWay = testator != null;
+    testator = done;
+    if (!isUnderWay) {
+      setLeaving(true);
+      custody.tenures().forEach(Tenure::callRoll);
+      Bequest bequest = new Bequest(context, store, vault, custody, exchange, this::bequeathed);
+      new Departure(context, store, custody, exchange, bequest::begin).poll();
+    }
   }
 
-  /** Takes seats again after {@link #leave}, and keeps those that it still has. */
-  public void stay() {
-    setLeaving(false);
+  private void bequeathed(int left) {
+    IntConsumer done = requireNonNull(testator);
+    testator = null;
+    isReleased |= left == 0;
+    done.accept(left);
+  }
+
+  /**
+   * Takes seats again after {@link #leave}, and keeps those that it still has. Others then count on
+   * its copies, so this does nothing while its disk may yet be erased. Says whether it stays.
+   */
+  public boolean stay() {
+    boolean stays = testator == null && !isReleased;
+    if (stays) {
+      setLeaving(false);
+    }
+    return stays;
   }
 
   private void setLeaving(boolean leaving) {

@@ -108,6 +108,28 @@ class BequestTest {
     assertThat(bench.up()).anyMatch(it -> it.machine.disk().payloads().has(VALUE.payload()));
   }
 
+  /** A holder that took seats again would count as a copy for the others, while it goes too. */
+  @ParameterizedTest(name = "{0}")
+  @ValueSource(strings = {"asked again", "woken"})
+  void theLastHoldersDoNotVouchForEachOther(String interruption) {
+    Bench bench = new Bench(1, 8).start();
+    endWithValue(bench);
+    List<Integer> answers = new ArrayList<>();
+    bench.stations.forEach(holder -> leave(bench, holder, answers));
+    bench.world.runFor(10_000);
+    for (Station holder : bench.stations) {
+      if (interruption.equals("woken")) {
+        holder.keepers.stay();
+      } else {
+        leave(bench, holder, answers);
+      }
+    }
+    bench.world.runFor(90_000);
+
+    assertThat(answers).hasSize(8).contains(1);
+    assertThat(bench.up()).anyMatch(it -> it.machine.disk().payloads().has(VALUE.payload()));
+  }
+
   @Test
   void withNoHeirsKeepersGoOnlyWhileTheRestOutliveARestart() {
     Bench bench = new Bench(1, 8).start();
