@@ -76,6 +76,11 @@ final class ProgressText {
 
   private static String keepers(JobStatus status) {
     Shape shape = status.chain().committee().shape();
+    if (status.keepersCatchingUp() > 0) {
+      return "%d of %d answer, %d of them still catching up; a decision needs %d votes"
+          .formatted(
+              status.keepersAnswering(), shape.size(), status.keepersCatchingUp(), shape.quorum());
+    }
     return status.keepersAnswering() == shape.size()
         ? "all %d answer".formatted(shape.size())
         : "%d of %d answer; a decision needs %d"

@@ -86,7 +86,8 @@ final class Following extends Errand<Answer<JobStatus>> {
           convicted.isEmpty() || Sources.restOn(chain.job(), result, convicted),
           "a peer named liars that the result does not rest on");
       rotation.prefer(gateway);
-      finish(new Answer.Got<>(new JobStatus(chain, chain.account().getProgress(), 0, convicted)));
+      finish(
+          new Answer.Got<>(new JobStatus(chain, chain.account().getProgress(), 0, 0, convicted)));
       return;
     }
     Progress progress = found.getProgress();
@@ -94,7 +95,9 @@ final class Following extends Errand<Answer<JobStatus>> {
         new JobStatus(
             chain,
             progress.toBuilder().setWaitReason(plain(progress.getWaitReason())).build(),
-            found.getKeepersAnswering());
+            found.getKeepersAnswering(),
+            found.getKeepersCatchingUp(),
+            List.of());
     rotation.prefer(gateway + 1);
     long nowMs = clock.nowMs();
     if (nowMs >= untilMs && !onlyEnd) {

@@ -11,13 +11,18 @@ import quarry.wire.Progress;
  * @param chain verified. It has the state, the outcome, the submission and the record to export
  * @param progress as peers report it, with the reason for any wait; of an ended job, the last
  * @param keepersAnswering as the gateway reports it; 0 once the job has ended
+ * @param keepersCatchingUp those of them that cannot vote yet
  * @param convicted verified proofs against members who may be the only voters on a part of its
  *     result
  */
 public record JobStatus(
-    Chain chain, Progress progress, int keepersAnswering, List<Conviction> convicted) {
+    Chain chain,
+    Progress progress,
+    int keepersAnswering,
+    int keepersCatchingUp,
+    List<Conviction> convicted) {
   public JobStatus(Chain chain, Progress progress, int keepersAnswering) {
-    this(chain, progress, keepersAnswering, List.of());
+    this(chain, progress, keepersAnswering, 0, List.of());
   }
 
   /** The names of those members. */
@@ -25,9 +30,10 @@ public record JobStatus(
     return convicted.stream().map(it -> it.liar().ownerName()).toList();
   }
 
-  /** Whether it runs, but too few of its keepers answer for it to end. */
+  /** Whether it runs, but too few of its keepers can vote for it to end. */
   public boolean isStranded() {
-    return !chain.hasEnded() && keepersAnswering < chain.committee().shape().quorum();
+    return !chain.hasEnded()
+        && keepersAnswering - keepersCatchingUp < chain.committee().shape().quorum();
   }
 
   /**

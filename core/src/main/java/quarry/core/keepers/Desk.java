@@ -104,7 +104,7 @@ final class Desk {
       watch.knownRank = entry.rank;
     }
     if (entry != null && tenure != null && (tenure.hasStarted() || !entry.onTrial)) {
-      tell.setReceipt(tenure.receipt());
+      tell.setReceipt(tenure.receipt()).setStatus(tenure.status());
     }
     if (custody.isRunning(id)) {
       tell.setProgress(context.roots().progress(id));

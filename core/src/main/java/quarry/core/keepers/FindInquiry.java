@@ -126,19 +126,17 @@ final class FindInquiry extends Inquiry {
       Shape shape = known.committee().shape();
       if (serving.size() < shape.quorum()) {
         progress.setWaitReason(
-            "it is stranded, and `quarry submit --resume ID` would finish it: only "
-                + serving.size()
-                + " of the job's "
-                + shape.size()
-                + " keepers answer, and its end waits for "
-                + shape.quorum());
+            Stranding.explain(context, known, serving.size(), catchingUp.values()));
       } else if (serving.values().stream().filter(tell -> !tell.getCramped()).count()
           < shape.quorum()) {
         progress.setWaitReason(
             "its value is ready, but too few peers have room to keep it, in all or in its"
                 + " researcher's share. It ends when older results expire or volunteers give more disk");
       }
-      found.setProgress(progress).setKeepersAnswering(serving.size());
+      found
+          .setProgress(progress)
+          .setKeepersAnswering(serving.size() + catchingUp.size())
+          .setKeepersCatchingUp(catchingUp.size());
     }
     call.answer(ClientReply.newBuilder().setFound(found));
   }

@@ -22,6 +22,7 @@ import quarry.wire.KeepersMessage.Ask;
 import quarry.wire.KeepersMessage.Tell;
 import quarry.wire.Progress;
 import quarry.wire.Refusal;
+import quarry.wire.Stand;
 
 /**
  * A gateway follows a job's chain to its latest committee, and collects what that says. It starts
@@ -42,6 +43,9 @@ abstract class Inquiry {
 
   /** By seat, of the latest committee. */
   final Map<Integer, Tell> serving = new TreeMap<>();
+
+  /** Its other seats that have answered. */
+  final Map<Integer, Tell> catchingUp = new TreeMap<>();
 
   final Set<PeerId> asked = new LinkedHashSet<>();
   final Map<PeerId, Integer> ranks = new HashMap<>();
@@ -151,14 +155,15 @@ abstract class Inquiry {
   /** The furthest report that cannot be a liar's boast. Most keepers hear seldom of the work. */
   final Progress progress() {
     List<Progress> reports =
-        serving.values().stream()
-            .filter(Tell::hasProgress)
-            .map(Tell::getProgress)
-            .sorted(
-                Comparator.comparingLong(Inquiry::workOf)
-                    .thenComparingLong(Progress::getMsSinceProgress)
-                    .reversed())
-            .toList();
+        (serving.isEmpty() ? catchingUp : serving)
+            .values().stream()
+                .filter(Tell::hasProgress)
+                .map(Tell::getProgress)
+                .sorted(
+                    Comparator.comparingLong(Inquiry::workOf)
+                        .thenComparingLong(Progress::getMsSinceProgress)
+                        .reversed())
+                .toList();
     if (reports.isEmpty()) {
       return Progress.getDefaultInstance();
     }
@@ -195,6 +200,11 @@ abstract class Inquiry {
     if (!receipt.isEmpty() && tell.getRank() == rank()) {
       committee.verify(seat, Statements.receipt(id, known.epoch(), committee.token(seat)), receipt);
       serving.put(seat, tell);
+      catchingUp.remove(seat);
+    } else if (tell.getStatus() != Stand.Status.VOTING
+        && tell.getRank() == rank()
+        && !serving.containsKey(seat)) {
+      catchingUp.put(seat, tell);
     }
     if (tell.hasRefusal()) {
       refusal = tell.getRefusal();
@@ -212,6 +222,7 @@ abstract class Inquiry {
     boolean first = chain == null;
     chain = longer;
     serving.clear();
+    catchingUp.clear();
     nextPullRound = 0;
     pulled.clear();
     for (PeerId keeper : longer.hasEnded() ? List.<PeerId>of() : audienceOf(longer.committee())) {

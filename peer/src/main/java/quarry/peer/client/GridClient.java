@@ -170,8 +170,7 @@ public final class GridClient implements AutoCloseable {
   /** Fetches the job's value, if it has one that is not at hand. */
   public JobStatus withValue(JobStatus status) throws IOException {
     return status.chain().state() == JobListing.State.DONE
-        ? new JobStatus(
-            whole(status.chain()), status.progress(), status.keepersAnswering(), status.convicted())
+        ? new JobStatus(whole(status.chain()), status.progress(), 0, 0, status.convicted())
         : status;
   }
 

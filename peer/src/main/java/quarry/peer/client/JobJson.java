@@ -115,6 +115,7 @@ public final class JobJson {
     if (!status.chain().hasEnded()) {
       object.put("keepers", status.chain().committee().shape().size());
       object.put("keepers_answering", status.keepersAnswering());
+      object.put("keepers_catching_up", status.keepersCatchingUp());
       object.put("progress", progress(status.progress(), times));
     }
     return object;

@@ -310,7 +310,9 @@ class ApiTest {
 
       new Values()
           .result(
-              new JobStatus(clean.chain(), clean.progress(), 0, List.of(proof)), client, it -> it)
+              new JobStatus(clean.chain(), clean.progress(), 0, 0, List.of(proof)),
+              client,
+              it -> it)
           .body()
           .writeTo(body);
 

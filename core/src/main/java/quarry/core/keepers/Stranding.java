@@ -1,0 +1,40 @@
+package quarry.core.keepers;
+
+import java.util.Collection;
+import quarry.wire.KeepersMessage.Tell;
+import quarry.wire.Stand;
+
+/** Says why a job's committee has no quorum. A client shows only the first 300 characters. */
+final class Stranding {
+  private Stranding() {}
+
+  /**
+   * @param voting how many keepers answer and have caught up
+   * @param catchingUp the others that answer
+   */
+  static String explain(Context context, Chain chain, int voting, Collection<Tell> catchingUp) {
+    Committee committee = chain.committee();
+    Shape shape = committee.shape();
+    int needed = shape.withoutSpare().size();
+    StringBuilder text =
+        new StringBuilder("it is stranded, and `quarry submit --resume ID` would finish it");
+    if (context.closest(chain.id().a(), needed).size() < needed) {
+      text.append(" with " + needed + " members online");
+    }
+    text.append(catchingUp.isEmpty() ? ": only " : ": ")
+        .append(voting + catchingUp.size())
+        .append(" of the job's " + shape.size() + " keepers answer, and its end waits for ")
+        .append(shape.quorum());
+    if (!catchingUp.isEmpty()) {
+      long forgetful =
+          catchingUp.stream().filter(it -> it.getStatus() != Stand.Status.BEHIND).count();
+      text.append(" votes. But " + catchingUp.size() + " restarted")
+          .append(forgetful == 0 ? "" : ", " + forgetful + " with a restored or emptied folder,")
+          .append(" and must hear from more keepers before voting");
+    }
+    if (committee.voters() < shape.size()) {
+      text.append(". Seats vacated in an absence: " + (shape.size() - committee.voters()));
+    }
+    return text.toString();
+  }
+}
