@@ -198,6 +198,16 @@ public final class Baggage implements JobRecord.Copier {
     }
   }
 
+  /** Whether the code may change anything that it holds. If in doubt, it may. */
+  public boolean mayChangeWhatItHolds(Object code) {
+    return Reading.allIn(List.of(code)).stream()
+        .anyMatch(it ->
+            Views.isView(it)
+                || (Watch.canChange(it)
+                    && codec.mayWrite(code.getClass(), it)
+                    && codec.handover.mayBeWrittenIfGiven(it)));
+  }
+
   /** Ends a run. Throws {@link TaskFailure} if another task would miss what it has written. */
   public void end() {
     watch.failIfChanged();
@@ -291,7 +301,7 @@ public final class Baggage implements JobRecord.Copier {
   }
 
   /** Where the running code is, for a value that lies in no record. */
-  String place() {
+  public String place() {
     JobType code = codec.holderOf(running);
     return code == null ? "" : " (from the task at " + code.line + ")";
   }

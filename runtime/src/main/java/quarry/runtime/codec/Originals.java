@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -71,6 +72,26 @@ final class Originals {
       search();
     }
     return owners.getOrDefault(bottom, bottom);
+  }
+
+  /**
+   * All that those parts of the whole hold or show. Unlike {@link Reading#allIn}, it misses none.
+   */
+  static Set<Object> reachedFrom(List<@Nullable Object> parts, Object whole) {
+    Originals originals = new Originals();
+    originals.add(whole);
+    Set<Object> reached = Reading.allIn(parts);
+    try {
+      for (List<@Nullable Object> open = new ArrayList<>(reached); !open.isEmpty(); ) {
+        open.replaceAll(it -> originals.of(Objects.requireNonNull(it)));
+        open.removeIf(reached::contains);
+        open = new ArrayList<>(Reading.allIn(open));
+        open.removeIf(it -> !reached.add(it));
+      }
+      return reached;
+    } catch (Entangled e) {
+      return Reading.allIn(List.of(whole));
+    }
   }
 
   /** From that original to the view, or null if there is none. */

@@ -45,7 +45,7 @@ final class Reading {
       return Set.of();
     }
     Set<Object> hidden = allIn(skipped);
-    allIn(read).forEach(hidden::remove);
+    Originals.reachedFrom(read, continuation).forEach(hidden::remove);
     return hidden;
   }
 

@@ -64,7 +64,8 @@ public final class SlotMark {
     }
     IdentityHashMap<Object, Integer> reached = new IdentityHashMap<>();
     for (Set<String> components : partial) {
-      for (Object object : Reading.allIn(Reading.components(record, components, codec))) {
+      for (Object object :
+          Originals.reachedFrom(Reading.components(record, components, codec), record)) {
         reached.merge(object, 1, Integer::sum);
       }
     }

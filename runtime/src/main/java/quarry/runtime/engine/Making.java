@@ -34,7 +34,7 @@ final class Making {
   /** A batch ends early, and the batches become smaller, when it passes either of these. */
   private static final long BATCH_BYTES = 4 << 20;
 
-  private static final long BATCH_FUEL = 20 * Meter.FUEL_PER_MILLI;
+  static final long BATCH_FUEL = 20 * Meter.FUEL_PER_MILLI;
 
   private final Vertex.Kind gate;
   private final IntFunction<?> maker;
@@ -78,11 +78,13 @@ final class Making {
     planner.add(packed == null ? 0 : packed.size() - planner.baggage.repeatedBytes(), 0);
     Making making = new Making(gate, maker, packed, 0, planner);
     if (packed != null) {
-      int batch = Math.max(MIN_BATCH, packed.size() / MAKER_BYTES_PER_TASK);
-      making.makeBatch(Math.min(count, batch));
+      making.makeBatch(Math.min(count, batchOf(packed)));
       making.dealOut(count, packed.parcel().objects >= count);
       if (!making.isComplete(count) && !making.hasChanged()) {
-        return making.inBatches(planner.encode(maker, Body.RUN, Holders.Use.REPEATED), count);
+        boolean rehearses = gate == Vertex.Kind.ANY && planner.baggage.mayChangeWhatItHolds(maker);
+        int batch = rehearses ? Range.Indexed.UNREHEARSED : making.tasks.size();
+        return making.inBatches(
+            planner.encode(maker, Body.RUN, Holders.Use.REPEATED), count, batch);
       }
     }
     while (!making.isComplete(count)) {
@@ -94,20 +96,32 @@ final class Making {
   /** The gate for a range that is not wide. */
   static Node ofRange(Range.Indexed range, @Nullable Object maker, Planner planner) {
     Making making = new Making(range.gate, maker, range.maker, range.from, planner);
+    if (range.batch() == Range.Indexed.UNREHEARSED) {
+      return new Rehearsal(range, making.maker, planner).plan();
+    }
     making.alone = range.to - range.from == 1;
     making.makeBatch(range.to);
     try {
       // All that it holds is shared with the other ranges, and so is watched.
       planner.baggage.end();
     } catch (TaskFailure changed) {
-      throw TaskFailure.mistake(
-          Names.of(maker)
-              + " makes a join's tasks and changes what it captures, but only for some of them:"
-              + " make the tasks in a loop, and give the join their list");
+      throw changesLate(making.maker, planner);
     }
     return making.isComplete(range.to)
         ? planner.gate(range.gate, making.tasks.toArray())
-        : making.inBatches(range.maker, range.to);
+        : making.inBatches(range.maker, range.to, making.tasks.size());
+  }
+
+  static int batchOf(Body maker) {
+    return Math.max(MIN_BATCH, maker.size() / MAKER_BYTES_PER_TASK);
+  }
+
+  static TaskFailure changesLate(Object maker, Planner planner) {
+    return TaskFailure.mistake(
+        Names.of(maker)
+            + planner.baggage.place()
+            + " makes a join's tasks and changes what it captures, but only for some of them:"
+            + " make the tasks in a loop, and give the join their list");
   }
 
   /** Such a body holds the size of the failure, the failure, and the range that shows it again. */
@@ -168,11 +182,11 @@ final class Making {
     }
   }
 
-  /** Drops what was made, for ranges that each make as many. */
-  private Node inBatches(Body body, int to) {
+  /** Drops what was made, for ranges that each make a batch. */
+  private Node inBatches(Body body, int to, int batch) {
     planner.bytes = bytesBefore;
     planner.graphBytes = graphBytesBefore;
-    return planner.gate(new Range.Indexed(gate, body, from, to, tasks.size()));
+    return planner.gate(new Range.Indexed(gate, body, from, to, batch));
   }
 
   private void makeNext() {

@@ -74,6 +74,9 @@ abstract sealed class Range {
 
   /** Holds the function that makes its tasks, which only the smallest ranges call. */
   static final class Indexed extends Range {
+    /** In place of a batch: nobody may make its tasks before a {@link Rehearsal}. */
+    static final int UNREHEARSED = 0;
+
     final Body maker;
     private final int batch;
 
@@ -105,7 +108,7 @@ abstract sealed class Range {
   }
 
   boolean isWide() {
-    return to - from > batch();
+    return batch() != Indexed.UNREHEARSED && to - from > batch();
   }
 
   /** The gate over the parts of a wide range. */
@@ -157,7 +160,7 @@ abstract sealed class Range {
         int from = in.readUInt32();
         int to = in.readUInt32();
         int batch = in.readUInt32();
-        Malformed.unless(from >= 0 && from < to && batch > 0, "a range is empty");
+        Malformed.unless(from >= 0 && from < to && batch >= 0, "a range is empty");
         return new Indexed(gate, Body.parse(rope.from(in.getTotalBytesRead())), from, to, batch);
       }
       List<Rope> tasks = TaskList.decode(rope.from(in.getTotalBytesRead()));
