@@ -14,3 +14,5 @@
 
 **What failed.** The first text of a lambda's code left out its cases and targets, and a second tester got another lambda that differed only in those (`lambdasThatDifferOnlyInTheirCasesAreToldApart`).
 Following a lambda by its code alone also went wrong, where one's mended code was another's old code. So did taking the one in its place, where it had moved to a new method; that is refused now.
+A third tester put a new stage in the failed lambda's place, renumbered an anonymous class, and changed a method reference's receiver. So an edited lambda must keep its parameters' names,
+local classes are matched like lambdas, and a receiver goes by its name (`aMendGivesTheAnswerOrIsRefused`).

@@ -142,7 +142,7 @@ class Decoder extends Reader {
     Object value = read();
     slot = outer;
     if (!own.arrived.isEmpty() && !baggage.labels.isReleased(label)) {
-      Predicate<Object> isUnshared = SlotMark.unshared(value, readers, codec);
+      Predicate<Object> isUnshared = unshared(value, readers);
       for (Object object : own.arrived) {
         if (isUnshared.test(object)) {
           Objects.requireNonNull(baggage.labels.arrivalOf(object)).isOwn = true;
@@ -152,6 +152,10 @@ class Decoder extends Reader {
       }
     }
     return value;
+  }
+
+  Predicate<Object> unshared(@Nullable Object value, int[] readers) {
+    return SlotMark.unshared(value, readers, codec);
   }
 
   /** In a slot's value, labels each object that has no label yet. */

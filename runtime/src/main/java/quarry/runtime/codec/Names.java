@@ -55,7 +55,7 @@ public final class Names {
     return type == null ? "" : " (at " + type.line + ")";
   }
 
-  private static String ofClass(Class<?> type) {
+  static String ofClass(Class<?> type) {
     String name = type.getName();
     if (Shape.isLambda(type)) {
       return "a lambda of " + name.substring(0, Math.max(0, name.indexOf("$$Lambda")));

@@ -22,16 +22,18 @@ final class Reading {
    * that made it, for the sake of one component.
    */
   static Set<Object> hiddenFrom(Object continuation, Codec codec) {
-    Map<Integer, Set<String>> partly =
-        continuation instanceof JobRecord code
-            ? codec.typeOf(code).footprint.capturesRead()
-            : Map.of();
-    if (partly.isEmpty()) {
+    if (!(continuation instanceof JobRecord code)) {
       return Set.of();
     }
+    Map<Integer, Set<String>> partly = codec.typeOf(code).footprint.capturesRead();
+    return partly.isEmpty() ? Set.of() : hiddenAmong(code.quarry$fields(), partly, codec);
+  }
+
+  /** The same for captures, of some of which only those components are read. */
+  static Set<Object> hiddenAmong(
+      @Nullable Object[] captures, Map<Integer, Set<String>> partly, Codec codec) {
     List<@Nullable Object> read = new ArrayList<>();
     List<@Nullable Object> skipped = new ArrayList<>();
-    @Nullable Object[] captures = ((JobRecord) continuation).quarry$fields();
     for (int i = 0; i < captures.length; i++) {
       Set<String> components = partly.get(i);
       if (components != null && captures[i] instanceof JobRecord record) {
@@ -45,7 +47,7 @@ final class Reading {
       return Set.of();
     }
     Set<Object> hidden = allIn(skipped);
-    Originals.reachedFrom(read, continuation).forEach(hidden::remove);
+    Originals.reachedFrom(read, captures).forEach(hidden::remove);
     return hidden;
   }
 

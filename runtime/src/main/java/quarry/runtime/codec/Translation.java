@@ -2,12 +2,17 @@ package quarry.runtime.codec;
 
 import com.google.protobuf.ByteString;
 import java.lang.reflect.RecordComponent;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
+import quarry.runtime.sandbox.Counterparts;
 import quarry.runtime.sandbox.LambdaSite;
 
 /**
@@ -18,14 +23,8 @@ public record Translation(Version from, Version to) {
   /** One version of the job. */
   public record Version(Codec codec, List<LambdaSite> lambdas) {
     private @Nullable LambdaSite site(Class<?> type) {
-      return lambdas.stream()
-          .filter(it -> it.className().equals(type.getName()))
-          .findAny()
-          .orElse(null);
-    }
-
-    private List<LambdaSite> beside(LambdaSite site) {
-      return lambdas.stream().filter(site::standsWith).toList();
+      LambdaSite site = Counterparts.find(type.getName(), lambdas);
+      return site != null && site.isLambda() ? site : null;
     }
 
     private List<String> fieldNames(JobType type) {
@@ -36,17 +35,73 @@ public record Translation(Version from, Version to) {
     }
   }
 
+  /** A continuation and the values that it joins. */
+  public record Join(Parcel code, Parcel input) {}
+
   /** Needs a meter. Throws {@link Malformed}, naming the edit that is in the way. */
-  public ByteString apply(ByteString bytes, Style style) {
-    return to.codec.encode(new Translator(bytes, style).readWhole(), style);
+  public Parcel apply(ByteString bytes, Style style) {
+    Baggage baggage = begin(0);
+    return baggage.pack(baggage.complete(new Translator(bytes, style, baggage).readAll()), style);
+  }
+
+  /**
+   * The same for a continuation at that depth. It is handed on with its values as a run would do
+   * that, so what they share stays one object. The result is one level deeper.
+   */
+  public Join apply(ByteString codeBytes, ByteString inputBytes, int depth) {
+    Baggage baggage = begin(depth);
+    Translator translator = new Translator(codeBytes, Style.TASK, baggage);
+    Object code = translator.readAll();
+    Object input = baggage.complete(new Translator(inputBytes, Style.VALUE, baggage).readAll());
+    mustKeepIdentities(translator.unread(), code, input);
+    Join join =
+        new Join(
+            baggage.handOut(code, Style.TASK, Holders.Use.ONCE, true),
+            baggage.handOut(input, Style.VALUE, Holders.Use.ONCE, false));
+    long _ = baggage.holders.finish();
+    int _ = Holders.release(join.code, null);
+    if (baggage.isLast) {
+      join.code.markAsLast();
+    }
+    return join;
+  }
+
+  private Baggage begin(int depth) {
+    Malformed.unless(
+        from.codec.comparesObjects || !to.codec.comparesObjects,
+        "it compares objects by identity, which the failed job did not keep");
+    Baggage baggage = new Baggage(to.codec);
+    baggage.labels.begin(depth);
+    baggage.holders.begin(depth + 1);
+    return baggage;
+  }
+
+  /** What the failed code captured and could not read has come with no labels. */
+  private void mustKeepIdentities(
+      Set<Object> unread, @Nullable Object code, @Nullable Object input) {
+    Set<Object> stillUnread = Reading.hiddenFrom(Objects.requireNonNull(code), to.codec);
+    Set<Class<?>> joined =
+        Reading.allIn(Collections.singletonList(input)).stream()
+            .<Class<?>>map(Object::getClass)
+            .collect(Collectors.toSet());
+    Malformed.unless(
+        unread.stream()
+            .noneMatch(it ->
+                !stillUnread.contains(it) && showsIdentity(it) && joined.contains(it.getClass())),
+        "it now reads a component whose objects the join's values may hold too, and the failed job did not keep their identity");
+  }
+
+  private boolean showsIdentity(Object object) {
+    return to.codec.comparesObjects
+        || object.getClass().isArray()
+        || Codec.equalsOnlyItself(object);
   }
 
   private Class<?> counterpart(Class<?> type) {
     if (type.isArray()) {
       return counterpart(type.getComponentType()).arrayType();
     }
-    LambdaSite site = from.site(type);
-    String name = site == null ? type.getName() : counterpart(site).className();
+    String name = new Counterparts(from.lambdas, to.lambdas).of(type.getName());
     try {
       return to.codec.classNamed(name);
     } catch (Malformed e) {
@@ -54,87 +109,81 @@ public record Translation(Version from, Version to) {
     }
   }
 
-  /** A lambda has no name, so its place among like ones and its code must tell the same story. */
-  private LambdaSite counterpart(LambdaSite site) {
-    List<LambdaSite> before = from.beside(site);
-    List<LambdaSite> after = to.beside(site);
-    List<LambdaSite> same = withCode(site, after);
-    boolean isSure =
-        before.size() == after.size()
-            ? keepsItsPlace(site, before, after) && (!same.isEmpty() || !mayHaveMoved(site))
-            : same.size() == 1 && (isWithin(before, after) || isWithin(after, before));
-    Malformed.unless(
-        isSure,
-        "the task holds %s, where like ones were edited too, moved, or added or removed. Mend it alone"
-            .formatted(describe(site)));
-    Malformed.unless(
-        !site.captures().contains(LambdaSite.UNNAMED),
-        "the task holds " + describe(site) + ", whose variables have no names without javac -g");
-    return before.size() == after.size() ? after.get(before.indexOf(site)) : same.getFirst();
-  }
-
-  /** Whether another method has gained a like lambda. Those inside lambdas come with an edit. */
-  private boolean mayHaveMoved(LambdaSite site) {
-    return to.lambdas.stream()
-        .filter(it -> it.type().equals(site.type()) && !it.method().contains(".lambda$"))
-        .anyMatch(it -> to.beside(it).size() > from.beside(it).size());
-  }
-
-  /** Two that were both edited may have changed places, unless their captures tell them apart. */
-  private static boolean keepsItsPlace(
-      LambdaSite site, List<LambdaSite> before, List<LambdaSite> after) {
-    int place = before.indexOf(site);
-    Set<String> captures = Set.copyOf(site.captures());
-    boolean isEdited = !after.get(place).code().equals(site.code());
-    return !isEdited
-        || IntStream.range(0, before.size())
-            .filter(i -> i != place && !before.get(i).code().equals(after.get(i).code()))
-            .allMatch(i ->
-                Set.copyOf(after.get(place).captures()).equals(captures)
-                    && !Set.copyOf(before.get(i).captures()).equals(captures));
-  }
-
-  private static List<LambdaSite> withCode(LambdaSite site, List<LambdaSite> sites) {
-    return sites.stream().filter(it -> it.code().equals(site.code())).toList();
-  }
-
-  private static boolean isWithin(List<LambdaSite> some, List<LambdaSite> all) {
-    return some.stream().allMatch(it -> withCode(it, some).size() <= withCode(it, all).size());
-  }
-
-  private static String describe(LambdaSite site) {
-    return "a lambda of " + site.method().replace("lambda$", "");
-  }
-
   private final class Translator extends Decoder {
-    Translator(ByteString bytes, Style style) {
-      super(from.codec, style, Parcel.of(bytes), 0, new Baggage(from.codec));
+    private final Baggage baggage;
+
+    /** Of the record that was built last, which is the outermost. */
+    private Supplier<Set<Object>> unread = Set::of;
+
+    Translator(ByteString bytes, Style style, Baggage baggage) {
+      super(from.codec, style, Parcel.of(bytes), 0, baggage);
+      this.baggage = baggage;
+    }
+
+    @Nullable Object readAll() {
+      Object value = readWhole();
+      baggage.originals.add(value);
+      return value;
+    }
+
+    /** What the failed code captured and could not read. */
+    Set<Object> unread() {
+      return unread.get();
     }
 
     @Override
     Decoder alike(Parcel parcel) {
-      return new Translator(parcel.rope().bytes(), Style.TASK);
+      return new Translator(parcel.rope().bytes(), Style.TASK, baggage);
+    }
+
+    /** No other continuation will run. */
+    @Override
+    Predicate<Object> unshared(@Nullable Object value, int[] readers) {
+      return _ -> true;
+    }
+
+    @Override
+    Object parts(Kind kind, List<@Nullable Object> parts) {
+      Malformed.unless(
+          Presorted.isInOrder(kind, parts),
+          "the task holds a sorted set, map or queue, whose order has changed");
+      return super.parts(kind, parts);
     }
 
     @Override
     @Nullable Object compactConstant(int number) {
       ByteString named = from.codec.encode(super.compactConstant(number), Style.VALUE);
-      return new Translator(named, Style.VALUE).readWhole();
+      return new Translator(named, Style.VALUE, new Baggage(to.codec)).readWhole();
     }
 
-    /** A constant that was edited stays as it was, since the task was made with that. */
+    /**
+     * A constant that was edited stays as it was, since the task was made with that. Code that
+     * could tell it by identity must find it unedited, and unlike any other.
+     */
     @Override
     @Nullable Object namedConstant(int number, @Nullable Object contents) {
       if (contents == null) {
         return null;
       }
-      ByteString wanted = to.codec.encode(contents, Style.CONTENTS);
-      return to.codec
+      Object old = from.codec.constants.at(number);
+      List<Object> alike = constantsLike(contents, to.codec);
+      Malformed.unless(
+          contents instanceof String
+              || !showsIdentity(contents)
+              || (alike.size() == 1 && constantsLike(old, from.codec).size() == 1),
+          "the task holds a static "
+              + Names.ofClass(contents.getClass())
+              + " that was edited, or that only its identity tells from another");
+      return alike.isEmpty() ? contents : alike.getFirst();
+    }
+
+    private static List<Object> constantsLike(Object object, Codec codec) {
+      ByteString wanted = codec.encode(object, Style.CONTENTS);
+      return codec
           .constants
-          .ofClass(contents.getClass())
-          .filter(constant -> to.codec.encode(constant, Style.CONTENTS).equals(wanted))
-          .findFirst()
-          .orElse(contents);
+          .ofClass(object.getClass())
+          .filter(constant -> codec.encode(constant, Style.CONTENTS).equals(wanted))
+          .toList();
     }
 
     @Override
@@ -156,7 +205,8 @@ public record Translation(Version from, Version to) {
     Object construct(JobType old, @Nullable Object[] oldFields) {
       JobType type = to.codec.record(counterpart(old.type));
       LambdaSite site = to.site(type.type);
-      String what = site == null ? type.type.getName() : describe(site);
+      String what = site == null ? type.type.getName() : site.describe();
+      unread = () -> Reading.hiddenAmong(oldFields, old.footprint.capturesRead(), to.codec);
       List<String> oldNames = from.fieldNames(old);
       List<String> names = to.fieldNames(type);
       @Nullable Object[] fields = new Object[names.size()];

@@ -1,8 +1,6 @@
 package quarry.runtime.engine;
 
-import com.google.protobuf.ByteString;
 import quarry.model.Rope;
-import quarry.runtime.codec.Parcel;
 import quarry.runtime.codec.Style;
 import quarry.runtime.codec.Translation;
 import quarry.wire.Task;
@@ -14,6 +12,14 @@ public final class Mending {
   public static Task translate(Task failed, Translation translation) {
     Task.Builder task = failed.toBuilder();
     Body body = Body.parse(Rope.of(failed.getBody()));
+    if (body.kind() == Body.RESUME || body.kind() == Body.RESUME_TWO) {
+      Translation.Join join =
+          translation.apply(body.parcel().rope().bytes(), failed.getInput(), failed.getDepth());
+      return task.setBody(new Body(body.kind(), join.code()).rope().bytes())
+          .setInput(join.input().rope().bytes())
+          .setDepth(failed.getDepth() + 1)
+          .build();
+    }
     // Of the ranges, only this kind runs job code, and so only it can fail.
     if (body.kind() == Body.INDEXED_RANGE) {
       var range = (Range.Indexed) Range.decode(body);
@@ -26,13 +32,12 @@ public final class Mending {
       task.setBody(translate(body, translation).rope().bytes());
     }
     if (!failed.getInput().isEmpty()) {
-      task.setInput(translation.apply(failed.getInput(), Style.VALUE));
+      task.setInput(translation.apply(failed.getInput(), Style.VALUE).rope().bytes());
     }
     return task.build();
   }
 
   private static Body translate(Body body, Translation translation) {
-    ByteString bytes = translation.apply(body.parcel().rope().bytes(), Style.TASK);
-    return new Body(body.kind(), Parcel.of(bytes));
+    return new Body(body.kind(), translation.apply(body.parcel().rope().bytes(), Style.TASK));
   }
 }

@@ -2,6 +2,7 @@ package quarry.runtime.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -9,7 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.spi.ToolProvider;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.runtime.codec.PlainValues;
 import quarry.wire.Outcome;
@@ -140,6 +144,31 @@ class MendedRunTest {
                 "if (n >= 0) " + join.formatted(2) + join.formatted(3)))
         .hasMessageContaining("Mend it alone");
     assertThat(mend(job, "\"x\"", "\"5\"")).isEqualTo(5L);
+  }
+
+  /** Each case is a job's body, in which «old¦new» is an edit. */
+  @TestFactory
+  Stream<DynamicTest> aMendGivesTheAnswerOrIsRefused() throws Exception {
+    Path file = Path.of(getClass().getResource("/job/mends.java.txt").toURI());
+    String[] cases = Files.readString(file).split("(?m)^=== ", -1);
+    return Stream.of(cases)
+        .skip(1)
+        .map(text -> text.split(" // |\n", 3))
+        .map(parts -> dynamicTest(parts[0], () -> check(parts[1], cases[0] + parts[2] + "}")));
+  }
+
+  private void check(String expected, String source) throws Exception {
+    String edit = "«([^¦]*)¦([^»]*)»";
+    String old = source.replaceAll(edit, "$1");
+    String mended = source.replaceAll(edit, "$2");
+    String wanted = expected.substring(expected.indexOf(' ') + 1);
+    if (expected.startsWith("gives")) {
+      assertThat(mend(old, old, mended)).as(mended).hasToString(wanted);
+    } else {
+      assertThatThrownBy(() -> mend(old, old, mended), "%s", mended)
+          .isInstanceOf(RefusedJob.class)
+          .hasMessageContaining(wanted);
+    }
   }
 
   @Test
