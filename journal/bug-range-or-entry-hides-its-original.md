@@ -8,6 +8,6 @@
 
 **Fix.** `Originals.reachedFrom` follows those too. It also serves the components that a lambda captures and does not read.
 
-**Test.** `SlotsRecordOfARange`, `SlotsRecordOfAnEntry` and `CapturedRecordOfARange` in `SharedObjectsTest`.
+**Test.** `SlotsRecordOfARange` and `SlotsRecordOfAnEntry` in `SharedObjectsTest`.
 
 **Cost.** Such a change now fails at the line.
