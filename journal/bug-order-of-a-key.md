@@ -4,15 +4,25 @@
 
 **Cause.** A job's hash tables iterate in insertion order, which `equals` ignores. Only linked sets were refused as keys, and those always, even where nothing looked at their order.
 
-**Fix.** A miss may go through a table of its key only if that is in the one order that all tasks agree on (`FixedOrder`): ascending, or as a static list has the elements. Otherwise the task fails at that line (`KeyOrders`). Asking the table is always allowed, and a copy of it inherits the rule. So is a loop or stream that `Folds` proves to give the same in any order, which keeps most dynamic programs over sets running.
+**Fix.** A miss may go through a table of its key only if that is in the one order that all tasks agree on (`FixedOrder`): ascending, or as a static list has the elements. Otherwise the task fails at that line (`KeyOrders`). Asking the table is always allowed, and a copy of it inherits the rule. So is a loop or stream whose turns `Turns` sees to be independent, which keeps most dynamic programs over sets running.
 
-**Test.** `memos.java.txt`, from `OrderOfASetKey` to `TextOfALinkedSetAsKey`.
+That check is made as the job runs. All that the loop's body can reach is noted before the first turn and compared after each, no identity hash may be made, and the loop must come to its end. Each element then does the same in any order. Only the local variables are judged by reading the code (`Accumulator`): each is updated by one operation that is associative and commutative, and is not read otherwise. A least `double` and a sum with a remainder are so for most numbers only, so their operands are checked too.
 
-**Cost.** Right programs that 0.2.0 ran fail if they go through a key that was filled in another order, in a way that is not proved, as in picking a winner or summing doubles. A `TreeSet` mends them. Each miss, and each `computeIfAbsent`, walks its key once more, which was not timed.
+**Test.** `turns.java.txt`, `memos.java.txt` from `OrderOfASetKey` to `TextOfALinkedSetAsKey`, and the libraries' keys in `libraries.java.txt`.
+
+**Cost.** Right programs that 0.2.0 ran fail if their key was filled in another order and they pick a winner from it, sum doubles over it, leave the loop early, or keep it in the value. A `TreeSet` mends them, and `KnownRefusalsTest` has three. A watched loop takes time in the square of its table's size. Each miss, and each `computeIfAbsent`, walks its key once more. Neither was timed.
 
 **What failed.** The first fix gave the miss a sorted copy, since Java leaves a hash table's order open, and refused next to nothing. But an unchanged set has one order. Another tester's memo gave weights by position, the caller matched them to the same set, and the value was silently wrong. Sorting every table of such a job would have ended the documented insertion order.
 
-A third tester then found loops that `Folds` passed wrongly: a count that is reset, a copy that `removeIf` prunes by itself, and a `throw`. Those now fail (`LoopResetsItsCount` to `LoopThrowsAnElement`).
+The second fix proved by the shape of a loop's code that its turns share nothing. Testers broke that with a count that is reset, a copy that `removeIf` prunes by itself, a tie between 0.0 and -0.0, identity hashes and an exception's message. `Turns` replaced the proof.
 
-**Still open.** A loop that passes the proof can show the order by a tie between 0.0 and -0.0, by identity hashes of new objects, or by the message of an exception from a method that it calls.
-By reading, it can also by replacing values in a copy of a map. 0.2.0 was as wrong. Refusing these would refuse every such loop that takes a least `double` or calls a method. `KnownDifferencesTest` is expected to fail.
+Two other checks were thought through and not built. Comparing a hit with its miss sees nothing, since each task starts with an empty table. Running the miss again in the fixed order leaves entries that plain Java never makes, and a later hit on one goes unchecked. Nor can a loop that stops early be let through: the elements that it skipped might have thrown in a task that met them first.
+
+**Found by reading, with that change.** The order also showed in these ways, which now fail at the line:
+
+- a sorted copy whose comparator has ties, `values().remove`, and a collection of the job's own that the JDK asks or fills;
+- a value that holds the hashed key or a copy of it, which has one order in plain Java and had one for each task;
+- a copy that was made before the lookup, or between two inner misses, and lost its mark;
+- a `TreeSet` in one task and a set in a static list's order in another, a descending view, and a library's linked set, which claims to be sorted;
+- a library's views and copies of its own table, and its helpers;
+- a table that is cleared when full, where a task had a hit and plain Java a miss.

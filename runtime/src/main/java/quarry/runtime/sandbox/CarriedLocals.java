@@ -38,7 +38,7 @@ final class CarriedLocals {
   }
 
   /** Whether some way from those instructions reads the variable before it writes it. */
-  private static boolean isRead(Flow flow, int slot, List<Integer> starts) {
+  static boolean isRead(Flow flow, int slot, List<Integer> starts) {
     List<ExceptionCatch> handlers =
         flow.code.stream()
             .filter(ExceptionCatch.class::isInstance)

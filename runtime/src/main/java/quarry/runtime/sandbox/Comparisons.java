@@ -39,12 +39,20 @@ final class Comparisons {
 
   /** It may deny that a copy is equal, where the JDK's hash tables would not have asked. */
   private static boolean isOwnEquals(JobClass.Method method) {
-    if (!method.owner.isRecord() || !method.signature().equals("equals(Ljava/lang/Object;)Z")) {
+    return method.owner.isRecord()
+        && method.signature().equals(KeyClasses.EQUALS)
+        && isOwnHashOrEquals(method);
+  }
+
+  /** Whether it has one of those names, and is not what the compiler gives a record. */
+  static boolean isOwnHashOrEquals(JobClass.Method method) {
+    if (!method.name.matches("equals|hashCode")) {
       return false;
     }
     List<?> code = method.code().stream().filter(Instruction.class::isInstance).toList();
-    return !(code.size() == 4
-        && code.get(2) instanceof InvokeInstruction call
+    return !(method.owner.isRecord()
+        && code.size() == 3 + method.type.parameterCount()
+        && code.get(code.size() - 2) instanceof InvokeInstruction call
         && call.name().stringValue().startsWith(Desugar.HELPER));
   }
 

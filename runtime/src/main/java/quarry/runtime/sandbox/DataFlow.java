@@ -44,6 +44,7 @@ final class DataFlow {
   final Flow flow;
 
   private final JobClass.Method method;
+  private final boolean followsVariables;
   private final List<ExceptionCatch> handlers = new ArrayList<>();
   private final Map<Integer, List<Set<Integer>>> operands = new TreeMap<>();
   private final Map<Integer, List<Operand>> users = new HashMap<>();
@@ -55,7 +56,17 @@ final class DataFlow {
   private int work;
 
   DataFlow(JobClass.Method method) {
+    this(method, true);
+  }
+
+  /** Follows values only on the stack. To read a variable makes one, and to write it uses one. */
+  static DataFlow ofStack(JobClass.Method method) {
+    return new DataFlow(method, false);
+  }
+
+  private DataFlow(JobClass.Method method, boolean followsVariables) {
     this.method = method;
+    this.followsVariables = followsVariables;
     flow = new Flow(method.code());
     for (CodeElement element : flow.code) {
       if (element instanceof ExceptionCatch handler) {
@@ -156,6 +167,10 @@ final class DataFlow {
   /** False if the sandbox never gets past this instruction. */
   private boolean apply(Instruction instruction, int at, List<Set<Integer>> frame) {
     switch (instruction) {
+      case LoadInstruction load when !followsVariables ->
+          compute(at, frame, load.typeKind().slotSize());
+      case StoreInstruction store when !followsVariables ->
+          compute(at, frame, 0, store.typeKind().slotSize());
       case LoadInstruction load -> push(frame, frame.get(load.slot()), load.typeKind().slotSize());
       case StoreInstruction store ->
           frame.set(store.slot(), pop(frame, store.typeKind().slotSize()));

@@ -177,7 +177,11 @@ final class FieldUses {
   }
 
   TableKeys keys() {
-    return new TableKeys(this, reach, callees);
+    return keysOf(all);
+  }
+
+  TableKeys keysOf(List<Use> uses) {
+    return new TableKeys(field, uses, reach, callees);
   }
 
   /** An array that is written before it is read, and of whose elements each use can be watched. */

@@ -1,5 +1,6 @@
 package quarry.runtime.sandbox;
 
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
@@ -10,12 +11,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An order of objects that is the same in every task. Numbers and enums ascend. Other objects come
  * as the static arrays and collections first list them, and the rest after those, strings
- * ascending.
+ * ascending. A job that has sorted tables may use one as a key, so there all that can be sorted
+ * ascends.
  */
 final class FixedOrder {
   private static final int MAX_NESTING = 5;
@@ -33,6 +39,26 @@ final class FixedOrder {
 
   /** It changes only while the job is loaded. */
   private final Map<Rank, Integer> listed = new HashMap<>();
+
+  private final boolean sortsSets;
+  private final boolean sortsMaps;
+
+  FixedOrder(Reach reach) {
+    List<String> calls =
+        reach.present().stream()
+            .filter(type -> reach.classes.isAuthors(type.name))
+            .flatMap(type -> type.methods.values().stream())
+            .filter(reach::isReached)
+            .flatMap(method -> method.code().stream())
+            .filter(InvokeInstruction.class::isInstance)
+            .map(call -> Formulas.describe((InvokeInstruction) call))
+            .distinct()
+            .toList();
+    sortsSets =
+        calls.stream().anyMatch(Pattern.compile("(Tree|Sorted|Navigable)Set").asPredicate());
+    sortsMaps =
+        calls.stream().anyMatch(Pattern.compile("(Tree|Sorted|Navigable)Map").asPredicate());
+  }
 
   /** Takes in what the static fields of that class list, unless that is long. */
   void follow(Class<?> type) {
@@ -55,8 +81,18 @@ final class FixedOrder {
     Comparator<Rank> order =
         Comparator.<Rank>comparingInt(it -> listed.getOrDefault(it, Integer.MAX_VALUE))
             .thenComparing(ASCENDING);
+    Collection<?> keys = elementsOf(table);
+    if ((table instanceof Map ? sortsMaps : sortsSets)
+        && keys.stream().allMatch(Comparable.class::isInstance)) {
+      if (isSortedNaturally(table) || keys.size() < 2) {
+        return true;
+      } else if (!keys.stream().allMatch(FixedOrder::isPlain)) {
+        return false;
+      }
+      order = ASCENDING;
+    }
     Rank last = null;
-    for (Object key : elementsOf(table)) {
+    for (Object key : keys) {
       Rank rank = rankOf(key);
       if (last != null && order.compare(last, rank) >= 0) {
         return false;
@@ -64,6 +100,16 @@ final class FixedOrder {
       last = rank;
     }
     return true;
+  }
+
+  /** A library's linked tables claim to be so too. */
+  private static boolean isSortedNaturally(Object table) {
+    return KeyOrders.bottomOf(table) instanceof TreeMap
+        && switch (table) {
+          case SortedSet<?> set -> set.comparator() == null;
+          case SortedMap<?, ?> map -> map.comparator() == null;
+          default -> false;
+        };
   }
 
   private static Collection<?> elementsOf(Object object) {

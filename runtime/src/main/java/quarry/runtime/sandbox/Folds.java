@@ -2,265 +2,119 @@ package quarry.runtime.sandbox;
 
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
-import java.lang.classfile.instruction.ArrayLoadInstruction;
-import java.lang.classfile.instruction.BranchInstruction;
-import java.lang.classfile.instruction.ConstantInstruction;
-import java.lang.classfile.instruction.IncrementInstruction;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
-import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
-import java.lang.constant.ClassDesc;
-import java.lang.reflect.AccessFlag;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Proves that a loop or a stream over a memo's key gives the same in any order: it only sums,
- * counts, or finds a least or greatest number, and no turn can leave anything else for the next.
- * Whatever it does not know counts as showing the order.
+ * Finds the loops and streams that gather what their turns give in a way that ignores the order:
+ * they sum, count, or find a least or greatest number. What the turns themselves do is not read
+ * here. {@link Turns} watches that as they run.
  */
 final class Folds {
-  private static final Pattern COMMUTING =
-      Pattern.compile(
-          "[IL](ADD|MUL|AND|OR|XOR)|java/lang/Math (min|max)\\(.*|java/math/BigInteger (add|multiply|min|max)\\(.*");
+  /**
+   * @param variables the local variables from before the loop that its body takes objects from
+   * @param checked see {@link Accumulator#checked}
+   */
+  record Loop(List<Integer> variables, BitSet checked) {}
 
   /** By its interface, name and number of arguments. */
   private static final Pattern STAGE =
-      Pattern.compile("\\w*Stream\\.((filter|map\\w*)1|(boxed|as\\w+Stream)0)");
+      Pattern.compile("java/util/stream/\\w*Stream\\.((filter|map\\w*)1|(boxed|as\\w+Stream)0)");
 
   private static final Pattern END =
       Pattern.compile(
-          "\\w*Stream\\.(count0|(min|max)0|(any|all|none)Match1)|(Int|Long)Stream\\.sum0");
+          "java/util/stream/(\\w*Stream\\.(count0|(min|max)0|(any|all|none)Match1)|(Int|Long)Stream\\.sum0)");
 
-  private static final int MAX_NESTING = 3;
+  private Folds() {}
 
-  private final JobClass.Method method;
-  private final DataFlow values;
-  private final Flow flow;
-  private final Reach reach;
-
-  /** Whether the value with that origin is a part of the key, which is watched for changes. */
-  private final IntPredicate isKeys;
-
-  private Folds(Site site, Reach reach, IntPredicate isKeys) {
-    method = site.method();
-    values = method.values();
-    flow = values.flow;
-    this.reach = reach;
-    // Removing from a copy of the key leaves something for the next turn.
-    Set<Integer> table = nameOf(site.at()).endsWith(".removeIf1") ? Set.of() : tableOf(site.at());
-    this.isKeys = isKeys.or(table::contains);
+  /** Whether the call may be one by which such a stream gets a function. */
+  static boolean takesAFunction(InvokeInstruction call) {
+    return call.typeSymbol().parameterCount() == 1
+        && (STAGE.matcher(nameOf(call)).matches() || END.matcher(nameOf(call)).matches());
   }
 
-  /** For a call on a set or map. */
-  static boolean hideTheOrder(Site site, Reach reach, IntPredicate isKeys) {
-    var call = (InvokeInstruction) site.instruction();
-    List<Set<Integer>> operands = site.method().values().operandsOf(site.at());
-    if (call.opcode() == Opcode.INVOKESTATIC || operands.isEmpty()) {
-      return false;
-    }
-    var folds = new Folds(site, reach, isKeys);
-    return switch (call.name().stringValue() + operands.size()) {
-      case "stream1" -> folds.streamCommutes(site.at());
-      case "iterator1" -> folds.loopCommutes(site.at());
-      case "removeIf2" -> operands.getLast().stream().allMatch(folds::isStatelessLambda);
-      default -> false;
-    };
-  }
-
-  /** The origins of what the call goes through, or of the map whose view that is. */
-  private Set<Integer> tableOf(int at) {
-    Set<Integer> origins = values.operandsOf(at).getFirst();
-    int view = origins.size() == 1 ? origins.iterator().next() : -1;
-    return view >= 0 && view < at && nameOf(view).matches("\\w*Map\\.(keySet|values|entrySet)0")
-        ? tableOf(view)
-        : origins;
-  }
-
-  private String nameOf(int at) {
-    return values.instruction(at) instanceof InvokeInstruction call
-            && reach.checker.check(call) instanceof Checker.Call
-        ? call.owner().asSymbol().displayName()
-            + "."
-            + call.name()
-            + call.typeSymbol().parameterCount()
-        : "";
-  }
-
-  private boolean streamCommutes(int stream) {
+  /** For the call that makes a stream. */
+  static boolean isStream(DataFlow values, int stream) {
     List<DataFlow.Operand> users = values.usersOf(stream);
-    if (users.size() != 1 || users.getFirst().index() != 0 || users.getFirst().at() < stream) {
+    if (users.size() != 1 || users.getFirst().index() != 0 || users.getFirst().at() <= stream) {
       return false;
     }
     int next = users.getFirst().at();
-    return values.operandsOf(next).stream()
-            .skip(1)
-            .flatMap(Set::stream)
-            .allMatch(this::isStatelessLambda)
-        && (END.matcher(nameOf(next)).matches()
-            || (STAGE.matcher(nameOf(next)).matches() && streamCommutes(next)));
+    String name = nameOf(values.instruction(next));
+    return END.matcher(name).matches() || (STAGE.matcher(name).matches() && isStream(values, next));
   }
 
-  private boolean isStatelessLambda(int origin) {
-    return origin >= 0
-        && values.instruction(origin) instanceof InvokeInstruction maker
-        && maker.name().equalsString(Lambdas.FACTORY)
-        && values.operandsOf(origin).stream().flatMap(Set::stream).allMatch(this::carriesNothing);
-  }
-
-  /** Whether no turn can leave anything in that object. A miss may change no static one. */
-  private boolean carriesNothing(int origin) {
-    return !MemoKey.mayChange(method, origin, reach.classes)
-        || isKeys.test(origin)
-        || isFixed(method.castTypeOf(origin), MAX_NESTING)
-        || (origin >= 0 && values.instruction(origin).opcode() == Opcode.GETSTATIC);
-  }
-
-  private boolean isFixed(ClassDesc type, int depth) {
-    if (type.isArray() || !StaticTypes.mayBeMutable(type, reach.classes)) {
-      return !type.isArray();
+  /** For the call of {@code iterator} in {@code for (x : table)}. Null if that is no such loop. */
+  static @Nullable Loop loopAt(Site iterator) {
+    Flow flow = iterator.method().values().flow;
+    int store = flow.following(iterator.at());
+    int head = flow.following(store);
+    int test = flow.following(flow.following(head));
+    if (!isForEach(iterator, head, test)) {
+      return null;
     }
-    JobClass own = reach.classes.find(Platform.internalName(type));
-    return own != null
-        && depth > 0
-        && own.superName.matches("java/lang/(Object|Record)")
-        && !own.is(AccessFlag.INTERFACE)
-        && reach.present().stream().noneMatch(it -> it.superName.equals(own.name))
-        && own.instanceFields().stream()
-            .allMatch(it -> it.is(AccessFlag.FINAL) && isFixed(it.type(), depth - 1));
-  }
-
-  /** For {@code for (x : table)}, whose test follows the call at once. */
-  private boolean loopCommutes(int iterator) {
-    int head = flow.following(flow.following(iterator));
-    int hasNext = flow.following(head);
-    int test = flow.following(hasNext);
-    if (test >= flow.code.size()
-        || !nameOf(hasNext).equals("Iterator.hasNext0")
-        || values.instruction(test).opcode() != Opcode.IFEQ
-        || !values.operandsOf(hasNext).equals(List.of(Set.of(iterator)))
-        || values.usersOf(iterator).size() != 2) {
-      return false;
+    BitSet body = flow.reachable(flow.following(test), head);
+    boolean breaksOut = body.nextSetBit(0) < test || body.get(flow.successors(test).getFirst());
+    boolean catches =
+        flow.heads().stream()
+            .anyMatch(at -> flow.isHandler(at) && flow.reachable(at, iterator.at()).get(head));
+    if (breaksOut || catches) {
+      return null;
     }
-    int start = flow.following(test);
-    int exit = flow.successors(test).getFirst();
-    BitSet body = flow.reachable(start, head);
-    return nameOf(flow.following(start)).equals("Iterator.next0")
-        && values.operandsOf(flow.following(start)).equals(List.of(Set.of(iterator)))
-        && body.stream().allMatch(at -> at > test && at < exit)
-        && IntStream.range(head, exit).noneMatch(at -> flow.isInATry(at) || flow.isHandler(at))
-        && returnsAtMostOneConstant(body)
-        && body.stream().noneMatch(at -> values.instruction(at).opcode() == Opcode.ATHROW)
-        && body.stream().allMatch(at -> at == flow.following(start) || takesNoState(at, body))
-        && CarriedLocals.writesIn(flow, body, test)
-            .boxed()
-            .collect(Collectors.groupingBy(this::slotOf))
-            .entrySet()
-            .stream()
-            .allMatch(variable -> accumulates(variable, body));
-  }
-
-  private boolean returnsAtMostOneConstant(BitSet body) {
-    List<Integer> results =
-        body.stream()
-            .filter(at -> values.instruction(at) instanceof ReturnInstruction)
-            .boxed()
-            .flatMap(at -> values.operandsOf(at).stream().flatMap(Set::stream))
+    DataFlow stack = DataFlow.ofStack(iterator.method());
+    List<Accumulator> carried =
+        CarriedLocals.writesIn(flow, body, test)
+            .map(at -> Accumulator.slotOf(stack.instruction(at)))
+            .distinct()
+            .mapToObj(slot -> new Accumulator(stack, body, slot))
             .toList();
-    return results.stream()
-            .allMatch(it -> it >= 0 && values.instruction(it) instanceof ConstantInstruction)
-        && results.stream().map(it -> Formulas.describe(values.instruction(it))).distinct().count()
-            <= 1;
-  }
-
-  /** Of what was made before the loop and could change, it only reads numbers. */
-  private boolean takesNoState(int at, BitSet body) {
-    Instruction user = values.instruction(at);
-    return (user instanceof ArrayLoadInstruction && user.opcode() != Opcode.AALOAD)
-        || user.opcode() == Opcode.ARRAYLENGTH
-        || nameOf(at).matches(".*\\.(contains(Key)?1|(size|isEmpty)0)")
-        || values.operandsOf(at).stream()
-            .flatMap(Set::stream)
-            .allMatch(origin -> (origin >= 0 && body.get(origin)) || carriesNothing(origin));
-  }
-
-  private int slotOf(int at) {
-    return switch (values.instruction(at)) {
-      case IncrementInstruction increment -> increment.slot();
-      case StoreInstruction store -> store.slot();
-      case LoadInstruction load -> load.slot();
-      default -> -1;
-    };
-  }
-
-  /** Whether one statement writes the variable, and nothing else in the loop reads it. */
-  private boolean accumulates(Map.Entry<Integer, List<Integer>> variable, BitSet body) {
-    int store = variable.getValue().getFirst();
-    int[] loads =
+    List<Integer> variables =
         body.stream()
-            .filter(at ->
-                values.instruction(at) instanceof LoadInstruction load
-                    && load.slot() == variable.getKey())
-            .toArray();
-    if (variable.getValue().size() != 1) {
-      return false;
-    } else if (values.instruction(store) instanceof IncrementInstruction) {
-      return loads.length == 0;
+            .mapToObj(stack::instruction)
+            .filter(
+                it -> it instanceof LoadInstruction load && load.typeKind() == TypeKind.REFERENCE)
+            .map(Accumulator::slotOf)
+            .distinct()
+            .filter(slot -> CarriedLocals.isRead(flow, slot, List.of(store)))
+            .toList();
+    // A constructor's own object cannot be passed anywhere until it has called the superclass's.
+    if (!carried.stream().allMatch(Accumulator::commutes)
+        || (iterator.method().name.equals("<init>") && variables.contains(0))) {
+      return null;
     }
-    int last = preceding(store);
-    List<DataFlow.Operand> users =
-        values.usersOf(last).stream().filter(user -> body.get(user.at())).toList();
-    return loads.length == 1
-        && flow.jumpersTo(store).isEmpty()
-        && (COMMUTING.matcher(Formulas.describe(values.instruction(last))).matches()
-            ? users.size() == 1
-                && users.getFirst().at() == last
-                && alwaysFeeds(loads[0], last, body)
-            : keepsTheBest(store, loads[0]));
+    var checked = new BitSet();
+    carried.forEach(accumulator -> checked.or(accumulator.checked));
+    return new Loop(variables, checked);
   }
 
-  /** Whether the value goes straight to the operation, with no other in its place on any path. */
-  private boolean alwaysFeeds(int load, int operation, BitSet body) {
-    return load < operation
-        && !flow.reachable(body.nextSetBit(0), load).get(operation)
-        && IntStream.range(load, operation)
-            .noneMatch(at -> flow.code.get(at) instanceof StoreInstruction);
+  /** Whether each turn begins by taking one element, and nothing else uses the iterator. */
+  private static boolean isForEach(Site iterator, int head, int test) {
+    DataFlow values = iterator.method().values();
+    Flow flow = values.flow;
+    int hasNext = flow.following(head);
+    int next = flow.following(flow.following(test));
+    return next < flow.code.size()
+        && values.instruction(flow.following(iterator.at())) instanceof StoreInstruction
+        && nameOf(values.instruction(hasNext)).equals("java/util/Iterator.hasNext0")
+        && values.instruction(test).opcode() == Opcode.IFEQ
+        && nameOf(values.instruction(next)).equals("java/util/Iterator.next0")
+        && IntStream.rangeClosed(head + 1, next).allMatch(at -> flow.jumpersTo(at).isEmpty())
+        && values.usersOf(iterator.at()).size() == 2
+        && IntStream.of(hasNext, next)
+            .allMatch(at -> values.operandsOf(at).equals(List.of(Set.of(iterator.at()))));
   }
 
-  /** As in {@code if (cost < best) best = cost;}. */
-  private boolean keepsTheBest(int store, int load) {
-    int candidate = preceding(store);
-    int branch = preceding(candidate);
-    int second = preceding(branch);
-    if (values.instruction(second).opcode().name().matches(".CMP.?")) {
-      second = preceding(second);
-    } else if (!values.instruction(branch).opcode().name().startsWith("IF_ICMP")) {
-      return false;
-    }
-    int first = preceding(second);
-    int other = load == first ? second : first;
-    return values.instruction(branch) instanceof BranchInstruction test
-        && test.opcode().name().matches("IF.*[LG][TE]")
-        && (load == first || load == second)
-        && values.instruction(other) instanceof LoadInstruction
-        && values.instruction(candidate) instanceof LoadInstruction
-        && slotOf(other) == slotOf(candidate)
-        && IntStream.rangeClosed(first + 1, store).allMatch(at -> flow.jumpersTo(at).isEmpty())
-        && flow.successors(branch).getFirst() == flow.following(store);
-  }
-
-  private int preceding(int at) {
-    int before = at - 1;
-    while (before > 0 && !(flow.code.get(before) instanceof Instruction)) {
-      before--;
-    }
-    return Math.max(before, flow.first());
+  private static String nameOf(Instruction instruction) {
+    return instruction instanceof InvokeInstruction call
+        ? call.owner().asInternalName() + "." + call.name() + call.typeSymbol().parameterCount()
+        : "";
   }
 }

@@ -36,6 +36,7 @@ final class InstructionRewriter {
   private final StaticTypes statics;
   private final StaticPlan staticPlan;
   private final StaticAccess staticAccess;
+  private final OrderSites orderSites;
   private final CodeBuilder code;
   private final int firstFreeSlot;
   private final boolean isInitialiser;
@@ -55,6 +56,7 @@ final class InstructionRewriter {
     this.statics = statics;
     this.staticPlan = staticPlan;
     staticAccess = new StaticAccess(staticPlan, reach.checker, code, firstFreeSlot);
+    orderSites = new OrderSites(reach, code, firstFreeSlot);
     this.code = code;
     this.firstFreeSlot = firstFreeSlot;
     isInitialiser = method.name.equals("<clinit>");
@@ -84,13 +86,7 @@ final class InstructionRewriter {
 
   private void watchOrders(Site site, Runnable itself) {
     if (!isInitialiser && staticPlan.memoSites.keysMayHaveOrders()) {
-      OrderSites.write(
-          site,
-          reach,
-          origin -> staticPlan.memoSites.isPartOfAKey(site, origin),
-          code,
-          firstFreeSlot,
-          itself);
+      orderSites.write(site, itself);
     } else {
       itself.run();
     }

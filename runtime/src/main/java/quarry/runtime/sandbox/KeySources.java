@@ -34,6 +34,9 @@ final class KeySources {
   /** Those of them on which the work from a site on depends. */
   private final Map<Site, List<Local>> worked = new HashMap<>();
 
+  /** Those that a site looks up in a table which tasks empty. */
+  private final Map<Site, List<Local>> lookedUp = new HashMap<>();
+
   /** For each site after which a note is taken: the piece of a key that it completes. */
   private final Map<Site, MemoKey.Piece> notes = new HashMap<>();
 
@@ -87,6 +90,10 @@ final class KeySources {
     }
     Stream.concat(Stream.of(memo.start()), memo.earlyCalls())
         .forEach(site -> worked.computeIfAbsent(site, _ -> new ArrayList<>()).addAll(held));
+  }
+
+  void addLookup(Memo memo) {
+    lookedUp.put(memo.test(), worked.getOrDefault(memo.start(), List.of()));
   }
 
   /** Whether any key may hold a set or a map. */
@@ -147,6 +154,9 @@ final class KeySources {
   }
 
   void writeBefore(Site site, CodeBuilder code, int freeSlot) {
+    for (Local piece : lookedUp.getOrDefault(site, List.of())) {
+      Support.call(code.aload(slotOf(piece, freeSlot)), KeyOrders.class, "lookingUp");
+    }
     for (Local piece : worked.getOrDefault(site, List.of())) {
       code.aload(slotOf(piece, freeSlot)).loadConstant(Objects.requireNonNull(pieces.get(piece)));
       Support.call(code, KeyOrders.class, "keyHolds");

@@ -137,15 +137,12 @@ public final class KeyWatch {
     return loose;
   }
 
-  /** Adds the part to {@code loose} if it has an order or a field that must not be in the value. */
+  /** Adds the part to {@code loose} if it has a field that must not be in the value. */
   private void mustCountWhole(Object part, int table, List<Object> loose) {
     String type = part.getClass().getName();
     String field = statics.memos.get(table).looseKeys().get(type);
-    if (KeyOrders.isLinked(part)) {
-      loose.add(part);
-    } else if ((part instanceof Set || part instanceof Map)
-        && StaticCopier.comparatorOf(part) != null) {
-      blameForOrder(table);
+    if ((part instanceof Set || part instanceof Map) && StaticCopier.comparatorOf(part) != null) {
+      blame(table, " takes two orders of a sorted set or map for one key: use a list as the key");
     } else if ((part instanceof SortedSet || part instanceof SortedMap)
         && KeyClasses.partsOf(part).stream()
             .anyMatch(it ->
@@ -159,12 +156,6 @@ public final class KeyWatch {
     } else if (statics.keyClasses.loose.containsKey(type)) {
       loose.add(part);
     }
-  }
-
-  private void blameForOrder(int table) {
-    blame(
-        table,
-        " takes two orders of a linked or sorted set or map for one key: use a list as the key");
   }
 
   private void blameForEquals(int table, String field) {
@@ -187,13 +178,6 @@ public final class KeyWatch {
 
   /** The value is now remembered. A later caller would get the first one's objects in it. */
   void mustNotShow(List<Object> callers, Snapshot remembered, int table) {
-    if (callers.stream()
-            .filter(part -> KeyOrders.isLinked(part) && remembered.contains(part))
-            .filter(part -> !statics.order.holds(part))
-            .count()
-        > 0) {
-      blameForOrder(table);
-    }
     callers.stream()
         .filter(remembered::contains)
         .map(part -> statics.keyClasses.loose.get(part.getClass().getName()))

@@ -233,6 +233,11 @@ final class Memo {
     return sitesIn(inputs.early).filter(site -> site.instruction() instanceof InvokeInstruction);
   }
 
+  /** Where hit and miss part. */
+  Site test() {
+    return new Site(method, test);
+  }
+
   /** The miss's first instruction, or the call that may run it. */
   Site start() {
     int first = values.flow.successors(test).stream().filter(miss::get).findFirst().orElse(test);

@@ -60,11 +60,6 @@ final class MemoSites {
     return sources.slotsOf(method) + (catches(method) ? 1 : 0);
   }
 
-  /** Whether the site is in a miss whose key determines the value with that origin. */
-  boolean isPartOfAKey(Site site, int origin) {
-    return all.stream().anyMatch(memo -> memo.isInMiss(site) && memo.key.determines(origin));
-  }
-
   boolean keysMayHaveOrders() {
     return sources.mayHaveOrders();
   }
@@ -102,6 +97,11 @@ final class MemoSites {
         || (hasSources && memo.store.kind() != Kind.FILL)) {
       memo.miss.stream().forEach(at -> addEnds(memo, at, table));
     }
+  }
+
+  /** Follows {@link #add} for a memo whose table tasks empty. */
+  void addEmptied(Memo memo) {
+    sources.addLookup(memo);
   }
 
   /** Lets {@link OpenEntries} see the table's entries, if a miss stores one early. */

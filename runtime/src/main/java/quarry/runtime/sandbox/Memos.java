@@ -93,6 +93,11 @@ final class Memos {
         .anyMatch(table -> table.getValue().stream().anyMatch(memo -> memo.sortsCoarsely));
   }
 
+  /** Whether tasks clear the memo's table, or let go of it. */
+  boolean isEverEmptied(JobClass.Field field) {
+    return Objects.requireNonNull(usesOf(field)).all.stream().anyMatch(Memos::forgets);
+  }
+
   /** How many tables lie between a memo's field and its values: 0 for a variable. */
   int depthOf(JobClass.Field field) {
     FieldUses of = usesOf(field);

@@ -335,6 +335,10 @@ public final class Meter {
     return (++hashesGiven * 0x9E3779B9) >>> 1 | 1;
   }
 
+  int hashesGiven() {
+    return hashesGiven;
+  }
+
   PrintStream out() {
     if (out == null) {
       out = Texts.printingTo(printed);

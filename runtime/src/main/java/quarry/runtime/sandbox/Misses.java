@@ -1,11 +1,13 @@
 package quarry.runtime.sandbox;
 
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -201,6 +203,9 @@ public final class Misses {
 
   /** Fails the task if it has changed what a memo holds, and so what a later hit would give. */
   void end(boolean isOnlyTask) {
+    if (!isOnlyTask && !orders.unfinished.isEmpty()) {
+      throw Guards.forbidden(orders.unfinished.getLast().complaint("stops early or throws"));
+    }
     for (int number = 0; number < remembered.length; number++) {
       Memos.Table table = statics.memos.get(number);
       if (!isOnlyTask && keys.haveChanged(number)) {
@@ -258,23 +263,30 @@ public final class Misses {
       Unfinished stored = unfinished.removeLast();
       Remembered table = rememberedBy(number);
       List<Object> callers = keys.take(stored.key(), stored.value(), table.snapshot, number);
-      add(stored.value(), table);
+      add(stored.value(), number);
       keys.mustNotShow(callers, table.snapshot, number);
-      statics.memos.get(number).variables().forEach(slot -> addVariable(slot, table));
+      statics.memos.get(number).variables().forEach(slot -> addVariable(slot, number));
     }
   }
 
-  private void add(@Nullable Object value, Remembered table) {
+  private void add(@Nullable Object value, int number) {
+    Remembered table = rememberedBy(number);
     if (value != null && !StaticCopier.isImmutableLeaf(value) && !table.snapshot.contains(value)) {
       values.add(value);
     }
-    table.snapshot.add(value, own.writes::addRemembered);
+    table.snapshot.add(
+        value,
+        part -> {
+          own.writes.addRemembered(part);
+          orders.mustNotKeep(part, number);
+        });
   }
 
-  private void addVariable(int slot, Remembered table) {
+  private void addVariable(int slot, int number) {
+    Remembered table = rememberedBy(number);
     if (own.isSet[slot] && table.variables.stream().noneMatch(known -> known.slot() == slot)) {
       table.variables.add(new Variable(slot, own.numbers[slot], own.objects[slot]));
-      add(own.objects[slot], table);
+      add(own.objects[slot], number);
     }
   }
 
@@ -288,8 +300,13 @@ public final class Misses {
   }
 
   Snapshot newSnapshot() {
+    return newSnapshot(statics.survey.memoFields());
+  }
+
+  /** One in which only those fields may gain values. */
+  Snapshot newSnapshot(Map<Field, Integer> memos) {
     Statics.Survey survey = statics.survey;
-    return new Snapshot(survey.shared(), survey.memoFields(), composedParts, survey.comparands());
+    return new Snapshot(survey.shared(), memos, composedParts, survey.comparands());
   }
 
   static @Nullable Misses here() {

@@ -90,9 +90,15 @@ record ObjectState(List<@Nullable Object> parts, @Nullable Object rest) {
   }
 
   boolean matches(ObjectState later) {
+    return matchesInOrder(later)
+        || (rest instanceof Unordered(int size)
+            && rest.equals(later.rest)
+            && matchesInAnyOrder(later, size));
+  }
+
+  boolean matchesInOrder(ObjectState later) {
     return Objects.deepEquals(rest, later.rest)
-        && (Arrays.equals(parts.toArray(), later.parts.toArray(), (a, b) -> isSame(a, b) ? 0 : 1)
-            || (rest instanceof Unordered(int size) && matchesInAnyOrder(later, size)));
+        && Arrays.equals(parts.toArray(), later.parts.toArray(), (a, b) -> isSame(a, b) ? 0 : 1);
   }
 
   private boolean matchesInAnyOrder(ObjectState later, int size) {

@@ -4,14 +4,17 @@ import static java.lang.constant.ConstantDescs.CD_Object;
 
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.OperatorInstruction;
 import java.lang.constant.ClassDesc;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -34,67 +37,173 @@ final class OrderSites {
   private static final Pattern FILLING =
       Pattern.compile("(<init>|addAll|putAll)\\(Ljava/util/(Collection|Map);\\)[VZ]");
 
+  private static final Pattern LIBRARYS_FILLING =
+      Pattern.compile("(<init>|addAll|putAll)\\(L[^;]*(Collection|Set|Map);\\)[VZ]");
+
+  private static final Pattern VIEWING =
+      Pattern.compile("(keySet|values|\\w*[eE]ntrySet)\\(\\)L.*");
+
   /** These give a copy of their one operand. */
   private static final Pattern COPYING =
       Pattern.compile("java/util/(Set|Map)\\.copyOf|java/util/\\w*(Set|Map)\\.clone");
 
-  private OrderSites() {}
+  /** These may call a method of either operand for each element of the other. */
+  private static final Pattern ASKING =
+      Pattern.compile(
+          ".*\\.(contains|remove|retain)All\\(Ljava/util/Collection;\\)Z|java/util/Collections\\.disjoint.*");
 
-  /** Writes the call, which {@code itself} does, with what goes before and after it. */
-  static void write(
-      Site site,
-      Reach reach,
-      IntPredicate isKeys,
-      CodeBuilder code,
-      int freeSlot,
-      Runnable itself) {
+  private final Reach reach;
+  private final CodeBuilder code;
+  private final int freeSlot;
+
+  /** See {@link Accumulator#checked}. A loop's call of {@code iterator} comes before these. */
+  private final BitSet checked = new BitSet();
+
+  /** For one method. */
+  OrderSites(Reach reach, CodeBuilder code, int freeSlot) {
+    this.reach = reach;
+    this.code = code;
+    this.freeSlot = freeSlot;
+  }
+
+  /** Writes the instruction, which {@code itself} does, with what goes before and after it. */
+  void write(Site site, Runnable itself) {
     if (!(site.instruction() instanceof InvokeInstruction call)) {
+      if (checked.get(site.at())) {
+        showNumbers((OperatorInstruction) site.instruction());
+      }
       itself.run();
       return;
     }
     Checker.Use use = reach.checker.check(call);
-    boolean isAuthors = reach.classes.isAuthors(site.method().owner.name);
-    if (use instanceof Checker.Call
-        && FILLING.matcher(call.name().stringValue() + call.type()).matches()
-        && call.opcode() != Opcode.INVOKESTATIC) {
+    boolean isJdks = use instanceof Checker.Call;
+    boolean isLibrarys = entersALibrary(site);
+    String signature = call.name().stringValue() + call.type();
+    if (call.opcode() != Opcode.INVOKESTATIC
+        && (isJdks
+            ? FILLING.matcher(signature).matches()
+            : isLibrarys
+                && LIBRARYS_FILLING.matcher(signature).matches()
+                && isInTheJar(call.owner().asSymbol(), Set.class, Map.class))) {
       code.dup2();
       itself.run();
       if (call.type().stringValue().endsWith("Z")) {
         code.dup_x2().pop();
       }
-      Support.call(code, KeyOrders.class, "copied");
-    } else if (use instanceof Checker.Call && COPYING.matcher(nameOf(call)).matches()) {
-      code.dup();
-      itself.run();
-      Support.call(code.dup_x1().swap(), KeyOrders.class, "copied");
+      Support.call(code, KeyOrders.class, isJdks ? "copied" : "derived");
+    } else if (isJdks && COPYING.matcher(nameOf(call)).matches()) {
+      writeMaking(itself, "copied");
+    } else if (isAuthors(site)
+        && call.opcode() != Opcode.INVOKESTATIC
+        && VIEWING.matcher(signature).matches()) {
+      writeMaking(itself, "derived");
     } else {
-      List<Integer> shown = operandsShown(call, use, isAuthors, reach);
-      if (!shown.isEmpty() && !Folds.hideTheOrder(site, reach, isKeys)) {
-        var operands = new Spill(code, call, freeSlot);
-        shown.forEach(i ->
-            Support.call(
-                operands.load(i),
-                KeyOrders.class,
-                isAuthors ? "goingThrough" : "libraryGoingThrough"));
-        operands.reload();
+      List<Integer> shown = operandsShown(site, call, use);
+      if (!shown.equals(List.of(0))
+          || call.opcode() == Opcode.INVOKESTATIC
+          || !writeFold(site, call, itself)) {
+        showOperands(site, call, shown);
+        itself.run();
       }
-      itself.run();
     }
   }
 
-  private static List<Integer> operandsShown(
-      InvokeInstruction call, Checker.Use use, boolean isAuthors, Reach reach) {
+  /** For a call that makes one object from another. */
+  private void writeMaking(Runnable itself, String report) {
+    code.dup();
+    itself.run();
+    Support.call(code.dup_x1().swap(), KeyOrders.class, report);
+  }
+
+  private void showOperands(Site site, InvokeInstruction call, List<Integer> shown) {
+    if (Folds.takesAFunction(call)) {
+      Support.call(code.dup(), Turns.class, "willApply");
+    } else if (nameOf(call).matches("java/util/\\w*Collection\\.remove")) {
+      Support.call(code.dup2().pop(), KeyOrders.class, "removingFrom");
+    } else if (ASKING.matcher(nameOf(call) + call.type()).matches()
+        && Spill.typesOf(call).size() == 2) {
+      for (int i = 0; i < 2; i++) {
+        code.swap().dup2();
+        Support.call(ifDisordered(site).swap(), KeyOrders.class, "asking");
+      }
+    } else if (!shown.isEmpty()) {
+      var operands = new Spill(code, call, freeSlot);
+      for (int operand : shown) {
+        operands.load(operand);
+        boolean isHandedOver =
+            entersALibrary(site) && (operand > 0 || call.opcode() == Opcode.INVOKESTATIC);
+        if (isHandedOver) {
+          Support.call(code, KeyOrders.class, "handingOver");
+        } else {
+          Support.call(ifDisordered(site), KeyOrders.class, "goingThrough");
+        }
+      }
+      operands.reload();
+    }
+  }
+
+  /** Writes the call so that {@link Turns} watches what it begins, if that is a fold. */
+  private boolean writeFold(Site site, InvokeInstruction call, Runnable itself) {
+    String signature = call.name().stringValue() + call.type();
+    Folds.Loop loop = signature.startsWith("iterator()") ? Folds.loopAt(site) : null;
+    if (loop != null) {
+      checked.or(loop.checked());
+      code.dup();
+      itself.run();
+      code.swap();
+      ifDisordered(site).loadConstant(loop.variables().size()).anewarray(CD_Object);
+      for (int i = 0; i < loop.variables().size(); i++) {
+        code.dup().loadConstant(i).aload(loop.variables().get(i)).aastore();
+      }
+      Support.call(code.ldc(site.place()), Turns.class, "ofLoop");
+    } else if (signature.equals("stream()Ljava/util/stream/Stream;")
+        && Folds.isStream(site.method().values(), site.at())) {
+      code.dup();
+      itself.run();
+      code.swap();
+      Support.call(ifDisordered(site).ldc(site.place()), Turns.class, "ofStream");
+    } else if (signature.equals("removeIf(Ljava/util/function/Predicate;)Z")) {
+      code.dup2().pop();
+      Support.call(ifDisordered(site).ldc(site.place()), Turns.class, "ofRemoval").dup_x1();
+      itself.run();
+      Support.call(code.swap(), Turns.class, "removalEnds");
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private void showNumbers(OperatorInstruction operator) {
+    TypeKind kind = operator.typeKind();
+    boolean isSum = kind == TypeKind.INT || kind == TypeKind.LONG;
+    TypeKind wide = isSum ? TypeKind.LONG : TypeKind.DOUBLE;
+    code.storeLocal(kind, freeSlot + 2).storeLocal(kind, freeSlot);
+    code.loadLocal(kind, freeSlot).conversion(kind, wide);
+    code.loadLocal(kind, freeSlot + 2).conversion(kind, wide);
+    if (isSum) {
+      code.loadConstant(kind == wide ? Turns.HALF_LONG : Turns.HALF_INT);
+    }
+    Support.call(code, Turns.class, isSum ? "adding" : "comparing");
+    code.loadLocal(kind, freeSlot).loadLocal(kind, freeSlot + 2);
+  }
+
+  private CodeBuilder ifDisordered(Site site) {
+    return Support.call(
+        code.loadConstant(isAuthors(site) ? 1 : 0), KeyOrders.class, "ifDisordered");
+  }
+
+  private boolean isAuthors(Site site) {
+    return reach.classes.isAuthors(site.method().owner.name);
+  }
+
+  private List<Integer> operandsShown(Site site, InvokeInstruction call, Checker.Use use) {
     List<ClassDesc> types = Spill.typesOf(call);
     int first = call.opcode() == Opcode.INVOKESTATIC ? 0 : 1;
     boolean isOnATable =
         switch (use) {
           case Checker.Call jdk -> mayBeATable(Platform.describe(jdk.owner()));
           case Checker.OwnCall(JobClass.Method callee) ->
-              isAuthors
-                  && !reach.classes.isAuthors(callee.owner.name)
-                  && reach.classes.ancestry(callee.owner).platform().stream()
-                      .anyMatch(
-                          it -> Set.class.isAssignableFrom(it) || Map.class.isAssignableFrom(it));
+              entersALibrary(site) && isInTheJar(callee.owner.type(), Collection.class, Map.class);
           default -> false;
         };
     boolean showsReceiver =
@@ -102,11 +211,33 @@ final class OrderSites {
             && call.opcode() != Opcode.INVOKESPECIAL
             && !BLIND.matcher(call.name().stringValue()).matches();
     boolean showsArguments =
-        use instanceof Checker.Call && !BLIND_TO_ARGUMENTS.matcher(nameOf(call)).matches();
+        (use instanceof Checker.Call || entersALibrary(site))
+            && !BLIND_TO_ARGUMENTS.matcher(nameOf(call)).matches();
     return IntStream.range(0, types.size())
-        .filter(i -> i < first ? showsReceiver : showsArguments && mayBeATable(types.get(i)))
+        .filter(i ->
+            i < first
+                ? showsReceiver
+                : showsArguments
+                    && (mayBeATable(types.get(i))
+                        || isInTheJar(types.get(i), Iterable.class, Map.class)))
         .boxed()
         .toList();
+  }
+
+  private boolean entersALibrary(Site site) {
+    return isAuthors(site)
+        && reach.checker.check(site.instruction())
+            instanceof Checker.OwnCall(JobClass.Method callee)
+        && !reach.classes.isAuthors(callee.owner.name);
+  }
+
+  /** Whether it is a class in the job's jar that is of either kind. */
+  private boolean isInTheJar(ClassDesc type, Class<?> one, Class<?> other) {
+    JobClass own =
+        type.isClassOrInterface() ? reach.classes.find(Platform.internalName(type)) : null;
+    return own != null
+        && reach.classes.ancestry(own).platform().stream()
+            .anyMatch(it -> one.isAssignableFrom(it) || other.isAssignableFrom(it));
   }
 
   private static String nameOf(InvokeInstruction call) {

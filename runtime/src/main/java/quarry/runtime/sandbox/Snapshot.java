@@ -90,6 +90,12 @@ final class Snapshot {
     return isBlind || noted.stream().anyMatch(old -> !old.state().matches(stateOf(old.object())));
   }
 
+  /** The same, but the order of a hash table counts too. */
+  boolean hasChangedOrMoved() {
+    return isBlind
+        || noted.stream().anyMatch(old -> !old.state().matchesInOrder(stateOf(old.object())));
+  }
+
   boolean isNew(@Nullable Object object) {
     return object != null
         && (!StaticCopier.isImmutableLeaf(object) || comparands.mayTellApart(object))

@@ -27,11 +27,11 @@ enum SpareRoom {
 
   private static final String TYPED = "(Boolean|Byte|Char|Short|Int|Long|Float|Double)?";
 
-  /** The calls that do not show in what order a collection keeps its elements. */
+  /** The calls that only look keys up. None goes through the collection itself. */
   private static final Pattern LOOKUPS =
       Pattern.compile(
-          "clear|size|isEmpty|add(All|To)?|contains(All|Key|Value)?|getOrDefault|put(All|IfAbsent)?"
-              + "|rem|removeAll|replace|count|setCount|equals|hashCode"
+          "clear|size|isEmpty|add(All|To)?|contains(All|Key)?|getOrDefault|put(All|IfAbsent)?"
+              + "|rem|replace|count|setCount"
               + "|(get|remove|merge|compute)"
               + TYPED
               + "(IfAbsent|IfPresent)?");
@@ -40,6 +40,7 @@ enum SpareRoom {
       Pattern.compile(
           "set|sort|unstableSort|(lastI|i)ndexOf|subList|toString|forEach|keySet|values|inverse"
               + "|\\w*([eE]ntrySet|[iI]terator|[sS]tream)|to\\w*Array|elementSet"
+              + "|removeAll|containsValue|equals|hashCode"
               + "|(add|get|remove|push|pop|top|peek|poll|offer|enqueue|dequeue|first|last)"
               + "(First|Last)?"
               + TYPED
@@ -84,13 +85,15 @@ enum SpareRoom {
       return uses.stream().allMatch(use -> calls(use, OF_SAMPLE)) ? CAPACITY : NONE;
     } else if (!(object instanceof Collection || object instanceof Map || isOrdered)) {
       return NONE;
-    } else if (uses.stream().allMatch(use -> calls(use, LOOKUPS))) {
-      return CAPACITY;
     } else if (!uses.stream()
         .allMatch(use -> calls(use, LOOKUPS) || calls(use, IN_ORDER) || isRead(use, field))) {
       return NONE;
     }
-    return isOrdered ? CAPACITY : ELEMENTS;
+    // Which keys a lookup meets on its way, and how often each is hashed, depends on the capacity.
+    boolean showsCapacity =
+        (!isOrdered && !uses.stream().allMatch(use -> calls(use, LOOKUPS)))
+            || ((!isOrdered || name.contains("Hash")) && field.keysOf(uses).mayRunAuthorsCode());
+    return showsCapacity ? ELEMENTS : CAPACITY;
   }
 
   /**

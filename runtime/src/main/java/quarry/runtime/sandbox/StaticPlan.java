@@ -97,7 +97,7 @@ final class StaticPlan {
    */
   boolean hasLateReads;
 
-  private final Reach reach;
+  final Reach reach;
   private final Map<JobClass.Field, FieldUses> uses = new LinkedHashMap<>();
   private final Map<String, List<Slot>> byId = new HashMap<>();
   private final Map<Site, Integer> readModes = new HashMap<>();
@@ -199,6 +199,9 @@ final class StaticPlan {
     boolean isOfObjects = !field.isStatic() && !reach.classes.isEnum(field.owner());
     for (Memo memo : found) {
       memoSites.add(tables.size(), isOfObjects, memo, writes);
+      if (memos.isEverEmptied(field)) {
+        memoSites.addEmptied(memo);
+      }
     }
     if (found.getFirst().grows() && !isOfObjects) {
       memoSites.addGrowingList(Objects.requireNonNull(memos.usesOf(field)));

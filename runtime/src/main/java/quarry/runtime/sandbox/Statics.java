@@ -113,7 +113,7 @@ public final class Statics {
   final Survey survey;
   final KeyClasses keyClasses;
   final StaticCopier copier;
-  final FixedOrder order = new FixedOrder();
+  final FixedOrder order;
   final StandIns standIns = new StandIns();
   final boolean watchesBytes;
 
@@ -142,6 +142,7 @@ public final class Statics {
     slots = plan.slots;
     memos = plan.tables;
     keyClasses = plan.keyClasses;
+    order = new FixedOrder(plan.reach);
     watchesBytes = plan.scratchSites.watchesBytes;
     copier = new StaticCopier(survey.shared(), survey.composedParts());
     shared = new boolean[slots.size()];

@@ -24,8 +24,9 @@ import java.util.stream.Stream;
 import quarry.runtime.sandbox.FieldUses.Use;
 
 /**
- * The keys that tasks give to a static set or map which they never read. The table compares each
- * with earlier tasks' keys, and a comparison that writes or throws would show those.
+ * The keys that tasks give to a static set or map which they never read, or clear. The table
+ * compares each with others, and a comparison that writes or throws would show what earlier tasks
+ * did.
  */
 final class TableKeys {
   /** The JDK's methods that throw for no argument. */
@@ -44,10 +45,10 @@ final class TableKeys {
 
   private final Set<ClassDesc> inner = new HashSet<>();
 
-  TableKeys(FieldUses of, Reach reach, Callees callees) {
+  TableKeys(JobClass.Field field, List<Use> uses, Reach reach, Callees callees) {
     this.reach = reach;
     this.callees = callees;
-    for (Use use : of.all) {
+    for (Use use : uses) {
       if (use.site().instruction() instanceof InvokeInstruction call
           && call.opcode() != Opcode.INVOKESTATIC
           && use.operands() > 1
@@ -56,7 +57,7 @@ final class TableKeys {
         for (int origin : method.values().operandsOf(use.site().at()).get(1)) {
           ClassDesc type = typeOf(method, origin);
           (use.direct() ? outer : inner)
-              .add(type.equals(ConstantDescs.CD_Object) ? declaredKeyOf(of.field, use) : type);
+              .add(type.equals(ConstantDescs.CD_Object) ? declaredKeyOf(field, use) : type);
         }
       }
     }
@@ -87,6 +88,18 @@ final class TableKeys {
         .allMatch(equals -> isQuiet(equals, startsEmpty));
   }
 
+  /** Whether hashing or comparing them may run an author's own method, or a hashing strategy's. */
+  boolean mayRunAuthorsCode() {
+    boolean arePlain = outer.stream().allMatch(key -> hasPlainParts(key, MAX_NESTING));
+    return reach.present().stream()
+        .filter(
+            type -> reach.classes.isAuthors(type.name) && !type.name.contains(Lambdas.NAME_PART))
+        .flatMap(type -> type.methods.values().stream())
+        .filter(Comparisons::isOwnHashOrEquals)
+        .anyMatch(
+            own -> !arePlain || own.type.parameterCount() > (own.name.equals("equals") ? 1 : 0));
+  }
+
   private boolean areOfOneKind(Stream<ClassDesc> keys) {
     List<ClassDesc> kinds = keys.distinct().toList();
     return kinds.size() <= 1 && kinds.stream().allMatch(this::isPlain);
@@ -106,7 +119,7 @@ final class TableKeys {
     return own != null
         && depth > 0
         && own.isRecord()
-        && !Comparisons.hasOwnEquals(own)
+        && own.methods.values().stream().noneMatch(Comparisons::isOwnHashOrEquals)
         && own.instanceFields().stream().allMatch(part -> hasPlainParts(part.type(), depth - 1));
   }
 

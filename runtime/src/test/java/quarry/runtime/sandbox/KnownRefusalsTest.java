@@ -1,13 +1,17 @@
 package quarry.runtime.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.runtime.job.TestJobs;
 
 /** Right programs that release 0.2.0 ran, and that fail at a line. */
 class KnownRefusalsTest {
@@ -57,7 +61,105 @@ class KnownRefusalsTest {
         """);
   }
 
+  @Test
+  @ExpectedToFail(value = "a skipped element might throw", withExceptions = AssertionError.class)
+  void aMemoLeavesItsLoopOverASetEarly() throws IOException {
+    assertRuns(
+        """
+        static final Map<Set<Integer>, Boolean> HAS_ODD = new HashMap<>();
+        static Step<?> go() {
+          return Step.done(HAS_ODD.computeIfAbsent(Set.of(2, 1), all -> all.stream().anyMatch(x -> x % 2 == 1)));
+        }
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "another task might go through it, in another order",
+      withExceptions = AssertionError.class)
+  void aMemosValueHoldsItsKeyInAnyOrder() throws IOException {
+    assertRuns(
+        """
+        record State(Set<Integer> all) {}
+        static final Map<Set<Integer>, State> STATES = new HashMap<>();
+        static Step<?> go() { return Step.done(STATES.computeIfAbsent(Set.of(2, 1), State::new).all.size()); }
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a throw might change who draws first",
+      withExceptions = AssertionError.class)
+  void twoInitialisersShareAGeneratorAndOneIsFirstUsedInATry() throws IOException {
+    assertRuns(
+        """
+        static final Random DICE = new Random(1);
+        static class X { static final int V = DICE.nextInt(100); }
+        static class Y { static final int V = DICE.nextInt(100); }
+        static Step<?> go() {
+          int first = 0;
+          try { first = Integer.parseInt("1") + X.V; } catch (NumberFormatException e) {}
+          return Step.done(first + " " + Y.V);
+        }
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the clone might show spare room", withExceptions = AssertionError.class)
+  void aLibrarysListIsClearedAndCloned() throws IOException, URISyntaxException {
+    var library = IntArrayList.class.getProtectionDomain().getCodeSource().getLocation().toURI();
+    Files.copy(Path.of(library), folder.resolve("fastutil.jar"));
+    write(
+        """
+        static final it.unimi.dsi.fastutil.ints.IntArrayList ALL = new it.unimi.dsi.fastutil.ints.IntArrayList();
+        static int last(int n) { ALL.clear(); for (int k = 0; k <= n; k++) ALL.add(k); return ALL.clone().getInt(n); }
+        static Step<?> go() { return Step.done(last(40)).then(n -> Step.done(last(n / 2))); }
+        """);
+    assertThat(PlainJava.complaintAbout(folder, "Job")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the stream might hold those arrays",
+      withExceptions = AssertionError.class)
+  void aSearchHoldsAMemosArraysAndCallsDistinct() throws IOException {
+    Path job =
+        write(
+            """
+            static final Map<Integer, int[]> NEXT = new HashMap<>();
+            static int[] next(int at) { return NEXT.computeIfAbsent(at, k -> new int[] {k + 1, k + 2}); }
+            record Node(int at, int steps, int[] next) {}
+            record Walk() implements BranchAndBound<Node> {
+              public boolean isSolution(Node n) { return n.at >= 6; }
+              public double bound(Node n) { return n.steps; }
+              public List<Node> branches(Node n) {
+                return Arrays.stream(n.next).boxed().distinct().map(at -> new Node(at, n.steps + 1, next(at))).toList();
+              }
+            }
+            static Step<?> go() { return Step.minimum(new Walk(), new Node(0, 0, next(0))).then(best -> Step.done(best.get().cost())); }
+            """);
+    assertThat(PlainJava.complaintAbout(job, "Job", "3.0")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "each such task counts twice", withExceptions = AssertionError.class)
+  void sharedTasksPassAListDownSixtyThousandLevels() throws IOException {
+    Path job =
+        write(
+            """
+            record Down(List<Integer> list, int left) implements SharedTask<List<Integer>> {
+              public Step<List<Integer>> run() { return left == 0 ? Step.done(list) : Step.forward(new Down(list, left - 1)); }
+            }
+            static Step<?> go() { return Step.forward(new Down(List.of(1), 60_000)); }
+            """);
+    assertThatCode(() -> TestJobs.answerOf(TestJobs.prepare(job))).doesNotThrowAnyException();
+  }
+
   private void assertRuns(String members) throws IOException {
+    assertThat(PlainJava.complaintAbout(write(members), "Job")).isEmpty();
+  }
+
+  private Path write(String members) throws IOException {
     String source =
         """
         import java.util.*; import quarry.api.*;
@@ -67,8 +169,6 @@ class KnownRefusalsTest {
         }
         """
             .formatted(members);
-    assertThat(
-            PlainJava.complaintAbout(Files.writeString(folder.resolve("Job.java"), source), "Job"))
-        .isEmpty();
+    return Files.writeString(folder.resolve("Job.java"), source);
   }
 }

@@ -32,6 +32,11 @@ class SharedObjectsTest {
   }
 
   @TestFactory
+  List<DynamicTest> withKeysInSeveralOrders() {
+    return casesIn("turns.java.txt");
+  }
+
+  @TestFactory
   List<DynamicTest> throughSearchesAndCopies() {
     return casesIn("lending.java.txt");
   }
