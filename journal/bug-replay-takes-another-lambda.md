@@ -16,3 +16,4 @@
 Following a lambda by its code alone also went wrong, where one's mended code was another's old code. So did taking the one in its place, where it had moved to a new method; that is refused now.
 A third tester put a new stage in the failed lambda's place, renumbered an anonymous class, and changed a method reference's receiver. So an edited lambda must keep its parameters' names,
 local classes are matched like lambdas, and a receiver goes by its name (`aMendGivesTheAnswerOrIsRefused`).
+That tester also found the last of three nested stages refused, since an edit of it changes those around it. Their parameters' names now tell them apart.

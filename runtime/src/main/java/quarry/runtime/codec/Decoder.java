@@ -155,7 +155,7 @@ class Decoder extends Reader {
   }
 
   Predicate<Object> unshared(@Nullable Object value, int[] readers) {
-    return SlotMark.unshared(value, readers, codec);
+    return SlotMark.unshared(value, readers, codec, baggage.originals);
   }
 
   /** In a slot's value, labels each object that has no label yet. */
@@ -256,6 +256,8 @@ class Decoder extends Reader {
       }
       String route = (String) Objects.requireNonNull(parts.get(0));
       Malformed.unless(Route.isWellFormed(route), NOT_CANONICAL);
+      // A range of a set, or an entry, may be all that the run has of it.
+      baggage.originals.add(parts.get(2));
       return baggage.families().link(Objects.requireNonNull(parts.get(2)), route, parts.get(1));
     } catch (ArrayStoreException
         | ClassCastException

@@ -77,13 +77,12 @@ final class Originals {
   /**
    * All that those parts of the whole hold or show. Unlike {@link Reading#allIn}, it misses none.
    */
-  static Set<Object> reachedFrom(List<@Nullable Object> parts, Object whole) {
-    Originals originals = new Originals();
-    originals.add(whole);
+  Set<Object> reachedFrom(List<@Nullable Object> parts, Object whole) {
+    add(whole);
     Set<Object> reached = Reading.allIn(parts);
     try {
       for (List<@Nullable Object> open = new ArrayList<>(reached); !open.isEmpty(); ) {
-        open.replaceAll(it -> originals.of(Objects.requireNonNull(it)));
+        open.replaceAll(it -> of(Objects.requireNonNull(it)));
         open.removeIf(reached::contains);
         open = new ArrayList<>(Reading.allIn(open));
         open.removeIf(it -> !reached.add(it));

@@ -47,7 +47,7 @@ final class Reading {
       return Set.of();
     }
     Set<Object> hidden = allIn(skipped);
-    Originals.reachedFrom(read, captures).forEach(hidden::remove);
+    new Originals().reachedFrom(read, captures).forEach(hidden::remove);
     return hidden;
   }
 

@@ -47,7 +47,8 @@ public final class SlotMark {
   }
 
   /** Tells which of the value's objects at most one of those readers can reach. */
-  static Predicate<Object> unshared(@Nullable Object value, int[] readers, Codec codec) {
+  static Predicate<Object> unshared(
+      @Nullable Object value, int[] readers, Codec codec, Originals originals) {
     List<Set<String>> partial = new ArrayList<>();
     for (int reader : readers) {
       Set<String> components =
@@ -65,7 +66,7 @@ public final class SlotMark {
     IdentityHashMap<Object, Integer> reached = new IdentityHashMap<>();
     for (Set<String> components : partial) {
       for (Object object :
-          Originals.reachedFrom(Reading.components(record, components, codec), record)) {
+          originals.reachedFrom(Reading.components(record, components, codec), record)) {
         reached.merge(object, 1, Integer::sum);
       }
     }

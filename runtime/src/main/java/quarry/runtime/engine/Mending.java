@@ -1,5 +1,6 @@
 package quarry.runtime.engine;
 
+import quarry.model.Malformed;
 import quarry.model.Rope;
 import quarry.runtime.codec.Style;
 import quarry.runtime.codec.Translation;
@@ -12,6 +13,9 @@ public final class Mending {
   public static Task translate(Task failed, Translation translation) {
     Task.Builder task = failed.toBuilder();
     Body body = Body.parse(Rope.of(failed.getBody()));
+    Malformed.unless(
+        body.kind() != Body.SEARCH,
+        "it is a part of a search, which only `replay` without --with can run");
     if (body.kind() == Body.RESUME || body.kind() == Body.RESUME_TWO) {
       Translation.Join join =
           translation.apply(body.parcel().rope().bytes(), failed.getInput(), failed.getDepth());

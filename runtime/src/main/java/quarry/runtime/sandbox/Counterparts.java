@@ -3,6 +3,7 @@ package quarry.runtime.sandbox;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
 
@@ -61,7 +62,7 @@ public record Counterparts(List<LambdaSite> from, List<LambdaSite> to) {
         .anyMatch(it -> beside(it, to).size() > beside(it, from).size());
   }
 
-  /** Two that were both edited may have changed places, unless their captures tell them apart. */
+  /** Two that were both edited may have changed places, unless their variables tell them apart. */
   private static boolean keepsItsPlace(
       LambdaSite site, List<LambdaSite> before, List<LambdaSite> after) {
     int place = before.indexOf(site);
@@ -71,9 +72,10 @@ public record Counterparts(List<LambdaSite> from, List<LambdaSite> to) {
             && IntStream.range(0, before.size())
                 .filter(i -> i != place && !before.get(i).code().equals(after.get(i).code()))
                 .allMatch(i ->
-                    captureAlike(site, now)
-                        && !captureAlike(site, before.get(i))
-                        && !captureAlike(site, after.get(i))));
+                    Stream.of(before.get(i), after.get(i))
+                        .allMatch(other ->
+                            !other.mayTakeTheValuesOf(site)
+                                || (captureAlike(site, now) && !captureAlike(site, other)))));
   }
 
   private static boolean captureAlike(LambdaSite one, LambdaSite other) {
