@@ -121,9 +121,18 @@ final class Comparands {
     JobClass.Method method = test.method();
     DataFlow values = method.values();
     boolean isLibrarys = !reach.classes.isAuthors(method.owner.name);
-    boolean isComparison = method.name.matches("equals|compare|compareTo");
-    return sides.stream()
-        .flatMap(Set::stream)
+    boolean isNamedSo = method.name.matches("equals|compare|compareTo");
+    Set<Integer> origins = sides.stream().flatMap(Set::stream).collect(Collectors.toSet());
+    if (isNamedSo
+        && origins.equals(Reflexive.twinsOf(method))
+        && !isLibrarys
+        && saysAlikeIfSame(test)
+        && Reflexive.holds(method, reach)) {
+      return true;
+    }
+    // A library's comparisons are taken at their word.
+    boolean isComparison = isNamedSo && isLibrarys;
+    return origins.stream()
         .allMatch(origin ->
             values.usersOf(origin).stream()
                 .anyMatch(user ->
@@ -135,12 +144,21 @@ final class Comparands {
                             && values.instruction(user.at()).opcode() == Opcode.GETFIELD));
   }
 
+  private static boolean saysAlikeIfSame(Site test) {
+    return courseFrom(ifSame(test), test.method().values())
+        .equals((test.method().name.equals("equals") ? "INT 1" : "INT 0") + ", return");
+  }
+
+  private static int ifSame(Site test) {
+    List<Integer> ways = test.method().values().flow.successors(test.at());
+    return ways.get(test.instruction().opcode() == Opcode.IF_ACMPEQ ? 0 : 1);
+  }
+
   /** Whether the method goes on in one way if the two are the same, and if that call says true. */
   private static boolean endsAlike(Site test, int equals) {
     DataFlow values = test.method().values();
     Flow flow = values.flow;
-    int ifSame =
-        flow.successors(test.at()).get(test.instruction().opcode() == Opcode.IF_ACMPEQ ? 0 : 1);
+    int ifSame = ifSame(test);
     int next = flow.following(equals);
     Opcode use = values.instruction(next).opcode();
     if (use == Opcode.IFEQ || use == Opcode.IFNE) {

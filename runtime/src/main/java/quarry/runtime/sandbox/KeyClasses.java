@@ -49,6 +49,9 @@ final class KeyClasses {
 
   private final Map<JobClass, List<JobClass.Field>> leftOut = new HashMap<>();
 
+  /** The classes that inherit an {@code equals} which does not ask for the class. */
+  private final Set<JobClass> heirs = new HashSet<>();
+
   /** For initialisers, and jobs without memos. */
   KeyClasses() {}
 
@@ -74,6 +77,9 @@ final class KeyClasses {
               : methodOf(type, EQUALS, reach) != null)) {
         ownEquals.add(type.displayName());
         leftOut.put(type, leftOut(type, EQUALS, reach));
+        if (isHeir(type, reach)) {
+          heirs.add(type);
+        }
       }
     }
     loose.putAll(
@@ -82,10 +88,26 @@ final class KeyClasses {
                 .anyMatch(site -> !site.method().name.matches("<init>|equals|hashCode"))));
   }
 
-  /** By class, such a field that this miss may read. */
+  private static boolean isHeir(JobClass type, Reach reach) {
+    JobClass.Method equals = methodOf(type, EQUALS, reach);
+    return equals != null
+        && equals.owner != type
+        && reach.classes.isAuthors(equals.owner.name)
+        && equals.code().stream()
+            .noneMatch(
+                it -> it instanceof InvokeInstruction call && call.name().equalsString("getClass"));
+  }
+
+  /** By class, such a field that this miss may read, or else that it runs the class's own code. */
   Map<String, String> looseFor(CodeWalk miss) {
-    return looseWhere(
-        field -> miss.accesses.containsKey(field) || (miss.makesTexts && isShown(field)));
+    Map<String, String> found =
+        looseWhere(
+            field -> miss.accesses.containsKey(field) || (miss.makesTexts && isShown(field)));
+    heirs.stream()
+        .filter(type ->
+            type.methods.values().stream().anyMatch(it -> it.isVirtual() && miss.covers(it)))
+        .forEach(type -> found.putIfAbsent(type.displayName(), "their classes"));
+    return found;
   }
 
   private static boolean isShown(JobClass.Field field) {
@@ -111,7 +133,10 @@ final class KeyClasses {
   /** The fields of one of the author's classes that its comparison is not proved to compare. */
   static List<JobClass.Field> leftOut(JobClass type, String signature, Reach reach) {
     JobClass.Method method = methodOf(type, signature, reach);
-    if (method == null || !reach.classes.isAuthors(method.owner.name) || !reach.isReached(method)) {
+    if (method == null
+        || !reach.classes.isAuthors(method.owner.name)
+        || !reach.isReached(method)
+        || (signature.equals(EQUALS) && !Comparisons.isOwnHashOrEquals(method))) {
       return List.of();
     }
     for (Object element : method.is(AccessFlag.BRIDGE) ? method.code() : List.of()) {

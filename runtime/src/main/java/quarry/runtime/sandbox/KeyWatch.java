@@ -163,7 +163,7 @@ public final class KeyWatch {
         table,
         " may take two keys for one though they differ in "
             + field
-            + ": use a record with no equals of its own, or compare each field with == or equals");
+            + ": use a record with no equals of its own, or compare the classes and each field");
   }
 
   /** Whether the constants of that enum have texts of their own, which is asked once. */

@@ -15,6 +15,7 @@ import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.OperatorInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -59,7 +60,8 @@ final class MemoKey {
   private static final Pattern FAITHFUL =
       Pattern.compile(
           "java/util/(List.(of|copyOf)|Map.entry|Optional.of|Arrays.asList)\\(.*"
-              + "|java/.*\\.(valueOf|to(Binary|Hex)?String|doubleToLongBits)\\(([ZBCSIJFD]|\\[C|JI|II)\\).*"
+              + "|java/.*\\.(valueOf|to(Binary|Hex)?String|doubleToLongBits)\\(([ZBCSIJFD]|\\[C)\\).*"
+              + "|java/math/BigDecimal.valueOf\\(JI\\).*"
               + "|java/util/Arrays.toString\\(\\[.\\).*"
               + "|java/(lang/(String|StringBuilder|Integer|Long)|math/Big\\w+|util/BitSet).toString\\(\\).*"
               + "|.*\\.(clone|ordinal|name)\\(\\).*");
@@ -97,6 +99,10 @@ final class MemoKey {
   private final Proof proof;
   private final Set<Integer> determined = new HashSet<>();
   private final Set<ClassDesc> types = new HashSet<>();
+
+  /** The fields in which new objects of the key keep what it is taken to determine. */
+  private final Set<JobClass.Field> keeping = new HashSet<>();
+
   private int helpers;
 
   /** The instruction that uses the key. */
@@ -245,7 +251,7 @@ final class MemoKey {
                     .map(JobClass::type)
                     .anyMatch(types::contains))
             .flatMap(type -> KeyClasses.leftOut(type, KeyClasses.COMPARE_TO, reach).stream())
-            .anyMatch(miss.accesses::containsKey);
+            .anyMatch(field -> miss.accesses.containsKey(field) || keeping.contains(field));
   }
 
   private boolean ignoresFieldOf(CodeWalk miss, Supplier<CodeWalk> walks, String comparison) {
@@ -286,11 +292,13 @@ final class MemoKey {
   private List<Set<Integer>> partsDeterminedBy(int at) {
     List<Set<Integer>> parts = formulas.partsOf(at);
     Instruction instruction = values.instruction(at);
+    if (instruction.opcode() == Opcode.NEW) {
+      return argumentsKept(at, parts);
+    }
     boolean all =
         switch (instruction.opcode()) {
           case I2L, I2D, F2D, INEG, LNEG -> true;
           case L2I -> numbers.narrows(at);
-          case NEW -> keepsItsArguments(at);
           case ANEWARRAY -> isListedOut(parts);
           default -> instruction instanceof OperatorInstruction && numbers.packs(at, parts);
         };
@@ -302,6 +310,9 @@ final class MemoKey {
       String name = call.owner().asInternalName() + "." + call.name().stringValue();
       all =
           FAITHFUL.matcher(name + call.type()).matches()
+              || (name.matches("java/lang/(Integer|Long).toString")
+                  && parts.size() == 2
+                  && numbers.constant(parts.getLast()) != null)
               || (SHOWING.matcher(name + call.type()).matches() && shown(new Site(method, at)))
               || (name.matches("java/lang/String.format(ted)?") && isSeparating(parts));
     }
@@ -331,6 +342,11 @@ final class MemoKey {
   /** Has the text of the call's last operand checked. */
   private boolean shown(Site site) {
     var call = (InvokeInstruction) site.instruction();
+    if (site.method().values().operandsOf(site.at()).getLast().stream()
+        .map(site.method()::castTypeOf)
+        .anyMatch(this::spansLikeTexts)) {
+      return false;
+    }
     String check =
         !call.owner().name().equalsString("java/util/Arrays")
             ? "shown"
@@ -338,6 +354,19 @@ final class MemoKey {
     return proof == Proof.BUT_TEXTS
         || checked(
             site, (code, _, place) -> Support.call(code.dup().ldc(place), KeyTexts.class, check));
+  }
+
+  /** A float and a double may have one text, as may the constants of two enums. */
+  private boolean spansLikeTexts(ClassDesc type) {
+    return type.equals(Platform.describe(Number.class))
+        || reach.present().stream()
+                .filter(it -> it.superName.equals("java/lang/Enum"))
+                .filter(it ->
+                    type.equals(ConstantDescs.CD_Enum)
+                        || reach.classes.ancestry(it).own().stream()
+                            .anyMatch(own -> own.type().equals(type)))
+                .count()
+            > 1;
   }
 
   private boolean checked(Site site, Check check) {
@@ -348,31 +377,20 @@ final class MemoKey {
     return mayCheck;
   }
 
-  /** Whether the constructor of this new object only stores what it is given, or copies it. */
-  private boolean keepsItsArguments(int at) {
-    for (DataFlow.Operand user : values.usersOf(at)) {
-      if (user.index() == 0
-          && values.instruction(user.at()) instanceof InvokeInstruction call
-          && call.name().equalsString("<init>")) {
-        return reach.checker.check(call) instanceof Checker.OwnCall(JobClass.Method constructor)
-            ? storesEachParameter(constructor)
-            : KEEPING.matcher(call.owner().asInternalName() + call.type()).matches();
+  /** The arguments that the constructor of this new object keeps whole. */
+  private List<Set<Integer>> argumentsKept(int at, List<Set<Integer>> arguments) {
+    if (values.instruction(madeAt(method, at)) instanceof InvokeInstruction call) {
+      if (reach.checker.check(call) instanceof Checker.OwnCall(JobClass.Method constructor)) {
+        var unequal = KeyClasses.leftOut(constructor.owner, KeyClasses.EQUALS, reach);
+        Map<Integer, JobClass.Field> fields = KeptArguments.of(constructor, reach);
+        fields.values().removeIf(unequal::contains);
+        keeping.addAll(fields.values());
+        return fields.keySet().stream().map(arguments::get).toList();
+      } else if (KEEPING.matcher(call.owner().asInternalName() + call.type()).matches()) {
+        return arguments;
       }
     }
-    return false;
-  }
-
-  private static boolean storesEachParameter(JobClass.Method constructor) {
-    DataFlow stores = constructor.values();
-    for (int i = 1; i < constructor.operandCount(); i++) {
-      if (stores.usersOf(DataFlow.parameter(constructor.slotOfOperand(i))).stream()
-          .noneMatch(user ->
-              stores.instruction(user.at()).opcode() == Opcode.PUTFIELD
-                  && stores.operandsOf(user.at()).getLast().size() == 1)) {
-        return false;
-      }
-    }
-    return true;
+    return List.of();
   }
 
   /** The arguments that the result of one of the job's own methods determines. */
@@ -380,20 +398,36 @@ final class MemoKey {
     if (callee.name.startsWith(Desugar.HELPER) && callee.type.returnType().equals(CD_String)) {
       return keepsPartsApart(callee) ? arguments : List.of();
     }
-    MemoKey inner = helpers == MAX_HELPERS ? null : ofResult(callee, reach, proof, helpers + 1);
+    MemoKey inner =
+        helpers == MAX_HELPERS || reach.isOverridden(callee)
+            ? null
+            : ofResult(callee, reach, proof, helpers + 1);
     if (inner == null) {
       return List.of();
     }
     checks.putAll(inner.checks);
     types.addAll(inner.types);
+    keeping.addAll(inner.keeping);
     List<Set<Integer>> kept = new ArrayList<>();
     for (int i = 0; i < arguments.size(); i++) {
       if (inner.determines(DataFlow.parameter(callee.slotOfOperand(i)))
-          || (i == 0 && !callee.is(AccessFlag.STATIC) && inner.determinesAllFields())) {
+          || (i == 0
+              && !callee.is(AccessFlag.STATIC)
+              && isToldByItsFields(callee.owner)
+              && inner.determinesAllFields())) {
         kept.add(arguments.get(i));
       }
     }
     return kept;
+  }
+
+  /**
+   * Whether two objects of that type with equal fields are alike: no constants, and of one class.
+   */
+  private boolean isToldByItsFields(JobClass type) {
+    return !reach.classes.isEnum(type)
+        && reach.present().stream()
+            .noneMatch(it -> it != type && reach.classes.isSubtype(it, type));
   }
 
   private static @Nullable MemoKey ofResult(
@@ -419,13 +453,17 @@ final class MemoKey {
 
   /** As a position's {@code key()} does that packs all of its fields. */
   private boolean determinesAllFields() {
-    Set<String> names = new HashSet<>();
+    Set<JobClass.Field> fields = new HashSet<>();
     for (DataFlow.Operand user : values.usersOf(DataFlow.parameter(0))) {
-      if (values.instruction(user.at()) instanceof FieldInstruction read && determines(user.at())) {
-        names.add(read.name().stringValue());
+      if (reach.checker.check(values.instruction(user.at()))
+              instanceof Checker.OwnField(JobClass.Field field)
+          && determines(user.at())) {
+        fields.add(field);
       }
     }
-    return names.size() == method.owner.instanceFields().size();
+    JobClasses.Ancestry ancestry = reach.classes.ancestry(method.owner);
+    return (ancestry.platformSuperclass() == Object.class || method.owner.isRecord())
+        && ancestry.own().stream().allMatch(type -> fields.containsAll(type.instanceFields()));
   }
 
   /** Whether a concatenation has something between each two parts that shows where they end. */

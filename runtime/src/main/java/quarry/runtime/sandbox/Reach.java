@@ -88,6 +88,14 @@ final class Reach {
     return present.values();
   }
 
+  /** Whether a call of the method may run another. */
+  boolean isOverridden(JobClass.Method method) {
+    return method.isVirtual()
+        && present().stream()
+            .filter(type -> type != method.owner && classes.isSubtype(type, method.owner))
+            .anyMatch(type -> classes.resolve(type, method.name, method.type) != method);
+  }
+
   boolean isReached(JobClass.Method method) {
     return reached.contains(method);
   }

@@ -37,6 +37,11 @@ class SharedObjectsTest {
   }
 
   @TestFactory
+  List<DynamicTest> withKeysAndTheirComparisons() {
+    return casesIn("keys.java.txt");
+  }
+
+  @TestFactory
   List<DynamicTest> throughSearchesAndCopies() {
     return casesIn("lending.java.txt");
   }

@@ -1,0 +1,13 @@
+# A memo's key was taken to keep what it had lost
+
+**How it showed.** A key's constructor put its two numbers in order, and the value was worked out from them as they were given. Each task got its own value, where plain Java gives all the first one's. An independent tester, a model, found it, with keys from `name()` of an interface, a base class or an enum, from `Integer.toString(n, radix)`, from the text of a `Number`, and of a subclass that inherits `equals`.
+
+**Cause.** `MemoKey` took any store of an argument for keeping it. It took a method that packs its own class's fields to tell the whole object, though a subclass, a superclass or an enum's identity may hold more.
+
+**Fix.** An argument counts only if the constructor always leaves it in one field, which `equals` compares (`KeptArguments`). A method tells its object only if it is not overridden, the class has no subclass and is no enum, and inherited fields count too. A radix must be a constant. The text of a `Number`, or of a type that two enums share, tells nothing. A key that inherits an `equals` with no `getClass` fails if the miss may run its class's own methods.
+
+**Test.** `keys.java.txt`, up to `DigitsInOneRadix`.
+
+**Cost.** Right programs fail if their names do tell their objects apart, as with an enum whose one field is unique. The object itself, or a record, serves as the key.
+
+**Still open.** Equal collections of two classes are one key, and a miss can tell them apart: `List.of` throws when it is asked about null, and `Arrays.asList` does not. No task sees the other's key, so only refusing each call that may throw, and each `instanceof`, would close that. `KnownDifferencesTest` is expected to fail.
