@@ -35,7 +35,7 @@ auditor runs an item for certain once the chances that it has passed over add up
 | **Certain at 1, a new auditor after 100 items** | 1 of 600 | 0 | 1.049, 1.059 (12 seeds) |
 
 In the one wrong job the conviction came too late to redo the work, which is the case that `quarry result` warns of.
-`LiesTest.witnessesConvictItOnEverySeed` asks for the conviction in 166 seeds, and for the right value in all but that job's, where `itsWorkIsDoneAgainAfterALateConviction` is expected to fail.
+That was [fixed later](bug-job-ends-before-its-audit.md). `LiesTest.witnessesConvictItOnEverySeed` asks for the conviction and the right value in 166 seeds.
 
 **Still open, and no fix is possible.** If a share p of the items is audited, a holder with n false ones escapes with a chance of at least 1 - np under any rule.
 So a dozen or two slow items can pass, and `CaughtCheatTest.aMachineThatSpoilsSomeDozenSlowTasksIsCaught` is expected to fail. A cheat who changes

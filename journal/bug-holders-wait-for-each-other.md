@@ -11,3 +11,6 @@
 **Test.** `RingTest`.
 
 **Cost.** The backup now goes to a peer that does the work again. A ring of three still waits for its next backup.
+
+**What failed.** A longer ring showed in 1 of 20 such jobs on 8 and 12 simulated peers. Giving back every loan of a task that the peer has itself lent removed it, and made the jobs 1% slower.
+It was dropped, for a reason found by reading: each refused backup starts a deadline again, so two lenders of one stalled holder could refuse each other until the backstop. In a ring, every deadline runs on.

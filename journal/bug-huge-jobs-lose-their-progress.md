@@ -23,7 +23,9 @@ A backup that hangs after a hand-over now costs a part of the task's age, as a l
 
 **What is left.** Such jobs keep their progress, and are slow. On eight peers that shared five cores, 90,000 leaves of 0.3 ms took 220 s as a formula, and the recursion of 99,000 took 499 s.
 In the simulator, a depth of 99,000 ends in 22 s with 4.1 to 4.6 runs for each step, since holders that await a long chain of checks are still backed up.
-Once, a peer that had just handed the root over got it again, and worked beside its successor for a minute. That was not traced.
+Once, a peer that had just handed the root over got it again, and worked beside its successor for a minute. The simulator shows a likely cause if the successor is paused for 2.5 to 6 s, as a large ledger may pause a real one.
+The first keeper gives it up and lends the root again, often to the idle peer that had it before. Keepers that still have the successor take no word for a holder that they have lately tried, which is their guard against a lying keeper.
+So both work until the next backup. In 60 seeds the root came back 30 times, and in two of those both holders stayed for over 8 s: for 23 and 50 s. Those jobs took no longer than the rest, so the guard was left as it is.
 
 **What failed.** Before those causes were known, giving a holder a millisecond for each level above its task cut the backups from 21 to 12, but not the runs (4.5 a leaf, then 5.0):
 the shallow loans wait longest and gain least. It would also have let a liar stall every round of a long loop for longer, so it was dropped.

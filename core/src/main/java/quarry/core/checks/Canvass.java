@@ -75,7 +75,7 @@ final class Canvass {
     return !cards.isEmpty();
   }
 
-  /** A witness signs at once, however busy it is. Says whether there was one. */
+  /** A witness signs most batches at once, however busy it is. Says whether there was one. */
   boolean startWithWitness(Predicate<Identity> wanted) {
     deck.drawWitness(wanted).forEach(card -> bids.add(new Bid(card, 0, false)));
     return !bids.isEmpty();

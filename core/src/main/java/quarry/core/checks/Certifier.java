@@ -141,14 +141,27 @@ public final class Certifier {
     List.copyOf(inquiries.values()).forEach(inquiry -> inquiry.unreachable(peer));
   }
 
-  /** Calls a panel on a verified vote that differs from what this peer found. */
-  void dispute(Job job, CheckItem item, Fact found, Hash mask, Vote vote, boolean isSpecimen) {
+  /**
+   * Calls a panel on a verified vote that differs from what this peer found. {@code over} runs when
+   * that has ended, or at once if none is called.
+   */
+  void dispute(
+      Job job,
+      CheckItem item,
+      Fact found,
+      Hash mask,
+      Vote vote,
+      boolean isSpecimen,
+      Runnable over) {
     Identity accused = Facts.signerOf(vote);
     if (disputes < MAX_DISPUTES && !env.trust().shuns(accused.owner(), job.researcher())) {
-      Question question = new Question(job, item, found, Items.payloads(item), (_, _) -> {});
+      Question question =
+          new Question(job, item, found, Items.payloads(item), (_, _) -> over.run());
       question.isSpecimen = isSpecimen;
       question.record(accused, mask, vote);
       start(job, List.of(question), Inquiry.Purpose.DISPUTE, accused);
+    } else {
+      over.run();
     }
   }
 

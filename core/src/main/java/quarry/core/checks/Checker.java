@@ -53,7 +53,23 @@ public final class Checker {
     void agreed(Job job, PeerId host, CheckItem item, Fact fact);
   }
 
-  private record Key(PeerId requester, long inquiry, boolean isAudit) {}
+  /** Hears once that an audit has ended, with the panel that it called, or was given up. */
+  interface Auditor {
+    void over(boolean isContradicted);
+  }
+
+  /** Only an audit has an auditor. */
+  private record Key(PeerId requester, long inquiry, @Nullable Auditor auditor) {
+    boolean isAudit() {
+      return auditor != null;
+    }
+
+    void over(boolean isContradicted) {
+      if (auditor != null) {
+        auditor.over(isContradicted);
+      }
+    }
+  }
 
   private final Env env;
   private final Scheduler scheduler;
@@ -61,6 +77,7 @@ public final class Checker {
   private final Library library;
   private final Certifier certifier;
   private final Rations rations;
+  private final Overruns overruns;
   private final Backlog<Batch> backlog;
   private final Listener listener;
   private final Consumer<Job> forsaken;
@@ -89,10 +106,11 @@ public final class Checker {
     slots = scheduler.slots();
     backlog = new Backlog<>(slots, batches.values());
     rations = new Rations(env.clock(), certifier.standing.members(), slots);
+    overruns = new Overruns(env.clock(), scheduler, rations);
   }
 
   public void receive(Identity from, CheckMessage message) {
-    Key key = new Key(from.peer(), message.getInquiry(), false);
+    Key key = new Key(from.peer(), message.getInquiry(), null);
     switch (message.getKindCase()) {
       case ASK -> bid(from, key, message.getAsk());
       case REQUEST -> accept(from, key, message.getRequest());
@@ -117,9 +135,9 @@ public final class Checker {
         .forEach(Batch::close);
   }
 
-  /** The host cannot withdraw it, and hears nothing of it. */
-  void audit(Identity host, CheckMessage.Request request) {
-    accept(host, new Key(host.peer(), env.random().nextLong(), true), request);
+  /** The host cannot withdraw it. */
+  void audit(Identity host, CheckMessage.Request request, Auditor auditor) {
+    accept(host, new Key(host.peer(), env.random().nextLong(), auditor), request);
   }
 
   boolean hasRoomFor(Identity from, int collusion, long bytes) {
@@ -166,6 +184,7 @@ public final class Checker {
         || !hasRoomFor(from, job.collusion(), bytes)
         || (!key.isAudit() && backlog.isLong(from.owner(), job.collusion()))) {
       reply(key, CheckMessage.newBuilder().setRefuse(true));
+      key.over(false);
       return;
     }
     // A panel and an audit come after the first check, which the item was fresh enough for.
@@ -193,6 +212,29 @@ public final class Checker {
     }
   }
 
+  /** How many of the steps that the owner has asked for have begun and not ended. */
+  private long stepsOf(OwnerId owner) {
+    return batches.values().stream()
+        .filter(batch -> batch.owner.equals(owner))
+        .flatMap(batch -> batch.evaluations.stream())
+        .filter(Evaluation::isRunning)
+        .count();
+  }
+
+  /** Takes the owner's steps out of the queue, if they must wait. */
+  private void ration(OwnerId owner) {
+    if (rations.delayMs(owner) == 0 && !overruns.has(owner)) {
+      return;
+    }
+    for (Batch batch : List.copyOf(batches.values())) {
+      if (batch.owner.equals(owner) && batch.isBetterOffElsewhere()) {
+        batch.refuse();
+      } else if (batch.owner.equals(owner) && batch.delayMs() > 0) {
+        batch.evaluations.forEach(batch::holdBack);
+      }
+    }
+  }
+
   private static long microsOf(CheckMessage.Request.Entry entry) {
     return Math.clamp(entry.getItem().getCpuMicros(), 0, Integer.MAX_VALUE);
   }
@@ -206,6 +248,7 @@ public final class Checker {
   /** One request. */
   private final class Batch implements Evaluation.Within, Backlog.Batch {
     final Key key;
+    final Identity from;
     final OwnerId owner;
     final Job job;
     final CheckMessage.Request request;
@@ -225,11 +268,13 @@ public final class Checker {
     long longestMicros;
     int agreed;
     int askedInVain;
+    boolean hasCalledPanel;
     Clock.Timer asking = () -> {};
 
     Batch(Key key, Identity from, Job job, CheckMessage.Request request, long bytes) {
       this.bytes = bytes;
       this.key = key;
+      this.from = from;
       this.job = job;
       this.request = request;
       owner = from.owner();
@@ -284,7 +329,24 @@ public final class Checker {
                       forsaken.accept(job);
                     }
                     askLater();
+                    review();
                   });
+    }
+
+    /** A step may never end, so what is due at its end is also done now and then. */
+    private void review() {
+      if (!job.reliesOn(from, env.trust())) {
+        refuse();
+        return;
+      }
+      for (Evaluation evaluation : evaluations) {
+        if (evaluation.turn != null) {
+          overruns.review(owner, evaluation.turn);
+        }
+      }
+      if (overruns.has(owner)) {
+        ration(owner);
+      }
     }
 
     void begin(boolean hasCode) {
@@ -319,14 +381,7 @@ public final class Checker {
       longestMicros = Math.max(longestMicros, micros);
       rations.charge(owner, micros);
       env.monitor().count("checks_cpu_micros", micros);
-      for (Batch batch :
-          rations.delayMs(owner) > 0 ? List.copyOf(batches.values()) : List.<Batch>of()) {
-        if (batch.owner.equals(owner) && batch.isBetterOffElsewhere()) {
-          batch.refuse();
-        } else if (batch.owner.equals(owner) && batch.delayMs() > 0) {
-          batch.evaluations.forEach(batch::holdBack);
-        }
-      }
+      ration(owner);
     }
 
     /** Its host would wait out the ration, since it hears that this peer is still at it. */
@@ -339,9 +394,12 @@ public final class Checker {
 
     @Override
     public boolean isOwnerServed() {
-      return batches.values().stream()
-          .filter(batch -> batch.owner.equals(owner))
-          .anyMatch(batch -> batch.evaluations.stream().anyMatch(Evaluation::isRunning));
+      return stepsOf(owner) > 0;
+    }
+
+    @Override
+    public boolean isOwnerCrowding() {
+      return stepsOf(owner) > slots.count();
     }
 
     @Override
@@ -367,6 +425,11 @@ public final class Checker {
     }
 
     long delayMs() {
+      if (overruns.has(owner)) {
+        // Its slot may count as free, and the owner's next steps would pile up behind it.
+        return Math.max(
+            rations.delayMs(owner), stepsOf(owner) < slots.count() ? 0 : Timings.TICK_MS);
+      }
       return usedMicros == 0 || usedMicros - longestMicros > GRACE_MICROS
           ? rations.delayMs(owner)
           : 0;
@@ -395,6 +458,9 @@ public final class Checker {
         }
         library.close(job);
         scheduler.close(account);
+        if (!hasCalledPanel) {
+          key.over(false);
+        }
       }
     }
 
@@ -417,8 +483,6 @@ public final class Checker {
       ArrayDeque<Vote> votes =
           new ArrayDeque<>(own.isEmpty() ? List.of() : Facts.sign(own, env.signer()));
       CheckMessage.Verdict.Builder verdict = CheckMessage.Verdict.newBuilder();
-      // A lying host would never call a panel against itself, so its checker does, once a batch.
-      boolean disputed = request.getDispute();
       for (int i = 0; i < facts.size(); i++) {
         Evaluation evaluation = evaluations.get(i);
         verdict.setBytesFetched(verdict.getBytesFetched() + evaluation.bytesFetched);
@@ -438,13 +502,16 @@ public final class Checker {
               job, key.requester(), evaluation.item, both.addVotes(entry.getVote()).build());
         } else {
           entry.setDissent(fact);
+          // A lying host would never call a panel against itself, so its checker does, once a
+          // batch.
           // A panel runs the item several times more, which a liar could ask of every peer.
-          if (!disputed
+          if (!hasCalledPanel
+              && !request.getDispute()
               && (job.collusion() == 0
                   || env.random().nextLong(1 + evaluation.cpuMicros) < CHEAP_MICROS)) {
-            disputed = true;
-            certifier.dispute(
-                job, evaluation.item, fact, mask, request.getEntries(i).getVote(), false);
+            hasCalledPanel = true;
+            Vote vote = request.getEntries(i).getVote();
+            certifier.dispute(job, evaluation.item, fact, mask, vote, false, () -> key.over(true));
           }
         }
       }

@@ -29,6 +29,11 @@ final class Evaluation implements Turn.Errand {
     /** Whether a step that the same owner asked for has a core. */
     boolean isOwnerServed();
 
+    /** Whether more steps of that owner's have begun than there are slots. */
+    default boolean isOwnerCrowding() {
+      return false;
+    }
+
     /** Takes the unsigned fact, or null if it could not be found. */
     void found(Evaluation evaluation, @Nullable Fact fact);
   }
@@ -96,6 +101,12 @@ final class Evaluation implements Turn.Errand {
   @Override
   public boolean mayDisplace() {
     return !batch.isOwnerServed();
+  }
+
+  /** A step that claims to be quick may be as long as any. */
+  @Override
+  public boolean mayRunBeside() {
+    return !batch.isOwnerCrowding();
   }
 
   boolean isRunning() {

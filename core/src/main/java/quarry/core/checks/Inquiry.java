@@ -280,7 +280,9 @@ final class Inquiry {
         .forEach(this::forget);
     for (Engagement engagement : engaged.values()) {
       // In a full grid a second checker would be no quicker, and both would most likely run.
-      if (engagement.dueMs <= nowMs && certifier.isGridFull()) {
+      // A second witness would sign at once, and let the job end before the first one's audit.
+      if (engagement.dueMs <= nowMs
+          && (certifier.isGridFull() || (witnessed && engagement.excused))) {
         long heardByMs = engagement.heardMs + Timings.STILL_WANTED_MS + Timings.CHECK_SLACK_MS;
         engagement.dueMs =
             Math.min(Math.min(heardByMs, engagement.lastMs), nowMs + Timings.CHECK_SLACK_MS);

@@ -218,7 +218,13 @@ public final class Specimens {
       if (fact != null && !Facts.answer(fact).equals(answer)) {
         env.monitor().event("checks_specimens_failed", "a task of job " + job.id());
         certifier.dispute(
-            job, item, fact, Facts.mask(answer, Facts.signerOf(rival).peer()), rival, true);
+            job,
+            item,
+            fact,
+            Facts.mask(answer, Facts.signerOf(rival).peer()),
+            rival,
+            true,
+            () -> {});
       }
       library.close(job);
       scheduler.close(account);

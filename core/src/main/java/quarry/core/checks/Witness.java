@@ -14,6 +14,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.model.Hash;
 import quarry.model.Malformed;
@@ -25,6 +26,7 @@ import quarry.wire.Vote;
 /**
  * Countersigns batches of jobs with no collusion allowed for, and runs a few of their items at
  * random. Nobody builds on a fact without a witness, so a host cannot keep work out of the draw.
+ * The signatures wait for the audit, and so does the job's end.
  */
 public final class Witness {
   private static final double AUDIT_RATE = 0.015;
@@ -46,6 +48,9 @@ public final class Witness {
 
   /** The owners who have been audited here. */
   private final Lru<OwnerId, Boolean> known = new Lru<>(1024);
+
+  /** The owners whose first quick item has been run here. */
+  private final Lru<OwnerId, Boolean> sampled = new Lru<>(1024);
 
   /** The sum of the chances that each owner has escaped since its last audit. */
   private final Lru<OwnerId, Double> luck = new Lru<>(1024);
@@ -96,7 +101,7 @@ public final class Witness {
     }
   }
 
-  private CheckMessage.Verdict countersign(Identity host, Job job, CheckMessage.Request request) {
+  private void countersign(Identity host, long inquiry, Job job, CheckMessage.Request request) {
     List<Facts.Claim> claims = new ArrayList<>();
     for (CheckMessage.Request.Entry entry : request.getEntriesList()) {
       Hash mask = Facts.mask(Hash.from(entry.getAnswer()), env.self().peer());
@@ -132,14 +137,16 @@ public final class Witness {
     }
     if (audit.getEntriesCount() > 0) {
       env.monitor().count("audits_begun", audit.getEntriesCount());
-      checker.audit(host, audit.build());
+      new HeldVerdict(host, inquiry, job, verdict.build()).await(audit.build());
+    } else {
+      reply(host, inquiry, CheckMessage.newBuilder().setVerdict(verdict));
     }
-    return verdict.build();
   }
 
   /**
    * An item's cost is only what the host says, so no cost takes the chance below a floor. Luck ends
-   * once the chances since the last audit add up to one.
+   * once the chances since the last audit add up to one. An owner's first quick item is run on top
+   * of that.
    */
   private boolean draws(OwnerId owner, CheckItem item) {
     double least = known.containsKey(owner) ? AUDIT_RATE : STRANGER_AUDIT_RATE;
@@ -152,7 +159,9 @@ public final class Witness {
     if (drawn) {
       known.put(owner, true);
     }
-    return drawn;
+    // The tiniest items are mostly spawns, which say little, and they can take all the draws.
+    boolean isQuick = affordable > STRANGER_AUDIT_RATE && affordable < MAX_AUDIT_RATE;
+    return (isQuick && sampled.put(owner, true) == null) || drawn;
   }
 
   private static boolean restsOnWitnessed(Job job, CheckItem item) {
@@ -161,6 +170,46 @@ public final class Witness {
 
   private void reply(Identity to, long inquiry, CheckMessage.Builder answer) {
     WorkMessages.send(env, to.peer(), answer.setInquiry(inquiry));
+  }
+
+  /** A verdict that waits for its audit. Its host hears that the witness is still at it. */
+  private final class HeldVerdict implements Checker.Auditor {
+    final Identity host;
+    final long inquiry;
+    final Job job;
+    final CheckMessage.Verdict verdict;
+    boolean isOver;
+
+    HeldVerdict(Identity host, long inquiry, Job job, CheckMessage.Verdict verdict) {
+      this.host = host;
+      this.inquiry = inquiry;
+      this.job = job;
+      this.verdict = verdict;
+    }
+
+    void await(CheckMessage.Request audit) {
+      checker.audit(host, audit, this);
+      remind(CheckMessage.newBuilder().setWaitMs(0));
+    }
+
+    /** A refusal would send the host to another witness, who may not have the proof yet. */
+    @Override
+    public void over(boolean isContradicted) {
+      isOver = true;
+      if (!isContradicted && job.reliesOn(host, env.trust())) {
+        reply(host, inquiry, CheckMessage.newBuilder().setVerdict(verdict));
+      }
+    }
+
+    private void remind(CheckMessage.Builder word) {
+      if (!isOver) {
+        reply(host, inquiry, word);
+        env.clock()
+            .after(
+                Timings.STILL_WANTED_MS,
+                () -> remind(CheckMessage.newBuilder().setStillWanted(true)));
+      }
+    }
   }
 
   /** A request that waits for its job's code. */
@@ -191,12 +240,11 @@ public final class Witness {
     void answer(boolean hasCode) {
       waiting.computeIfPresent(host.owner(), (_, left) -> left == 1 ? null : left - 1);
       CheckMessage.Request shown = takeRequest();
-      reply(
-          host,
-          inquiry,
-          shown != null && hasCode && checker.hasRoomFor(host, 0, bytes)
-              ? CheckMessage.newBuilder().setVerdict(countersign(host, job, shown))
-              : CheckMessage.newBuilder().setRefuse(true));
+      if (shown != null && hasCode && checker.hasRoomFor(host, 0, bytes)) {
+        countersign(host, inquiry, job, shown);
+      } else {
+        reply(host, inquiry, CheckMessage.newBuilder().setRefuse(true));
+      }
       library.close(job);
     }
   }

@@ -140,6 +140,13 @@ public final class Scheduler {
     turn.resting = resting;
   }
 
+  /**
+   * Frees a running step's slot and leaves it only a core that nothing else wants, or ends that.
+   */
+  public void setSpare(Turn turn, boolean spare) {
+    turn.spare = spare;
+  }
+
   public void cancel(Turn turn) {
     turn.account.queue.remove(turn);
     if (turn.step != null) {
@@ -197,7 +204,7 @@ public final class Scheduler {
       }
       boolean hasCore =
           free
-              || slots.fitsExpress(turn.expectedMicros)
+              || (slots.fitsExpress(turn.expectedMicros) && turn.errand.mayRunBeside())
               || ((hasSlot
                       || (turn.kind == Turn.Kind.CHECK && slots.yieldsToCheck(turn.expectedMicros)))
                   && turn.errand.mayDisplace());

@@ -72,7 +72,7 @@ public final class Slots {
     int free = count;
     for (Turn step : steps) {
       boolean beside = step.express && 1000 * step.ranMs(clock.nowMs()) <= Timings.EXPRESS_MICROS;
-      free -= beside || rests(step) ? 0 : 1;
+      free -= beside || rests(step) || step.spare ? 0 : 1;
     }
     return Math.max(0, free);
   }
@@ -94,11 +94,12 @@ public final class Slots {
       return 0;
     }
     long nowMs = clock.nowMs();
+    List<Turn> rivals = steps.stream().filter(step -> !step.spare).toList();
     return 1
-        + steps.stream()
+        + rivals.stream()
             .mapToLong(step -> step.ranMs(nowMs))
             .sorted()
-            .limit(steps.size() - count + 1L)
+            .limit(rivals.size() - count + 1L)
             .sum();
   }
 
@@ -231,8 +232,11 @@ public final class Slots {
     boolean crowded = steps.size() > count;
     if (crowded) {
       steps.sort(
-          Comparator.comparingLong(step ->
-              goesFirst(step, nowMs) ? Long.MIN_VALUE + step.sizeMicros(nowMs) : step.rank(nowMs)));
+          Comparator.<Turn, Boolean>comparing(step -> step.spare)
+              .thenComparingLong(step ->
+                  goesFirst(step, nowMs)
+                      ? Long.MIN_VALUE + step.sizeMicros(nowMs)
+                      : step.rank(nowMs)));
     }
     int active = 0;
     for (Turn step : steps) {
@@ -278,7 +282,7 @@ public final class Slots {
   private boolean yields(Predicate<Turn> givesWay) {
     int rivals = 0;
     for (Turn step : steps) {
-      rivals += step.express || rests(step) || givesWay.test(step) ? 0 : 1;
+      rivals += step.express || rests(step) || step.spare || givesWay.test(step) ? 0 : 1;
     }
     return rivals < count && steps.size() < MAX_STEPS_PER_SLOT * count;
   }

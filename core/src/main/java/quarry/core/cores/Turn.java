@@ -34,6 +34,11 @@ public final class Turn {
       return true;
     }
 
+    /** Whether it may start beside the slots, if it is expected to be quick. */
+    default boolean mayRunBeside() {
+      return true;
+    }
+
     /** It will run here, and its payloads are on their way. */
     default void fetching() {}
 
@@ -72,6 +77,9 @@ public final class Turn {
 
   /** Nobody waits for it now, so it is paused and needs no slot. */
   boolean resting;
+
+  /** It needs no slot, and runs only while one is left over. */
+  boolean spare;
 
   boolean paused;
   private boolean hurried;

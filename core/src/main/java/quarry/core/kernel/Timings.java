@@ -190,7 +190,7 @@ public final class Timings {
   /** The same while cores are idle, which can check small batches side by side. */
   public static final long SMALL_BATCH_MICROS = 40_000;
 
-  /** A witness signs at once, so a job's end never waits for a long batch of this kind. */
+  /** A witness runs little of a batch, so a job's end seldom waits for a long one of this kind. */
   public static final long WITNESSED_BATCH_MICROS = 1_000_000;
 
   /** Less than this is not worth a certificate, and is checked with the task above it. */

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.facts.Conviction;
 import quarry.core.facts.Defences;
 import quarry.core.identity.OwnerId;
@@ -35,7 +34,6 @@ import quarry.wire.LieProof;
 /** A quick part of the sweeps over liars. All times are simulated. */
 class LiesTest {
   private static final int PEERS = 24;
-  private static final long LATE_SEED = 189;
 
   @ParameterizedTest
   @EnumSource
@@ -82,18 +80,7 @@ class LiesTest {
 
   @Test
   void witnessesConvictItOnEverySeed() {
-    LongStream.rangeClosed(35, 200)
-        .filter(seed -> seed != LATE_SEED)
-        .forEach(this::witnessesConvictACheatAndItsWorkIsDoneAgain);
-    var _ = convicted(LATE_SEED);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "audits are drawn by chance, and in 1 job of 600 convict too late to redo the work",
-      withExceptions = AssertionError.class)
-  void itsWorkIsDoneAgainAfterALateConviction() {
-    witnessesConvictACheatAndItsWorkIsDoneAgain(LATE_SEED);
+    LongStream.rangeClosed(35, 200).forEach(this::witnessesConvictACheatAndItsWorkIsDoneAgain);
   }
 
   private static Report convicted(long seed) {

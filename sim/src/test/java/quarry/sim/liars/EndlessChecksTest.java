@@ -1,0 +1,144 @@
+package quarry.sim.liars;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quarry.core.facts.Facts;
+import quarry.core.job.Job;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.WorkMessages;
+import quarry.model.Cuts;
+import quarry.sim.faults.Misconduct;
+import quarry.sim.grid.Fleet;
+import quarry.sim.grid.Grid;
+import quarry.sim.grid.Host;
+import quarry.sim.grid.Order;
+import quarry.sim.grid.Researcher;
+import quarry.sim.jobs.JobSpec;
+import quarry.sim.jobs.Shape;
+import quarry.wire.Charter;
+import quarry.wire.CheckItem;
+import quarry.wire.CheckMessage;
+
+/** One member asks every peer for checks of a step of half an hour. All times are simulated. */
+class EndlessChecksTest {
+  private static final int PEERS = 16;
+  private static final int STEP_MS = 2_000_000;
+
+  /** The job takes 122 s alone, and the liar's ration is a quarter of the grid. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, false, false",
+    "1, true, false",
+    "1, false, true",
+    "4, false, false",
+    "4, true, true"
+  })
+  void anotherJobGetsAllButTheirRation(int slots, boolean claimsLittle, boolean isSameResearcher) {
+    Grid grid = grid(slots);
+    Researcher author = grid.newResearcher(0);
+    flood(grid, author, claimsLittle);
+
+    Researcher researcher = isSameResearcher ? author : grid.newResearcher(1);
+    researcher.submit(JobSpec.of(Shape.BINARY, 1800 * slots, 500), 1);
+
+    assertThat(grid.finish(300_000)).isTrue();
+    assertThat(grid.report("endless").violations()).isEmpty();
+  }
+
+  @Test
+  void aRevocationEndsThem() {
+    Grid grid = grid(1);
+    Host liar = flood(grid, grid.newResearcher(0), false);
+
+    Charter charter =
+        grid.world()
+            .cooperative()
+            .amend(it -> it.addRevoked(liar.machine().identity().owner().bytes()));
+    grid.hosts().forEach(host -> host.machine().env().trust().update(charter));
+    grid.world().runFor(10_000);
+
+    assertThat(grid.hosts()).allMatch(host -> host.machine().runningSteps() == 0);
+  }
+
+  @Test
+  void anHonestCheckOfThreeMinutesEndsInABusyGrid() {
+    Grid grid = grid(1);
+    grid.newResearcher(1).submit(JobSpec.of(Shape.BINARY, 1 << 20, 5_000), 1);
+    Order order = grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 2, 180_000), 1);
+
+    assertThat(grid.world().runUntil(order::isClosed, 3_600_000)).isTrue();
+  }
+
+  /** Its workers allow a check the stake that real ones do in a job with shared tasks. */
+  private static Grid grid(int slots) {
+    Grid grid = new Grid(1, new Fleet(PEERS, 4, slots, slots, 1));
+    for (Host host : grid.hosts()) {
+      host.machine()
+          .wrap(env -> {
+            Misconduct.Runner runner =
+                (job, order, done) ->
+                    env.workers()
+                        .run(
+                            job,
+                            order.hasMaxFuel()
+                                ? order.toBuilder().setMaxFuel(Cuts.maxStake(order)).build()
+                                : order,
+                            done);
+            return env.withWorkers(Misconduct.workers(env.workers(), runner));
+          });
+    }
+    return grid.start();
+  }
+
+  /**
+   * The liar gives no cores, and names a job that no keeper knows, so nobody can say that it has
+   * ended.
+   */
+  private static Host flood(Grid grid, Researcher author, boolean claimsLittle) {
+    Host liar = grid.hosts().getLast();
+    liar.markDishonest();
+    liar.peer().work().setSlots(0);
+    grid.world()
+        .network()
+        .filter((from, _, message) ->
+            !(from.equals(liar.machine()) && message.getWork().getCheck().hasWithdraw()));
+    Order own = author.submit(JobSpec.of(Shape.BINARY, 1, STEP_MS), 1);
+    grid.world().runFor(3_000);
+    own.cancel();
+    grid.world().runFor(10_000);
+    Env env = liar.machine().env();
+    var body = own.chain().job().body().toBuilder().setName("never submitted");
+    Job job = Job.verify(Job.sign(body, author.machine().env().signer()), env.trust().signatures());
+    var check = CheckMessage.newBuilder().setRequest(request(job, env, claimsLittle));
+    grid.hosts().forEach(host -> WorkMessages.send(env, host.machine().id(), check));
+    grid.world().runFor(10_000);
+    assertThat(grid.hosts()).allMatch(it -> it == liar || it.machine().busySteps() >= it.slots());
+    return liar;
+  }
+
+  private static CheckMessage.Request request(Job job, Env liar, boolean claimsLittle) {
+    CheckItem item =
+        CheckItem.newBuilder()
+            .setTask(job.body().getRoot())
+            .addSteps(CheckItem.Step.newBuilder().setTask(job.rootId().a()))
+            .setFuel(Long.MAX_VALUE)
+            .setCpuMicros(claimsLittle ? 1 : Long.MAX_VALUE)
+            .setDatedMs(job.body().getCreatedMs())
+            .build();
+    var claim = new Facts.Claim(job.rootId(), Facts.hash(Facts.basis(job, item)), job.id());
+    var entry =
+        CheckMessage.Request.Entry.newBuilder()
+            .setItem(item)
+            .setMask(claim.mask().bytes())
+            .setVote(Facts.sign(List.of(claim), liar.signer()).getFirst());
+    return CheckMessage.Request.newBuilder()
+        .setSubmission(job.submission())
+        .addAllEntries(Collections.nCopies(50, entry.build()))
+        .build();
+  }
+}

@@ -1,0 +1,72 @@
+package quarry.sim.liars;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quarry.core.kernel.Network;
+import quarry.sim.grid.Fleet;
+import quarry.sim.grid.Grid;
+import quarry.sim.grid.Host;
+import quarry.sim.jobs.JobSpec;
+import quarry.sim.jobs.Shape;
+import quarry.wire.CheckMessage;
+
+/** At f = 0 a job's end waits for the audits under way, but not for ever. Times are simulated. */
+class SlowAuditTest {
+  /** The machine goes bad near the end, and audits miss it in some jobs. */
+  @ParameterizedTest
+  @CsvSource({"256, 600", "48, 10000"})
+  void noJobEndsWithTheValueOfAMachineThatAnAuditConvicts(int leaves, int leafMs) {
+    int convictions = 0;
+    for (long seed = 1; seed <= 60; seed++) {
+      Grid grid = new Grid(seed, Fleet.uniform(12));
+      grid.pick(1, _ -> true).forEach(host -> Cast.alone(host, Lie.ALWAYS_WRONG, 15_000));
+      grid.start()
+          .newResearcher(0)
+          .submit(JobSpec.of(Shape.BINARY, leaves, leafMs).withSalt(seed), 0);
+      assertThat(grid.finish(600_000)).isTrue();
+      grid.world().runFor(5L * leafMs);
+      if (grid.world().log().count("lies_proven") > 0) {
+        convictions++;
+        assertThat(grid.report("audited").violations()).as("seed %d", seed).isEmpty();
+      }
+    }
+    assertThat(convictions).isGreaterThan(10);
+  }
+
+  @Test
+  void aWitnessWhoseAuditsNeverEndOnlyDelaysAJob() {
+    Grid grid = new Grid(1, Fleet.uniform(4));
+    Host liar = grid.hosts().getLast();
+    liar.markDishonest();
+    Set<Long> withheld = new HashSet<>();
+    liar.machine()
+        .wrap(env -> {
+          Network network =
+              (to, message) -> {
+                CheckMessage check = message.getWork().getCheck();
+                if (!check.hasVerdict()) {
+                  env.network().send(to, message);
+                  return;
+                }
+                withheld.add(check.getInquiry());
+                var excuse = FalseFacts.message(check.toBuilder().setWaitMs(-1).build());
+                var reminder = FalseFacts.message(check.toBuilder().setStillWanted(true).build());
+                env.network().send(to, excuse);
+                for (int s = 1; s < 600; s++) {
+                  env.clock().after(1000L * s, () -> env.network().send(to, reminder));
+                }
+              };
+          return env.withNetwork(network);
+        });
+    grid.start().newResearcher(0).submit(JobSpec.of(Shape.BINARY, 2048, 50), 0);
+
+    assertThat(grid.finish(120_000)).as("26 s of work for each peer").isTrue();
+    assertThat(withheld).isNotEmpty();
+    assertThat(grid.report("held").violations()).isEmpty();
+  }
+}
