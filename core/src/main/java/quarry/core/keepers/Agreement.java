@@ -49,6 +49,10 @@ final class Agreement {
 
   private Votes votes;
   private @Nullable Votes saved;
+
+  /** What a restart finds may come from a write that was cut short before it outdated backups. */
+  private boolean unconfirmed;
+
   private @Nullable CatchUp catchUp;
   private int firstSafeView;
 
@@ -71,6 +75,7 @@ final class Agreement {
     saved = stored;
     votes = stored == null ? Votes.getDefaultInstance() : stored;
     if (catchUp != null) {
+      unconfirmed = true;
       close();
     }
   }
@@ -194,11 +199,12 @@ final class Agreement {
   }
 
   @Nullable Votes unsaved() {
-    return status() == Stand.Status.BLANK || votes.equals(saved) ? null : votes;
+    return status() == Stand.Status.BLANK || (votes.equals(saved) && !unconfirmed) ? null : votes;
   }
 
   void markSaved(Votes written) {
     saved = written;
+    unconfirmed = false;
   }
 
   Stand.Builder stand() {

@@ -12,6 +12,7 @@ import java.nio.file.attribute.FileTime;
 import java.security.SecureRandom;
 import java.sql.SQLException;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +30,10 @@ public final class Stamps {
   public static final String FOLDER_NAME = "stamps";
 
   private static final String TABLE = "disk_stamp_1";
-  private static final int ROW_BYTES = 3 * Long.BYTES;
+  private static final int ROW_BYTES = 4 * Long.BYTES;
+
+  /** The name of a database's first stamp, which a crash can leave before any row names it. */
+  private static final long FIRST = -1;
 
   /** A stamp's time of writing, so that a true time of birth stands out. */
   private static final FileTime LONG_AGO = FileTime.from(Instant.parse("2000-01-01T00:00:00Z"));
@@ -39,21 +43,25 @@ public final class Stamps {
   private final Database database;
   private final boolean restored;
   private final long lineage;
-  private long next = random.nextLong();
+  private long next;
 
   Stamps(Path profile, Database database) throws IOException, SQLException {
     folder = profile.resolve(FOLDER_NAME);
     this.database = database;
     ByteString row = database.get(TABLE, ByteString.EMPTY);
     if (row == null) {
-      // It is new, or an earlier release's. Beside a stamp it has taken another's place.
-      restored = !files().isEmpty();
+      // It is new, or an earlier release's. Beside a later stamp it has taken another's place.
+      restored = files().stream().anyMatch(stamp -> !stamp.equals(file(FIRST)));
       lineage = restored ? random.nextLong() : 0;
+      next = FIRST;
     } else {
-      ByteBuffer fields = row.asReadOnlyByteBuffer();
+      ByteBuffer fields = ByteBuffer.wrap(Arrays.copyOf(row.toByteArray(), ROW_BYTES));
       Path stamp = file(fields.getLong());
-      restored = !Files.exists(stamp) || madeAtNanos(stamp) != fields.getLong();
-      lineage = restored ? random.nextLong() : fields.getLong();
+      long madeAtNanos = fields.getLong();
+      long noted = fields.getLong();
+      restored = !Files.exists(stamp) || !isOriginal(stamp, madeAtNanos, fields.getLong());
+      lineage = restored ? random.nextLong() : noted;
+      next = random.nextLong();
     }
   }
 
@@ -68,6 +76,13 @@ public final class Stamps {
 
   /** Outdates all backups so far. A crash at any point leaves a database whose stamp is there. */
   void renew() throws IOException, SQLException {
+    if (next == FIRST) {
+      replace();
+    }
+    replace();
+  }
+
+  private void replace() throws IOException, SQLException {
     if (!Files.isDirectory(folder)) {
       PrivateFiles.createFolder(folder);
       PrivateFiles.syncName(folder);
@@ -76,12 +91,15 @@ public final class Stamps {
     Path stamp = file(next);
     try (FileChannel made =
         FileChannel.open(stamp, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      Files.setLastModifiedTime(stamp, LONG_AGO);
+      // Only once, since a commit that has failed may yet have stored its times.
+      if (!Files.getLastModifiedTime(stamp).equals(LONG_AGO)) {
+        Files.setLastModifiedTime(stamp, LONG_AGO);
+      }
       made.force(true);
     }
     PrivateFiles.syncName(stamp);
-    ByteBuffer row =
-        ByteBuffer.allocate(ROW_BYTES).putLong(next).putLong(madeAtNanos(stamp)).putLong(lineage);
+    ByteBuffer row = ByteBuffer.allocate(ROW_BYTES).putLong(next).putLong(madeAtNanos(stamp));
+    row.putLong(lineage).putLong(changedAtNanos(stamp));
     database.commit(
         List.of(new Disk.Change(TABLE, ByteString.EMPTY, ByteString.copyFrom(row.array()))),
         Long.MAX_VALUE);
@@ -113,15 +131,29 @@ public final class Stamps {
   }
 
   /**
-   * Where no time of birth is kept, or it follows the time of writing, the last change of status
-   * stands in. No copy keeps that either, but a change of owner or mode moves it too.
+   * No copy keeps either time, so one is enough. A change of owner or mode moves the last change of
+   * status, and some kernels' btrfs loses the time of birth in a power cut.
    */
+  private static boolean isOriginal(Path stamp, long madeAtNanos, long changedAtNanos)
+      throws IOException {
+    // Some file systems give the time of writing for it, which a copy does keep.
+    boolean hasOwnChange = changedAtNanos != LONG_AGO.to(TimeUnit.NANOSECONDS);
+    return madeAtNanos(stamp) == madeAtNanos
+        || (hasOwnChange && changedAtNanos(stamp) == changedAtNanos);
+  }
+
+  /** The last change of status stands in for a birth that is not kept, or follows the writing. */
   private static long madeAtNanos(Path file) throws IOException {
     BasicFileAttributes times = Files.readAttributes(file, BasicFileAttributes.class);
-    boolean hasBirth =
-        !times.creationTime().equals(times.lastModifiedTime())
-            || !file.getFileSystem().supportedFileAttributeViews().contains("unix");
-    return (hasBirth ? times.creationTime() : (FileTime) Files.getAttribute(file, "unix:ctime"))
+    FileTime birth = times.creationTime();
+    return birth.compareTo(LONG_AGO) > 0 && !birth.equals(times.lastModifiedTime())
+        ? birth.to(TimeUnit.NANOSECONDS)
+        : changedAtNanos(file);
+  }
+
+  private static long changedAtNanos(Path file) throws IOException {
+    boolean isUnix = file.getFileSystem().supportedFileAttributeViews().contains("unix");
+    return ((FileTime) Files.getAttribute(file, isUnix ? "unix:ctime" : "creationTime"))
         .to(TimeUnit.NANOSECONDS);
   }
 }

@@ -2,19 +2,24 @@ package quarry.peer.disk;
 
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 import static quarry.peer.Eventually.eventually;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.kernel.Disk.Change;
 import quarry.peer.Metrics;
 
@@ -117,6 +122,69 @@ class StampsTest {
     assertThat(run(data)).isZero();
     Files.delete(stamps(data).getFirst());
     assertThat(run(data)).isNotZero();
+  }
+
+  /** The stamp is on the drive, and the database does not name it. */
+  @ParameterizedTest(name = "after {0} starts")
+  @ValueSource(ints = {0, 1})
+  void aCutBeforeTheStampIsNamedIsNoRestore(int starts) throws Exception {
+    if (starts > 0) {
+      run(data);
+    }
+    for (int cuts = 0; cuts < 2; cuts++) {
+      Stamps stamps;
+      try (Database database = database()) {
+        stamps = new Stamps(data, database);
+      }
+      assertThatThrownBy(stamps::renew).isInstanceOf(SQLException.class);
+    }
+    assertThat(run(data)).isZero();
+    assertThat(stamps(data)).hasSize(1);
+  }
+
+  @Test
+  void aCutBeforeTheLastStampIsGoneIsNoRestore() throws IOException {
+    run(data);
+    Path last = stamps(data).getFirst();
+    run(data);
+    Files.createFile(last);
+    assertThat(run(data)).isZero();
+    assertThat(last).doesNotExist();
+  }
+
+  @Test
+  void aCutInTheStartAfterARestoreDoesNotHideIt() throws Exception {
+    database().close();
+    Path file = data.resolve(SqliteDisk.FILE_NAME);
+    byte[] unstamped = Files.readAllBytes(file);
+    run(data);
+    Files.write(file, unstamped);
+    Stamps stamps;
+    try (Database database = database()) {
+      stamps = new Stamps(data, database);
+    }
+    assertThatThrownBy(stamps::renew).isInstanceOf(SQLException.class);
+    assertThat(run(data)).isNotZero();
+  }
+
+  /** No test can change a file's time of birth, so this one changes the database's note of it. */
+  @Test
+  void aTimeOfBirthThatAPowerCutHasSpoiltIsNoRestore() throws Exception {
+    run(data);
+    try (Database database = database()) {
+      byte[] row = database.get("disk_stamp_1", ByteString.EMPTY).toByteArray();
+      ByteBuffer.wrap(row).putLong(Long.BYTES, 1);
+      var change = new Change("disk_stamp_1", ByteString.EMPTY, ByteString.copyFrom(row));
+      database.commit(List.of(change), Long.MAX_VALUE);
+    }
+    assertThat(run(data)).isZero();
+  }
+
+  private Database database() throws IOException, SQLException {
+    SqliteLibrary.load();
+    Database database = new Database(data.resolve(SqliteDisk.FILE_NAME));
+    database.prepareToWrite();
+    return database;
   }
 
   private static void awaitATick() {

@@ -116,6 +116,25 @@ class AgreementTest {
     assertThat(agreement.unsaved().getLockMotion()).isEqualTo(MOTIONS.getFirst());
   }
 
+  /** A power cut may have come between the write of its votes and the new stamp. */
+  @Test
+  void aRestartedKeeperStoresItsVotesAgainBeforeItSpeaks() {
+    Cooperative cooperative = new World(1).cooperative();
+    Signer signer = cooperative.newSigner(cooperative.newOwner(0));
+    Seating seating =
+        Seating.newBuilder()
+            .addSeats(Seat.newBuilder().setKeeper(signer.identity().credential()))
+            .build();
+    Question question =
+        new Question(new Hash(0, 0, 0, 0), new Committee(seating, cooperative.signatures()));
+    Votes disk = Votes.newBuilder().setClosed(true).build();
+    Agreement agreement =
+        new Agreement(question, 0, signer, new EmptyAgenda(), disk, new CatchUp(question, 1));
+    assertThat(agreement.unsaved()).isEqualTo(disk);
+    agreement.markSaved(disk);
+    assertThat(agreement.unsaved()).isNull();
+  }
+
   private static final class EmptyAgenda implements Agreement.Agenda {
     @Override
     public Motion find(Hash motion) {
