@@ -11,12 +11,12 @@ keeper needs one answer fewer, which the rest can give. The other absent keepers
 **Tests.** `LastFiveTest`: `aBareQuorumOutlivesALaterBlackout`, `aKeeperThatWasAwayDuringAHandOverStillCounts` and `aBareQuorumTakesTheOthersBack`. `scripts/model-check` searches a vacant seat among five, and among six with a liar.
 
 **Cost.** The keeper of the vacated seat has no vote until a quorum of the others seats it again. If two of the other four are lost for good before that, the job is stranded. It used to go on then, if nobody had restarted.
-A model tester showed that on real peers, and `fiveMembersOutliveTwoLossesWhileTwoSleep` is expected to fail. It needs four of five away at once, where the bug needed three.
+A model tester showed that on real peers, and `fiveMembersOutliveTwoLossesWhileTwoSleep` is expected to fail. [No rule gives both, and the bug was worse](bug-wrong-seat-vacated.md#two-losses-while-two-sleep).
 
 **Rejected.** Vacating a seat at the first absence. One sleeping laptop would then cost the job one of the two losses that it must outlive.
 
-**What failed.** Three keepers first vacated a seat too. A model tester showed that one sleeper and one loss then stranded a job for good, which 0.2.0 finished. No rule gives both: if B and C
-may decide without A, then A and a restarted B cannot know that they have not. So three keepers stay as they were (`aSleeperAndThePromisedLossesStrandNothing`).
+**What failed.** Three keepers first vacated a seat too. A model tester showed that one sleeper and one loss then stranded a job for good, which 0.2.0 finished. No rule gives both: if the sleeper A and B
+may end the job without C, then C and a restarted B cannot know that they have not, since B's drive may be an old image. So three keepers stay as they were (`aSleeperAndThePromisedLossesStrandNothing`).
 
 **What stays open.** On three keepers, a loss and any later restart. On more, a restart in the 20 s or so before that hand-over, such as a power cut that takes the disks with it. There the proofs hold, as long as one old image of a drive is to be withstood.
 `threeMembersOutliveALossAndALaterBlackout`, `fourMembersOutliveTwoLossesInTurnAndALaterBlackout`, `fiveMembersOutliveTwoLossesAndABlackout` and `eightMembersOutliveThreeSilentKeepersAndARestart` are expected to fail.

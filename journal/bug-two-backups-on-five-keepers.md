@@ -21,6 +21,8 @@ In `scripts/model-check`, `UNSTAMPED_DISKS` and `NO_EXTRA_ANSWER` are the old ru
 **Cost.** Four more syncs at each start and each stored vote, so once for each end of a job at each keeper. A restored keeper counts as lost until it has caught up, unless all answer. So a grid that is copied whole needs all keepers of an
 unfinished job back. And a model tester showed that one lost machine, a power cut and one restored folder of five, or two of eight, now strand a job that 0.2.0 finished. To the keepers
 that looks the same as a backup and an image beside a keeper that is cut off and knows of an end. One end comes first, so they wait, and `LastFiveTest.fiveMembersOutliveALossABackupAndABlackout` is expected to fail.
+Spin finds the two ends if the restored keeper is counted (`BACKUPS=1 UNSTAMPED_DISKS` on five). On eight the twin is two backups and two images, or one and a liar. That twin is far rarer than the stranding.
+The fix stays all the same, since two ends cannot be undone and [a stranded job loses nothing](bug-wrong-seat-vacated.md#a-stranded-job-loses-nothing). A member that [left in order or was revoked](bug-wrong-seat-vacated.md) is no longer such a lost machine.
 
 **What failed.** An heir did not store its disk's name with its promise, so after a restart it took itself for restored. `RevivalTest` found that.
 And the stamp was first replaced 2 s after a write. A model tester crashed two peers within that time, put their `peer.db` back, and got two ends.

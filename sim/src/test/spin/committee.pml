@@ -19,7 +19,7 @@
  *                 committees: one motion is put in the first view and the other in the last, and
  *                 the answers of each round of a catch-up come at one instant
  * Planted bugs:   SMALL_QUORUM, NO_SKIP, SKIP_ONE, NO_FENCE, UNNAMED_DISKS, NO_REFILL,
- *                 UNSTAMPED_DISKS, NO_EXTRA_ANSWER
+ *                 UNSTAMPED_DISKS, NO_EXTRA_ANSWER, VACATED_VOTE
  */
 #ifndef SPARE
 #define SPARE 0
@@ -39,7 +39,11 @@
 #ifndef VACANT
 #define VACANT 0
 #endif
+#ifdef VACATED_VOTE
+#define HONEST (SIZE - LIARS)
+#else
 #define HONEST (SIZE - LIARS - VACANT)
+#endif
 /* How many others a keeper catches up from. */
 #define ANSWERS (QUORUM - SPARE - VACANT)
 #define EVERYONE ((1 << HONEST) - 1)

@@ -20,8 +20,10 @@ final class Attendance {
   private final int self;
   private final int[] unanswered;
   private final int[] quietTicks;
+  private final int[] awayTicks;
   private final long[] unstoredBytes;
   private final BitSet leaving = new BitSet();
+  private final BitSet forGood = new BitSet();
   private final BitSet doubted = new BitSet();
 
   Attendance(Context context, Committee committee, int self) {
@@ -30,6 +32,7 @@ final class Attendance {
     this.self = self;
     unanswered = new int[committee.shape().fullSize()];
     quietTicks = new int[unanswered.length];
+    awayTicks = new int[unanswered.length];
     unstoredBytes = new long[unanswered.length];
     doubted.set(0, unanswered.length);
   }
@@ -43,6 +46,10 @@ final class Attendance {
     unstoredBytes[seat] = isLeaving ? 0 : Math.max(0, unstored);
   }
 
+  void noteForGood(int seat, boolean isForGood) {
+    forGood.set(seat, isForGood);
+  }
+
   /** Has the keeper asked at the next tick. */
   void doubt(int seat) {
     doubted.set(seat);
@@ -53,6 +60,7 @@ final class Attendance {
     BitSet due = new BitSet();
     for (int seat = 0; seat < unanswered.length; seat++) {
       quietTicks[seat]++;
+      awayTicks[seat] = isAway(seat) ? awayTicks[seat] + 1 : 0;
       if (seat != self && !committee.isVacant(seat) && isDue(seat, askEveryone)) {
         due.set(seat);
         unanswered[seat] = Math.min(unanswered[seat] + 1, SILENT_AFTER_ASKS);
@@ -78,6 +86,17 @@ final class Attendance {
   boolean isAway(int seat) {
     return committee.isVacant(seat)
         || unanswered[seat] >= (isListed(seat) ? SILENT_AFTER_ASKS : ABSENT_AFTER_ASKS);
+  }
+
+  int awayTicks(int seat) {
+    return awayTicks[seat];
+  }
+
+  /** Whether the seat still has a vote, and its keeper will not come back to cast it. */
+  boolean isForsaken(int seat) {
+    return !committee.isVacant(seat)
+        && isAway(seat)
+        && (forGood.get(seat) || context.env().trust().isRevoked(keeper(seat)));
   }
 
   BitSet lost() {

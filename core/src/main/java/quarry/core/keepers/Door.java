@@ -32,6 +32,7 @@ final class Door {
   private final List<Consumer<Boolean>> waitingForDisk = new ArrayList<>(0);
 
   private boolean leaving;
+  private boolean forGood;
 
   Door(Context context, Store store, Vault vault, Tokens tokens, Limits limits) {
     this.context = context;
@@ -54,8 +55,13 @@ final class Door {
     return leaving;
   }
 
-  void setLeaving(boolean leaving) {
+  boolean isLeavingForGood() {
+    return forGood;
+  }
+
+  void setLeaving(boolean leaving, boolean forGood) {
     this.leaving = leaving;
+    this.forGood = forGood;
   }
 
   void receive(PeerId from, KeepersMessage.Probe probe) {

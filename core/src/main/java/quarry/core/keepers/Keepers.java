@@ -179,7 +179,7 @@ public final class Keepers {
    * Has its seats handed over. Calls back when they are, or after 3 to 15 seconds, by their size.
    */
   public void leave(Runnable done) {
-    setLeaving(true);
+    setLeaving(true, door.isLeavingForGood());
     new Departure(context, store, custody, exchange, _ -> done.run()).poll();
   }
 
@@ -192,7 +192,7 @@ public final class Keepers {
     boolean isUnderWay = testator != null;
     testator = done;
     if (!isUnderWay) {
-      setLeaving(true);
+      setLeaving(true, true);
       custody.tenures().forEach(Tenure::callRoll);
       Bequest bequest = new Bequest(context, store, vault, custody, exchange, this::bequeathed);
       new Departure(context, store, custody, exchange, bequest::begin).poll();
@@ -213,14 +213,14 @@ public final class Keepers {
   public boolean stay() {
     boolean stays = testator == null && !isReleased;
     if (stays) {
-      setLeaving(false);
+      setLeaving(false, false);
     }
     return stays;
   }
 
-  private void setLeaving(boolean leaving) {
-    door.setLeaving(leaving);
-    custody.tenures().forEach(tenure -> tenure.setLeaving(leaving));
+  private void setLeaving(boolean leaving, boolean forGood) {
+    door.setLeaving(leaving, forGood);
+    custody.tenures().forEach(tenure -> tenure.setLeaving(leaving, forGood));
   }
 
   /** The running jobs in whose committees this peer sits. */

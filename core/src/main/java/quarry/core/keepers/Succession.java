@@ -135,7 +135,8 @@ final class Succession {
     List<PeerId> next =
         Context.peers(candidates(lost, lost.cardinality() + SLACK + skipped(lossTicks)));
     return changed.stream()
-            .anyMatch(seat -> !successor.isVacant(seat) || mayVacateSpare(seat) || isBare())
+            .anyMatch(seat ->
+                !successor.isVacant(seat) || mayVacateSpare(seat) || isBare() || isDeadWeight(seat))
         && changed.stream()
             .allMatch(seat ->
                 successor.isVacant(seat)
@@ -167,6 +168,22 @@ final class Succession {
         && committee.voters() > committee.shape().leastVoters();
   }
 
+  /** Such a seat can only keep restarted keepers waiting, so there is no cost in vacating it. */
+  private boolean isDeadWeight(int seat) {
+    return attendance.isForsaken(seat)
+        && committee.shape().spare() != Shape.Spare.SEATED
+        && committee.voters() > committee.shape().leastVoters()
+        && !hasCandidates();
+  }
+
+  /** Only roughly, so that the keepers propose the same. The least likely to return is 0. */
+  private int chanceOfReturn(int seat) {
+    if (attendance.isForsaken(seat)) {
+      return 0;
+    }
+    return attendance.awayTicks(seat) > awayTicks + TICKS_FOR_THE_ABSENT ? 1 : 2;
+  }
+
   private int reachable() {
     return committee.shape().fullSize() - attendance.away().cardinality();
   }
@@ -175,7 +192,7 @@ final class Succession {
   private boolean doesWithoutTheAbsent(boolean hasHeirs) {
     return awayTicks >= TICKS_FOR_THE_ABSENT
         && away.equals(attendance.away())
-        && (isBare() || hasHeirs);
+        && (isBare() || hasHeirs || away.stream().anyMatch(this::isDeadWeight));
   }
 
   /**
@@ -298,7 +315,11 @@ final class Succession {
       }
     }
     Shape shape = committee.shape();
-    for (int seat = 0; seat < keepers.size(); seat++) {
+    for (int seat :
+        IntStream.range(0, keepers.size())
+            .boxed()
+            .sorted(Comparator.comparingInt(this::chanceOfReturn))
+            .toList()) {
       if ((seat == spare
               || (attendance.isAway(seat) && !accepted.containsKey(keepers.get(seat).peer())))
           && voters(seating) > shape.leastVoters()) {

@@ -79,6 +79,7 @@ final class Tenure {
   private boolean stopped;
   private boolean writing;
   private boolean leaving;
+  private boolean forGood;
   private boolean warned;
   private boolean sentAccount;
   private long ticks;
@@ -164,8 +165,9 @@ final class Tenure {
     return receipt;
   }
 
-  void setLeaving(boolean leaving) {
+  void setLeaving(boolean leaving, boolean forGood) {
     this.leaving = leaving;
+    this.forGood = forGood;
     attendance.heard(self, leaving, unstoredBytes());
     advance();
   }
@@ -283,6 +285,7 @@ final class Tenure {
       return;
     }
     attendance.heard(seat, stand.getLeaving(), stand.getUnstoredBytes());
+    attendance.noteForGood(seat, stand.getForGood());
     if (stand.getLeaving() && !warned && started && motions.favourite() == null) {
       // After the stands that are on their way, since keepers often go together.
       warned = true;
@@ -517,6 +520,7 @@ final class Tenure {
             .stand()
             .setHeld(anteroom.held())
             .setLeaving(leaving)
+            .setForGood(forGood)
             .setUnstoredBytes(unstoredBytes())
             .build();
     if (!stand.equals(told)) {
@@ -536,7 +540,7 @@ final class Tenure {
 
   private void send(int seat, Stand.Builder stand) {
     stand.setJobId(chain.id().bytes()).setEpoch(chain.epoch());
-    stand.setLeaving(leaving).setUnstoredBytes(unstoredBytes());
+    stand.setLeaving(leaving).setForGood(forGood).setUnstoredBytes(unstoredBytes());
     send(seat, KeepersMessage.newBuilder().setStand(stand));
   }
 

@@ -198,6 +198,71 @@ class LastFiveTest {
     bench.assertAnswer(job.id());
   }
 
+  /** Of two that are away, the one that went long before is the likelier to be lost. */
+  @ParameterizedTest(name = "seat {0} is lost and seat {1} sleeps")
+  @CsvSource({"0, 1", "1, 0"})
+  void aSleeperBetweenTwoLossesKeepsItsSeat(int lost, int asleep) {
+    Bench bench = new Bench(1, 5).start();
+    Chain job = bench.save();
+    List<Station> keepers = bench.keepersOf(job);
+    keepers.get(lost).machine.powerOff();
+    bench.world.runFor(60_000);
+    keepers.get(asleep).machine.pause(Machine.SleepClock.LEAPS);
+    bench.world.runFor(60_000);
+    keepers.getLast().machine.powerOff();
+    keepers.get(asleep).machine.resume();
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
+  @ParameterizedTest(name = "{0} members, revoked: {1}, then {2} lost and {3} restored")
+  @CsvSource({
+    "5, false, 0, 1", "5, true, 0, 1", "8, false, 0, 2", "8, true, 0, 2",
+    "5, false, 1, 0", "5, true, 1, 0", "8, false, 2, 0", "8, true, 2, 0"
+  })
+  void aKeeperThatHasGoneForGoodIsNotWaitedFor(
+      int members, boolean revoked, int losses, int restores) {
+    Bench bench = new Bench(1, members).start();
+    Chain job = bench.save();
+    bench.world.runFor(2_000);
+    Station gone = bench.keepersOf(job).getLast();
+    if (revoked) {
+      var charter =
+          bench.world.cooperative().amend(body -> body.addRevoked(gone.machine.id().bytes()));
+      bench.stations.forEach(it -> it.machine.env().trust().update(charter));
+    } else {
+      assertThat(bench.<Integer>await(done -> gone.keepers.bequeath(done::accept), 30_000))
+          .isZero();
+    }
+    gone.machine.powerOff();
+    bench.world.runFor(30_000);
+    List<Station> rest = bench.up();
+    rest.forEach(it -> it.machine.powerOff());
+    rest.reversed()
+        .subList(0, restores)
+        .forEach(it -> it.machine.disk().restoreFiles(it.machine.disk().snapshot()));
+    rest.subList(losses, rest.size()).forEach(it -> it.machine.restart());
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
+  @Test
+  void oneThatCouldNotLeaveAndLaterShutsDownKeepsItsSeat() {
+    Bench bench = new Bench(1, 5).start();
+    Chain job = bench.save();
+    bench.world.runFor(2_000);
+    Station keeper = bench.stations.getFirst();
+    Machine sleeper = bench.stations.getLast().machine;
+    sleeper.pause(Machine.SleepClock.LEAPS);
+    assertThat(bench.<Integer>await(done -> keeper.keepers.bequeath(done::accept), 60_000)).isOne();
+    assertThat(keeper.keepers.stay()).isTrue();
+    sleeper.resume();
+    bench.world.runFor(30_000);
+    keeper.leave(keeper.machine::powerOff);
+    bench.world.runFor(120_000);
+    assertThat(bench.seated(job.id()).epoch()).isZero();
+  }
+
   @Test
   @ExpectedToFail(
       value = "three keepers cannot vacate a seat and still outlive a sleeper and a loss",

@@ -30,6 +30,12 @@ class SmallStormTest {
     StormTest.seeds(4).forEach(seed -> play(new LosingStorm(seed, members)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6, 8})
+  void aMemberLeavesForGoodWithNoHeir(int members) {
+    StormTest.seeds(4).forEach(seed -> play(new DwindlingStorm(seed, members)));
+  }
+
   private static void play(StormTest.Storm storm) {
     assertThatCode(storm::play).as("seed %d", storm.seed).doesNotThrowAnyException();
   }
@@ -79,6 +85,42 @@ class SmallStormTest {
       if (random.nextBoolean()) {
         bench.up().forEach(it -> stop(it.machine, it.machine::powerOff));
       }
+    }
+  }
+
+  /** One member leaves in a lull, which ends about when its seat is vacated. An heir comes last. */
+  private static final class DwindlingStorm extends StormTest.Storm {
+    private static final int FAULTS_BEFORE = 30;
+
+    private int faults;
+
+    DwindlingStorm(int seed, int members) {
+      super(seed, _ -> new Bench(seed, members));
+    }
+
+    @Override
+    void lose(Machine machine) {}
+
+    @Override
+    void rage() {
+      super.rage();
+      bench.join();
+    }
+
+    @Override
+    void trouble(Station station) {
+      if (++faults != FAULTS_BEFORE) {
+        super.trouble(station);
+        return;
+      }
+      bench.world.runFor(60_000);
+      Hash id = bench.save().id();
+      bench.world.after(random.nextInt(15_000, 60_000), () -> bench.finish(id));
+      bench.world.runFor(2_000);
+      assertThat(bench.<Integer>await(done -> station.keepers.bequeath(done::accept), 60_000))
+          .isZero();
+      station.machine.powerOff();
+      bench.world.runFor(random.nextInt(15_000, 25_000));
     }
   }
 
