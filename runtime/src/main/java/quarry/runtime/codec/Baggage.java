@@ -27,7 +27,7 @@ public final class Baggage implements JobRecord.Copier {
   public final Holders holders;
   final Watch watch;
   final Labels labels = new Labels();
-  final Originals originals = new Originals();
+  final Originals originals;
 
   /** Whether the running code has the mark of {@link Parcel#markAsLast}. */
   public boolean isLast;
@@ -67,6 +67,7 @@ public final class Baggage implements JobRecord.Copier {
     this.codec = codec;
     holders = new Holders(codec);
     watch = new Watch(codec);
+    originals = new Originals(codec.handover);
   }
 
   /** For one node of a search. */
@@ -98,13 +99,16 @@ public final class Baggage implements JobRecord.Copier {
     if (!type.isInstance(value)) {
       throw new Malformed("a search has no problem");
     }
+    originals.add(value);
     problem = new Problem(value, decoder.built, codec);
     return problem;
   }
 
   @SuppressWarnings("NullAway") // A job's nodes may be null.
   public Object node(ByteString bytes) {
-    return new Decoder(codec, Style.TASK, Parcel.of(bytes), 0, this).readWhole();
+    Object node = new Decoder(codec, Style.TASK, Parcel.of(bytes), 0, this).readWhole();
+    originals.add(node);
+    return node;
   }
 
   /** The run's input is the value of a task that was lent these. */

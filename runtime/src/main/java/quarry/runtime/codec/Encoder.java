@@ -48,6 +48,9 @@ final class Encoder {
 
   private boolean unfit;
 
+  /** It writes the parts of a lent object. That comes back as it went, so they are lent too. */
+  private boolean inLent;
+
   /** The routes of the views that were written as copies, by their originals. */
   private @Nullable IdentityHashMap<Object, List<@Nullable String>> views;
 
@@ -193,6 +196,7 @@ final class Encoder {
       views = views == null ? new IdentityHashMap<>() : views;
       views.computeIfAbsent(original, _ -> new ArrayList<>()).add(route);
     }
+    int lentBefore = lentCount();
     if (constant >= 0) {
       out.tag(Tag.NAMED_CONSTANT, 4).putInt(constant);
     } else if (isLinked) {
@@ -200,6 +204,8 @@ final class Encoder {
     } else if (!inCrate) {
       mark(value, original, route, baggage.labels.labelOf(arrival));
     }
+    boolean wasInLent = inLent;
+    inLent |= lentCount() > lentBefore;
     int from = out.size();
     long wholeFrom = out.wholeSize();
     if (isLinked) {
@@ -209,6 +215,7 @@ final class Encoder {
     } else {
       contents(value, declared);
     }
+    inLent = wasInLent;
     out.ended(from, wholeFrom);
     if (draft != null && draft.written != null) {
       draft.written.add(value);
@@ -219,6 +226,10 @@ final class Encoder {
     } else {
       written.add(value);
     }
+  }
+
+  private int lentCount() {
+    return draft == null || draft.loan == null ? 0 : draft.loan.objects.size();
   }
 
   /** Among the objects that were written, or -1. */
@@ -296,7 +307,9 @@ final class Encoder {
       long label,
       Families.@Nullable Shown shown) {
     if (draft != null && draft.loan != null) {
-      put(label != Labels.NONE || shown != null ? draft.loan.markOf(value) : ByteString.EMPTY);
+      boolean isLent =
+          label != Labels.NONE || shown != null || (inLent && codec.needsIdentity(value));
+      put(isLent ? draft.loan.markOf(value) : ByteString.EMPTY);
       return;
     }
     boolean isUnlabelled = draft != null && draft.use == Holders.Use.UNLABELLED;

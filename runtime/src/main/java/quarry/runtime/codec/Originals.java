@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import quarry.runtime.sandbox.Handover;
 import quarry.runtime.sandbox.JdkViews;
 import quarry.runtime.sandbox.JobFields;
 import quarry.runtime.sandbox.JobObject;
@@ -18,7 +19,7 @@ import quarry.runtime.sandbox.JobObject;
 /**
  * Finds the original of any view, for one run. A map's entry and a range of a tree set do not lead
  * to theirs, and a job's own collection may show anything. For those it searches all that the run
- * was given and gives, since nobody could see a change to anything else.
+ * was given and gives, and its static sets, since nobody could see a change to anything else.
  */
 @SuppressWarnings("ReferenceEquality")
 final class Originals {
@@ -33,8 +34,16 @@ final class Originals {
   private Set<Object> reached = Set.of();
   private IdentityHashMap<Object, Object> owners = new IdentityHashMap<>(0);
 
+  private final Handover handover;
+  private boolean knowsStaticSets;
+
+  Originals(Handover handover) {
+    this.handover = handover;
+  }
+
   void clear() {
-    if (!roots.isEmpty() || !reached.isEmpty()) {
+    knowsStaticSets = false;
+    if (!roots.isEmpty() || !reached.isEmpty() || !owners.isEmpty()) {
       roots.clear();
       reached = Set.of();
       owners = new IdentityHashMap<>(0);
@@ -68,8 +77,14 @@ final class Originals {
         Object shown = shownByOwn(bottom);
         owners.put(bottom, shown == null ? bottom : of(shown));
       }
-    } else if (Views.isLiveEntry(bottom) || isRangeOfSet(object)) {
+    } else if (Views.isLiveEntry(bottom)) {
       search();
+    } else if (isRangeOfSet(object)) {
+      search();
+      if (!owners.containsKey(bottom) && !knowsStaticSets) {
+        knowsStaticSets = true;
+        Twins.staticAndRemembered(handover).forEach(this::noteIfSet);
+      }
     }
     return owners.getOrDefault(bottom, bottom);
   }
@@ -131,14 +146,19 @@ final class Originals {
     }
     for (Object object : Reading.allIn(roots)) {
       reached.add(object);
-      if (object instanceof TreeSet && JdkViews.inside(object) instanceof TreeMap<?, ?> inside) {
-        owners.put(inside, object);
-      } else if ((object instanceof HashMap || object instanceof TreeMap)
+      noteIfSet(object);
+      if ((object instanceof HashMap || object instanceof TreeMap)
           && !(object instanceof JobObject)) {
         ((Map<?, ?>) object).entrySet().forEach(entry -> owners.put(entry, object));
       }
     }
     roots.clear();
+  }
+
+  private void noteIfSet(Object object) {
+    if (object instanceof TreeSet && JdkViews.inside(object) instanceof TreeMap<?, ?> inside) {
+      owners.put(inside, object);
+    }
   }
 
   /** What its fields lead to that can change, that others reach too, and that is no element. */

@@ -47,7 +47,7 @@ final class Reading {
       return Set.of();
     }
     Set<Object> hidden = allIn(skipped);
-    new Originals().reachedFrom(read, captures).forEach(hidden::remove);
+    new Originals(codec.handover).reachedFrom(read, captures).forEach(hidden::remove);
     return hidden;
   }
 

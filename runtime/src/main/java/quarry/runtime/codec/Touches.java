@@ -55,7 +55,7 @@ final class Touches {
   Set<Object> lasting() {
     Set<Object> written = Objects.requireNonNull(lasting);
     if (!entries.isEmpty()) {
-      Stream.concat(handover.staticCopies().stream(), Reading.allIn(handover.memoTables()).stream())
+      Twins.staticAndRemembered(handover)
           .filter(it ->
               !(it instanceof JobObject)
                   && handover.outlastsTheTask(it)

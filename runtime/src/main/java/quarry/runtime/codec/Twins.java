@@ -253,10 +253,16 @@ final class Twins {
     };
   }
 
+  /** The running task's versions of what static fields and memos hold. */
+  static Stream<Object> staticAndRemembered(Handover handover) {
+    return Stream.concat(
+        handover.staticCopies().stream(), Reading.allIn(handover.memoTables()).stream());
+  }
+
   /** The entries of the running task's versions of static and remembered maps, by identity. */
   static Set<Object> entriesOfStaticMaps(Handover handover) {
     Set<Object> entries = Collections.newSetFromMap(new IdentityHashMap<>());
-    Stream.concat(handover.staticCopies().stream(), Reading.allIn(handover.memoTables()).stream())
+    staticAndRemembered(handover)
         .forEach(object -> {
           if (Views.bottom(object) instanceof Map<?, ?> map) {
             entries.addAll(map instanceof JobObject ? List.of(ANY_ENTRY) : map.entrySet());
