@@ -10,4 +10,4 @@
 
 **Test.** `FoldersTest.aStaleCopyRevokesAndReadmitsNobody` and `anotherCooperativesProfileChangesNothing`.
 
-**Cost.** Nothing is signed while no peer answers, and a silent contact adds up to 10 s. Revoking one name twice adds a key to the charter. Two copies that are used at once on two sides of a split still make two charters, which the next change merges.
+**Cost.** Nothing is signed while no peer answers, and a silent contact adds up to 10 s. Revoking one name twice adds a key to the charter. Two copies that are used at once on two sides of a split make [rival charters](bug-rival-charters.md).

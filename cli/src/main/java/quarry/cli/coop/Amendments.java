@@ -2,7 +2,9 @@ package quarry.cli.coop;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Gatherers;
 import quarry.cli.Exit;
@@ -24,6 +26,7 @@ record Amendments(Cooperative cooperative, GridOptions grid, Output output) {
   static final String TOLD = "A peer has the new charter, and gossip spreads it.";
 
   private static final int PEERS_ASKED = 32;
+  private static final int ASKED_AT_ONCE = 64;
   private static final Duration ANSWER_TIME = Duration.ofSeconds(5);
 
   /** Signs a change in the operator's folder. */
@@ -73,14 +76,18 @@ record Amendments(Cooperative cooperative, GridOptions grid, Output output) {
     cooperative.catchUp(theirs);
   }
 
-  /** Summed over many peers. Each gets this profile's charter before it answers. */
-  Arrears arrears() throws IOException {
-    Arrears.Builder sum = Arrears.newBuilder();
-    for (Arrears one : askMany(Amendments::arrearsAt)) {
-      sum.setSeats(sum.getSeats() + Math.clamp(one.getSeats(), 0, Integer.MAX_VALUE));
-      sum.setCopies(sum.getCopies() + Math.clamp(one.getCopies(), 0, Integer.MAX_VALUE));
+  /** Each peer gets this profile's charter before it answers. */
+  ArrearsPoll arrears() throws IOException {
+    Profile profile = grid.profile(output);
+    return new ArrearsPoll(this::keepers, peers -> ask(peers, Amendments::arrearsAt, profile));
+  }
+
+  private List<Contact> keepers() throws IOException {
+    try (GridClient client = grid.connect(output)) {
+      return ArrearsPoll.keepersAmong(grid.gateways(output), client.peers());
+    } catch (GridException.NoAnswer e) {
+      throw new Problem(Exit.NO_ANSWER, "nothing was changed: " + e.getMessage());
     }
-    return sum.build();
   }
 
   private static Arrears arrearsAt(Profile profile, Contact peer) throws IOException {
@@ -94,7 +101,12 @@ record Amendments(Cooperative cooperative, GridOptions grid, Output output) {
   /** From many peers, since one may lag or lie. */
   private List<Charter> chartersOfTheGrid(String ifNoAnswer) throws IOException {
     List<Charter> charters =
-        askMany((profile, peer) -> ClientConnection.charterAt(profile, peer, ANSWER_TIME)).stream()
+        ask(
+                grid.gateways(output).stream().limit(PEERS_ASKED).toList(),
+                (profile, peer) -> ClientConnection.charterAt(profile, peer, ANSWER_TIME),
+                grid.profile(output))
+            .values()
+            .stream()
             .distinct()
             .toList();
     if (charters.isEmpty()) {
@@ -103,13 +115,17 @@ record Amendments(Cooperative cooperative, GridOptions grid, Output output) {
     return charters;
   }
 
-  private <T> List<T> askMany(Question<T> question) throws IOException {
-    Profile profile = grid.profile(output);
-    return grid.gateways(output).stream()
-        .limit(PEERS_ASKED)
-        .gather(Gatherers.mapConcurrent(PEERS_ASKED, peer -> answer(question, profile, peer)))
+  private static <T> Map<Contact, T> ask(
+      List<Contact> peers, Question<T> question, Profile profile) {
+    Map<Contact, T> answers = new LinkedHashMap<>();
+    peers.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                ASKED_AT_ONCE,
+                peer -> answer(question, profile, peer).map(it -> Map.entry(peer, it))))
         .flatMap(Optional::stream)
-        .toList();
+        .forEach(it -> answers.put(it.getKey(), it.getValue()));
+    return answers;
   }
 
   private static <T> Optional<T> answer(Question<T> question, Profile profile, Contact peer) {

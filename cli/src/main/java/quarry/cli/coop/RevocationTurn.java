@@ -26,7 +26,7 @@ record RevocationTurn(Path folder, Grid grid, InstantSource clock, Consumer<Stri
 
   private static final Duration POLL = Duration.ofMillis(200);
 
-  /** The peers that the operator knows. */
+  /** The peers that may keep jobs. */
   interface Grid {
     Arrears arrears() throws IOException;
   }

@@ -41,7 +41,7 @@ public final class RevokeCommand implements Callable<Integer> {
     Amendments.Change change =
         () -> Hash.isHex(name) ? cooperative.revoke(Hash.fromHex(name)) : cooperative.revoke(name);
     Charter charter =
-        new RevocationTurn(folder.dir, amendments::arrears, InstantSource.system(), output::note)
+        new RevocationTurn(folder.dir, amendments.arrears(), InstantSource.system(), output::note)
             .take(() -> amendments.publish(change, "the revocation is signed, but run this again"));
     output.answer(
         Map.of("revoked", name, "charter", charter.getBody().getSerial()),

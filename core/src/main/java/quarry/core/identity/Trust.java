@@ -36,20 +36,40 @@ public final class Trust {
 
   /**
    * Adopts the charter if it is newer, and says whether it was. Throws on a forgery, and on a chain
-   * of root keys that parts from the known one, as a retired key could sign.
+   * of root keys that parts from the known one, as a retired key could sign. Copies of the
+   * operator's folder can sign rival charters, so all that the present root key has revoked stays
+   * revoked.
    */
   public boolean update(Charter offered) {
     Charter.Body body = signatures.verify(offered);
     Malformed.unless(
         Successions.agree(body, charter.getBody()),
         "a charter follows another succession of root keys");
-    if (body.getSerial() <= charter.getBody().getSerial()) {
-      return false;
+    boolean isNewer = body.getSerial() > charter.getBody().getSerial();
+    if (isNewer) {
+      if (!hasPresentKey(body)) {
+        revoked.clear();
+      }
+      charter = offered;
     }
-    charter = offered;
-    revoked.clear();
-    body.getRevokedList().forEach(key -> revoked.add(Hash.from(key)));
-    return true;
+    if (hasPresentKey(body)) {
+      body.getRevokedList().forEach(key -> revoked.add(Hash.from(key)));
+    }
+    return isNewer;
+  }
+
+  /** Whether that verified charter has a revocation in force which the newest one lacks. */
+  public boolean isRival(Charter.Body other) {
+    return hasPresentKey(other)
+        && !Set.copyOf(charter.getBody().getRevokedList()).containsAll(other.getRevokedList());
+  }
+
+  public int revokedKeys() {
+    return revoked.size();
+  }
+
+  private boolean hasPresentKey(Charter.Body body) {
+    return body.getSuccessionsCount() == charter.getBody().getSuccessionsCount();
   }
 
   public boolean isRevoked(Identity who) {

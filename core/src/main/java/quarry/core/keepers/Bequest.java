@@ -69,7 +69,8 @@ final class Bequest {
   /** A seat or an end may come at any time, so this is repeated until it finds nothing. */
   private void takeStock(Set<Hash> known) {
     store.entries().values().stream()
-        .filter(entry -> entry.hasEnded() || entry.isPromised() || custody.isSeated(entry.id))
+        // A record past the first committee may be the only one of a hand-over.
+        .filter(entry -> entry.rank > 1 || entry.isPromised() || custody.isSeated(entry.id))
         .filter(
             entry -> !known.contains(entry.id) && passedOn.getOrDefault(entry.id, 0) != entry.rank)
         .forEach(entry -> waiting.add(entry.id));

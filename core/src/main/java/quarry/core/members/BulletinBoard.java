@@ -217,7 +217,7 @@ final class BulletinBoard implements Bulletins {
           .event("members_bulletins_refused", "no room for news of " + bulletin.getTopic());
       return null;
     }
-    long fingerprint = Hasher.of("bulletin rank 1").add(subject).add(verdict.rank()).hash().a();
+    long fingerprint = Hasher.of("bulletin name 1").add(topic).add(verdict.name()).hash().a();
     forget(subject);
     Held one = new Held(bulletin, verdict.rank(), verdict.expiresMs(), fingerprint);
     held.put(subject, one);

@@ -2,6 +2,7 @@ package quarry.core.members;
 
 import com.google.protobuf.ByteString;
 import quarry.model.Hash;
+import quarry.model.Hasher;
 
 /** Rare, self-proving news that every peer must get within seconds, or on waking or joining. */
 public interface Bulletins {
@@ -27,6 +28,14 @@ public interface Bulletins {
     Verdict read(ByteString news);
   }
 
-  /** News is kept and passed on until {@code expiresMs}, in Unix time. */
-  record Verdict(Hash subject, long rank, long expiresMs) {}
+  /**
+   * News is kept and passed on until {@code expiresMs}, in Unix time. A peer asks for none whose
+   * {@code name} it knows.
+   */
+  record Verdict(Hash subject, long rank, long expiresMs, Hash name) {
+    /** For news that is as good as any other of its subject and rank. */
+    public Verdict(Hash subject, long rank, long expiresMs) {
+      this(subject, rank, expiresMs, Hasher.of("bulletin rank 1").add(subject).add(rank).hash());
+    }
+  }
 }

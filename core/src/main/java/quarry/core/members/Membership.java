@@ -9,6 +9,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Network;
 import quarry.model.Hash;
+import quarry.model.Hasher;
 import quarry.model.Incoming;
 import quarry.model.Malformed;
 import quarry.wire.Charter;
@@ -58,7 +59,8 @@ public final class Membership {
   private long tickDueWallMs;
   private long awayUntilMs = Long.MIN_VALUE;
   private long arrangeInDoubtMs = Long.MIN_VALUE;
-  private long charterSerial;
+  private Charter adopted = Charter.getDefaultInstance();
+  private int revokedKeys;
 
   public Membership(Env env, Rosters rosters) {
     this.env = env;
@@ -105,7 +107,8 @@ public final class Membership {
     gossip.start(presence);
     contacts.start(firstContacts);
     repair.start(enrolled || contacts.isEmpty());
-    charterSerial = env.trust().charter().getBody().getSerial();
+    adopted = env.trust().charter();
+    revokedKeys = env.trust().revokedKeys();
     board.hold(
         MembersMessage.Bulletin.newBuilder()
             .setTopic(CHARTER_TOPIC)
@@ -273,7 +276,7 @@ public final class Membership {
       list.sweep(list.roster().range(list.isSmall() ? 0 : 2, env.random().nextLong()));
     }
     // The charter can also reach Trust by other ways than a bulletin.
-    if (env.trust().charter().getBody().getSerial() != charterSerial) {
+    if (env.trust().charter().getBody().getSerial() != adopted.getBody().getSerial()) {
       board.publish(CHARTER_TOPIC, env.trust().charter().toByteString());
     }
     env.monitor().gauge("members_alive", list.roster().live);
@@ -327,15 +330,28 @@ public final class Membership {
       throw new Malformed("a charter cannot be read");
     }
     env.trust().update(charter);
-    long serial = env.trust().charter().getBody().getSerial();
-    if (serial != charterSerial) {
-      charterSerial = serial;
-      env.monitor().event("members_charters", "adopted charter " + serial);
+    Charter newest = env.trust().charter();
+    boolean isNew = newest.getBody().getSerial() != adopted.getBody().getSerial();
+    if (isNew || revokedKeys != env.trust().revokedKeys()) {
+      Charter former = adopted;
+      adopted = newest;
+      revokedKeys = env.trust().revokedKeys();
+      env.monitor()
+          .event(
+              "members_charters",
+              (isNew ? "adopted charter " : "took the revocations of a rival charter ")
+                  + charter.getBody().getSerial());
       list.sweep(list.roster());
       env.clock().after(0, board::reread);
+      if (env.trust().isRival(former.getBody())) {
+        env.clock().after(0, () -> board.publish(CHARTER_TOPIC, former.toByteString()));
+      }
     }
-    return new Bulletins.Verdict(
-        new Hash(0, 0, 0, 0), charter.getBody().getSerial(), Long.MAX_VALUE);
+    Charter.Body body = charter.getBody();
+    Hash name = Hasher.of("charter news 1").add(body.toByteString()).hash();
+    return body.equals(newest.getBody())
+        ? new Bulletins.Verdict(new Hash(0, 0, 0, 0), body.getSerial(), Long.MAX_VALUE, name)
+        : new Bulletins.Verdict(name, 0, env.trust().isRival(body) ? Long.MAX_VALUE : 0, name);
   }
 
   private final class Events implements Gossip.Listener, Links.Listener {

@@ -55,10 +55,15 @@ public final class Cooperative {
 
   /** Signs the next charter. Machines that boot later start with it; others must be told. */
   public Charter amend(Consumer<Charter.Body.Builder> change) {
-    Charter.Body.Builder body = charter.getBody().toBuilder();
-    change.accept(body.setSerial(body.getSerial() + 1));
-    charter = Certificates.charter(root, body.build());
+    charter = amendCopy(charter, change);
     return charter;
+  }
+
+  /** What a copy of the operator's folder signs, which has that charter. */
+  public Charter amendCopy(Charter known, Consumer<Charter.Body.Builder> change) {
+    Charter.Body.Builder body = known.getBody().toBuilder();
+    change.accept(body.setSerial(body.getSerial() + 1));
+    return Certificates.charter(root, body.build());
   }
 
   /** A member who may submit jobs. */

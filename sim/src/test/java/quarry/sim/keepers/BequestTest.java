@@ -79,6 +79,31 @@ class BequestTest {
   }
 
   @Test
+  void aHandOverThatNoHeirHasConfirmedIsRefusedEachTime() {
+    Bench bench = new Bench(1, 16).start();
+    Chain job = bench.save();
+    List<Station> keepers = bench.keepersOf(job);
+    List<Machine> strangers = bench.strangersTo(job).stream().map(it -> it.machine).toList();
+    Set<Machine> signed = new HashSet<>();
+    SimNetwork.Undo deafness =
+        bench
+            .world
+            .network()
+            .filter((from, to, message) -> {
+              if (message.getKeepers().hasAcceptance() && strangers.contains(from)) {
+                signed.add(from);
+              }
+              return !(message.hasKeepers() && signed.contains(to));
+            });
+    assertThat(leave(bench, keepers, 1)).containsOnly(1);
+    assertThat(leave(bench, keepers, 1)).containsOnly(1);
+
+    deafness.undo();
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
+  @Test
   void aReceiptThatWasNotNeededHoldsNobodyBack() {
     Bench bench = new Bench(1, 9).start();
     Chain job = bench.save();

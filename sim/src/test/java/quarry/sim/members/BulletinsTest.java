@@ -4,15 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.members.Bulletins;
 import quarry.core.members.Membership;
 import quarry.model.Hasher;
 import quarry.model.Malformed;
+import quarry.sim.world.Cooperative;
 import quarry.sim.world.Machine;
 import quarry.sim.world.World;
 import quarry.wire.Charter;
@@ -140,5 +144,37 @@ class BulletinsTest {
     assertThat(grid.keepEachOther(grid.where(m -> !m.equals(revoked)), 30_000)).isTrue();
     assertThat(grid.agreeOn(grid.where(m -> !m.equals(revoked)))).isTrue();
     assertThat(sleeper.disk().keys("bulletins_1")).hasSize(1);
+  }
+
+  /** Each of two peers hears of one charter, as on two sides of a split. */
+  @ParameterizedTest(name = "the copy is {0} ahead")
+  @ValueSource(ints = {0, 1})
+  void theRevocationsOfRivalChartersAllHoldUntilOneHasThemAll(int ahead) {
+    Cooperative operator = grid.world.cooperative();
+    List<Machine> revoked = List.of(grid.machine(7), grid.machine(8));
+    Charter copys =
+        operator.amendCopy(
+            operator.charter(),
+            body ->
+                body.addRevoked(revoked.get(0).id().bytes()).setSerial(body.getSerial() + ahead));
+    grid.machine(1).env().trust().update(copys);
+    grid.machine(2)
+        .env()
+        .trust()
+        .update(operator.amend(body -> body.addRevoked(revoked.get(1).id().bytes())));
+    grid.world.runFor(60_000);
+    grid.machine(3).crash();
+    grid.machine(3).restart();
+    grid.world.runFor(60_000);
+
+    List<Machine> rest = grid.where(it -> !revoked.contains(it));
+    assertThat(rest)
+        .allMatch(
+            it -> revoked.stream().map(Machine::identity).allMatch(it.env().trust()::isRevoked));
+    assertThat(grid.agreeOn(rest)).isTrue();
+
+    publish(operator.amend(body -> body.addRevoked(revoked.get(0).id().bytes()).setSerial(9)));
+    grid.world.runFor(60_000);
+    assertThat(rest).allMatch(it -> it.disk().keys("bulletins_1").size() == 1);
   }
 }
