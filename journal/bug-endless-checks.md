@@ -11,7 +11,7 @@ Those also started one after another in the lane for quick steps, until the peer
 **Fix.** A check's step that has run for a minute is charged as it goes. Beyond the ration it needs no slot, and gets only a core that nothing else wants. No more of that member's steps start
 behind it than there are slots, and the quick lane takes none while the member has more than that. A running check also ends when its asker is revoked.
 
-**Test.** `EndlessChecksTest`. Six of its seven cases fail without the fix; the seventh guards honest long checks. The job of 122 s now takes 172 to 233 s on 16 peers, where the liar's ration is a quarter.
+**Test.** `EndlessChecksTest`. Its six cases of a flood fail without the fix, and another guards honest long checks. The job of 122 s now takes 172 to 233 s on 16 peers, where the liar's ration is a quarter.
 
 **Cost.** In a busy grid, an honest check slows to its host's ration after its first minute. Two steps of three minutes took 1,524 s beside a huge job, against 1,026 s. With steps of ten minutes it was 4,794 s against 4,436 s.
 

@@ -71,6 +71,8 @@ public final class Checker {
     }
   }
 
+  private record Answer(Fact fact, long cpuMicros) {}
+
   private final Env env;
   private final Scheduler scheduler;
   private final Slots slots;
@@ -84,7 +86,7 @@ public final class Checker {
   private final Map<Key, Batch> batches = new LinkedHashMap<>();
 
   /** What long items came to, by task and basis. A liar may put one to all, who all call panels. */
-  private final Lru<List<Hash>, Fact> longAnswers = new Lru<>(8);
+  private final Lru<List<Hash>, Answer> longAnswers = new Lru<>(8);
 
   /**
    * {@code forsaken} hears now and then of a job with a check here whose host has gone, or with an
@@ -328,8 +330,10 @@ public final class Checker {
                         && askedInVain++ % ASKS_PER_DOUBT == 0) {
                       forsaken.accept(job);
                     }
-                    askLater();
-                    review();
+                    if (isOpen()) {
+                      askLater();
+                      review();
+                    }
                   });
     }
 
@@ -355,7 +359,7 @@ public final class Checker {
       } else if (hasCode) {
         for (Evaluation evaluation : evaluations) {
           Optional.ofNullable(longAnswers.get(nameOf(evaluation)))
-              .ifPresentOrElse(fact -> found(evaluation, fact), evaluation::advance);
+              .ifPresentOrElse(it -> found(evaluation, it.fact()), evaluation::advance);
         }
       } else {
         refuse();
@@ -406,7 +410,7 @@ public final class Checker {
     public void found(Evaluation evaluation, @Nullable Fact fact) {
       microsLeft -= Math.min(evaluation.item.getCpuMicros(), Integer.MAX_VALUE);
       if (fact != null && evaluation.cpuMicros >= Timings.LONG_CHECK_MICROS) {
-        longAnswers.put(nameOf(evaluation), fact);
+        longAnswers.put(nameOf(evaluation), new Answer(fact, evaluation.cpuMicros));
       }
       found.put(evaluation, Optional.ofNullable(fact));
       if (found.size() == evaluations.size()) {
@@ -464,6 +468,14 @@ public final class Checker {
       }
     }
 
+    /** A panel that went by too short a claim would call in one member after another. */
+    private CheckItem timed(Evaluation evaluation) {
+      Answer known = longAnswers.get(nameOf(evaluation));
+      return known == null || known.cpuMicros() <= evaluation.item.getCpuMicros()
+          ? evaluation.item
+          : evaluation.item.toBuilder().setCpuMicros(known.cpuMicros()).build();
+    }
+
     /** A basis does not name the job's code, and the task's ID does. */
     private List<Hash> nameOf(Evaluation evaluation) {
       Facts.Claim claim = claims.get(evaluations.indexOf(evaluation));
@@ -511,7 +523,8 @@ public final class Checker {
                   || env.random().nextLong(1 + evaluation.cpuMicros) < CHEAP_MICROS)) {
             hasCalledPanel = true;
             Vote vote = request.getEntries(i).getVote();
-            certifier.dispute(job, evaluation.item, fact, mask, vote, false, () -> key.over(true));
+            certifier.dispute(
+                job, timed(evaluation), fact, mask, vote, false, () -> key.over(true));
           }
         }
       }

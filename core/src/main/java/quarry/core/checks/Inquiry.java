@@ -179,6 +179,10 @@ final class Inquiry {
   private void tooOld(Identity from, long wallMs) {
     if (engaged.remove(from.peer()) != null) {
       engagements--;
+      if (witnessed) {
+        // Or the batch would go back to it with each new date.
+        certifier.deck.bench(from.peer());
+      }
       if (purpose != Purpose.DISPUTE) {
         laterClocks.put(from.person(), wallMs);
       }

@@ -15,6 +15,7 @@ import quarry.core.facts.CopyRoom;
 import quarry.core.facts.Facts;
 import quarry.core.identity.Identity;
 import quarry.core.job.Job;
+import quarry.core.kernel.Clock;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.members.Bulletins;
@@ -49,6 +50,9 @@ public final class Specimens {
 
   /** Peers start within this many runs' time of each other, so that most are free to check. */
   private static final int SPREAD_FACTOR = 4;
+
+  /** The time that an item claims may be false, so a run ends here. */
+  private static final long MAX_RUN_MICROS = 2_000 * Timings.LONGEST_STEP_MS;
 
   private record Case(Job job, CheckItem item, LieProof proof, long rank, long untilMs) {}
 
@@ -169,6 +173,7 @@ public final class Specimens {
     final Hash answer;
     final Vote rival;
     final Account account;
+    Clock.Timer watch = () -> {};
 
     Trial(Case given) {
       job = given.job();
@@ -184,6 +189,7 @@ public final class Specimens {
       certifier.payloads.heldBy(job, Items.payloads(item), source.peer());
       CopyRoom room = CopyRoom.ofChecker(item.getSerializedSize());
       Evaluation evaluation = new Evaluation(job, item, env.trust().signatures(), room, this);
+      watch(evaluation);
       library.open(
           job,
           source.peer(),
@@ -196,10 +202,23 @@ public final class Specimens {
           });
     }
 
+    private void watch(Evaluation evaluation) {
+      Turn turn = evaluation.turn;
+      long micros = turn == null ? 0 : 1000 * turn.ranMs(env.clock().nowMs());
+      if (turn != null && evaluation.cpuMicros + micros > MAX_RUN_MICROS) {
+        scheduler.cancel(turn);
+        evaluation.cpuMicros += micros;
+        found(evaluation, null);
+      } else {
+        watch = env.clock().after(Timings.SPECIMEN_POLL_MS, () -> watch(evaluation));
+      }
+    }
+
     @Override
     public void queue(Evaluation evaluation, List<Payload> payloads, long micros) {
       long order = env.clock().nowMs() + Timings.LONGEST_STEP_MS;
-      scheduler.queue(new Turn(account, Turn.Kind.CHECK, order, micros, payloads, evaluation));
+      evaluation.turn =
+          scheduler.queue(new Turn(account, Turn.Kind.CHECK, order, micros, payloads, evaluation));
     }
 
     @Override
@@ -215,6 +234,7 @@ public final class Specimens {
 
     @Override
     public void found(Evaluation evaluation, @Nullable Fact fact) {
+      watch.cancel();
       if (fact != null && !Facts.answer(fact).equals(answer)) {
         env.monitor().event("checks_specimens_failed", "a task of job " + job.id());
         certifier.dispute(

@@ -2,11 +2,13 @@ package quarry.sim.liars;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import quarry.core.Peer;
 import quarry.core.facts.Facts;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
@@ -23,6 +25,8 @@ import quarry.sim.jobs.Shape;
 import quarry.wire.Charter;
 import quarry.wire.CheckItem;
 import quarry.wire.CheckMessage;
+import quarry.wire.LieProof;
+import quarry.wire.Specimen;
 
 /** One member asks every peer for checks of a step of half an hour. All times are simulated. */
 class EndlessChecksTest {
@@ -51,6 +55,39 @@ class EndlessChecksTest {
   }
 
   @Test
+  void aLongLieThatClaimsToBeQuickTakesOnePanel() {
+    Grid grid = grid(1);
+    lieOnce(grid);
+
+    grid.world().runFor(STEP_MS + 50_000);
+    assertThat(grid.hosts()).filteredOn(it -> it.machine().runningSteps() > 0).hasSize(3);
+    grid.world().runFor(STEP_MS);
+    assertThat(grid.world().log().count("lies_proven")).isPositive();
+  }
+
+  /** Every peer runs the item on which a liar was caught, and the liar can spread it too. */
+  @Test
+  void aLongSpecimenThatClaimsToBeQuickIsGivenUp() throws InvalidProtocolBufferException {
+    Grid grid = grid(1);
+    Peer liar = grid.hosts().getLast().peer();
+    CheckMessage.Request lie = lieOnce(grid);
+    grid.world().runFor(2 * STEP_MS + 50_000);
+    // Specimens are passed on for an hour from the date of the lie.
+    grid.hosts().forEach(it -> it.machine().shiftWallClock(-2 * STEP_MS));
+    var specimen =
+        Specimen.newBuilder()
+            .setSubmission(lie.getSubmission())
+            .setItem(lie.getEntries(0).getItem())
+            .setProof(LieProof.parseFrom(liar.work().lies().convictions().getFirst().proof()));
+    liar.membership().bulletins().publish("specimens", specimen.build().toByteString());
+
+    grid.world().runFor(30_000);
+    assertThat(grid.hosts()).filteredOn(it -> it.machine().runningSteps() > 0).hasSize(PEERS - 1);
+    grid.world().runFor(150_000);
+    assertThat(grid.hosts()).allMatch(it -> it.machine().runningSteps() == 0);
+  }
+
+  @Test
   void aRevocationEndsThem() {
     Grid grid = grid(1);
     Host liar = flood(grid, grid.newResearcher(0), false);
@@ -74,7 +111,7 @@ class EndlessChecksTest {
     assertThat(grid.world().runUntil(order::isClosed, 3_600_000)).isTrue();
   }
 
-  /** Its workers allow a check the stake that real ones do in a job with shared tasks. */
+  /** Its workers treat a check's fuel as real ones do in a job with shared tasks. */
   private static Grid grid(int slots) {
     Grid grid = new Grid(1, new Fleet(PEERS, 4, slots, slots, 1));
     for (Host host : grid.hosts()) {
@@ -88,18 +125,37 @@ class EndlessChecksTest {
                             order.hasMaxFuel()
                                 ? order.toBuilder().setMaxFuel(Cuts.maxStake(order)).build()
                                 : order,
-                            done);
+                            report ->
+                                done.accept(
+                                    order.hasMaxFuel()
+                                        ? report.toBuilder().clearFuel().build()
+                                        : report));
             return env.withWorkers(Misconduct.workers(env.workers(), runner));
           });
     }
     return grid.start();
   }
 
-  /**
-   * The liar gives no cores, and names a job that no keeper knows, so nobody can say that it has
-   * ended.
-   */
+  private static CheckMessage.Request lieOnce(Grid grid) {
+    CheckMessage.Builder check = check(grid, grid.newResearcher(0), 0, true, 1);
+    List<Host> hosts = grid.hosts();
+    WorkMessages.send(hosts.getLast().machine().env(), hosts.getFirst().machine().id(), check);
+    return check.getRequest();
+  }
+
   private static Host flood(Grid grid, Researcher author, boolean claimsLittle) {
+    Host liar = grid.hosts().getLast();
+    CheckMessage.Builder check = check(grid, author, 1, claimsLittle, 50);
+    grid.hosts().forEach(it -> WorkMessages.send(liar.machine().env(), it.machine().id(), check));
+    grid.world().runFor(10_000);
+    assertThat(grid.hosts())
+        .allMatch(it -> it.equals(liar) || it.machine().busySteps() >= it.slots());
+    return liar;
+  }
+
+  /** The liar gives no cores, and names a job that no keeper knows, so it never ends. */
+  private static CheckMessage.Builder check(
+      Grid grid, Researcher author, int collusion, boolean claimsLittle, int items) {
     Host liar = grid.hosts().getLast();
     liar.markDishonest();
     liar.peer().work().setSlots(0);
@@ -107,21 +163,17 @@ class EndlessChecksTest {
         .network()
         .filter((from, _, message) ->
             !(from.equals(liar.machine()) && message.getWork().getCheck().hasWithdraw()));
-    Order own = author.submit(JobSpec.of(Shape.BINARY, 1, STEP_MS), 1);
+    Order own = author.submit(JobSpec.of(Shape.BINARY, 1, STEP_MS), collusion);
     grid.world().runFor(3_000);
     own.cancel();
     grid.world().runFor(10_000);
     Env env = liar.machine().env();
     var body = own.chain().job().body().toBuilder().setName("never submitted");
     Job job = Job.verify(Job.sign(body, author.machine().env().signer()), env.trust().signatures());
-    var check = CheckMessage.newBuilder().setRequest(request(job, env, claimsLittle));
-    grid.hosts().forEach(host -> WorkMessages.send(env, host.machine().id(), check));
-    grid.world().runFor(10_000);
-    assertThat(grid.hosts()).allMatch(it -> it == liar || it.machine().busySteps() >= it.slots());
-    return liar;
+    return CheckMessage.newBuilder().setRequest(request(job, env, claimsLittle, items));
   }
 
-  private static CheckMessage.Request request(Job job, Env liar, boolean claimsLittle) {
+  private static CheckMessage.Request request(Job job, Env liar, boolean claimsLittle, int items) {
     CheckItem item =
         CheckItem.newBuilder()
             .setTask(job.body().getRoot())
@@ -138,7 +190,7 @@ class EndlessChecksTest {
             .setVote(Facts.sign(List.of(claim), liar.signer()).getFirst());
     return CheckMessage.Request.newBuilder()
         .setSubmission(job.submission())
-        .addAllEntries(Collections.nCopies(50, entry.build()))
+        .addAllEntries(Collections.nCopies(items, entry.build()))
         .build();
   }
 }

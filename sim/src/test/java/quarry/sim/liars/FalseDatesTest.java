@@ -76,8 +76,36 @@ class FalseDatesTest {
     assertThat(inquiries).hasSizeBetween(1, 10);
   }
 
+  /** A host keeps its witness, and one word is enough for a new date at f = 0. */
+  @Test
+  void aWitnessThatCallsEveryDateTooOldStopsNoJob() {
+    Grid grid = new Grid(1, Fleet.uniform(4)).start();
+    Host liar = grid.hosts().getLast();
+    liar.markDishonest();
+    Set<Long> inquiries = new HashSet<>();
+    grid.world()
+        .network()
+        .filter((from, to, message) -> {
+          CheckMessage check = message.getWork().getCheck();
+          if (to.equals(liar.machine()) && check.hasShow()) {
+            inquiries.add(check.getInquiry());
+            tooOld(liar, from.id(), check);
+            return false;
+          }
+          return true;
+        });
+    grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 16_384, 50), 0);
+
+    // Each peer has 205 s of work.
+    grid.world().runUntil(() -> inquiries.size() > 1_000, 200_000);
+    assertThat(inquiries.size()).isBetween(1, 1_000);
+    assertThat(grid.finish(100_000)).isTrue();
+    assertThat(grid.report("too old").violations()).isEmpty();
+  }
+
   private static void tooOld(Host liar, PeerId host, CheckMessage asked) {
-    long laterMs = asked.getRequest().getEntries(0).getItem().getDatedMs() + EIGHT_DAYS_MS;
+    CheckMessage.Request request = asked.hasShow() ? asked.getShow() : asked.getRequest();
+    long laterMs = request.getEntries(0).getItem().getDatedMs() + EIGHT_DAYS_MS;
     var lie = CheckMessage.newBuilder().setInquiry(asked.getInquiry()).setTooOld(laterMs);
     liar.machine().world().after(1, () -> WorkMessages.send(liar.machine().env(), host, lie));
   }

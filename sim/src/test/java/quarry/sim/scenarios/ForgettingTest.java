@@ -29,6 +29,7 @@ class ForgettingTest {
           "identity.",
           "members.",
           "stealing.",
+          "checks.Checker$Answer",
           "checks.Deck",
           "blobs.Holding",
           "blobs.BlobStore.holdings",
