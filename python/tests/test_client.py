@@ -12,7 +12,9 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 import unittest
+import zipfile
 from concurrent import futures
 from decimal import Decimal
 from json import loads
@@ -49,8 +51,8 @@ class ClientTest(unittest.TestCase):
         cls.addClassCleanup(command, "grid", "down", "--dir", cls.grid)
         cls.client = quarry.Client(cls.profile)
 
-    def kill(self, index):
-        os.kill(loads((self.grid / "peers.json").read_text())[index]["pid"], signal.SIGKILL)
+    def kill(self, index, how=signal.SIGKILL):
+        os.kill(loads((self.grid / "peers.json").read_text())[index]["pid"], how)
 
     def test_the_example_in_the_manual_prints_what_it_says(self):
         manual = (ROOT / "docs/clients.md").read_text(encoding="utf-8")
@@ -262,6 +264,62 @@ class ClientTest(unittest.TestCase):
             self.assertRaisesRegex(quarry.Refused, "item of a list", self.client.submit, FIB, items)
         self.assertRaises(FileNotFoundError, self.client.submit, "Missing.java")
         self.assertRaises(quarry.NotFound, self.client.job, "no such name")
+
+    def test_a_reference_that_is_too_long_is_refused(self):
+        self.assertRaisesRegex(quarry.NotFound, "200 characters", self.client.job, "x" * 9000)
+        self.assertRaisesRegex(quarry.Refused, "that long", self.client.job, "é" * 9000)
+
+    def test_a_jar_may_name_a_library_in_a_folder_beside_its_own(self):
+        project = self.scratch / "project"
+        for folder in ("bin", "lib"):
+            (project / folder).mkdir(parents=True)
+        (project / "App.java").write_text("""
+            import quarry.api.*;
+            public record App() implements Task<Integer> {
+              public Step<Integer> run() { return Step.done(Lib.seven()); }
+            }
+            class Lib { static int seven() { return 7; } }""")
+        javac = (
+            '. scripts/find-jdk; "$JAVA_HOME/bin/javac" -cp target/builds/current/quarry.jar "$0"'
+        )
+        subprocess.run(["bash", "-c", javac, project / "App.java"], cwd=ROOT, check=True)
+        with zipfile.ZipFile(project / "lib/lib.jar", "w") as jar:
+            jar.write(project / "Lib.class", "Lib.class")
+        with zipfile.ZipFile(project / "bin/app.jar", "w") as jar:
+            jar.writestr("META-INF/MANIFEST.MF", "Main-Class: App\nClass-Path: ../lib/lib.jar\n")
+            jar.write(project / "App.class", "App.class")
+        self.assertEqual(command("run", project / "bin/app.jar")["value"], 7)
+        self.assertEqual(value_of(self.client.submit(project / "bin/app.jar")), 7)
+
+    def test_a_peer_that_shows_life_is_waited_for_beyond_the_patience(self):
+        job = self.client.submit(*ENDLESS)
+        self.addCleanup(job.cancel)
+        hasty = quarry.Client(self.profile, patience=0)
+        self.assertEqual(
+            hasty._peer.call("GET", f"jobs/{job.id}/result?wait=7")["state"], "running"
+        )
+
+    def test_x_a_frozen_peer_gives_no_answer_and_the_key_settles_it(self):
+        hasty = quarry.Client(self.profile, patience=1)
+        inputs = {"more than a socket holds": bytes(12 << 20)}
+        with futures.ThreadPoolExecutor() as pool:
+            self.kill(0, signal.SIGSTOP)
+            try:
+                calls = [
+                    pool.submit(hasty.submit, FIB, 10),
+                    pool.submit(hasty.submit, FIB, 10, inputs=inputs),
+                    pool.submit(hasty.jobs),
+                ]
+                errors = [call.exception(60) for call in calls]
+            finally:
+                self.kill(0, signal.SIGCONT)
+        self.assertEqual([type(error) for error in errors], [quarry.NoAnswer] * 3)
+        patient = quarry.Client(self.profile, patience=PATIENCE_S)
+        deadline = time.monotonic() + PATIENCE_S
+        while len(patient.peers()) < 3 and time.monotonic() < deadline:
+            time.sleep(0.1)
+        job = patient.submit(FIB, 10, key=errors[0].key)
+        self.assertEqual(value_of(job), 55)
 
     def test_peers_and_pause(self):
         self.assertEqual([peer["owner"] for peer in self.client.peers("campus-1")], ["owner-1"])

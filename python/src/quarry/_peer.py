@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import math
 import os
 import time
 from dataclasses import dataclass
@@ -10,10 +11,11 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import quote, urlsplit
 
+from ._connection import connect
 from .errors import Busy, NoAnswer, NotFound, QuarryError, Refused
 
-# Longer than the peer's own limits on compiling, starting and saving a job together.
-_SOCKET_TIMEOUT_S = 180
+# The peer hangs up on much longer ones, without a word.
+_MAX_HEAD_CHARS = 16_000
 _RETRY_PAUSE_S = 0.25
 _MAX_PLAIN_DIGITS = 600
 
@@ -45,7 +47,7 @@ class Peer:
         deadline = time.monotonic() + self._patience_s
         while True:
             try:
-                return self.call_once(method, path, body, key)
+                return self.call_once(method, path, body, key, deadline)
             except NoAnswer as silence:
                 if time.monotonic() >= deadline:
                     silence.key = key
@@ -53,10 +55,18 @@ class Peer:
             time.sleep(_RETRY_PAUSE_S)
 
     def call_once(
-        self, method: str, path: str, body: bytes | None = None, key: str | None = None
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        key: str | None = None,
+        deadline: float = math.inf,
     ) -> dict[str, Any]:
+        """Only a peer that still shows life is waited for beyond the deadline."""
+        if len(path) + len(quote(key or "")) > _MAX_HEAD_CHARS:
+            raise Refused("a job's reference, a key or a campus cannot be that long")
         try:
-            status, text = self._send(method, path, body, key)
+            status, text = self._send(method, path, body, key, deadline)
             reply: dict[str, Any] = json.loads(text, parse_int=_integer, parse_float=_real)
         except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
             raise NoAnswer(
@@ -72,7 +82,7 @@ class Peer:
         raise kinds.get(status, Refused)(message)
 
     def _send(
-        self, method: str, path: str, body: bytes | None, key: str | None
+        self, method: str, path: str, body: bytes | None, key: str | None, deadline: float
     ) -> tuple[int, bytes]:
         # Read afresh, as a restart changes both; the token first, as the peer writes it last.
         token = (self._profile / "http-token").read_text().strip()
@@ -80,8 +90,7 @@ class Peer:
         headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         if key is not None:
             headers["Idempotency-Key"] = quote(key)
-        # Not urllib, which would hand the token to any proxy that the environment names.
-        connection = http.client.HTTPConnection(address, timeout=_SOCKET_TIMEOUT_S)
+        connection = connect(address, deadline)
         try:
             connection.request(method, f"/v1/{path}", body, headers)
             response = connection.getresponse()

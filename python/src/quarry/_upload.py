@@ -59,7 +59,7 @@ def _code(job: Path) -> dict[str, Path]:
     if job.suffix == ".java":
         return {job.name: job}
     if job.suffix == ".jar":
-        return {name: job.parent / name for name in [job.name, *_libraries(job)]}
+        return _with_libraries(job)
     raise Refused(f"{job} is not a job: give a .java file, a folder of them, or a .jar")
 
 
@@ -69,6 +69,21 @@ def _visible_code(folder: Path) -> Iterator[Path]:
         folders[:] = [name for name in folders if not name.startswith(".")]
         paths = (Path(parent, name) for name in names if not name.startswith("."))
         yield from (path for path in paths if path.suffix in (".java", ".jar") and path.is_file())
+
+
+def _with_libraries(jar: Path) -> dict[str, Path]:
+    """The paths start at the highest folder that the Class-Path climbs to, so it stays true."""
+    libraries = _libraries(jar)
+    for library in libraries:
+        if os.path.isabs(library):
+            raise Refused(f"{jar} must name {library} by a relative path in its Class-Path")
+    files = [jar.parent.resolve() / name for name in (jar.name, *libraries)]
+    places = [Path(os.path.normpath(file)) for file in files]
+    climbs = max((Path(os.path.normpath(name)).parts.count("..") for name in libraries), default=0)
+    top = os.path.normpath(places[0].parent.joinpath(*[".."] * climbs))
+    return {
+        place.relative_to(top).as_posix(): file for place, file in zip(places, files, strict=True)
+    }
 
 
 def _libraries(jar: Path) -> list[str]:
