@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -116,12 +117,18 @@ class FoldersTest {
         quarry("submit", example("Fib"), "--profile", researcher, "--detach", "--json", "--", 9)
             .text("id");
     quarry("grid", "down", "--dir", dir.resolve("grid")).expect(Exit.OK);
+    // One try takes nine seconds, so this has time for a second.
+    CompletableFuture<Shell> byPrefix =
+        CompletableFuture.supplyAsync(
+            () -> quarry("result", id.substring(0, 8), "--timeout=15s", "--profile", researcher),
+            Thread::startVirtualThread);
     for (Shell silence :
         List.of(
             quarry("result", id, "--timeout=1s", "--json", "--profile", researcher),
             quarry("cancel", id, "--json", "--profile", researcher))) {
       assertThat(silence.expect(Exit.NO_ANSWER).text("id")).isEqualTo(id);
     }
+    assertThat(byPrefix.join().expect(Exit.NO_ANSWER).err()).contains("still trying");
   }
 
   @Test

@@ -28,6 +28,10 @@ public final class Follower {
   private static final String CLIP = "\033[?7l";
   private static final String WRAP = "\033[?7h";
 
+  private interface Question<T> {
+    T ask() throws IOException;
+  }
+
   private final GridClient client;
   private final Output output;
 
@@ -46,34 +50,52 @@ public final class Follower {
     this.output = output;
   }
 
-  /** Returns the job's end, or where it stands when the time is up. */
-  public JobStatus follow(Hash id, Duration limit, Consumer<JobStatus> watcher) throws IOException {
-    int silences = 0;
+  /** Finds the job that a person means, and bears silence as {@link #follow} does. */
+  Hash find(JobReference job, Duration limit) throws IOException {
     try {
-      while (true) {
-        try {
-          // Each answer asks all the keepers, so none is fetched that would not be shown.
-          long gapMs = live ? 0 : Math.min(nextLineMs, limit.toMillis()) - elapsedMs();
-          JobStatus status = client.result(id, Duration.ofMillis(Math.max(POLL_MS, gapMs)));
-          if (status.chain().hasEnded() || elapsedMs() >= limit.toMillis()) {
-            return status;
-          }
-          silences = 0;
-          jobAgeMs = JobTimes.of(status).elapsedMs() - elapsedMs();
-          watcher.accept(status);
-          show(ProgressText.line(status));
-        } catch (GridException.NoAnswer e) {
-          if (++silences == SILENCES_BORNE || elapsedMs() >= limit.toMillis()) {
-            throw new Problem(
-                    Exit.NO_ANSWER,
-                    e.getMessage() + ". To ask again: quarry result --wait " + id.hex())
-                .with("id", id.hex());
-          }
-          show(e.getMessage() + "; still trying");
-        }
-      }
+      return patiently(() -> job.resolve(client), limit);
     } finally {
       erase();
+    }
+  }
+
+  /** Returns the job's end, or where it stands when the time is up. */
+  public JobStatus follow(Hash id, Duration limit, Consumer<JobStatus> watcher) throws IOException {
+    try {
+      while (true) {
+        JobStatus status = patiently(() -> client.result(id, nextWait(limit)), limit);
+        if (status.chain().hasEnded() || elapsedMs() >= limit.toMillis()) {
+          return status;
+        }
+        jobAgeMs = JobTimes.of(status).elapsedMs() - elapsedMs();
+        watcher.accept(status);
+        show(ProgressText.line(status));
+      }
+    } catch (GridException.NoAnswer e) {
+      throw new Problem(
+              Exit.NO_ANSWER, e.getMessage() + ". To ask again: quarry result --wait " + id.hex())
+          .with("id", id.hex());
+    } finally {
+      erase();
+    }
+  }
+
+  /** Each answer asks all the keepers, so none is fetched that would not be shown. */
+  private Duration nextWait(Duration limit) {
+    long gapMs = live ? 0 : Math.min(nextLineMs, limit.toMillis()) - elapsedMs();
+    return Duration.ofMillis(Math.max(POLL_MS, gapMs));
+  }
+
+  private <T> T patiently(Question<T> question, Duration limit) throws IOException {
+    for (int silences = 1; ; silences++) {
+      try {
+        return question.ask();
+      } catch (GridException.NoAnswer e) {
+        if (silences == SILENCES_BORNE || elapsedMs() >= limit.toMillis()) {
+          throw e;
+        }
+        show(e.getMessage() + "; still trying");
+      }
     }
   }
 

@@ -17,7 +17,6 @@ import quarry.cli.Output;
 import quarry.cli.Problem;
 import quarry.core.client.JobStatus;
 import quarry.core.keepers.Chain;
-import quarry.model.Hash;
 import quarry.peer.client.ExportedResult;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
@@ -58,12 +57,12 @@ public final class ResultCommand implements Callable<Integer> {
     requireFolderOf(valueFile);
     requireFolderOf(exportFile);
     try (GridClient client = grid.connect(output)) {
-      Hash id = job.resolve(client);
       Duration limit = Objects.requireNonNullElse(timeout, Follower.FOR_EVER);
+      Follower follower = new Follower(client, output);
       JobStatus status =
           waits || timeout != null
-              ? new Follower(client, output).follow(id, limit, _ -> {})
-              : client.result(id, Duration.ZERO);
+              ? follower.follow(follower.find(job, limit), limit, _ -> {})
+              : client.result(job.resolve(client), Duration.ZERO);
       Chain chain = status.chain();
       if (exportFile != null && chain.hasEnded()) {
         ExportedResult.write(client.whole(chain), grid.profile(output).charter(), exportFile);

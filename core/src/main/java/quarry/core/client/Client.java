@@ -198,6 +198,11 @@ public final class Client {
    */
   public void resolve(String text, Consumer<Answer<Hash>> done) {
     String wanted = text.strip();
+    if (wanted.length() > Chain.MAX_NAME_CHARS) {
+      String why = "no job has an ID or a name of over " + Chain.MAX_NAME_CHARS + " characters";
+      clock.after(0, () -> done.accept(new Answer.Refused<>(why)));
+      return;
+    }
     if (Hash.isHex(wanted) && Job.couldBeId(Hash.fromHex(wanted))) {
       clock.after(0, () -> done.accept(new Answer.Got<>(Hash.fromHex(wanted))));
       return;
