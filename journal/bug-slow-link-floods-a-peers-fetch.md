@@ -14,6 +14,5 @@ A peer that receives slowly also says so each second, because the sender's ping 
 
 **Test.** `SlowLinksTest`.
 
-**Cost.** Two members that send slowly on purpose can hold a part for 30 s plus its size at 8 KB/s, on each of their tries. Honest slow holders do that too: with
-three or four of them, a second tester's reads of 12 MB took 7 to 20 s in 6 cases of 26, where 0.2.0 never took over 2.4 s. The first
-parts of a fetch may still cross twice. Bytes that pass through a relay count as the relay's, so two peers that both accept no connections gain less.
+**Cost.** Two members that send slowly on purpose can hold a part for 30 s plus its size at 8 KB/s, on each of their tries. The first
+parts of a fetch may still cross twice. [Honest slow holders](bug-slow-holders-hold-up-a-fast-peer.md) needed a second fix.

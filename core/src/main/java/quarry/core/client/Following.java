@@ -87,7 +87,8 @@ final class Following extends Errand<Answer<JobStatus>> {
           "a peer named liars that the result does not rest on");
       rotation.prefer(gateway);
       finish(
-          new Answer.Got<>(new JobStatus(chain, chain.account().getProgress(), 0, 0, convicted)));
+          new Answer.Got<>(
+              new JobStatus(chain, chain.account().getProgress(), 0, 0, 0, convicted)));
       return;
     }
     Progress progress = found.getProgress();
@@ -97,6 +98,7 @@ final class Following extends Errand<Answer<JobStatus>> {
             progress.toBuilder().setWaitReason(plain(progress.getWaitReason())).build(),
             found.getKeepersAnswering(),
             found.getKeepersCatchingUp(),
+            found.getKeepersDelayed(),
             List.of());
     rotation.prefer(gateway + 1);
     long nowMs = clock.nowMs();

@@ -12,6 +12,7 @@ import quarry.wire.Progress;
  * @param progress as peers report it, with the reason for any wait; of an ended job, the last
  * @param keepersAnswering as the gateway reports it; 0 once the job has ended
  * @param keepersCatchingUp those of them that cannot vote yet
+ * @param keepersDelayed others, which seem alive behind a link that is full
  * @param convicted verified proofs against members who may be the only voters on a part of its
  *     result
  */
@@ -20,9 +21,10 @@ public record JobStatus(
     Progress progress,
     int keepersAnswering,
     int keepersCatchingUp,
+    int keepersDelayed,
     List<Conviction> convicted) {
   public JobStatus(Chain chain, Progress progress, int keepersAnswering) {
-    this(chain, progress, keepersAnswering, 0, List.of());
+    this(chain, progress, keepersAnswering, 0, 0, List.of());
   }
 
   /** The names of those members. */
@@ -33,7 +35,8 @@ public record JobStatus(
   /** Whether it runs, but too few of its keepers can vote for it to end. */
   public boolean isStranded() {
     return !chain.hasEnded()
-        && keepersAnswering - keepersCatchingUp < chain.committee().shape().quorum();
+        && keepersAnswering - keepersCatchingUp + keepersDelayed
+            < chain.committee().shape().quorum();
   }
 
   /**

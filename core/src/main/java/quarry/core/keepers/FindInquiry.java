@@ -1,6 +1,8 @@
 package quarry.core.keepers;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quarry.core.identity.PeerId;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.Busy;
@@ -124,6 +126,7 @@ final class FindInquiry extends Inquiry {
     if (!known.hasEnded()) {
       Progress.Builder progress = progress().toBuilder();
       Shape shape = known.committee().shape();
+      List<PeerId> awaited = awaited(known.committee());
       if (serving.size() < shape.quorum()) {
         progress.setWaitReason(
             Stranding.explain(context, known, serving.size(), catchingUp.values()));
@@ -136,7 +139,9 @@ final class FindInquiry extends Inquiry {
       found
           .setProgress(progress)
           .setKeepersAnswering(serving.size() + catchingUp.size())
-          .setKeepersCatchingUp(catchingUp.size());
+          .setKeepersCatchingUp(catchingUp.size())
+          .setKeepersDelayed(
+              (int) awaited.stream().filter(context.env().network()::isCrowded).count());
     }
     call.answer(ClientReply.newBuilder().setFound(found));
   }

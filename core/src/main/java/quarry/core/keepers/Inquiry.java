@@ -54,6 +54,7 @@ abstract class Inquiry {
   Refusal refusal = Refusal.getDefaultInstance();
 
   private final Set<PeerId> pulled = new HashSet<>();
+  private final Set<Integer> seatsHeard = new HashSet<>();
   private int rounds;
 
   private int nextPullRound;
@@ -146,6 +147,14 @@ abstract class Inquiry {
     return ahead > context.charter().getLyingKeepers();
   }
 
+  /** The keepers that have said nothing, though the member list has them as alive. */
+  final List<PeerId> awaited(Committee committee) {
+    return committee.peers().stream()
+        .filter(it -> committee.seatOf(it) >= 0)
+        .filter(it -> !seatsHeard.contains(committee.seatOf(it)) && context.members().isAlive(it))
+        .toList();
+  }
+
   final List<Ballot> receipts() {
     List<Ballot> receipts = new ArrayList<>();
     serving.forEach((seat, tell) -> receipts.add(Agreement.ballot(seat, tell.getReceipt())));
@@ -197,6 +206,7 @@ abstract class Inquiry {
   private void note(Chain known, int seat, Tell tell) {
     Committee committee = known.committee();
     ByteString receipt = tell.getReceipt();
+    seatsHeard.add(seat);
     if (!receipt.isEmpty() && tell.getRank() == rank()) {
       committee.verify(seat, Statements.receipt(id, known.epoch(), committee.token(seat)), receipt);
       serving.put(seat, tell);
@@ -223,6 +233,7 @@ abstract class Inquiry {
     chain = longer;
     serving.clear();
     catchingUp.clear();
+    seatsHeard.clear();
     nextPullRound = 0;
     pulled.clear();
     for (PeerId keeper : longer.hasEnded() ? List.<PeerId>of() : audienceOf(longer.committee())) {

@@ -19,4 +19,17 @@ public interface Network {
   default Set<PeerId> slowSenders() {
     return Set.of();
   }
+
+  /** Whether the peer is such a sender, or has lately said that this one is. Both show it alive. */
+  default boolean isMidTransfer(PeerId peer) {
+    return slowSenders().contains(peer);
+  }
+
+  /**
+   * Whether long messages, to or from anyone, have lately crossed this peer's link or that one's
+   * slowly. A full link loses packets, so any message between the two may then take many seconds.
+   */
+  default boolean isCrowded(PeerId peer) {
+    return false;
+  }
 }

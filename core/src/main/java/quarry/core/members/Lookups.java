@@ -64,6 +64,16 @@ final class Lookups implements Network {
     return env.network().slowSenders();
   }
 
+  @Override
+  public boolean isMidTransfer(PeerId peer) {
+    return env.network().isMidTransfer(peer);
+  }
+
+  @Override
+  public boolean isCrowded(PeerId peer) {
+    return env.network().isCrowded(peer);
+  }
+
   private void seek(PeerId peer) {
     List<Link> guides = links.all().stream().filter(l -> l.settled && !l.suspected).toList();
     if (!guides.isEmpty() && !sought.containsKey(peer) && sought.size() < MAX_SOUGHT) {

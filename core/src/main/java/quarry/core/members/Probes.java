@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import quarry.core.cache.Lru;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.wire.MembersMessage;
@@ -18,10 +19,15 @@ final class Probes {
   /** The first may only say that an old link has closed. */
   private static final int REFUSALS_THAT_COUNT = 2;
 
+  /** A crowded link excuses silence for no longer, since any member can crowd one. */
+  private static final long EXCUSED_MS = 60_000;
+
+  private static final long EXCUSE_REMEMBERED_MS = 300_000;
+
   enum Outcome {
     ANSWERED,
     SILENT,
-    /** This peer was too busy or asleep to tell. */
+    /** This peer was too busy or asleep to tell, or a link too crowded. */
     UNSURE
   }
 
@@ -34,6 +40,7 @@ final class Probes {
   private final Env env;
   private final MemberList list;
   private final Map<PeerId, Probe> probes = new HashMap<>();
+  private final Lru<PeerId, Long> excusedSinceMs = new Lru<>(MAX_PROBES);
 
   Probes(Env env, MemberList list) {
     this.env = env;
@@ -77,15 +84,28 @@ final class Probes {
               }
               if (env.clock().nowMs() > tooLateMs) {
                 end(peer, Outcome.UNSURE);
+              } else if (env.network().isMidTransfer(peer)) {
+                // The ping or its answer waits behind bytes that are moving.
+                answered(peer);
               } else if (probe.pings < PINGS) {
                 pingAndWait(peer, probe);
-              } else if (env.network().slowSenders().contains(peer)) {
-                // Its answer waits behind the bytes that are arriving from it.
-                end(peer, Outcome.ANSWERED);
               } else {
-                end(peer, Outcome.SILENT);
+                end(peer, excuse(peer) ? Outcome.UNSURE : Outcome.SILENT);
               }
             });
+  }
+
+  private boolean excuse(PeerId peer) {
+    if (!env.network().isCrowded(peer)) {
+      return false;
+    }
+    long nowMs = env.clock().nowMs();
+    Long sinceMs = excusedSinceMs.get(peer);
+    if (sinceMs == null || nowMs - sinceMs > EXCUSE_REMEMBERED_MS) {
+      excusedSinceMs.put(peer, nowMs);
+      return true;
+    }
+    return nowMs - sinceMs < EXCUSED_MS;
   }
 
   private void ping(PeerId peer) {
@@ -94,6 +114,7 @@ final class Probes {
   }
 
   void answered(PeerId peer) {
+    excusedSinceMs.remove(peer);
     end(peer, Outcome.ANSWERED);
   }
 

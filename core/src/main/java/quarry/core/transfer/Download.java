@@ -88,6 +88,9 @@ public final class Download {
       new TreeSet<>(Comparator.comparing(part -> places.getOrDefault(part, -1)));
   private final Set<Part> writing = new HashSet<>();
 
+  /** Paid for with the downlink's credit, and not answered yet. */
+  private final Set<Part> paidCopies = new HashSet<>();
+
   private int next;
   private long failingSinceMs = NEVER;
   private boolean hopeless;
@@ -147,6 +150,12 @@ public final class Download {
     others.forEach(other -> addSource(other, MAX_SOURCES));
     Request request = requests.get(part);
     boolean awaited = request != null && request.source.peer.equals(from);
+    boolean wasPaid = paidCopies.remove(part);
+    if (awaited && !answer.getData().isEmpty()) {
+      transfers.downlink.delivered(from, part.getSize());
+    } else if (awaited && wasPaid) {
+      transfers.downlink.refund(part.getSize());
+    }
     if (!answer.getData().isEmpty()) {
       // An overdue answer is as good as any.
       write(part, answer.getData(), source, awaited ? request : null);
@@ -293,7 +302,7 @@ public final class Download {
       fail(part, source, true);
     } else {
       source.standing.failed(window(source), terms.tries() - 1);
-      if (isOwnLinkSlow() || !hasQuickerThan(source)) {
+      if (!hasQuickerThan(source) || !affordsCopy(part)) {
         awaitSlowly(part, source);
         return;
       }
@@ -319,12 +328,18 @@ public final class Download {
     long ageMs = clock.nowMs() - sinceMs;
     return transfers.env.network().slowSenders().contains(source.peer)
         ? ageMs < SLOW_QUEUE_MS + part.getSize() / SLOWEST_BYTES_PER_MS
-        : ageMs < Standing.LONGEST_ALLOWANCE_MS && isOwnLinkSlow();
+        : ageMs < Standing.LONGEST_ALLOWANCE_MS && transfers.downlink.mayBeSlow();
   }
 
-  /** One slow sender may have a slow link of its own. */
-  private boolean isOwnLinkSlow() {
-    return transfers.env.network().slowSenders().size() > 1;
+  private boolean affordsCopy(Part part) {
+    if (!transfers.downlink.mayBeSlow()) {
+      return true;
+    }
+    boolean paid = transfers.downlink.spend(part.getSize());
+    if (paid) {
+      paidCopies.add(part);
+    }
+    return paid;
   }
 
   private boolean hasQuickerThan(Source slow) {

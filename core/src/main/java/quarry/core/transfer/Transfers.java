@@ -27,6 +27,7 @@ public final class Transfers {
   final Env env;
   final Terms terms;
   final Store store;
+  final Downlink downlink;
 
   private final Function<TransferMessage, Message> envelope;
   private final Uploads uploads;
@@ -40,6 +41,7 @@ public final class Transfers {
     this.terms = terms;
     this.store = store;
     this.envelope = envelope;
+    downlink = new Downlink(env.network());
     uploads = new Uploads(env, terms, store, this::send);
   }
 

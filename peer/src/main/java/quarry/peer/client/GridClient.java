@@ -108,16 +108,18 @@ public final class GridClient implements AutoCloseable {
     String late = "too few of the job's keepers have confirmed it in time";
     Consumer<Consumer<Answer<JobStatus>>> find = done -> client.status(id, done);
     long foundByMs = startMs + loop.<Long>await(done -> done.accept(client.saveLimitMs()));
-    Chain chain = answer(until(foundByMs, new Answer.Unknown<>(late), find)).chain();
+    Deadline forFinding = new Deadline(loop, connections, foundByMs);
+    Chain chain = answer(forFinding.limit(new Answer.Unknown<>(late), find)).chain();
     if (chain.hasEnded()) {
       return id;
     }
-    Job job = chain.job();
-    long deadlineMs = foundByMs + Client.roundTripMs(job);
+    long extraMs = Client.roundTripMs(chain.job());
+    Deadline deadline = forFinding.later(extraMs);
     Map<Hash, ByteString> chunks =
-        chunks(job, fetch -> until(deadlineMs, new Answer.Unknown<>(late), fetch));
+        chunks(chain.job(), fetch -> deadline.limit(new Answer.Unknown<>(late), fetch));
     Consumer<Consumer<Submitted>> send = done -> client.retry(chain.record(), source(chunks), done);
-    return saved(until(deadlineMs, new Submitted.Unknown(id, late), send));
+    // The upload of a large job has a limit of its own, which follows the link's speed.
+    return saved(extraMs > 0 ? send : deadline.limit(new Submitted.Unknown(id, late), send));
   }
 
   /**
@@ -170,7 +172,7 @@ public final class GridClient implements AutoCloseable {
   /** Fetches the job's value, if it has one that is not at hand. */
   public JobStatus withValue(JobStatus status) throws IOException {
     return status.chain().state() == JobListing.State.DONE
-        ? new JobStatus(whole(status.chain()), status.progress(), 0, 0, status.convicted())
+        ? new JobStatus(whole(status.chain()), status.progress(), 0, 0, 0, status.convicted())
         : status;
   }
 
@@ -241,13 +243,6 @@ public final class GridClient implements AutoCloseable {
       }
     }
     return chunks;
-  }
-
-  private <T> Consumer<Consumer<T>> until(long deadlineMs, T late, Consumer<Consumer<T>> call) {
-    return done -> {
-      loop.after(deadlineMs - loop.nowMs(), () -> done.accept(late));
-      call.accept(done);
-    };
   }
 
   private static Function<Hash, ByteString> source(Map<Hash, ByteString> chunks) {

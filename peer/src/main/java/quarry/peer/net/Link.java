@@ -32,6 +32,11 @@ final class Link implements Wire.Reader {
   private static final int BROKEN_AFTER_TICKS = 8;
   private static final int STALLED_AFTER_TICKS = 30;
 
+  /** On a full link, lost packets stall each connection for many seconds at a time. */
+  private static final int CROWDED_TICKS = 20;
+
+  private static final int SLOW_TICKS = 5;
+
   /** A part of a large frame is only copied, and holding it up would hold up heartbeats too. */
   private static final double PART_COST = 0.1;
 
@@ -51,6 +56,12 @@ final class Link implements Wire.Reader {
   private int idleTicks;
   private int stalledTicks;
   private int missingBytes;
+
+  // How many more ticks each of these holds for.
+  private int readSlowlyTicks;
+  private int crowdedThereTicks;
+  private int toldCrowdedTicks;
+
   private boolean retired;
   private boolean byeSent;
   private @Nullable Runnable onSign;
@@ -110,7 +121,28 @@ final class Link implements Wire.Reader {
 
   /** Whether a ping has gone unanswered. */
   boolean isSuspect() {
-    return silentTicks > PING_AFTER_TICKS;
+    return silentTicks > (isCrowded() ? BROKEN_AFTER_TICKS : PING_AFTER_TICKS);
+  }
+
+  /** Whether a long frame has lately crossed it slowly, in either direction. */
+  boolean isSlow() {
+    return sendsSlowly() || readSlowlyTicks > 0;
+  }
+
+  /** Whether either side has lately said that it has such a link. */
+  boolean isCrowded() {
+    return crowdedThereTicks > 0 || toldCrowdedTicks > 0;
+  }
+
+  /** Asks the other side for patience. An idle link needs none, and is left to be retired. */
+  void tellCrowded() {
+    if (toldCrowdedTicks <= CROWDED_TICKS - SLOW_TICKS
+        && idleTicks < SLOW_TICKS
+        && !isClient()
+        && !byeSent) {
+      toldCrowdedTicks = CROWDED_TICKS;
+      wire.send(signal(Signal.CROWDED));
+    }
   }
 
   boolean sendsSlowly() {
@@ -151,7 +183,11 @@ final class Link implements Wire.Reader {
     missingBytes = missing;
     idleTicks = !isClient() && wire.hasUnsent() ? 0 : idleTicks + 1;
     silentTicks = awaitingSign || byeSent ? silentTicks + 1 : 0;
-    if (silentTicks >= BROKEN_AFTER_TICKS || stalledTicks >= STALLED_AFTER_TICKS) {
+    readSlowlyTicks = Math.max(0, readSlowlyTicks - 1);
+    crowdedThereTicks = Math.max(0, crowdedThereTicks - 1);
+    toldCrowdedTicks = Math.max(0, toldCrowdedTicks - 1);
+    if (silentTicks >= (isCrowded() ? CROWDED_TICKS : BROKEN_AFTER_TICKS)
+        || stalledTicks >= STALLED_AFTER_TICKS) {
       wire.close(new IOException("the other side went silent"));
       return;
     }
@@ -160,7 +196,7 @@ final class Link implements Wire.Reader {
     }
     if (sendsSlowly() && !isClient() && !byeSent) {
       // Its own ping waits behind what it is sending.
-      wire.send(signal(Signal.PONG));
+      wire.send(signal(Signal.SLOW));
     }
     sayByeWhenDrained();
   }
@@ -204,6 +240,10 @@ final class Link implements Wire.Reader {
   private void onSignal(Signal signal) {
     if (signal == Signal.PING) {
       wire.send(signal(Signal.PONG));
+    } else if (signal == Signal.SLOW) {
+      readSlowlyTicks = SLOW_TICKS;
+    } else if (signal == Signal.CROWDED) {
+      crowdedThereTicks = CROWDED_TICKS;
     } else if (signal == Signal.BYE && byeSent) {
       wire.closeAfterFlush(new IOException("retired"));
     } else if (signal == Signal.BYE) {

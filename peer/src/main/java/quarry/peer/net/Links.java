@@ -109,7 +109,15 @@ final class Links {
         link.other().owner(), (_, allowance) -> --allowance.links == 0 ? null : allowance);
   }
 
+  /** Whether this machine's own link may be full. */
+  boolean isCrowded() {
+    return open.stream().anyMatch(Link::isSlow);
+  }
+
   void tick() {
+    if (isCrowded()) {
+      all().forEach(Link::tellCrowded);
+    }
     List<Link> quiet = new ArrayList<>();
     int kept = 0;
     for (Link link : all()) {

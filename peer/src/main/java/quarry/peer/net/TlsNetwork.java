@@ -101,6 +101,18 @@ public final class TlsNetwork implements Network {
         .collect(Collectors.toSet());
   }
 
+  @Override
+  public boolean isMidTransfer(PeerId peer) {
+    Link link = routes.linkTo(peer);
+    return link != null && link.isSlow();
+  }
+
+  @Override
+  public boolean isCrowded(PeerId peer) {
+    Link link = routes.linkTo(peer);
+    return (link != null && link.isCrowded()) || links.isCrowded();
+  }
+
   /** Opens a link to whoever answers there. Calls one of the two back, later. */
   public void meet(Contact contact, Consumer<Member> met, Consumer<IOException> failed) {
     Member.Presence presence = new Member.Presence(contact.address().toString(), List.of(), false);

@@ -310,7 +310,7 @@ class ApiTest {
 
       new Values()
           .result(
-              new JobStatus(clean.chain(), clean.progress(), 0, 0, List.of(proof)),
+              new JobStatus(clean.chain(), clean.progress(), 0, 0, 0, List.of(proof)),
               client,
               it -> it)
           .body()

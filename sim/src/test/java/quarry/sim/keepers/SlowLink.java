@@ -2,6 +2,7 @@ package quarry.sim.keepers;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
@@ -17,8 +18,9 @@ import quarry.sim.world.World;
 import quarry.wire.Message;
 
 /**
- * One machine's narrow link. In each direction its connections take turns, a packet each. As on a
- * real one, short messages overtake long ones, and nothing that was sent can be taken back.
+ * The narrow link of one or more machines. In each direction its connections take turns, a packet
+ * each. As on a real one, short messages overtake long ones, and nothing that was sent can be taken
+ * back.
  */
 final class SlowLink {
   private static final int PACKET_BYTES = 16 << 10;
@@ -33,13 +35,17 @@ final class SlowLink {
     }
   }
 
-  private record Ends(PeerId from, PeerId to) {}
+  private record Ends(PeerId from, PeerId to) {
+    boolean has(PeerId peer) {
+      return from.equals(peer) || to.equals(peer);
+    }
+  }
 
   private final World world;
   private final Direction up = new Direction();
   private final Direction down = new Direction();
   private final Map<Ends, Trickle> trickles = new HashMap<>();
-  private PeerId behind;
+  private final Set<PeerId> behind = new HashSet<>();
   private long kilobitsPerS;
 
   /** Of long messages, in both directions. */
@@ -50,7 +56,7 @@ final class SlowLink {
   }
 
   void narrow(Machine machine, long kilobitsPerS) {
-    behind = machine.id();
+    behind.add(machine.id());
     this.kilobitsPerS = kilobitsPerS;
   }
 
@@ -67,6 +73,13 @@ final class SlowLink {
           public Set<PeerId> slowSenders() {
             return slowSendersTo(self);
           }
+
+          @Override
+          public boolean isCrowded(PeerId peer) {
+            return trickles.entrySet().stream()
+                .filter(it -> it.getKey().has(self) || it.getKey().has(peer))
+                .anyMatch(it -> it.getValue().isSlow(world.nowMs()));
+          }
         });
   }
 
@@ -78,11 +91,11 @@ final class SlowLink {
   }
 
   void carry(PeerId from, PeerId to, int bytes, Runnable pass) {
-    if (bytes <= PACKET_BYTES || from.equals(behind) == to.equals(behind)) {
+    if (bytes <= PACKET_BYTES || behind.contains(from) == behind.contains(to)) {
       pass.run();
     } else {
       offeredBytes += bytes;
-      (from.equals(behind) ? up : down).add(new Ends(from, to), new Load(bytes, pass));
+      (behind.contains(from) ? up : down).add(new Ends(from, to), new Load(bytes, pass));
     }
   }
 

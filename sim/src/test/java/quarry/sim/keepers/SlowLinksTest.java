@@ -8,7 +8,6 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.blobs.Blobs;
 import quarry.core.client.Answer;
 import quarry.core.client.Client;
@@ -154,24 +153,53 @@ class SlowLinksTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void norDoSeveral(int firstSlow) {
+    Content value = Content.real(bytes(5 * MB));
+    Chain job = endWith(value);
+    Station peer = peerWithout(value);
+    bench.keepersOf(job).stream()
+        .skip(firstSlow)
+        .limit(3)
+        .forEach(holder -> bench.slowLink.narrow(holder.machine, 600));
+    long startMs = bench.world.nowMs();
+    read(job, value, peer);
+    assertThat(bench.world.nowMs() - startMs).isLessThan(6_000);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {300, 600, 1000})
   void aPeerWithNoCopyRelaysAValue(int speed) {
     Content value = Content.real(bytes(5 * MB));
+    Chain job = endWith(value);
+    Station peer = peerWithout(value);
+    bench.slowLink.narrow(peer.machine, speed);
+    long startMs = bench.world.nowMs();
+    read(job, value, peer);
+    assertThat(bench.world.nowMs() - startMs).isLessThan(twiceTheTimeMs(5 * MB, speed));
+    assertThat(bench.slowLink.offeredBytes).isBetween(5L * MB, 2L * 5 * MB);
+  }
+
+  private Chain endWith(Content value) {
     Chain job = bench.save();
     bench.keepersOf(job).getFirst().machine.disk().payloads().make(value);
     bench.finish(
         job.id(), Outcome.newBuilder().setValue(Bench.ANSWER).addPayloads(value.payload()).build());
     bench.end(job.id());
     bench.world.runFor(10_000);
-    Station peer =
-        bench.stations.stream()
-            .filter(it -> !it.machine.disk().payloads().has(value.payload()))
-            .findFirst()
-            .orElseThrow();
-    bench.slowLink.narrow(peer.machine, speed);
+    return job;
+  }
+
+  private Station peerWithout(Content value) {
+    return bench.stations.stream()
+        .filter(it -> !it.machine.disk().payloads().has(value.payload()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void read(Chain job, Content value, Station peer) {
     Client client = bench.laptop.client(List.of(peer));
     bench.laptop.ownPeer = peer;
-    long startMs = bench.world.nowMs();
     ByteString index = ByteString.EMPTY;
     for (Part part : Parts.of(value.payload())) {
       ByteString known = index;
@@ -181,8 +209,6 @@ class SlowLinksTest {
                   done -> client.part(job.id(), part, known, done), 61_000));
       index = index.isEmpty() ? got : index;
     }
-    assertThat(bench.world.nowMs() - startMs).isLessThan(twiceTheTimeMs(5 * MB, speed));
-    assertThat(bench.slowLink.offeredBytes).isBetween(5L * MB, 2L * 5 * MB);
   }
 
   @Test
@@ -199,7 +225,31 @@ class SlowLinksTest {
   }
 
   @Test
-  @ExpectedToFail("a keeper whose answer waits behind its data counts as not answering")
+  void aPeerWhoseLinkIsFullOfWhatItReceivesIsNotTakenForDeadAndAccusesNobody() {
+    Machine busy = crowdedAndCutOff();
+    bench.world.runFor(15_000);
+    assertThat(verdictsOfAllBut(busy)).isZero();
+    assertThat(busy.monitor().value("members_verdicts")).isZero();
+  }
+
+  @Test
+  void butThatExcusesItsSilenceOnlyForAWhile() {
+    Machine busy = crowdedAndCutOff();
+    bench.world.runFor(90_000);
+    assertThat(bench.slowLink.slowSendersTo(busy.id())).isNotEmpty();
+    assertThat(verdictsOfAllBut(busy)).isPositive();
+  }
+
+  /** For over two minutes, a peer gets one long message and no other. */
+  private Machine crowdedAndCutOff() {
+    Machine busy = bench.stations.getFirst().machine;
+    bench.slowLink.narrow(busy, 1000);
+    bench.slowLink.carry(bench.stations.getLast().machine.id(), busy.id(), 20 * MB, () -> {});
+    bench.world.network().filter((from, to, _) -> !from.equals(busy) && !to.equals(busy));
+    return busy;
+  }
+
+  @Test
   void aJobWhoseKeepersAreSendingDataIsNotCalledStranded() {
     Chain job = bench.save();
     Station gateway = bench.strangersTo(job).getFirst();
@@ -213,6 +263,20 @@ class SlowLinksTest {
     Client client = bench.laptop.client(List.of(gateway));
     JobStatus status = Bench.got(bench.await(done -> client.status(job.id(), done), 10_000));
     assertThat(status.isStranded()).isFalse();
+  }
+
+  @Test
+  void oneWhoseKeepersHaveGoneIsThoughTheGatewaysLinkIsFull() {
+    Chain job = bench.save();
+    List<Station> strangers = bench.strangersTo(job);
+    Machine gateway = strangers.getFirst().machine;
+    bench.slowLink.narrow(gateway, 1000);
+    bench.slowLink.carry(strangers.getLast().machine.id(), gateway.id(), 20 * MB, () -> {});
+    bench.keepersOf(job).subList(0, 4).forEach(it -> it.machine.pause(Machine.SleepClock.LEAPS));
+    bench.world.runFor(90_000);
+    JobStatus status = bench.status(job.id(), strangers.getFirst());
+    assertThat(status.isStranded()).isTrue();
+    assertThat(status.progress().getWaitReason()).contains("stranded");
   }
 
   private long verdictsOfAllBut(Machine machine) {

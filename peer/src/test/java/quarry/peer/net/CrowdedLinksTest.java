@@ -1,0 +1,39 @@
+package quarry.peer.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.peer.Eventually.eventually;
+
+import org.junit.jupiter.api.Test;
+import quarry.wire.Frame;
+
+/** What peers tell each other of slow transfers. */
+class CrowdedLinksTest extends NodeFixture {
+  private static boolean isCrowded(Node from, Node to) {
+    return from.loop.call(() -> from.network.isCrowded(to.id()));
+  }
+
+  @Test
+  void aSenderThatIsReadSlowlyAsksItsOtherPeersForPatienceAndTheyDoNotPassThatOn()
+      throws Exception {
+    Node sender = listed("sender");
+    Node reader = listed("reader");
+    Node neighbour = listed("neighbour");
+    Node other = listed("other");
+    assertThat(neighbour.meet(sender)).isNull();
+    assertThat(neighbour.meet(other)).isNull();
+    reader.run(() -> reader.network.routes().send(sender.id(), Link.signal(Frame.Signal.SLOW)));
+    eventually(
+        "the sender hears it",
+        () -> sender.loop.call(() -> sender.network.isMidTransfer(reader.id())));
+    assertThat(isCrowded(sender, other)).isTrue();
+    eventually("it has both links", () -> sender.links() == 2);
+    sender.tick(1);
+    eventually("the neighbour is told", () -> isCrowded(neighbour, sender));
+    neighbour.tick(1);
+    assertThat(isCrowded(neighbour, other)).isFalse();
+    sender.tick(5);
+    neighbour.tick(20);
+    assertThat(isCrowded(sender, other)).isFalse();
+    assertThat(isCrowded(neighbour, sender)).isFalse();
+  }
+}
