@@ -20,7 +20,7 @@ public interface Network {
     return Set.of();
   }
 
-  /** Whether the peer is such a sender, or has lately said that this one is. Both show it alive. */
+  /** Whether such bytes are seen to come from the peer, or it says that it gets this one's. */
   default boolean isMidTransfer(PeerId peer) {
     return slowSenders().contains(peer);
   }

@@ -8,11 +8,21 @@ public final class Trickle {
   /** Connections that share a full link each stall for seconds at a time. */
   private static final long LASTS_MS = 5_000;
 
+  private final long stallMs;
   private int missingBytes;
   private int wholeBytes;
   private long begunMs;
   private long movedMs;
   private long slowUntilMs = Long.MIN_VALUE;
+
+  public Trickle() {
+    this(LASTS_MS);
+  }
+
+  /** For a message that may show no progress for so long, and still be coming. */
+  public Trickle(long stallMs) {
+    this.stallMs = stallMs;
+  }
 
   /** To be told after each packet how much of a long message is still to come. */
   public void note(int missing, long nowMs) {
@@ -32,7 +42,7 @@ public final class Trickle {
 
   public boolean isSlow(long nowMs) {
     return nowMs < slowUntilMs
-        || (missingBytes > 0 && nowMs < movedMs + LASTS_MS && isBehind(nowMs));
+        || (missingBytes > 0 && nowMs < movedMs + stallMs && isBehind(nowMs));
   }
 
   private boolean isBehind(long nowMs) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.identity.Identity;
@@ -31,6 +32,7 @@ final class Relaying {
   private final Host host;
   private final Routes routes;
   private final Receiver receiver;
+  private final Announcements announcements = new Announcements();
 
   /** The relay through which each peer last wrote, which serves before gossip names any. */
   private final Lru<PeerId, PeerId> heardThrough = new Lru<>(PEERS_REMEMBERED);
@@ -51,22 +53,38 @@ final class Relaying {
       return false;
     }
     ByteString bytes = message.toByteString();
-    Relayed envelope =
+    Hash hash = hash(bytes);
+    Relayed signed =
         Relayed.newBuilder()
             .setTo(to.bytes())
-            .setMessage(bytes)
-            .setSignature(host.signer().sign(digest(to, bytes)))
+            .setSignature(host.signer().sign(digest(to, hash)))
             .build();
-    routes.send(relay, Frame.newBuilder().setRelayed(envelope).build());
+    if (!Packets.isSmall(bytes.size())) {
+      post(relay, signed.toBuilder().setAnnounced(hash.bytes()).setAnnouncedBytes(bytes.size()));
+    }
+    post(relay, signed.toBuilder().setMessage(bytes));
     return true;
+  }
+
+  private void post(PeerId relay, Relayed.Builder envelope) {
+    routes.send(relay, Frame.newBuilder().setRelayed(envelope).build());
+  }
+
+  Set<PeerId> slowSenders() {
+    return announcements.slowSenders(host.loop().nowMs());
+  }
+
+  boolean hasCrowdedRelay(PeerId peer) {
+    return relaysOf(peer).stream()
+        .map(routes::linkTo)
+        .anyMatch(link -> link != null && link.isCrowded());
   }
 
   /** Sends an empty envelope, which comes back if the peer is gone. False if it has no relay. */
   boolean probe(PeerId to) {
     PeerId relay = bestRelay(to);
     if (relay != null) {
-      routes.send(
-          relay, Frame.newBuilder().setRelayed(Relayed.newBuilder().setTo(to.bytes())).build());
+      post(relay, Relayed.newBuilder().setTo(to.bytes()));
     }
     return relay != null;
   }
@@ -106,15 +124,15 @@ final class Relaying {
   }
 
   private void open(PeerId relay, Relayed envelope) {
-    if (envelope.getMessage().isEmpty()) {
+    ByteString bytes = envelope.getMessage();
+    if (bytes.isEmpty() && envelope.getAnnounced().isEmpty()) {
       return;
     }
+    Hash hash;
     Identity sender;
     try {
-      sender =
-          host.trust()
-              .signatures()
-              .signer(digest(host.self(), envelope.getMessage()), envelope.getSignature());
+      hash = bytes.isEmpty() ? Hash.from(envelope.getAnnounced()) : hash(bytes);
+      sender = host.trust().signatures().signer(digest(host.self(), hash), envelope.getSignature());
     } catch (Malformed e) {
       // Nobody is named: it may be the relay's work, or that of whoever gave it to the relay.
       host.monitor().count("net_frames_malformed", 1);
@@ -127,12 +145,17 @@ final class Relaying {
       host.monitor().count("net_frames_dropped", 1);
       return;
     }
+    if (bytes.isEmpty()) {
+      announcements.announced(sender.peer(), hash, envelope.getAnnouncedBytes(), nowMs);
+      return;
+    }
+    if (!Packets.isSmall(bytes.size())) {
+      announcements.arrived(sender.peer(), hash, bytes.size(), nowMs);
+    }
     try {
       Message message =
           Incoming.parse(
-              Message.parser(),
-              envelope.getMessage(),
-              weight -> rate.delayMs(nowMs, Limits.packetsFor(weight)));
+              Message.parser(), bytes, weight -> rate.delayMs(nowMs, Limits.packetsFor(weight)));
       heardThrough.put(sender.peer(), relay);
       host.monitor().count("net_messages_relayed_here", 1);
       receiver.receive(sender, message);
@@ -180,7 +203,11 @@ final class Relaying {
     return relays;
   }
 
-  static Hash digest(PeerId to, ByteString message) {
-    return Hasher.of("relayed 1").add(to.key()).add(message).hash();
+  static Hash hash(ByteString message) {
+    return Hasher.of("relayed message 1").add(message).hash();
+  }
+
+  static Hash digest(PeerId to, Hash message) {
+    return Hasher.of("relayed 2").add(to.key()).add(message).hash();
   }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Network;
@@ -95,10 +96,8 @@ public final class TlsNetwork implements Network {
 
   @Override
   public Set<PeerId> slowSenders() {
-    return routes.inUse().stream()
-        .filter(Link::sendsSlowly)
-        .map(Link::peer)
-        .collect(Collectors.toSet());
+    Stream<PeerId> direct = routes.inUse().stream().filter(Link::sendsSlowly).map(Link::peer);
+    return Stream.concat(direct, relaying.slowSenders().stream()).collect(Collectors.toSet());
   }
 
   @Override
@@ -110,7 +109,7 @@ public final class TlsNetwork implements Network {
   @Override
   public boolean isCrowded(PeerId peer) {
     Link link = routes.linkTo(peer);
-    return (link != null && link.isCrowded()) || links.isCrowded();
+    return (link == null ? relaying.hasCrowdedRelay(peer) : link.isCrowded()) || links.isCrowded();
   }
 
   /** Opens a link to whoever answers there. Calls one of the two back, later. */

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import quarry.core.members.Member;
+import quarry.model.Hash;
 import quarry.wire.Frame;
 
 class RelayTest extends NodeFixture {
@@ -35,6 +36,28 @@ class RelayTest extends NodeFixture {
     a.send(b, "two");
     assertThat(b.next()).isEqualTo(text(a, "two"));
     assertThat(a.unreachable).doesNotContain(b.id());
+  }
+
+  @Test
+  void aLongMessageThatIsLateCountsAsItsSendersAndNotAsASignOfLife() throws Exception {
+    Node relay = listed("relay");
+    Node a = behind("a", relay);
+    Node b = behind("b", relay);
+    Hash hash = Relaying.hash(ByteString.copyFromUtf8("never comes"));
+    Frame.Relayed.Builder notice =
+        Frame.Relayed.newBuilder()
+            .setTo(b.id().bytes())
+            .setSignature(a.profile.signer().sign(Relaying.digest(b.id(), hash)))
+            .setAnnounced(hash.bytes())
+            .setAnnouncedBytes(1 << 20);
+    a.run(() -> a.network.routes().send(relay.id(), Frame.newBuilder().setRelayed(notice).build()));
+    eventually("it is late", () -> b.loop.call(b.network::slowSenders).contains(a.id()));
+    assertThat(b.loop.call(() -> b.network.isMidTransfer(a.id()))).isFalse();
+
+    String text = "long".repeat(100_000);
+    a.send(b, text);
+    assertThat(b.next()).isEqualTo(text(a, text));
+    assertThat(relay.metrics.counter("net_messages_passed_on")).as("with two notices").isEqualTo(3);
   }
 
   @Test
@@ -93,13 +116,14 @@ class RelayTest extends NodeFixture {
         Frame.Relayed.newBuilder()
             .setTo(b.id().bytes())
             .setMessage(honest)
-            .setSignature(a.profile.signer().sign(Relaying.digest(b.id(), honest)))
+            .setSignature(a.profile.signer().sign(Relaying.digest(b.id(), Relaying.hash(honest))))
             .build();
     Frame.Relayed altered =
         good.toBuilder().setMessage(Node.message(ByteString.EMPTY).toByteString()).build();
     Frame.Relayed redirected =
         good.toBuilder()
-            .setSignature(a.profile.signer().sign(Relaying.digest(relay.id(), honest)))
+            .setSignature(
+                a.profile.signer().sign(Relaying.digest(relay.id(), Relaying.hash(honest))))
             .build();
     for (Frame.Relayed envelope : List.of(altered, redirected, good)) {
       Frame frame = Frame.newBuilder().setRelayed(envelope).build();
