@@ -30,9 +30,7 @@ public final class GridOptions {
   }
 
   public GridClient connect(Output output) throws IOException {
-    GridClient client = new GridClient(profile(output), gateways(output));
-    KnownPeers.refresh(profile(output), client);
-    return client;
+    return new GridClient(profile(output), gateways(output));
   }
 
   /** The peers to ask, in order. */

@@ -31,6 +31,7 @@ import quarry.cli.grid.LocalGrid;
 import quarry.cli.grid.Scratch;
 import quarry.peer.client.Draft;
 import quarry.peer.client.GridClient;
+import quarry.peer.client.KnownPeers;
 import quarry.peer.client.Ticket;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Profile;
@@ -238,6 +239,8 @@ class GridTest {
       Files.copy(own.resolve(file), profile.resolve(file), StandardCopyOption.COPY_ATTRIBUTES);
     }
     Files.createFile(profile.resolve(Ticket.FOLDER_NAME));
+    // A fresh and empty sample, so that it learns no way round the failing link.
+    Files.createFile(profile.resolve(KnownPeers.FILE_NAME));
     byte[] data = new byte[600_000];
     new Random(1).nextBytes(data);
     Path input = Files.write(scratch.resolve("data.bin"), data);

@@ -22,6 +22,8 @@ import quarry.cli.grid.LocalGrid;
 import quarry.peer.Daemon;
 import quarry.peer.DaemonOptions;
 import quarry.peer.DataFolder;
+import quarry.peer.client.GridClient;
+import quarry.peer.client.KnownPeers;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
@@ -90,6 +92,27 @@ class TroubleTest {
       assertThat(last.resolve("peer.db")).exists();
       quarry("leave", "--force", "--profile", last).expect(Exit.OK);
       assertThat(last).doesNotExist();
+    } finally {
+      quarry("grid", "down", "--dir", dir).expect(Exit.OK);
+    }
+  }
+
+  @Test
+  void theJavaClientOutlastsItsOnlyContact() throws Exception {
+    quarry("grid", "up", "--peers", 3, "--dir", dir).expect(Exit.OK);
+    try {
+      Profile profile = Profile.open(dir.resolve("researcher"));
+      Path remembered = profile.folder().resolve(KnownPeers.FILE_NAME);
+      Files.deleteIfExists(remembered);
+      profile.setContacts(List.of(Contact.parse(LocalGrid.open(dir).peers().get(1).address())));
+      try (GridClient running = new GridClient(profile, KnownPeers.gateways(profile))) {
+        assertThat(Patience.await(Duration.ofSeconds(30), () -> Files.exists(remembered))).isTrue();
+        DataFolder.stopPeer(dir.resolve("peer-1"));
+        assertThat(running.peers()).isNotEmpty();
+      }
+      try (GridClient later = new GridClient(profile, KnownPeers.gateways(profile))) {
+        assertThat(later.peers()).isNotEmpty();
+      }
     } finally {
       quarry("grid", "down", "--dir", dir).expect(Exit.OK);
     }

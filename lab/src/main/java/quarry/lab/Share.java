@@ -296,7 +296,7 @@ final class Share {
     int here = layout.share();
     Profile profile =
         roll.admit("warm-up-" + here, setup.campusOf(here), scratch.resolve("warm-up"));
-    try (GridClient client = new GridClient(profile, layout.gatewaysOf(here, setup))) {
+    try (GridClient client = GridClient.only(profile, layout.gatewaysOf(here, setup))) {
       if (!client.result(client.submit(job.draft(), _ -> {}), START_PATIENCE).chain().hasEnded()) {
         throw new IOException("the warm-up job did not end");
       }

@@ -35,8 +35,8 @@ public final class Researcher implements AutoCloseable {
 
   public Researcher(Profile profile, List<Contact> gateways, Jobs jobs, History history) {
     name = profile.identity().ownerName();
-    client = new GridClient(profile, gateways);
-    witness = new GridClient(profile, gateways.reversed());
+    client = GridClient.only(profile, gateways);
+    witness = GridClient.only(profile, gateways.reversed());
     this.jobs = jobs;
     this.history = history;
     client.warm();

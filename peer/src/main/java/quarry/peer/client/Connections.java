@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Profile;
@@ -23,18 +25,38 @@ final class Connections implements Transport {
 
   private final Profile profile;
   private final List<Link> links;
+  private final int given;
   private final Executor loop;
   private volatile boolean closed;
 
   Connections(Profile profile, List<Contact> contacts, Executor loop) {
     this.profile = profile;
-    this.links = contacts.stream().map(Link::new).toList();
+    this.links = new CopyOnWriteArrayList<>(contacts.stream().map(Link::new).toList());
+    given = contacts.size();
     this.loop = loop;
   }
 
   @Override
   public int count() {
     return links.size();
+  }
+
+  /** No gateway changes its number. Beyond a limit, a new one takes that of one that has failed. */
+  @Override
+  public void learn(List<Contact> peers) {
+    for (Contact peer : peers) {
+      if (links.stream().anyMatch(link -> link.contact.address().equals(peer.address()))) {
+        continue;
+      }
+      if (links.size() < given + 2 * KnownPeers.KEPT) {
+        links.add(new Link(peer));
+      } else {
+        IntStream.range(given, links.size())
+            .filter(number -> !links.get(number).isOpen() && links.get(number).trouble != null)
+            .findFirst()
+            .ifPresent(number -> links.set(number, new Link(peer)).close());
+      }
+    }
   }
 
   @Override

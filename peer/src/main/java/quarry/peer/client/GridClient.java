@@ -46,9 +46,18 @@ public final class GridClient implements AutoCloseable {
   private final Client client;
   private final OwnerId self;
 
-  /** Uses the gateways in order, moving on from any that fail. */
+  /**
+   * Uses the gateways in order, moving on from any that fail. It learns other peers from them, uses
+   * those too, and remembers them in the profile.
+   */
   public GridClient(Profile profile, List<Contact> gateways) {
     this(profile, loop -> new Connections(profile, gateways, loop));
+    loop.execute(new KnownPeers(profile, client, loop, connections::learn)::start);
+  }
+
+  /** Uses these gateways and no others. */
+  public static GridClient only(Profile profile, List<Contact> gateways) {
+    return new GridClient(profile, loop -> new Connections(profile, gateways, loop));
   }
 
   /** Uses a peer in this process as its only gateway, which saves every handshake. */

@@ -4,12 +4,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import quarry.core.client.Answer;
+import quarry.core.client.Client;
 import quarry.core.identity.PeerId;
+import quarry.core.kernel.Clock;
+import quarry.model.Malformed;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.PrivateFiles;
@@ -19,10 +23,22 @@ import quarry.wire.PeerListing;
 /** Peers that a client remembers, so that it can do without its first contacts. Only a cache. */
 public final class KnownPeers {
   public static final String FILE_NAME = "gateways-1.txt";
-  private static final int KEPT = 16;
-  private static final Duration FRESH = Duration.ofHours(6);
+  static final int KEPT = 16;
 
-  private KnownPeers() {}
+  private static final long FRESH_MS = Duration.ofHours(6).toMillis();
+  private static final long AGAIN_MS = Duration.ofMinutes(1).toMillis();
+
+  private final Profile profile;
+  private final Client client;
+  private final Clock clock;
+  private final Consumer<List<Contact>> learner;
+
+  KnownPeers(Profile profile, Client client, Clock clock, Consumer<List<Contact>> learner) {
+    this.profile = profile;
+    this.client = client;
+    this.clock = clock;
+    this.learner = learner;
+  }
 
   /** The profile's contacts, and then the remembered peers. */
   public static List<Contact> gateways(Profile profile) throws IOException {
@@ -37,28 +53,49 @@ public final class KnownPeers {
     return gateways;
   }
 
-  /** Asks for a new sample if the last one is old. Nobody waits for it. */
-  public static void refresh(Profile profile, GridClient client) {
-    Instant written = Instant.ofEpochMilli(file(profile).toFile().lastModified());
-    if (Duration.between(written, Instant.now()).abs().compareTo(FRESH) > 0) {
-      Thread.ofPlatform().daemon().start(() -> remember(profile, client));
+  /** Gives a running client the remembered peers, and a new sample whenever the last one is old. */
+  void start() {
+    learner.accept(remembered(profile));
+    long ageMs = Math.abs(clock.wallMs() - file(profile).toFile().lastModified());
+    if (ageMs > FRESH_MS) {
+      refresh();
+    } else {
+      clock.after(FRESH_MS - ageMs, this::refresh);
     }
   }
 
-  private static void remember(Profile profile, GridClient client) {
+  private void refresh() {
+    client.peers(answer -> {
+      List<Contact> sample =
+          answer instanceof Answer.Got<List<PeerListing>> got ? sample(got.value()) : List.of();
+      if (!sample.isEmpty()) {
+        learner.accept(sample);
+        store(sample);
+      }
+      clock.after(sample.isEmpty() ? AGAIN_MS : FRESH_MS, this::refresh);
+    });
+  }
+
+  private static List<Contact> sample(List<PeerListing> all) {
+    List<PeerListing> peers = new ArrayList<>(all);
+    Collections.shuffle(peers);
     try {
-      List<PeerListing> peers = new ArrayList<>(client.peers());
-      Collections.shuffle(peers);
+      return peers.stream()
+          .filter(peer -> peer.getSteady() && !peer.getShunned() && !peer.getAddress().isEmpty())
+          .limit(KEPT)
+          .map(it -> new Contact(Address.parse(it.getAddress()), PeerId.from(it.getPeerKey())))
+          .toList();
+    } catch (IllegalArgumentException | Malformed nonsense) {
+      return List.of();
+    }
+  }
+
+  private void store(List<Contact> sample) {
+    try {
       PrivateFiles.write(
-          file(profile),
-          peers.stream()
-              .filter(peer -> peer.getSteady() && !peer.getShunned())
-              .limit(KEPT)
-              .map(it -> new Contact(Address.parse(it.getAddress()), PeerId.from(it.getPeerKey())))
-              .map(contact -> contact + "\n")
-              .collect(Collectors.joining()));
-    } catch (IOException | RuntimeException e) {
-      // The client closed first, or the list was nonsense. The next command tries again.
+          file(profile), sample.stream().map(it -> it + "\n").collect(Collectors.joining()));
+    } catch (IOException e) {
+      // This client has them anyway, and the next one asks again.
     }
   }
 

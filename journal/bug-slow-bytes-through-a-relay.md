@@ -1,0 +1,14 @@
+# Slow bytes that came through a relay counted as the relay's
+
+**How it showed.** Among peers that accept no connections, one on 600 kbit/s gave 504 after a minute for a value of 2.4 MB, and 4.7 MB had crossed its link.
+
+**Found by** reading (a model), and then reproduced on real processes.
+
+**Cause.** A download waits for a source whose bytes are arriving. Through a relay they bear no sender's name until the last has come, so the source seemed to fail, and was asked again.
+
+**Fix.** A signed notice goes ahead of each long relayed message. Until the message comes, for up to 30 s, its sender counts as a slow one. The notice is no sign of life.
+
+**Test.** `RelayTest`.
+
+**Cost.** One small frame and one more check of a signature for each relayed message of over 16 KiB. A message that is lost on the way is waited for, if no quicker source is known.
+A relayed message is now signed by its hash, within protocol 3.
