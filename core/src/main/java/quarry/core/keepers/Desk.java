@@ -114,6 +114,7 @@ final class Desk {
       tell.getRefusalBuilder().setReason(hindrance.getReason());
     }
     tell.setCramped(tenure != null && tenure.isCramped());
+    tell.setMute(tenure != null && tenure.isMute());
     watch.toldReceipt = !tell.getReceipt().isEmpty();
     context.send(gateway, KeepersMessage.newBuilder().setTell(tell));
   }

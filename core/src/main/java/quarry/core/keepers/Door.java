@@ -97,7 +97,7 @@ final class Door {
       // The value changes, since a database may skip a write that changes nothing.
       ByteString value = ByteString.copyFromUtf8("" + context.env().random().nextLong());
       Disk.Change change = new Disk.Change(TEST_TABLE, ByteString.copyFromUtf8("test"), value);
-      context.env().disk().write(List.of(change, tokens.naming()), this::tested);
+      context.env().disk().rehearse(List.of(change, tokens.naming()), this::tested);
     }
   }
 

@@ -9,6 +9,7 @@ import quarry.wire.Busy;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
 import quarry.wire.KeepersMessage.Ask;
+import quarry.wire.KeepersMessage.Tell;
 import quarry.wire.Motion;
 import quarry.wire.Progress;
 
@@ -127,6 +128,7 @@ final class FindInquiry extends Inquiry {
       Progress.Builder progress = progress().toBuilder();
       Shape shape = known.committee().shape();
       List<PeerId> awaited = awaited(known.committee());
+      long mute = serving.values().stream().filter(Tell::getMute).count();
       if (serving.size() < shape.quorum()) {
         progress.setWaitReason(
             Stranding.explain(context, known, serving.size(), catchingUp.values()));
@@ -135,6 +137,10 @@ final class FindInquiry extends Inquiry {
         progress.setWaitReason(
             "its value is ready, but too few peers have room to keep it, in all or in its"
                 + " researcher's share. It ends when older results expire or volunteers give more disk");
+      } else if (serving.size() - mute < shape.quorum()) {
+        progress.setWaitReason(
+            mute
+                + " of its keepers cannot store their votes. Their disks may be full or out of inodes");
       }
       found
           .setProgress(progress)

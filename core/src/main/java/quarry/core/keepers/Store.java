@@ -196,7 +196,8 @@ final class Store {
     List<Disk.Change> changes = new ArrayList<>(noteChanges(entry));
     changes.add(new Disk.Change(RECORDS, key, record(entry).toByteString()));
     changes.add(new Disk.Change(VOTES, key, votes == null ? null : rowOf(votes)));
-    disk.write(
+    commit(
+        entry,
         changes,
         written -> {
           entry.durable |= written;
@@ -209,7 +210,16 @@ final class Store {
   }
 
   void writeNote(Entry entry, Consumer<Boolean> done) {
-    disk.write(noteChanges(entry), done);
+    commit(entry, noteChanges(entry), done);
+  }
+
+  /** A newcomer that could not vote must not sign for a seat. */
+  private void commit(Entry entry, List<Disk.Change> changes, Consumer<Boolean> done) {
+    if (entry.accepting && !entry.keepsBlobs) {
+      disk.rehearse(changes, done);
+    } else {
+      disk.write(changes, done);
+    }
   }
 
   /** Leaves only a tombstone, with the rank that the job is known to have reached. */

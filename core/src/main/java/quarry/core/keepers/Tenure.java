@@ -78,6 +78,7 @@ final class Tenure {
   private boolean parked;
   private boolean stopped;
   private boolean writing;
+  private boolean mute;
   private boolean leaving;
   private boolean forGood;
   private boolean warned;
@@ -198,6 +199,11 @@ final class Tenure {
   /** Whether more than a quorum of the others vote and stay. A bare one outlives no restart. */
   boolean hasVoteToSpare() {
     return voting.stream().filter(seat -> !attendance.isLost(seat)).count() > question.quorum();
+  }
+
+  /** Whether it cannot store its votes, and so casts none. */
+  boolean isMute() {
+    return mute;
   }
 
   /** Whether it has found no room for the job's value. */
@@ -505,6 +511,7 @@ final class Tenure {
         votes,
         written -> {
           writing = false;
+          mute = !written;
           if (written) {
             agreement.markSaved(votes);
           } else {

@@ -28,6 +28,11 @@ public interface Disk {
     write(changes, done);
   }
 
+  /** A write that is reported as failed if a {@link #pledge} would fail now. It costs far less. */
+  default void rehearse(List<Change> changes, Consumer<Boolean> done) {
+    write(changes, done);
+  }
+
   /**
    * Whether, as of the last write, there is room for new jobs beside what the saved ones will need.
    * A small write does not show that, since it can reuse space on a disk that is full.

@@ -37,7 +37,13 @@ public final class SqliteDisk implements Disk, AutoCloseable {
 
   private static final long RESERVED_DRIVE_BYTES = 64 << 20;
 
-  private record Write(List<Change> changes, long bytes, boolean pledge, Consumer<Boolean> done) {}
+  private enum Kind {
+    PLAIN,
+    REHEARSAL,
+    PLEDGE
+  }
+
+  private record Write(List<Change> changes, long bytes, Kind kind, Consumer<Boolean> done) {}
 
   private final Path folder;
   private final Database reader;
@@ -76,7 +82,7 @@ public final class SqliteDisk implements Disk, AutoCloseable {
     if (stamps.isRestored()) {
       monitor.event("disk_restored", FILE_NAME + " is a copy, or has taken another's place");
     }
-    stamp();
+    stamp(Kind.PLEDGE);
   }
 
   /** How many rows a table has, in a folder whose peer is not running. */
@@ -163,15 +169,20 @@ public final class SqliteDisk implements Disk, AutoCloseable {
 
   @Override
   public void write(List<Change> changes, Consumer<Boolean> done) {
-    enqueue(changes, false, done);
+    enqueue(changes, Kind.PLAIN, done);
   }
 
   @Override
   public void pledge(List<Change> changes, Consumer<Boolean> done) {
-    enqueue(changes, true, done);
+    enqueue(changes, Kind.PLEDGE, done);
   }
 
-  private void enqueue(List<Change> changes, boolean pledge, Consumer<Boolean> done) {
+  @Override
+  public void rehearse(List<Change> changes, Consumer<Boolean> done) {
+    enqueue(changes, Kind.REHEARSAL, done);
+  }
+
+  private void enqueue(List<Change> changes, Kind kind, Consumer<Boolean> done) {
     long bytes = 0;
     for (Change change : changes) {
       ByteString value = change.value();
@@ -183,7 +194,7 @@ public final class SqliteDisk implements Disk, AutoCloseable {
       return;
     }
     queuedBytes += bytes;
-    queue.add(new Write(List.copyOf(changes), bytes, pledge, done));
+    queue.add(new Write(List.copyOf(changes), bytes, kind, done));
     thread.execute(this::commitGroup);
   }
 
@@ -230,9 +241,9 @@ public final class SqliteDisk implements Disk, AutoCloseable {
     for (Write write : group) {
       // One write that does not fit must not fail the rest, least of all a deletion.
       String problem = together ? null : problemWith(write.changes());
-      if (problem == null && write.pledge() && !stamped) {
-        problem = stamp();
-        stamped = together && problem == null;
+      if (problem == null && write.kind() != Kind.PLAIN && !stamped) {
+        problem = stamp(write.kind());
+        stamped = together && problem == null && write.kind() == Kind.PLEDGE;
       }
       if (problem != null) {
         monitor.event("disk_writes_failed", problem);
@@ -247,10 +258,14 @@ public final class SqliteDisk implements Disk, AutoCloseable {
   }
 
   /** Replaces the stamp, or says why it could not. The last one then holds, and no pledge does. */
-  private @Nullable String stamp() {
+  private @Nullable String stamp(Kind kind) {
     try {
-      if (!damaged) {
+      if (damaged) {
+        return null;
+      } else if (kind == Kind.PLEDGE) {
         stamps.renew();
+      } else {
+        stamps.rehearse();
       }
       return null;
     } catch (IOException | SQLException e) {

@@ -44,6 +44,7 @@ public final class Stamps {
   private final boolean restored;
   private final long lineage;
   private long next;
+  private boolean worked;
 
   Stamps(Path profile, Database database) throws IOException, SQLException {
     folder = profile.resolve(FOLDER_NAME);
@@ -76,10 +77,23 @@ public final class Stamps {
 
   /** Outdates all backups so far. A crash at any point leaves a database whose stamp is there. */
   void renew() throws IOException, SQLException {
+    worked = false;
     if (next == FIRST) {
       replace();
     }
     replace();
+    worked = true;
+  }
+
+  /** Throws if no stamp can be made. It syncs nothing, unless the last try failed. */
+  void rehearse() throws IOException, SQLException {
+    if (worked) {
+      worked = false;
+      Files.delete(Files.createFile(file(next)));
+      worked = true;
+    } else {
+      renew();
+    }
   }
 
   private void replace() throws IOException, SQLException {

@@ -102,6 +102,28 @@ class StampsTest {
   }
 
   @Test
+  void aRehearsalFailsForAsLongAsNoStampCanBeMade() throws IOException {
+    try (SqliteDisk disk = open(data)) {
+      List<Path> before = stamps(data);
+      assertThat(rehearse(disk)).isTrue();
+      assertThat(stamps(data)).isEqualTo(before);
+      Path folder = data.resolve(Stamps.FOLDER_NAME);
+      Files.move(folder, backup);
+      Files.createFile(folder);
+      assertThat(List.of(rehearse(disk), rehearse(disk))).containsOnly(false);
+      Files.delete(folder);
+      assertThat(rehearse(disk)).isTrue();
+    }
+    assertThat(run(data)).isZero();
+  }
+
+  private static boolean rehearse(SqliteDisk disk) {
+    CompletableFuture<Boolean> done = new CompletableFuture<>();
+    disk.rehearse(ROW, done::complete);
+    return done.join();
+  }
+
+  @Test
   void whatOthersPutBesideTheStampIsLeftAlone() throws IOException {
     Path foreign = Files.createDirectories(data.resolve(Stamps.FOLDER_NAME).resolve("@eaDir/a"));
     assertThat(run(data)).isZero();

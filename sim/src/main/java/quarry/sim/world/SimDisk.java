@@ -38,6 +38,7 @@ public final class SimDisk implements Disk {
   private Map<String, SortedMap<ByteString, ByteString>> tables = new TreeMap<>();
   private final SimPayloads payloads;
   private boolean full;
+  private boolean stampless;
   private long lineage;
 
   SimDisk(Machine machine, RandomGenerator random) {
@@ -68,6 +69,21 @@ public final class SimDisk implements Disk {
     if (unsynced.size() == 1) {
       syncLater();
     }
+  }
+
+  @Override
+  public void pledge(List<Change> changes, Consumer<Boolean> done) {
+    write(changes, written -> done.accept(written && !stampless));
+  }
+
+  @Override
+  public void rehearse(List<Change> changes, Consumer<Boolean> done) {
+    pledge(changes, done);
+  }
+
+  /** While it has no inodes, pledges are stored and yet fail. */
+  public void setStampless(boolean stampless) {
+    this.stampless = stampless;
   }
 
   @Override

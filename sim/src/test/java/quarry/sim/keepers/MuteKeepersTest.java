@@ -1,0 +1,53 @@
+package quarry.sim.keepers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import quarry.core.client.Submitted;
+import quarry.core.keepers.Chain;
+
+/** Peers whose databases take writes, but who cannot make the stamp that a vote needs. */
+class MuteKeepersTest {
+  @Test
+  void theyTakeNoSeatInANewJob() {
+    Bench bench = new Bench(1, 10).start();
+    List<Station> mute = bench.stations.subList(0, 2);
+    mute(mute, true);
+    assertThat(bench.keepersOf(bench.save())).doesNotContainAnyElementsOf(mute);
+    mute(bench.stations.subList(2, 3), true);
+    assertThat(bench.submit(bench.client(), bench.draft()).reply)
+        .isInstanceOf(Submitted.Busy.class);
+  }
+
+  @Test
+  void theyArePassedOverAsHeirs() {
+    Bench bench = new Bench(1, 16).start();
+    Chain job = bench.save();
+    bench.world.runFor(10_000);
+    List<Station> mute = bench.strangersTo(job).subList(0, 6);
+    mute(mute, true);
+    bench.keepersOf(job).subList(0, 2).forEach(it -> it.machine.powerOff());
+    bench.world.runFor(60_000);
+    bench.awaitWholeCommittee(job.id(), 30_000);
+    assertThat(bench.keepersOf(bench.seated(job.id()))).doesNotContainAnyElementsOf(mute);
+  }
+
+  @Test
+  void aJobThatTheyHoldUpSaysSoAndEndsOnceTheyCanVote() {
+    Bench bench = new Bench(1, 8).start();
+    Chain job = bench.save();
+    List<Station> mute = bench.stations.subList(0, 4);
+    mute(mute, true);
+    bench.finish(job.id());
+    bench.world.runFor(60_000);
+    assertThat(bench.status(job.id()).progress().getWaitReason())
+        .contains("4 of its keepers cannot store their votes");
+    mute(mute, false);
+    bench.assertAnswer(job.id());
+  }
+
+  private static void mute(List<Station> stations, boolean mute) {
+    stations.forEach(it -> it.machine.disk().setStampless(mute));
+  }
+}
