@@ -10,4 +10,4 @@
 
 **Cost.** Right programs fail if their names do tell their objects apart, as with an enum whose one field is unique. The object itself, or a record, serves as the key.
 
-**Still open.** Equal collections of two classes are one key, and a miss can tell them apart: `List.of` throws when it is asked about null, and `Arrays.asList` does not. No task sees the other's key, so only refusing each call that may throw, and each `instanceof`, would close that. `KnownDifferencesTest` is expected to fail.
+**Equal collections of two classes.** The tester also had a miss tell `List.of`, which throws when it is asked about null, from `Arrays.asList`. No task sees the other's key, so `KeyKinds` closes the two ways by which a class shows. Once a task's key has held a collection, its misses may not ask for a collection's class, and it may not catch from them a failed cast or an exception of the kinds that collections throw, unless that arose in the author's own code. This also fails a miss that asks so about a list of its own. The cases are in `keys.java.txt`, from `KeyIsAskedAboutNull` on. A library that asks for a class is trusted to give the same either way.

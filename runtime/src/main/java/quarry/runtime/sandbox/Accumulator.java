@@ -106,7 +106,7 @@ final class Accumulator {
 
   /** As in {@code sum = (sum + x) % 1000}. */
   private boolean keepsARemainder(DataFlow.Operand sum, DataFlow.Operand remainder) {
-    int divisor = preceding(remainder.at());
+    int divisor = flow.preceding(remainder.at());
     if (stack.instruction(sum.at()).opcode().name().matches("[IL]ADD")
         && operationOf(remainder).matches("[IL]REM")
         && isOnly(divisor, new DataFlow.Operand(remainder.at(), 1))
@@ -123,12 +123,12 @@ final class Accumulator {
 
   /** As in {@code if (cost < best) best = cost;}. */
   private boolean keepsTheBest(int load, int store) {
-    int candidate = preceding(store);
-    int branch = preceding(candidate);
-    Opcode before = stack.instruction(preceding(branch)).opcode();
-    int comparison = before.name().matches("[LFD]CMP.?") ? preceding(branch) : branch;
-    int second = preceding(comparison);
-    int first = preceding(second);
+    int candidate = flow.preceding(store);
+    int branch = flow.preceding(candidate);
+    Opcode before = stack.instruction(flow.preceding(branch)).opcode();
+    int comparison = before.name().matches("[LFD]CMP.?") ? flow.preceding(branch) : branch;
+    int second = flow.preceding(comparison);
+    int first = flow.preceding(second);
     Instruction other = stack.instruction(load == first ? second : first);
     if (stack.instruction(branch) instanceof BranchInstruction test
         && test.opcode().name().matches(comparison == branch ? "IF_ICMP[LG][TE]" : "IF[LG][TE]")
@@ -143,13 +143,5 @@ final class Accumulator {
       return true;
     }
     return false;
-  }
-
-  private int preceding(int at) {
-    int before = at - 1;
-    while (before > 0 && !(flow.code.get(before) instanceof Instruction)) {
-      before--;
-    }
-    return Math.max(before, flow.first());
   }
 }

@@ -129,6 +129,15 @@ final class Flow {
     return next;
   }
 
+  /** The first instruction precedes itself. */
+  int preceding(int at) {
+    int before = at - 1;
+    while (before > 0 && !(code.get(before) instanceof Instruction)) {
+      before--;
+    }
+    return Math.max(before, first());
+  }
+
   int indexOf(Label label) {
     Integer index = targets.get(label);
     if (index == null) {

@@ -15,15 +15,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the loops and streams that gather what their turns give in a way that ignores the order:
- * they sum, count, or find a least or greatest number. What the turns themselves do is not read
- * here. {@link Turns} watches that as they run.
+ * they sum, count, find a least or greatest number, or ask whether there is any. What the turns
+ * themselves do is not read here. {@link Turns} watches that as they run.
  */
 final class Folds {
   /**
    * @param variables the local variables from before the loop that its body takes objects from
    * @param checked see {@link Accumulator#checked}
+   * @param isTidy see {@link TidyTurns}
+   * @param stops the instructions by which it may stop early, all with one result
    */
-  record Loop(List<Integer> variables, BitSet checked) {}
+  record Loop(List<Integer> variables, BitSet checked, boolean isTidy, List<Integer> stops) {}
 
   /** By its interface, name and number of arguments. */
   private static final Pattern STAGE =
@@ -41,19 +43,26 @@ final class Folds {
         && (STAGE.matcher(nameOf(call)).matches() || END.matcher(nameOf(call)).matches());
   }
 
-  /** For the call that makes a stream. */
-  static boolean isStream(DataFlow values, int stream) {
-    List<DataFlow.Operand> users = values.usersOf(stream);
-    if (users.size() != 1 || users.getFirst().index() != 0 || users.getFirst().at() <= stream) {
-      return false;
-    }
-    int next = users.getFirst().at();
-    String name = nameOf(values.instruction(next));
-    return END.matcher(name).matches() || (STAGE.matcher(name).matches() && isStream(values, next));
+  /** For the call that makes a stream. Null if that is no such stream. */
+  static @Nullable Loop streamAt(Site stream, TidyTurns tidy) {
+    DataFlow values = stream.method().values();
+    boolean isTidy = true;
+    int at = stream.at();
+    do {
+      List<DataFlow.Operand> users = values.usersOf(at);
+      if (users.size() != 1 || users.getFirst().index() != 0 || users.getFirst().at() <= at) {
+        return null;
+      }
+      at = users.getFirst().at();
+      isTidy &= tidy.areLikelyAt(at);
+    } while (STAGE.matcher(nameOf(values.instruction(at))).matches());
+    String end = nameOf(values.instruction(at));
+    List<Integer> stops = isTidy && end.endsWith("Match1") ? List.of(at) : List.of();
+    return END.matcher(end).matches() ? new Loop(List.of(), new BitSet(), isTidy, stops) : null;
   }
 
   /** For the call of {@code iterator} in {@code for (x : table)}. Null if that is no such loop. */
-  static @Nullable Loop loopAt(Site iterator) {
+  static @Nullable Loop loopAt(Site iterator, TidyTurns tidy) {
     Flow flow = iterator.method().values().flow;
     int store = flow.following(iterator.at());
     int head = flow.following(store);
@@ -61,38 +70,47 @@ final class Folds {
     if (!isForEach(iterator, head, test)) {
       return null;
     }
-    BitSet body = flow.reachable(flow.following(test), head);
-    boolean breaksOut = body.nextSetBit(0) < test || body.get(flow.successors(test).getFirst());
+    int start = flow.following(test);
+    int exit = flow.successors(test).getFirst();
+    BitSet body = flow.reachable(start, head);
+    body.andNot(flow.reachable(exit, head));
+    List<Integer> variables = variablesOf(body, store, flow);
     boolean catches =
         flow.heads().stream()
             .anyMatch(at -> flow.isHandler(at) && flow.reachable(at, iterator.at()).get(head));
-    if (breaksOut || catches) {
-      return null;
-    }
-    DataFlow stack = DataFlow.ofStack(iterator.method());
-    List<Accumulator> carried =
-        CarriedLocals.writesIn(flow, body, test)
-            .map(at -> Accumulator.slotOf(stack.instruction(at)))
-            .distinct()
-            .mapToObj(slot -> new Accumulator(stack, body, slot))
-            .toList();
-    List<Integer> variables =
-        body.stream()
-            .mapToObj(stack::instruction)
-            .filter(
-                it -> it instanceof LoadInstruction load && load.typeKind() == TypeKind.REFERENCE)
-            .map(Accumulator::slotOf)
-            .distinct()
-            .filter(slot -> CarriedLocals.isRead(flow, slot, List.of(store)))
-            .toList();
     // A constructor's own object cannot be passed anywhere until it has called the superclass's.
-    if (!carried.stream().allMatch(Accumulator::commutes)
+    if (catches
+        || body.nextSetBit(0) != start
         || (iterator.method().name.equals("<init>") && variables.contains(0))) {
       return null;
     }
+    int[] writes = CarriedLocals.writesIn(flow, body, test).toArray();
+    List<Integer> stops = Stops.in(body, head, flow);
+    boolean isTidy = body.length() <= exit && tidy.areLikelyIn(body, flow.following(start));
     var checked = new BitSet();
-    carried.forEach(accumulator -> checked.or(accumulator.checked));
-    return new Loop(variables, checked);
+    if (Stops.setAFlag(stops, writes, exit, flow)) {
+      return new Loop(variables, checked, isTidy, isTidy ? stops : List.of());
+    }
+    DataFlow stack = DataFlow.ofStack(iterator.method());
+    for (int write : writes) {
+      var accumulator = new Accumulator(stack, body, Accumulator.slotOf(stack.instruction(write)));
+      if (!accumulator.commutes()) {
+        return null;
+      }
+      checked.or(accumulator.checked);
+    }
+    isTidy &= Stops.returnOneConstant(stops, iterator.method().values());
+    return new Loop(variables, checked, isTidy, isTidy ? stops : List.of());
+  }
+
+  private static List<Integer> variablesOf(BitSet body, int beforeTheLoop, Flow flow) {
+    return body.stream()
+        .mapToObj(at -> (Instruction) flow.code.get(at))
+        .filter(it -> it instanceof LoadInstruction load && load.typeKind() == TypeKind.REFERENCE)
+        .map(Accumulator::slotOf)
+        .distinct()
+        .filter(slot -> CarriedLocals.isRead(flow, slot, List.of(beforeTheLoop)))
+        .toList();
   }
 
   /** Whether each turn begins by taking one element, and nothing else uses the iterator. */

@@ -56,7 +56,7 @@ final class InstructionRewriter {
     this.statics = statics;
     this.staticPlan = staticPlan;
     staticAccess = new StaticAccess(staticPlan, reach.checker, code, firstFreeSlot);
-    orderSites = new OrderSites(reach, code, firstFreeSlot);
+    orderSites = new OrderSites(reach, staticPlan.memoSites, code, firstFreeSlot);
     this.code = code;
     this.firstFreeSlot = firstFreeSlot;
     isInitialiser = method.name.equals("<clinit>");

@@ -1,16 +1,16 @@
 package quarry.runtime.sandbox;
 
+import static quarry.runtime.sandbox.KeyTables.isTable;
+
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
+import quarry.runtime.sandbox.KeyTables.Standing;
 
 /**
  * Keeps the order of a set or map in a memo's key out of the value, since equal keys may have other
@@ -18,10 +18,6 @@ import org.jspecify.annotations.Nullable;
  * watches. {@link OrderSites} writes the calls.
  */
 public final class KeyOrders {
-  /** One piece of a key, its tables that are out of order, and the miss's copies of those. */
-  private record Piece(
-      int depth, int number, Object object, Set<Object> tables, Set<Object> copies) {}
-
   static final String IN_A_KEY =
       " a set or map in the key of a static memo table, which takes two orders of it"
           + " for one key: make it a TreeSet or a TreeMap, or use a list as the key";
@@ -29,96 +25,70 @@ public final class KeyOrders {
   /** The watched loops that have not come to the end of their table, outermost first. */
   final List<Turns> unfinished = new ArrayList<>(0);
 
+  final KeyTables tables;
+
+  /** Whether the key of any of the task's misses has held a collection. */
+  boolean hasHadACollection;
+
   private final Statics statics;
-  private final List<Piece> pieces = new ArrayList<>();
 
-  /** For each of those tables, how many pieces hold it. */
-  private final IdentityHashMap<Object, Integer> disordered = new IdentityHashMap<>(0);
-
-  /** Whether a miss has gone through any other table, so that a value may follow its order. */
+  /** Whether a value may follow the order of its key, where plain Java may lack that value. */
   private boolean hasUsedAnOrder;
 
   KeyOrders(Statics statics) {
     this.statics = statics;
+    tables = new KeyTables(statics);
   }
 
   /** For rewritten code: a miss starts, and the object is the piece of its key with that number. */
   public static void keyHolds(@Nullable Object object, int number) {
     Misses misses = Misses.here();
-    if (misses != null && object != null && !KeyWatch.isFixed(object)) {
-      misses.orders.replace(object, number, misses.depth);
-    }
-  }
-
-  /**
-   * For rewritten code: the piece of a key is looked up in a table that tasks empty. Plain Java
-   * empties it at other times, so it may miss where the task has a hit.
-   */
-  public static void lookingUp(@Nullable Object object) {
-    Misses misses = Misses.here();
-    if (misses != null
-        && misses.orders.hasUsedAnOrder
-        && !KeyWatch.isFixed(object)
-        && !misses.orders.disorderedIn(object).isEmpty()) {
-      Statics.own(Meter.current()).blame(Guards.here() + " looks up" + IN_A_KEY);
-    }
-  }
-
-  private void replace(Object object, int number, int depth) {
-    var piece = new Piece(depth, number, object, identitySet(), identitySet());
-    for (int i = pieces.size() - 1; i >= 0 && pieces.get(i).depth >= depth; i--) {
-      if (pieces.get(i).depth > depth || pieces.get(i).number == number) {
-        Piece old = pieces.remove(i);
-        if (old.depth == depth && Identity.same(old.object, object)) {
-          // The work may have begun before the lookup.
-          old.copies.forEach(copy -> mark(copy, piece.copies));
-        }
-        old.tables.forEach(this::unmark);
-        old.copies.forEach(this::unmark);
+    if (misses != null && object != null) {
+      List<Object> parts = misses.orders.collectionsIn(object);
+      misses.orders.hasHadACollection |= !parts.isEmpty();
+      if (!KeyWatch.isFixed(object)) {
+        misses.orders.tables.begin(
+            object, number, misses.depth, parts.stream().filter(KeyTables::isTable).toList());
       }
     }
-    disorderedIn(object).forEach(table -> mark(table, piece.tables));
-    if (!piece.tables.isEmpty() || !piece.copies.isEmpty()) {
-      pieces.add(piece);
+  }
+
+  /** For rewritten code: the piece of a key is looked up, which in plain Java may be a miss. */
+  public static void lookingUp(@Nullable Object object) {
+    OwnStatics own = Meter.current().own;
+    if (own != null
+        && own.misses.orders.hasUsedAnOrder
+        && own.misses.orders.collectionsIn(object).stream()
+            .anyMatch(part -> isTable(part) && !own.misses.orders.statics.order.holds(part))) {
+      own.blame(Guards.here() + " looks up" + IN_A_KEY);
     }
   }
 
-  private List<Object> disorderedIn(@Nullable Object piece) {
+  private List<Object> collectionsIn(@Nullable Object piece) {
     if (piece instanceof List<?> list && !(list instanceof JobObject) && KeyWatch.areLeaves(list)) {
+      return List.of(list);
+    } else if (KeyWatch.isFixed(piece)) {
       return List.of();
     }
     List<Object> parts = new ArrayList<>();
     statics.keyClasses.forEachPart(piece, true, parts::add);
-    parts.removeIf(part -> !isTable(part) || statics.order.holds(part));
+    parts.removeIf(part -> !KeyKinds.isCollection(part.getClass()));
     return parts;
   }
 
-  private void mark(Object table, Set<Object> among) {
-    if (among.add(bottomOf(table))) {
-      disordered.merge(bottomOf(table), 1, Integer::sum);
-    }
-  }
-
-  private void unmark(Object bottom) {
-    disordered.compute(bottom, (_, n) -> n == null || n == 1 ? null : n - 1);
-  }
-
-  /** The copy is marked for as long as the innermost miss runs that has its source. */
-  private void markCopy(Object copy, Object source, int depth) {
-    Object bottom = bottomOf(source);
-    pieces.reversed().stream()
-        .filter(
-            it -> it.depth < depth && (it.tables.contains(bottom) || it.copies.contains(bottom)))
-        .findFirst()
-        .ifPresent(piece -> mark(copy, piece.copies));
+  /**
+   * Whether plain Java may lack what a miss now stores. It empties tables at other times, and a
+   * loop that stopped early in an earlier task may have made other misses.
+   */
+  private boolean mayStoreAlone() {
+    return statics.emptiesAMemo || unfinished.stream().anyMatch(turns -> turns.mayStop);
   }
 
   /** The object is a part of a value of that memo's, which plain Java would give to later tasks. */
-  void mustNotKeep(Object part, int table) {
-    if (!disordered.isEmpty()
-        && isTable(part)
-        && disordered.containsKey(bottomOf(part))
-        && (part instanceof Map<?, ?> map ? map.size() : ((Set<?>) part).size()) > 1) {
+  void mustNotKeep(Object part, int table, int depth) {
+    if (isTable(part)
+        && tables.standingOf(part, depth + 1) == Standing.DISORDERED
+        && sizeOf(part) > 1) {
       Statics.own(Meter.current())
           .blame(
               statics.memos.get(table).place()
@@ -129,23 +99,29 @@ public final class KeyOrders {
 
   /**
    * For rewritten code: a call is about to go through the object. Gives it if its order must not
-   * show, and otherwise null. A library goes through its own tables to hash them.
+   * show, and otherwise null.
    */
   public static @Nullable Object ifDisordered(@Nullable Object object, boolean isAuthorsCall) {
-    OwnStatics own = Meter.current().own;
-    if (own == null
-        || own.misses.depth == 0
-        || !(object instanceof Collection || object instanceof Map)) {
-      return null;
+    Standing standing = standingOf(object, isAuthorsCall);
+    if (standing == Standing.ORDERED && object != null && sizeOf(object) > 1) {
+      KeyOrders orders = Statics.own(Meter.current()).misses.orders;
+      orders.hasUsedAnOrder |= orders.mayStoreAlone();
     }
-    Object bottom = bottomOf(object);
-    if (!isAuthorsCall && bottom instanceof JobObject) {
-      return null;
-    } else if (isDisordered(object)) {
-      return object;
-    }
-    own.misses.orders.hasUsedAnOrder |= isTable(bottom);
-    return null;
+    return standing == Standing.DISORDERED ? object : null;
+  }
+
+  /**
+   * For rewritten code: the same for a loop with {@link TidyTurns}. One that may stop is watched in
+   * the fixed order too, since another task may stop before a turn that fails here.
+   */
+  public static @Nullable Object ifWatched(
+      @Nullable Object object, boolean isAuthorsCall, boolean mayStop) {
+    return switch (standingOf(object, isAuthorsCall)) {
+      case OF_NO_KEY -> null;
+      case ORDERED ->
+          mayStop || Statics.own(Meter.current()).misses.orders.mayStoreAlone() ? object : null;
+      case DISORDERED -> object;
+    };
   }
 
   /** For rewritten code: precedes a call that goes through the object. */
@@ -163,8 +139,8 @@ public final class KeyOrders {
   }
 
   /** For rewritten code: a call may ask the other about each element of the table in turn. */
-  public static void asking(@Nullable Object table, @Nullable Object other) {
-    if (table != null && isJobs(other)) {
+  public static void asking(@Nullable Object table, @Nullable Object other, boolean isAuthorsCall) {
+    if (isJobs(other) && standingOf(table, isAuthorsCall) != Standing.OF_NO_KEY) {
       goingThrough(table);
     }
   }
@@ -177,21 +153,26 @@ public final class KeyOrders {
     if (!isTable(target) || isLinked(bottomOf(target)) || isJobs(target)) {
       goingThrough(source);
     } else if (bottomOf(target) instanceof SortedMap<?, ?> sorted) {
-      goingThrough(
-          ifDisordered(source, true) != null && Ties.mayShow(source, sorted.comparator())
-              ? source
-              : null);
-    } else if (isDisordered(source)) {
-      Misses misses = Statics.own(Meter.current()).misses;
-      misses.orders.markCopy(target, source, misses.depth);
+      if (ifWatched(source, true, false) != null && Ties.mayShow(source, sorted.comparator())) {
+        goingThrough(source);
+      }
+    } else {
+      addCopy(target, source);
     }
   }
 
   /** For rewritten code: a library has made a view or a copy of a table, which may be its own. */
   public static void derived(@Nullable Object made, @Nullable Object table) {
-    if (made != null && table != null && isJobs(table) && ifDisordered(table, true) != null) {
+    if (made != null && table != null && isJobs(table)) {
+      addCopy(made, table);
+    }
+  }
+
+  private static void addCopy(Object copy, Object source) {
+    Standing standing = standingOf(source, true);
+    if (standing != Standing.OF_NO_KEY) {
       Misses misses = Statics.own(Meter.current()).misses;
-      misses.orders.markCopy(made, table, misses.depth);
+      misses.orders.tables.addCopy(copy, standing, source, misses.depth);
     }
   }
 
@@ -202,12 +183,8 @@ public final class KeyOrders {
     }
   }
 
-  private static boolean isTable(@Nullable Object object) {
-    return object instanceof Set || object instanceof Map;
-  }
-
-  private static Set<Object> identitySet() {
-    return Collections.newSetFromMap(new IdentityHashMap<>(1));
+  private static int sizeOf(Object table) {
+    return table instanceof Map<?, ?> map ? map.size() : ((Collection<?>) table).size();
   }
 
   /** Whether its methods are the author's or a library's. */
@@ -220,13 +197,15 @@ public final class KeyOrders {
     return table.getClass() == LinkedHashSet.class || table.getClass() == LinkedHashMap.class;
   }
 
-  private static boolean isDisordered(@Nullable Object object) {
+  /** A library goes through its own tables to hash them. */
+  private static Standing standingOf(@Nullable Object object, boolean isAuthorsCall) {
     OwnStatics own = Meter.current().own;
-    return own != null
-        && own.misses.depth > 0
-        && !own.misses.orders.disordered.isEmpty()
-        && (object instanceof Collection || object instanceof Map)
-        && own.misses.orders.disordered.containsKey(bottomOf(object));
+    return own == null
+            || own.misses.depth == 0
+            || !(object instanceof Collection || object instanceof Map)
+            || (!isAuthorsCall && bottomOf(object) instanceof JobObject)
+        ? Standing.OF_NO_KEY
+        : own.misses.orders.tables.standingOf(object, own.misses.depth);
   }
 
   static Object bottomOf(Object object) {

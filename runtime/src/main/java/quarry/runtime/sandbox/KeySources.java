@@ -34,7 +34,7 @@ final class KeySources {
   /** Those of them on which the work from a site on depends. */
   private final Map<Site, List<Local>> worked = new HashMap<>();
 
-  /** Those that a site looks up in a table which tasks empty. */
+  /** Those that a site looks up. */
   private final Map<Site, List<Local>> lookedUp = new HashMap<>();
 
   /** For each site after which a note is taken: the piece of a key that it completes. */
@@ -88,12 +88,9 @@ final class KeySources {
         known.add(local);
       }
     }
+    lookedUp.put(memo.test(), held);
     Stream.concat(Stream.of(memo.start()), memo.earlyCalls())
         .forEach(site -> worked.computeIfAbsent(site, _ -> new ArrayList<>()).addAll(held));
-  }
-
-  void addLookup(Memo memo) {
-    lookedUp.put(memo.test(), worked.getOrDefault(memo.start(), List.of()));
   }
 
   /** Whether any key may hold a set or a map. */

@@ -10,6 +10,7 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +27,9 @@ import quarry.runtime.sandbox.FieldUses.Use;
 final class MemoSites {
   /** {@code isOfObject} if only some objects with that field outlast the task. */
   private record Store(int table, Kind kind, boolean isOfObject) {}
+
+  /** Whether tasks empty the table of any memo with a key. */
+  boolean emptiesATable;
 
   private final Reach reach;
   private final Map<Site, MemoKey.Check> keyChecks = new HashMap<>();
@@ -60,6 +64,11 @@ final class MemoSites {
     return sources.slotsOf(method) + (catches(method) ? 1 : 0);
   }
 
+  /** Whether the site is in a miss whose key determines the value with that origin. */
+  boolean isPartOfAKey(Site site, int origin) {
+    return all.stream().anyMatch(memo -> memo.isInMiss(site) && memo.key.determines(origin));
+  }
+
   boolean keysMayHaveOrders() {
     return sources.mayHaveOrders();
   }
@@ -79,7 +88,7 @@ final class MemoSites {
     if (catches(method)) {
       boolean isInMiss =
           all.stream().anyMatch(memo -> memo.method == method && memo.catchesAt(handler));
-      code.iload(freeSlot - slotsOf(method)).loadConstant(isInMiss ? 1 : 0);
+      code.dup().iload(freeSlot - slotsOf(method)).loadConstant(isInMiss ? 1 : 0);
       Support.call(code, Misses.class, "caught");
     }
   }
@@ -89,7 +98,7 @@ final class MemoSites {
     keyChecks.putAll(memo.key.checks);
     List<Use> own = writes.stream().filter(use -> memo.isInMiss(use.site())).toList();
     own.forEach(use -> stores.put(use.site(), new Store(table, use.kind(), isOfObject)));
-    memo.work().filter(this::mayUseStatics).forEach(site -> add(working, site, table));
+    memo.work().filter(this::mustBeWatched).forEach(site -> add(working, site, table));
     all.add(memo);
     boolean hasSources = sources.add(memo, table);
     if (memo.fillsOnce
@@ -97,11 +106,6 @@ final class MemoSites {
         || (hasSources && memo.store.kind() != Kind.FILL)) {
       memo.miss.stream().forEach(at -> addEnds(memo, at, table));
     }
-  }
-
-  /** Follows {@link #add} for a memo whose table tasks empty. */
-  void addEmptied(Memo memo) {
-    sources.addLookup(memo);
   }
 
   /** Lets {@link OpenEntries} see the table's entries, if a miss stores one early. */
@@ -240,10 +244,12 @@ final class MemoSites {
         .forEach(next -> add(ending, new Site(memo.method, next), table));
   }
 
-  private boolean mayUseStatics(Site site) {
+  private boolean mustBeWatched(Site site) {
     return reach.checker.check(site.instruction()) instanceof Checker.OwnField(JobClass.Field field)
         ? field.isStatic() || reach.classes.isEnum(field.owner())
-        : isCall(site);
+        : isCall(site)
+            || (site.instruction() instanceof TypeCheckInstruction test
+                && KeyKinds.isFiner(test, reach));
   }
 
   private boolean isCall(Site site) {

@@ -1,13 +1,11 @@
 package quarry.runtime.sandbox;
 
-import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -105,9 +103,10 @@ public final class Misses {
    *
    * @param isInMiss whether the handler is a part of one of its own method's misses
    */
-  public static void caught(int depth, boolean isInMiss) {
+  public static void caught(Throwable thrown, int depth, boolean isInMiss) {
     OwnStatics own = Meter.current().own;
     if (own != null) {
+      KeyKinds.catching(thrown, own);
       own.misses.unwind(depth, isInMiss ? depth + 1 : depth);
     }
   }
@@ -250,7 +249,7 @@ public final class Misses {
     return holder == null || !statics.memos.get(table).isOfObjects() || outlastsTheTask(holder);
   }
 
-  private boolean outlastsTheTask(Object holder) {
+  boolean outlastsTheTask(Object holder) {
     return own.originalOf(holder) != null || tableOf(holder) != null;
   }
 
@@ -278,7 +277,7 @@ public final class Misses {
         value,
         part -> {
           own.writes.addRemembered(part);
-          orders.mustNotKeep(part, number);
+          orders.mustNotKeep(part, number, depth);
         });
   }
 
@@ -300,13 +299,8 @@ public final class Misses {
   }
 
   Snapshot newSnapshot() {
-    return newSnapshot(statics.survey.memoFields());
-  }
-
-  /** One in which only those fields may gain values. */
-  Snapshot newSnapshot(Map<Field, Integer> memos) {
     Statics.Survey survey = statics.survey;
-    return new Snapshot(survey.shared(), memos, composedParts, survey.comparands());
+    return new Snapshot(survey.shared(), survey.memoFields(), composedParts, survey.comparands());
   }
 
   static @Nullable Misses here() {

@@ -8,8 +8,10 @@ import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.OperatorInstruction;
 import java.lang.constant.ClassDesc;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -53,14 +55,25 @@ final class OrderSites {
           ".*\\.(contains|remove|retain)All\\(Ljava/util/Collection;\\)Z|java/util/Collections\\.disjoint.*");
 
   private final Reach reach;
+  private final MemoSites memos;
   private final CodeBuilder code;
   private final int freeSlot;
 
   /** See {@link Accumulator#checked}. A loop's call of {@code iterator} comes before these. */
   private final BitSet checked = new BitSet();
 
+  /** The calls for a match by which a watched stream may stop. */
+  private final BitSet matches = new BitSet();
+
+  /**
+   * For each return or break by which watched loops may stop, the variables that hold their
+   * iterators.
+   */
+  private final Map<Integer, List<Integer>> stops = new HashMap<>();
+
   /** For one method. */
-  OrderSites(Reach reach, CodeBuilder code, int freeSlot) {
+  OrderSites(Reach reach, MemoSites memos, CodeBuilder code, int freeSlot) {
+    this.memos = memos;
     this.reach = reach;
     this.code = code;
     this.freeSlot = freeSlot;
@@ -68,7 +81,13 @@ final class OrderSites {
 
   /** Writes the instruction, which {@code itself} does, with what goes before and after it. */
   void write(Site site, Runnable itself) {
+    if (KeyKinds.asks(site, reach)) {
+      Support.call(code.dup(), KeyKinds.class, "asking");
+    }
     if (!(site.instruction() instanceof InvokeInstruction call)) {
+      for (int iterator : stops.getOrDefault(site.at(), List.of()).reversed()) {
+        Support.call(code.aload(iterator), Turns.class, "ends");
+      }
       if (checked.get(site.at())) {
         showNumbers((OperatorInstruction) site.instruction());
       }
@@ -97,6 +116,11 @@ final class OrderSites {
         && call.opcode() != Opcode.INVOKESTATIC
         && VIEWING.matcher(signature).matches()) {
       writeMaking(itself, "derived");
+    } else if (matches.get(site.at())) {
+      Support.call(code.dup(), Turns.class, "willApply");
+      Support.call(code, Turns.class, "matching").dup_x2().pop();
+      itself.run();
+      Support.call(code.swap(), Turns.class, "ends");
     } else {
       List<Integer> shown = operandsShown(site, call, use);
       if (!shown.equals(List.of(0))
@@ -124,7 +148,7 @@ final class OrderSites {
         && Spill.typesOf(call).size() == 2) {
       for (int i = 0; i < 2; i++) {
         code.swap().dup2();
-        Support.call(ifDisordered(site).swap(), KeyOrders.class, "asking");
+        Support.call(load(isAuthors(site)), KeyOrders.class, "asking");
       }
     } else if (!shown.isEmpty()) {
       var operands = new Spill(code, call, freeSlot);
@@ -145,32 +169,54 @@ final class OrderSites {
   /** Writes the call so that {@link Turns} watches what it begins, if that is a fold. */
   private boolean writeFold(Site site, InvokeInstruction call, Runnable itself) {
     String signature = call.name().stringValue() + call.type();
-    Folds.Loop loop = signature.startsWith("iterator()") ? Folds.loopAt(site) : null;
+    boolean isStream = signature.equals("stream()Ljava/util/stream/Stream;");
+    Folds.Loop loop = null;
+    if (isStream || signature.startsWith("iterator()")) {
+      var tidy = new TidyTurns(site, reach, origin -> memos.isPartOfAKey(site, origin));
+      loop = isStream ? Folds.streamAt(site, tidy) : Folds.loopAt(site, tidy);
+    }
     if (loop != null) {
-      checked.or(loop.checked());
       code.dup();
       itself.run();
       code.swap();
-      ifDisordered(site).loadConstant(loop.variables().size()).anewarray(CD_Object);
-      for (int i = 0; i < loop.variables().size(); i++) {
-        code.dup().loadConstant(i).aload(loop.variables().get(i)).aastore();
-      }
-      Support.call(code.ldc(site.place()), Turns.class, "ofLoop");
-    } else if (signature.equals("stream()Ljava/util/stream/Stream;")
-        && Folds.isStream(site.method().values(), site.at())) {
-      code.dup();
-      itself.run();
-      code.swap();
-      Support.call(ifDisordered(site).ldc(site.place()), Turns.class, "ofStream");
+      writeWatch(site, loop, isStream);
     } else if (signature.equals("removeIf(Ljava/util/function/Predicate;)Z")) {
       code.dup2().pop();
       Support.call(ifDisordered(site).ldc(site.place()), Turns.class, "ofRemoval").dup_x1();
       itself.run();
-      Support.call(code.swap(), Turns.class, "removalEnds");
+      Support.call(code.swap(), Turns.class, "ends");
     } else {
       return false;
     }
     return true;
+  }
+
+  /** The iterator or the stream lies on the stack, and its table above it. */
+  private void writeWatch(Site site, Folds.Loop loop, boolean isStream) {
+    boolean mayStop = !loop.stops().isEmpty();
+    if (loop.isTidy()) {
+      load(isAuthors(site));
+      Support.call(load(mayStop), KeyOrders.class, "ifWatched");
+    } else {
+      ifDisordered(site);
+    }
+    if (isStream) {
+      loop.stops().forEach(matches::set);
+    } else {
+      DataFlow values = site.method().values();
+      int iterator = Accumulator.slotOf(values.instruction(values.flow.following(site.at())));
+      loop.stops().forEach(at -> stops.computeIfAbsent(at, _ -> new ArrayList<>()).add(iterator));
+      checked.or(loop.checked());
+      code.loadConstant(loop.variables().size()).anewarray(CD_Object);
+      for (int i = 0; i < loop.variables().size(); i++) {
+        code.dup().loadConstant(i).aload(loop.variables().get(i)).aastore();
+      }
+    }
+    Support.call(load(mayStop).ldc(site.place()), Turns.class, isStream ? "ofStream" : "ofLoop");
+  }
+
+  private CodeBuilder load(boolean flag) {
+    return code.loadConstant(flag ? 1 : 0);
   }
 
   private void showNumbers(OperatorInstruction operator) {
@@ -188,8 +234,7 @@ final class OrderSites {
   }
 
   private CodeBuilder ifDisordered(Site site) {
-    return Support.call(
-        code.loadConstant(isAuthors(site) ? 1 : 0), KeyOrders.class, "ifDisordered");
+    return Support.call(load(isAuthors(site)), KeyOrders.class, "ifDisordered");
   }
 
   private boolean isAuthors(Site site) {

@@ -261,8 +261,14 @@ final class OwnStatics {
   void usedByMiss(Slot slot, @Nullable Object real) {
     if (fault == null && (statics.varies[slot.index()] || isChangedNow(slot, real))) {
       blameMissFor(slot);
-    } else if (missAmidChange == null
-        && compareIfDue(comparedIn.length - 1, misses::holdsAChangedValue)) {
+    } else {
+      memosUsedByMiss();
+    }
+  }
+
+  /** A miss may come upon what memos hold. */
+  void memosUsedByMiss() {
+    if (missAmidChange == null && compareIfDue(comparedIn.length - 1, misses::holdsAChangedValue)) {
       missAmidChange = Guards.here();
     }
   }

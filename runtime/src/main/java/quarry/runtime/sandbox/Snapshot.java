@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ final class Snapshot {
   private final Map<Object, Object[]> composedParts;
   private final Comparands comparands;
   private @Nullable Set<Object> tables;
+  private @Nullable Predicate<Object> leftOut;
   private boolean isBlind;
 
   /**
@@ -87,13 +89,26 @@ final class Snapshot {
   }
 
   boolean hasChanged() {
-    return isBlind || noted.stream().anyMatch(old -> !old.state().matches(stateOf(old.object())));
+    return isBlind || hasChanged(_ -> {});
   }
 
-  /** The same, but the order of a hash table counts too. */
-  boolean hasChangedOrMoved() {
-    return isBlind
-        || noted.stream().anyMatch(old -> !old.state().matchesInOrder(stateOf(old.object())));
+  /** The same. The listener gets each hash table that has only changed its order. */
+  boolean hasChanged(Consumer<Object> listener) {
+    for (Noted old : noted) {
+      ObjectState state = stateOf(old.object());
+      if (!old.state().matchesInOrder(state)) {
+        if (!old.state().matches(state)) {
+          return true;
+        }
+        listener.accept(old.object());
+      }
+    }
+    return isBlind;
+  }
+
+  /** Before anything is added: leaves out the memos of those objects, and allows no others. */
+  void leaveOutMemosOf(Predicate<Object> holders) {
+    leftOut = holders;
   }
 
   boolean isNew(@Nullable Object object) {
@@ -116,7 +131,7 @@ final class Snapshot {
         noted.add(new Noted(object, state));
       }
       for (Field field : JobFields.instanceFields(object)) {
-        if (memos.containsKey(field)) {
+        if (leftOut == null && memos.containsKey(field)) {
           addTable(JobFields.read(field, object), Objects.requireNonNull(memos.get(field)), open);
         }
       }
@@ -135,7 +150,8 @@ final class Snapshot {
   }
 
   private ObjectState stateOf(Object object) {
-    ObjectState state = ObjectState.of(object, memos.keySet());
+    boolean mayRemember = leftOut == null || (object instanceof JobObject && leftOut.test(object));
+    ObjectState state = ObjectState.of(object, mayRemember ? memos.keySet() : Set.of());
     long bytes = object.getClass().isArray() ? Costs.bytes(object) : 0;
     Meter.current().charge(VISIT_FUEL + (long) PART_FUEL * state.parts().size() + bytes / 4);
     return state;

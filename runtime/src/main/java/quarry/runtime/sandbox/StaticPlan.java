@@ -199,9 +199,7 @@ final class StaticPlan {
     boolean isOfObjects = !field.isStatic() && !reach.classes.isEnum(field.owner());
     for (Memo memo : found) {
       memoSites.add(tables.size(), isOfObjects, memo, writes);
-      if (memos.isEverEmptied(field)) {
-        memoSites.addEmptied(memo);
-      }
+      memoSites.emptiesATable |= memo.hasKey() && memos.isEverEmptied(field);
     }
     if (found.getFirst().grows() && !isOfObjects) {
       memoSites.addGrowingList(Objects.requireNonNull(memos.usesOf(field)));

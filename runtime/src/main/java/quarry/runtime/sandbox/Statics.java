@@ -116,6 +116,7 @@ public final class Statics {
   final FixedOrder order;
   final StandIns standIns = new StandIns();
   final boolean watchesBytes;
+  final boolean emptiesAMemo;
 
   /** By slot, whether what a memo works out from it may differ from one task to the next. */
   final boolean[] varies;
@@ -142,6 +143,7 @@ public final class Statics {
     slots = plan.slots;
     memos = plan.tables;
     keyClasses = plan.keyClasses;
+    emptiesAMemo = plan.memoSites.emptiesATable;
     order = new FixedOrder(plan.reach);
     watchesBytes = plan.scratchSites.watchesBytes;
     copier = new StaticCopier(survey.shared(), survey.composedParts());

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.function.Predicate;
@@ -13,10 +12,9 @@ import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Watches a miss go through a table of its key that is out of order. If every element gets its
- * turn, and each turn leaves all objects as the first one found them, each would do the same in any
- * other order. Otherwise the task fails. {@link Folds} sees to local variables, and {@link Misses}
- * to static fields.
+ * Watches a miss go through a table of its key. If no turn throws, and each leaves all objects as
+ * the first one found them, each would do the same in any other order. Otherwise the task fails.
+ * {@link Folds} sees to local variables, and {@link Misses} to static fields.
  */
 public final class Turns {
   /** No two such numbers overflow when they are added. */
@@ -24,7 +22,12 @@ public final class Turns {
 
   static final long HALF_LONG = Long.MAX_VALUE / 2;
 
+  /** Whether it may stop early, which gives one result whichever turn does so. */
+  final boolean mayStop;
+
+  private final Object table;
   private final OwnStatics own = Statics.own(Meter.current());
+  private final int depth = own.misses.depth;
   private final String place;
 
   /** All that a turn can reach leads from these, or from a static field. */
@@ -32,38 +35,48 @@ public final class Turns {
 
   private @Nullable Snapshot atFirst;
   private int hashesAtFirst;
+  private boolean hasBegun;
+  private boolean isOver;
 
-  private Turns(String place) {
+  private Turns(Object table, boolean mayStop, String place) {
+    this.table = table;
+    this.mayStop = mayStop;
     this.place = place;
     own.misses.orders.unfinished.add(this);
   }
 
   /** For rewritten code: a loop begins, which reads those variables. Gives what it is to use. */
   public static Iterator<?> ofLoop(
-      Iterator<?> elements, @Nullable Object table, @Nullable Object[] variables, String place) {
+      Iterator<?> elements,
+      @Nullable Object table,
+      @Nullable Object[] variables,
+      boolean mayStop,
+      String place) {
     if (table == null) {
       return elements;
     }
-    var turns = new Turns(place);
+    var turns = new Turns(table, mayStop, place);
     turns.roots.add(KeyOrders.bottomOf(table));
     Collections.addAll(turns.roots, variables);
-    return turns.new Elements(elements);
+    return new Elements(turns, elements);
   }
 
   /** For rewritten code: the same for a stream, whose functions are yet to come. */
-  public static Stream<?> ofStream(Stream<?> elements, @Nullable Object table, String place) {
+  public static Stream<?> ofStream(
+      Stream<?> elements, @Nullable Object table, boolean mayStop, String place) {
     return table == null
         ? elements
         : StreamSupport.stream(
             Spliterators.spliteratorUnknownSize(
-                ofLoop(elements.iterator(), table, new Object[0], place), Spliterator.ORDERED),
+                ofLoop(elements.iterator(), table, new Object[0], mayStop, place),
+                Spliterator.ORDERED),
             false);
   }
 
   /** For rewritten code: a stream is given this function. */
   public static void willApply(@Nullable Object function) {
     for (Turns turns : unfinished().reversed()) {
-      if (turns.atFirst != null) {
+      if (turns.hasBegun) {
         break;
       }
       turns.roots.add(function);
@@ -79,16 +92,27 @@ public final class Turns {
     if (test == null || table == null) {
       return test;
     }
-    var turns = new Turns(place);
+    var turns = new Turns(table, false, place);
     turns.roots.add(test);
     turns.roots.addAll(StaticCopier.contents(KeyOrders.bottomOf(table)));
-    return turns.new Removal(test);
+    return new Removal(turns, test);
   }
 
-  /** For rewritten code: follows it. */
-  public static void removalEnds(@Nullable Object test) {
-    if (test instanceof Removal removal) {
-      removal.end();
+  /**
+   * For rewritten code: precedes a stream's call for a match. Gives what to pass to {@link #ends}.
+   */
+  public static @Nullable Object matching() {
+    List<Turns> all = unfinished();
+    return all.isEmpty() || all.getLast().hasBegun ? null : all.getLast();
+  }
+
+  /** For rewritten code: follows that call or {@code removeIf}, or precedes a loop's stop. */
+  public static void ends(@Nullable Object watcher) {
+    switch (watcher) {
+      case Turns turns when turns.hasBegun -> turns.end();
+      case Elements elements -> elements.turns().end();
+      case Removal removal -> removal.turns().end();
+      case null, default -> {}
     }
   }
 
@@ -119,47 +143,57 @@ public final class Turns {
   }
 
   String complaint(String what) {
-    return place + " " + what + " as it goes through" + KeyOrders.IN_A_KEY;
+    return place
+        + " "
+        + what
+        + " as it goes through"
+        + KeyOrders.IN_A_KEY
+        + (mayStop ? ". A loop that may stop early needs the list" : "");
   }
 
   /** Before each turn, and after the last. */
   private void compare() {
     Meter meter = Meter.current();
+    Misses misses = own.misses;
+    hasBegun = true;
     if (own.isBlamed()) {
       return;
-    } else if (atFirst == null) {
-      atFirst = own.misses.newSnapshot(Map.of());
+    }
+    own.memosUsedByMiss();
+    if (atFirst == null) {
+      atFirst = misses.newSnapshot();
+      atFirst.leaveOutMemosOf(misses::outlastsTheTask);
       roots.forEach(atFirst::add);
       hashesAtFirst = meter.hashesGiven();
-    } else if (atFirst.hasChangedOrMoved()) {
+    } else if (atFirst.hasChanged(moved -> misses.orders.tables.addMoved(moved, table, depth))) {
       own.blame(complaint("changes an object that its next turn could see"));
     } else if (meter.hashesGiven() != hashesAtFirst) {
       own.blame(complaint("makes identity hash codes"));
     }
   }
 
+  private void end() {
+    if (!isOver) {
+      compare();
+      finish();
+    }
+  }
+
   private void finish() {
+    isOver = true;
     own.misses.orders.unfinished.reversed().remove(this);
   }
 
-  private final class Elements implements Iterator<Object> {
-    private final Iterator<?> elements;
-    private boolean isOver;
-
-    Elements(Iterator<?> elements) {
-      this.elements = elements;
-    }
-
+  private record Elements(Turns turns, Iterator<?> elements) implements Iterator<Object> {
     @Override
     public boolean hasNext() {
-      if (!isOver) {
-        compare();
-        isOver = !elements.hasNext();
-        if (isOver) {
-          finish();
+      if (!turns.isOver) {
+        turns.compare();
+        if (!elements.hasNext()) {
+          turns.finish();
         }
       }
-      return !isOver;
+      return !turns.isOver;
     }
 
     @Override
@@ -168,22 +202,11 @@ public final class Turns {
     }
   }
 
-  private final class Removal implements Predicate<Object> {
-    private final Predicate<Object> test;
-
-    Removal(Predicate<Object> test) {
-      this.test = test;
-    }
-
+  private record Removal(Turns turns, Predicate<Object> inner) implements Predicate<Object> {
     @Override
     public boolean test(Object element) {
-      compare();
-      return test.test(element);
-    }
-
-    void end() {
-      compare();
-      finish();
+      turns.compare();
+      return inner.test(element);
     }
   }
 }

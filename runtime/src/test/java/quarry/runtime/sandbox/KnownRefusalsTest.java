@@ -62,18 +62,6 @@ class KnownRefusalsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a skipped element might throw", withExceptions = AssertionError.class)
-  void aMemoLeavesItsLoopOverASetEarly() throws IOException {
-    assertRuns(
-        """
-        static final Map<Set<Integer>, Boolean> HAS_ODD = new HashMap<>();
-        static Step<?> go() {
-          return Step.done(HAS_ODD.computeIfAbsent(Set.of(2, 1), all -> all.stream().anyMatch(x -> x % 2 == 1)));
-        }
-        """);
-  }
-
-  @Test
   @ExpectedToFail(
       value = "another task might go through it, in another order",
       withExceptions = AssertionError.class)
