@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.Peer;
 import quarry.core.facts.Facts;
 import quarry.core.job.Job;
@@ -85,6 +86,19 @@ class EndlessChecksTest {
     assertThat(grid.hosts()).filteredOn(it -> it.machine().runningSteps() > 0).hasSize(PEERS - 1);
     grid.world().runFor(150_000);
     assertThat(grid.hosts()).allMatch(it -> it.machine().runningSteps() == 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a check that gives way keeps its memory",
+      withExceptions = AssertionError.class)
+  void aJobThatNeedsMuchMemoryRunsBesideChecksThatDo() {
+    Grid grid = grid(1);
+    flood(grid, grid.newResearcher(0).needing(1500), false);
+
+    grid.newResearcher(1).needing(1500).submit(JobSpec.of(Shape.BINARY, 64, 500), 1);
+
+    assertThat(grid.finish(900_000)).as("a job of 32 s of CPU ends").isTrue();
   }
 
   @Test

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.kernel.Network;
+import quarry.core.kernel.WorkMessages;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
@@ -21,21 +24,15 @@ class SlowAuditTest {
   @ParameterizedTest
   @CsvSource({"256, 600", "48, 10000"})
   void noJobEndsWithTheValueOfAMachineThatAnAuditConvicts(int leaves, int leafMs) {
-    int convictions = 0;
-    for (long seed = 1; seed <= 60; seed++) {
-      Grid grid = new Grid(seed, Fleet.uniform(12));
-      grid.pick(1, _ -> true).forEach(host -> Cast.alone(host, Lie.ALWAYS_WRONG, 15_000));
-      grid.start()
-          .newResearcher(0)
-          .submit(JobSpec.of(Shape.BINARY, leaves, leafMs).withSalt(seed), 0);
-      assertThat(grid.finish(600_000)).isTrue();
-      grid.world().runFor(5L * leafMs);
-      if (grid.world().log().count("lies_proven") > 0) {
-        convictions++;
-        assertThat(grid.report("audited").violations()).as("seed %d", seed).isEmpty();
-      }
-    }
-    assertThat(convictions).isGreaterThan(10);
+    assertConvictedInTime(leaves, leafMs, 60, (_, _) -> {});
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a cheat need not wait for its audit, and the next witness signs",
+      withExceptions = AssertionError.class)
+  void norWithThatOfACheatWhoChangesAuditors() {
+    assertConvictedInTime(48, 10_000, 300, SlowAuditTest::leaveEachAuditor);
   }
 
   @Test
@@ -68,5 +65,43 @@ class SlowAuditTest {
     assertThat(grid.finish(120_000)).as("26 s of work for each peer").isTrue();
     assertThat(withheld).isNotEmpty();
     assertThat(grid.report("held").violations()).isEmpty();
+  }
+
+  private static void assertConvictedInTime(
+      int leaves, int leafMs, int seeds, BiConsumer<Grid, Host> trick) {
+    int convictions = 0;
+    for (long seed = 1; seed <= seeds; seed++) {
+      Grid grid = new Grid(seed, Fleet.uniform(12));
+      Host liar = grid.pick(1, _ -> true).getFirst();
+      Cast.alone(liar, Lie.ALWAYS_WRONG, 15_000);
+      trick.accept(grid, liar);
+      grid.start()
+          .newResearcher(0)
+          .submit(JobSpec.of(Shape.BINARY, leaves, leafMs).withSalt(seed), 0);
+      assertThat(grid.finish(600_000)).isTrue();
+      grid.world().runFor(5L * leafMs);
+      if (grid.world().log().count("lies_proven") > 0) {
+        convictions++;
+        assertThat(grid.report("audited").violations()).as("seed %d", seed).isEmpty();
+      }
+    }
+    assertThat(convictions).isGreaterThan(10);
+  }
+
+  /** The cheat takes a witness's word that it is auditing for a refusal. */
+  private static void leaveEachAuditor(Grid grid, Host cheat) {
+    Set<Long> shown = new HashSet<>();
+    grid.world()
+        .network()
+        .filter((from, to, message) -> {
+          CheckMessage check = message.getWork().getCheck();
+          if (from.equals(cheat.machine()) && check.hasShow()) {
+            shown.add(check.getInquiry());
+          } else if (check.hasWaitMs() && shown.contains(check.getInquiry())) {
+            var refusal = check.toBuilder().setRefuse(true);
+            grid.world().after(0, () -> WorkMessages.send(from.env(), to.id(), refusal));
+          }
+          return true;
+        });
   }
 }
