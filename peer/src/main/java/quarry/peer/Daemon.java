@@ -74,7 +74,10 @@ public final class Daemon implements AutoCloseable {
             options.alwaysWilling(),
             Volunteer.Sensors.real(() -> workerCores));
     volunteer.controls().takeStopRequest();
-    volunteer.controls().takeLeaveRequest();
+    // It may be left over from long ago, or a command may be waiting for the answer.
+    if (volunteer.controls().takeLeaveRequest()) {
+      volunteer.controls().answerLeave(false);
+    }
     offer = volunteer.tick(VolunteerStatus.Connection.getDefaultInstance(), 0);
     Loop loop = new Loop(metrics);
     this.loop = loop;

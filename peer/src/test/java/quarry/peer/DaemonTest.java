@@ -27,6 +27,7 @@ import quarry.peer.keys.Contact;
 import quarry.peer.keys.MessageFile;
 import quarry.peer.keys.Profile;
 import quarry.peer.net.ClientConnection;
+import quarry.peer.volunteer.Controls;
 import quarry.peer.volunteer.Preferences;
 import quarry.peer.volunteer.Volunteer;
 import quarry.runtime.job.JobPackage;
@@ -134,6 +135,15 @@ class DaemonTest {
     old.close();
     daemons.add(Daemon.start(successor.folder(), DaemonOptions.dedicated(old.address(), 0)));
     eventually("all know all", () -> daemons.stream().allMatch(daemon -> alive(daemon) == 3));
+  }
+
+  @Test
+  void aRequestToLeaveFromBeforeTheStartIsRefused() throws IOException {
+    Profile profile = cooperative.join("owner");
+    Controls controls = new Controls(profile.folder());
+    controls.requestLeave();
+    start(profile);
+    assertThat(controls.leaveAnswer()).contains(false);
   }
 
   @Test

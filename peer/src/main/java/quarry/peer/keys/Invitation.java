@@ -57,7 +57,7 @@ public final class Invitation {
           certify(TlsKey.generate(key).setMachineSeed(key.seed()), key.publicKey());
       return Profile.create(folder, machine, charter(), List.copyOf(contacts));
     }
-    Profile old = Profile.open(folder);
+    Profile old = Profile.openToRenew(folder, charter());
     if (!old.identity().owner().bytes().equals(member().getOwnerKey())) {
       throw new IOException(
           folder

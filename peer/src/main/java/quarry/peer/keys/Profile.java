@@ -52,10 +52,22 @@ public final class Profile {
     if (!exists(folder)) {
       throw new IOException(folder + " holds no profile; `quarry join FILE` makes one");
     }
-    return new Profile(
-        folder,
-        MACHINE.read(folder.resolve(MACHINE_NAME)),
-        CHARTER.read(folder.resolve(CHARTER_NAME)));
+    MachineFile machine = MACHINE.read(folder.resolve(MACHINE_NAME));
+    try {
+      return new Profile(folder, machine, CHARTER.read(folder.resolve(CHARTER_NAME)));
+    } catch (IOException e) {
+      throw new IOException(
+          e.getMessage() + ". `quarry join FILE`, with this member's invitation, replaces it", e);
+    }
+  }
+
+  /** As {@link #open}, with that charter in place of one that cannot be read. */
+  static Profile openToRenew(Path folder, Charter spare) throws IOException {
+    try {
+      return open(folder);
+    } catch (IOException damaged) {
+      return new Profile(folder, MACHINE.read(folder.resolve(MACHINE_NAME)), spare);
+    }
   }
 
   static Profile create(Path folder, MachineFile machine, Charter charter, List<Contact> contacts)

@@ -185,6 +185,17 @@ class KeysTest {
   }
 
   @Test
+  void joiningAgainMendsADamagedCharter() throws IOException {
+    Path laptop = folder.resolve("laptop");
+    Profile old = invite("member", 40).join(laptop);
+    Files.write(laptop.resolve("charter"), new byte[300]);
+    assertThatThrownBy(() -> Profile.open(laptop)).hasMessageContaining("quarry join");
+    assertThatThrownBy(() -> invite("other", 40).join(laptop)).hasMessageContaining("belongs to");
+    invite("member", 40).join(laptop);
+    assertThat(Profile.open(laptop).identity().peer()).isEqualTo(old.identity().peer());
+  }
+
+  @Test
   void addressesAreReadAsPeopleTypeThem() {
     assertThat(Address.parse(" lab.example.edu ")).hasToString("lab.example.edu:7411");
     assertThat(Address.parse("[2001:db8::1]:80")).hasToString("[2001:db8::1]:80");
