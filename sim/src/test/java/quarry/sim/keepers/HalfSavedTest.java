@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.client.Answer;
 import quarry.core.client.JobStatus;
 import quarry.core.client.Submitted;
@@ -33,6 +34,40 @@ class HalfSavedTest {
     assertThat(retry(bench, job)).isInstanceOf(Submitted.Unknown.class);
     keepers.subList(4, 7).forEach(keeper -> keeper.machine.restart());
     assertSavedAndAnswered(bench, job);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "its keepers cannot tell it from an acknowledged job whose other keepers are cut off",
+      withExceptions = AssertionError.class)
+  void aJobThatCanNeverBeSavedHoldsNoKeeperBack() {
+    Bench bench = new Bench(1, 13).start();
+    Chain job = sign(bench);
+    List<Station> keepers = bench.keepersOf(job);
+    keepers.subList(4, 8).forEach(keeper -> keeper.machine.powerOff());
+    retry(bench, job);
+    bench.world.runFor(60_000);
+    assertThat(bequeath(bench, keepers.getFirst())).isZero();
+  }
+
+  /** The first four keepers hear just what they do if the others never got the job. */
+  @Test
+  void aSavedJobHoldsBackKeepersThatHaveNeverHeardFromAQuorum() {
+    Bench bench = new Bench(1, 13).start();
+    Chain job = sign(bench);
+    List<Station> keepers = bench.keepersOf(job);
+    SimNetwork.Undo cut =
+        bench.world.network().filter((_, _, message) -> !message.getKeepers().hasStand());
+    assertThat(retry(bench, job)).isEqualTo(new Submitted.Saved(job.id()));
+    keepers.subList(4, 8).forEach(keeper -> keeper.machine.powerOff());
+    cut.undo();
+    bench.world.runFor(60_000);
+    assertThat(bench.ran).isEmpty();
+    assertThat(bequeath(bench, keepers.getFirst())).isOne();
+  }
+
+  private static int bequeath(Bench bench, Station keeper) {
+    return bench.<Integer>await(done -> keeper.keepers.bequeath(done::accept), 90_000);
   }
 
   @Test
