@@ -1,12 +1,16 @@
 package quarry.core.client;
 
+import java.util.BitSet;
 import java.util.function.Consumer;
 import quarry.core.kernel.Clock;
 import quarry.model.Malformed;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
 
-/** Tries one gateway after another, round and round, until it has a result or its time is up. */
+/**
+ * Tries one gateway after another, round and round, until it has a result or its time is up. It
+ * passes over the silent ones.
+ */
 abstract class Errand<R> {
   /** Under the promised 10 seconds, to leave time for a command to start and print. */
   static final long LIMIT_MS = 8_500;
@@ -19,9 +23,11 @@ abstract class Errand<R> {
   final Rotation rotation;
   final Clock clock;
   private final Consumer<R> done;
+  private final BitSet tried = new BitSet();
   private Clock.Timer deadline = () -> {};
   private boolean finished;
   private int first;
+  private int current;
   private int tries;
   private String trouble = Rotation.LATE;
 
@@ -38,13 +44,13 @@ abstract class Errand<R> {
   abstract R giveUp(String lastTrouble);
 
   final void start(long limitMs) {
-    first = rotation.preferred();
     if (rotation.count() == 0) {
       trouble = "no peer is known";
       allow(0);
     } else {
       allow(limitMs);
-      attempt(first);
+      first = rotation.preferred();
+      begin(rotation.roll().firstFrom(first));
     }
   }
 
@@ -75,23 +81,34 @@ abstract class Errand<R> {
 
   /** Ends that try. A late reply to an earlier one is still read, but starts no second round. */
   final void moveOn(int ended, String why) {
-    if (ended != tries) {
+    if (ended != tries || finished) {
       return;
     }
     trouble = why;
-    int turn = ++tries;
+    tries++;
+    int next = rotation.roll().firstFrom(current + 1);
     clock.after(
-        turn % rotation.count() == 0 ? PAUSE_BETWEEN_ROUNDS_MS : 0,
+        placeInRound(next) <= placeInRound(current) ? PAUSE_BETWEEN_ROUNDS_MS : 0,
         () -> {
           if (!finished) {
-            attempt((first + turn) % rotation.count());
+            begin(next);
           }
         });
   }
 
+  private void begin(int gateway) {
+    current = gateway;
+    tried.set(gateway);
+    attempt(gateway);
+  }
+
+  private int placeInRound(int gateway) {
+    return Math.floorMod(gateway - first, rotation.count());
+  }
+
   /** Whether every gateway has been tried, counting the try under way. */
   final boolean hasTriedAll() {
-    return tries + 1 >= rotation.count();
+    return tried.cardinality() >= rotation.count();
   }
 
   final boolean isFinished() {

@@ -18,6 +18,11 @@ public interface Gateways {
    */
   void send(int gateway, ClientRequest request, Consumer<@Nullable ClientReply> reply);
 
+  /** False until the link to it has been made, and after it has broken. */
+  default boolean isConnected(int gateway) {
+    return true;
+  }
+
   /** Whether a long reply has been arriving from it slowly in the last few seconds. */
   default boolean sendsSlowly(int gateway) {
     return false;

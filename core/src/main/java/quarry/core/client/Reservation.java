@@ -1,15 +1,20 @@
 package quarry.core.client;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Trust;
 import quarry.core.job.Electorate;
 import quarry.core.keepers.Committee;
 import quarry.core.keepers.Shape;
 import quarry.core.keepers.Statements;
+import quarry.core.kernel.Clock;
 import quarry.model.Malformed;
 import quarry.wire.Busy;
 import quarry.wire.ClientReply;
@@ -28,8 +33,11 @@ final class Reservation extends Errand<Reservation.Result> {
   /** Short, as asking twice costs nothing, and two dead gateways must leave time for a third. */
   private static final long PROPOSER_PATIENCE_MS = 1_000;
 
+  /** After this long further witnesses are asked as well. */
   private static final long WITNESS_PATIENCE_MS = 400;
-  private static final int MAX_WITNESSES = 8;
+
+  private static final int MAX_WITNESSES = 64;
+  private static final int MAX_TESTIMONIES = 8;
   private static final long MAX_RETRY_AFTER_MS = 600_000;
 
   /** Exactly one of the two is present. */
@@ -128,9 +136,8 @@ final class Reservation extends Errand<Reservation.Result> {
     private final int proposer;
     private final int turn;
     private final Committee committee;
-    private final int witnesses = Math.min(rotation.count() - 1, MAX_WITNESSES);
+    private final Queue<Integer> witnesses = new ArrayDeque<>();
     private final BitSet open = new BitSet();
-    private int asked;
     private int agreed;
     private int objected;
     private boolean closed;
@@ -142,6 +149,11 @@ final class Reservation extends Errand<Reservation.Result> {
     }
 
     void begin() {
+      IntStream.range(1, rotation.count())
+          .mapToObj(i -> (proposer + i) % rotation.count())
+          .sorted(Comparator.comparing(rotation.roll()::isSilent))
+          .limit(MAX_WITNESSES)
+          .forEach(witnesses::add);
       // The gateways that were silent as proposers take their time again as witnesses.
       allow(Math.max(0, hearingsUntilMs - clock.nowMs()));
       proceed(committee.shape().lying());
@@ -152,8 +164,14 @@ final class Reservation extends Errand<Reservation.Result> {
         return;
       }
       boolean enough = agreed >= committee.shape().lying();
-      for (int i = 0; !enough && i < toAsk && asked < witnesses; i++) {
-        askWitness((proposer + ++asked) % rotation.count());
+      int hopeful = 0;
+      while (!enough
+          && hopeful < toAsk
+          && !witnesses.isEmpty()
+          && agreed + objected < MAX_TESTIMONIES) {
+        int witness = witnesses.remove();
+        hopeful += rotation.roll().isSilent(witness) ? 0 : 1;
+        askWitness(witness);
       }
       if (!enough && !open.isEmpty()) {
         return;
@@ -172,17 +190,19 @@ final class Reservation extends Errand<Reservation.Result> {
 
     private void askWitness(int gateway) {
       open.set(gateway);
+      Clock.Timer overdue = clock.after(WITNESS_PATIENCE_MS, () -> proceed(2));
       // A late reply settles a witness a second time.
       Runnable settle =
           () -> {
+            overdue.cancel();
             open.clear(gateway);
             proceed(2);
           };
       rotation.ask(
           gateway,
           ClientRequest.newBuilder().setNominate(request).build(),
-          // Silence counts as assent only after the last witnesses have had ample time.
-          asked == witnesses ? PATIENCE_MS : WITNESS_PATIENCE_MS,
+          // Silence counts as assent only after every witness has had ample time.
+          PATIENCE_MS,
           reply -> {
             Malformed.unless(reply.hasNominees(), "a peer nominated nobody");
             List<ByteString> owners = reply.getNominees().getOwnerKeysList();

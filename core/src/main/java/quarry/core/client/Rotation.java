@@ -11,6 +11,8 @@ import quarry.wire.ClientRequest;
 final class Rotation {
   static final String LATE = "a peer did not answer in time";
 
+  private static final String UNREACHED = "a peer could not be reached";
+
   /** How long a part or a chunk is waited for while it arrives. It leaves time for a second try. */
   private static final long SLOW_REPLY_MS = 30_000;
 
@@ -23,15 +25,21 @@ final class Rotation {
 
   private final Gateways gateways;
   private final Clock clock;
+  private final RollCall roll;
   private int preferred;
 
   Rotation(Gateways gateways, Clock clock) {
     this.gateways = gateways;
     this.clock = clock;
+    roll = new RollCall(gateways, clock);
   }
 
   Clock clock() {
     return clock;
+  }
+
+  RollCall roll() {
+    return roll;
   }
 
   int count() {
@@ -55,6 +63,9 @@ final class Rotation {
     Call call = new Call(gateway, reader, failed);
     boolean isForBytes = request.hasGetPart() || request.hasGetChunk();
     call.await(patienceMs, isForBytes ? clock.nowMs() + SLOW_REPLY_MS : Long.MIN_VALUE);
+    if (request.hasFind() && !gateways.isConnected(gateway)) {
+      clock.after(Errand.PATIENCE_MS, call::requireLink);
+    }
     gateways.send(gateway, request, call::read);
   }
 
@@ -62,7 +73,9 @@ final class Rotation {
     private final int gateway;
     private final Reader reader;
     private final Consumer<String> failed;
+    private final long sentMs = clock.nowMs();
     private Clock.Timer timer = () -> {};
+    private boolean isOver;
     private boolean wasSlow;
     private boolean hasFailed;
 
@@ -82,10 +95,25 @@ final class Rotation {
                   wasSlow = true;
                   await(LOOK_AGAIN_MS, slowUntilMs);
                 } else {
-                  passOver();
-                  fail(LATE);
+                  miss(LATE);
                 }
               });
+    }
+
+    /** A poll's patience is for the job's end, not for a dial. */
+    void requireLink() {
+      if (!isOver && !gateways.isConnected(gateway)) {
+        timer.cancel();
+        miss(LATE);
+      }
+    }
+
+    private void miss(String why) {
+      if (!hasFailed) {
+        passOver();
+        roll.missed(gateway);
+        fail(why);
+      }
     }
 
     /** Or every later errand would spend its time on the same silent or slow gateways. */
@@ -97,10 +125,16 @@ final class Rotation {
 
     void read(@Nullable ClientReply reply) {
       timer.cancel();
+      isOver = true;
       if (reply == null) {
-        fail("a peer could not be reached");
+        if (clock.nowMs() - sentMs < RollCall.GRACE_MS) {
+          fail(UNREACHED);
+        } else {
+          miss(UNREACHED);
+        }
         return;
       }
+      roll.heard(gateway);
       try {
         reader.read(reply);
         if (wasSlow && !hasFailed) {
@@ -114,6 +148,7 @@ final class Rotation {
     void fail(String why) {
       if (!hasFailed) {
         hasFailed = true;
+        roll.recallSilent();
         failed.accept(why);
       }
     }

@@ -207,11 +207,12 @@ final class Saving extends Errand<Submitted> {
 
     /** The upload goes on meanwhile, since silent gateways would use up the time limit. */
     private void askNext() {
-      if (!hasAskedNext) {
+      int next = rotation.roll().firstFrom(gateway + 1);
+      if (!hasAskedNext && next != gateway) {
         hasAskedNext = true;
         var save = ClientRequest.Save.newBuilder().setRecord(signed.record());
         rotation.ask(
-            (gateway + 1) % rotation.count(),
+            next,
             ClientRequest.newBuilder().setSave(save).build(),
             LIMIT_MS,
             reply -> nextAnswers = reply.hasMissing() || reply.hasReceipts(),

@@ -18,7 +18,10 @@ final class Uplink {
   private static final long SLOWEST_BYTES_PER_MS = 8;
 
   private static final int MIN_PORTION_BYTES = 16 << 10;
-  private static final int MAX_PORTION_BYTES = 4 * Chunks.CHUNK_BYTES;
+
+  /** A gateway that freezes is waited for as long as this takes at the usual speed. */
+  private static final int MAX_PORTION_BYTES = Chunks.CHUNK_BYTES;
+
   private static final int MAX_GROWTH = 8;
   private static final long PORTION_MS = 1_500;
   private static final long PORTION_ALLOWANCE_MS = 2 * PORTION_MS;
