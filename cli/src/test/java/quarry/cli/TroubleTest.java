@@ -5,8 +5,11 @@ import static quarry.cli.Shell.example;
 import static quarry.cli.Shell.quarry;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -113,6 +116,27 @@ class TroubleTest {
       try (GridClient later = new GridClient(profile, KnownPeers.gateways(profile))) {
         assertThat(later.peers()).isNotEmpty();
       }
+    } finally {
+      quarry("grid", "down", "--dir", dir).expect(Exit.OK);
+    }
+  }
+
+  @Test
+  void aShortSampleOfPeersIsSoonRenewedAndLosesNone() throws Exception {
+    quarry("grid", "up", "--peers", 1, "--dir", dir).expect(Exit.OK);
+    try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+      Profile profile = Profile.open(dir.resolve("researcher"));
+      Path remembered = profile.folder().resolve(KnownPeers.FILE_NAME);
+      String unlisted = "127.0.0.1:" + silent.getLocalPort();
+      Files.writeString(remembered, unlisted + "\n");
+      Files.setLastModifiedTime(remembered, FileTime.from(Instant.now().minusSeconds(120)));
+      try (var _ = new GridClient(profile, profile.contacts())) {
+        long before = unlisted.length() + 1L;
+        assertThat(
+                Patience.await(Duration.ofSeconds(30), () -> remembered.toFile().length() > before))
+            .isTrue();
+      }
+      assertThat(Files.readAllLines(remembered)).hasSize(2).contains(unlisted);
     } finally {
       quarry("grid", "down", "--dir", dir).expect(Exit.OK);
     }

@@ -25,7 +25,7 @@ import quarry.wire.ClientRequest;
 record Amendments(Cooperative cooperative, GridOptions grid, Output output) {
   static final String TOLD = "A peer has the new charter, and gossip spreads it.";
 
-  private static final int PEERS_ASKED = 32;
+  private static final int PEERS_ASKED = 64;
   private static final int ASKED_AT_ONCE = 64;
   private static final Duration ANSWER_TIME = Duration.ofSeconds(5);
 

@@ -11,10 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import quarry.core.client.Answer;
 import quarry.core.client.Client;
-import quarry.core.identity.PeerId;
 import quarry.core.kernel.Clock;
-import quarry.model.Malformed;
-import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.PrivateFiles;
 import quarry.peer.keys.Profile;
@@ -23,7 +20,6 @@ import quarry.wire.PeerListing;
 /** Peers that a client remembers, so that it can do without its first contacts. Only a cache. */
 public final class KnownPeers {
   public static final String FILE_NAME = "gateways-1.txt";
-  static final int KEPT = 16;
 
   private static final long FRESH_MS = Duration.ofHours(6).toMillis();
   private static final long AGAIN_MS = Duration.ofMinutes(1).toMillis();
@@ -55,39 +51,33 @@ public final class KnownPeers {
 
   /** Gives a running client the remembered peers, and a new sample whenever the last one is old. */
   void start() {
-    learner.accept(remembered(profile));
+    List<Contact> known = remembered(profile);
+    learner.accept(known);
     long ageMs = Math.abs(clock.wallMs() - file(profile).toFile().lastModified());
-    if (ageMs > FRESH_MS) {
+    if (ageMs > freshMs(known)) {
       refresh();
     } else {
-      clock.after(FRESH_MS - ageMs, this::refresh);
+      clock.after(freshMs(known) - ageMs, this::refresh);
     }
+  }
+
+  /** A short sample may be all that a new or cut-off gateway knew. */
+  private static long freshMs(List<Contact> sample) {
+    return sample.size() < PeerSample.KEPT ? AGAIN_MS : FRESH_MS;
   }
 
   private void refresh() {
     client.peers(answer -> {
-      List<Contact> sample =
-          answer instanceof Answer.Got<List<PeerListing>> got ? sample(got.value()) : List.of();
-      if (!sample.isEmpty()) {
-        learner.accept(sample);
-        store(sample);
+      List<Contact> known = remembered(profile);
+      long nextMs = AGAIN_MS;
+      if (answer instanceof Answer.Got<List<PeerListing>> got) {
+        known = PeerSample.renew(known, got.value());
+        store(known);
+        nextMs = freshMs(known);
       }
-      clock.after(sample.isEmpty() ? AGAIN_MS : FRESH_MS, this::refresh);
+      learner.accept(known);
+      clock.after(nextMs, this::refresh);
     });
-  }
-
-  private static List<Contact> sample(List<PeerListing> all) {
-    List<PeerListing> peers = new ArrayList<>(all);
-    Collections.shuffle(peers);
-    try {
-      return peers.stream()
-          .filter(peer -> peer.getSteady() && !peer.getShunned() && !peer.getAddress().isEmpty())
-          .limit(KEPT)
-          .map(it -> new Contact(Address.parse(it.getAddress()), PeerId.from(it.getPeerKey())))
-          .toList();
-    } catch (IllegalArgumentException | Malformed nonsense) {
-      return List.of();
-    }
   }
 
   private void store(List<Contact> sample) {

@@ -1,0 +1,148 @@
+package quarry.peer.client;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.peer.keys.Contact;
+import quarry.peer.keys.Profile;
+import quarry.peer.net.ClientConnection;
+import quarry.peer.net.Refused;
+import quarry.wire.ClientReply;
+import quarry.wire.ClientRequest;
+
+/**
+ * A client's link to one gateway. One thread dials and writes, and the requests that wait for a
+ * dial share its outcome, so a frozen gateway costs the same however many wait for it.
+ */
+final class GatewayLink {
+  private static final Duration DIAL_TIMEOUT = Duration.ofSeconds(8);
+
+  /** Longer than any request takes: it only frees the links to frozen peers. */
+  private static final long CALL_TIMEOUT_S = 70;
+
+  private final Profile profile;
+  private final Contact contact;
+  private final Executor thread =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().daemon().name("quarry-call").factory());
+  private @Nullable CompletableFuture<ClientConnection> dial;
+  private volatile @Nullable ClientConnection connection;
+  private volatile @Nullable IOException trouble;
+  private volatile boolean closed;
+
+  GatewayLink(Profile profile, Contact contact) {
+    this.profile = profile;
+    this.contact = contact;
+  }
+
+  boolean leadsTo(Contact peer) {
+    return contact.equals(peer)
+        || (contact.key() == null && contact.address().equals(peer.address()));
+  }
+
+  /** Never blocks. The reply is null if the link fails. */
+  void call(ClientRequest request, Consumer<@Nullable ClientReply> reply) {
+    var _ =
+        open()
+            .thenCompose(open -> send(open, request))
+            .whenComplete((answer, _) -> reply.accept(answer));
+  }
+
+  void warm() {
+    var _ = open();
+  }
+
+  private synchronized CompletableFuture<ClientConnection> open() {
+    if (dial == null || (dial.isDone() && !isOpen())) {
+      dial = CompletableFuture.supplyAsync(this::connect, thread);
+    }
+    return dial;
+  }
+
+  private ClientConnection connect() {
+    try {
+      if (closed) {
+        throw new IOException("the link is closed");
+      }
+      ClientConnection made = ClientConnection.open(profile, contact, DIAL_TIMEOUT);
+      connection = made;
+      trouble = null;
+      if (closed) {
+        made.close();
+      }
+      return made;
+    } catch (IOException e) {
+      trouble = e;
+      throw new CompletionException(e);
+    }
+  }
+
+  private CompletableFuture<ClientReply> send(ClientConnection open, ClientRequest request) {
+    return CompletableFuture.completedFuture(request)
+        .thenComposeAsync(open::send, thread)
+        .orTimeout(CALL_TIMEOUT_S, TimeUnit.SECONDS)
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            // That also frees the thread, if it is writing to a frozen peer.
+            open.close();
+            trouble = explain(open, failure);
+          }
+        });
+  }
+
+  private static IOException explain(ClientConnection open, Throwable failure) {
+    if (failure.getCause() instanceof Refused refused) {
+      return refused;
+    }
+    return new IOException(
+        failure instanceof TimeoutException
+            ? open.server() + " did not answer in time"
+            : "the connection to " + open.server() + " broke",
+        failure);
+  }
+
+  boolean isOpen() {
+    ClientConnection current = connection;
+    return current != null && current.isOpen();
+  }
+
+  boolean sendsSlowly() {
+    ClientConnection current = connection;
+    return current != null && current.sendsSlowly();
+  }
+
+  boolean hasFailed() {
+    return trouble != null && !isOpen();
+  }
+
+  boolean refusesThisSide() {
+    return trouble instanceof Refused refused && refused.isAboutThisSide();
+  }
+
+  void close() {
+    closed = true;
+    ClientConnection current = connection;
+    if (current != null) {
+      current.close();
+    }
+  }
+
+  @Override
+  public String toString() {
+    IOException cause = trouble;
+    return contact.address() + (cause == null ? "" : ": " + cause.getMessage());
+  }
+}
