@@ -10,13 +10,15 @@ That check is made as the job runs. All that the loop's body can reach is noted 
 
 **Test.** `turns.java.txt`, `memos.java.txt` from `OrderOfASetKey` to `TextOfALinkedSetAsKey`, and the libraries' keys in `libraries.java.txt`.
 
-**Cost.** Right programs that 0.2.0 ran fail if their key was filled in another order and they pick a winner from it, take its first, sum doubles over it, fill another collection from it, or keep it in the value. A `TreeSet` mends them, and `KnownRefusalsTest` has two. A watched loop takes time in the square of its table's size. Each miss, and each `computeIfAbsent`, walks its key once more. Neither was timed.
+**Cost.** Right programs that 0.2.0 ran fail if their key was filled in another order and they pick a winner from it, take its first, sum doubles over it, fill another collection from it, or keep it in the value. A `TreeSet` mends them, and `KnownRefusalsTest` has two. Each turn of a watched loop compares its table and all that its variables reach, so the time grows with the square of the table's size. Each miss, and each `computeIfAbsent`, walks its key once more. Neither was timed.
 
 **What failed.** The first fix gave the miss a sorted copy, since Java leaves a hash table's order open, and refused next to nothing. But an unchanged set has one order. Another tester's memo gave weights by position, the caller matched them to the same set, and the value was silently wrong. Sorting every table of such a job would have ended the documented insertion order.
 
 The second fix proved by the shape of a loop's code that its turns share nothing. Testers broke that with a count that is reset, a copy that `removeIf` prunes by itself, a tie between 0.0 and -0.0, identity hashes and an exception's message. `Turns` replaced the proof.
 
 Two other checks were thought through and not built. Comparing a hit with its miss sees nothing, since each task starts with an empty table. Running the miss again in the fixed order leaves entries that plain Java never makes, and a later hit on one goes unchecked. `Turns` at first let no loop stop early, which refused ordinary games over subsets. Watching every such loop in the fixed order would have refused those that note a witness, so `TidyTurns` keeps the old proof as a guess at which to watch.
+
+A tester then found plain sums that took over 25 s in place of 0.8 s, beside a large table that is set on first use. What memos hold is now left to their own watch on writes, and turns that plainly write nothing (`WriteFree`) are not compared. `TurnsTest` bounds their fuel.
 
 **Found by reading, with that change.** The order also showed in these ways, which now fail at the line:
 

@@ -9,3 +9,5 @@
 **Test.** `keys.java.txt`, from `ShortCutKeepsTies` on.
 
 **Cost.** A right program fails if it has such objects from a memo or a checked task, and `this == other` stands before a test that is not proved, such as a tolerance, a comparator, or `==` on doubles, which a NaN fails. `Double.compare`, or dropping the short cut, mends it.
+
+**What failed.** The first proof knew no class literal, record pattern or `switch` on a type, and so refused ordinary forms of `equals`. A tester found that, and they run now.

@@ -23,9 +23,15 @@ final class Folds {
    * @param variables the local variables from before the loop that its body takes objects from
    * @param checked see {@link Accumulator#checked}
    * @param isTidy see {@link TidyTurns}
+   * @param mayWrite false if its turns are {@link WriteFree}
    * @param stops the instructions by which it may stop early, all with one result
    */
-  record Loop(List<Integer> variables, BitSet checked, boolean isTidy, List<Integer> stops) {}
+  record Loop(
+      List<Integer> variables,
+      BitSet checked,
+      boolean isTidy,
+      boolean mayWrite,
+      List<Integer> stops) {}
 
   /** By its interface, name and number of arguments. */
   private static final Pattern STAGE =
@@ -44,9 +50,10 @@ final class Folds {
   }
 
   /** For the call that makes a stream. Null if that is no such stream. */
-  static @Nullable Loop streamAt(Site stream, TidyTurns tidy) {
+  static @Nullable Loop streamAt(Site stream, TidyTurns tidy, Reach reach) {
     DataFlow values = stream.method().values();
     boolean isTidy = true;
+    boolean mayWrite = false;
     int at = stream.at();
     do {
       List<DataFlow.Operand> users = values.usersOf(at);
@@ -55,14 +62,24 @@ final class Folds {
       }
       at = users.getFirst().at();
       isTidy &= tidy.areLikelyAt(at);
+      mayWrite |=
+          values.operandsOf(at).stream()
+              .skip(1)
+              .anyMatch(origins ->
+                  origins.isEmpty()
+                      || origins.stream()
+                          .anyMatch(it ->
+                              it < 0 || !WriteFree.isSuchALambda(values.instruction(it), reach)));
     } while (STAGE.matcher(nameOf(values.instruction(at))).matches());
     String end = nameOf(values.instruction(at));
     List<Integer> stops = isTidy && end.endsWith("Match1") ? List.of(at) : List.of();
-    return END.matcher(end).matches() ? new Loop(List.of(), new BitSet(), isTidy, stops) : null;
+    return END.matcher(end).matches()
+        ? new Loop(List.of(), new BitSet(), isTidy, mayWrite, stops)
+        : null;
   }
 
   /** For the call of {@code iterator} in {@code for (x : table)}. Null if that is no such loop. */
-  static @Nullable Loop loopAt(Site iterator, TidyTurns tidy) {
+  static @Nullable Loop loopAt(Site iterator, TidyTurns tidy, Reach reach) {
     Flow flow = iterator.method().values().flow;
     int store = flow.following(iterator.at());
     int head = flow.following(store);
@@ -87,9 +104,14 @@ final class Folds {
     int[] writes = CarriedLocals.writesIn(flow, body, test).toArray();
     List<Integer> stops = Stops.in(body, head, flow);
     boolean isTidy = body.length() <= exit && tidy.areLikelyIn(body, flow.following(start));
+    boolean mayWrite =
+        body.stream()
+            .anyMatch(at ->
+                at != flow.following(start)
+                    && !WriteFree.holds((Instruction) flow.code.get(at), reach));
     var checked = new BitSet();
     if (Stops.setAFlag(stops, writes, exit, flow)) {
-      return new Loop(variables, checked, isTidy, isTidy ? stops : List.of());
+      return new Loop(variables, checked, isTidy, mayWrite, isTidy ? stops : List.of());
     }
     DataFlow stack = DataFlow.ofStack(iterator.method());
     for (int write : writes) {
@@ -100,7 +122,7 @@ final class Folds {
       checked.or(accumulator.checked);
     }
     isTidy &= Stops.returnOneConstant(stops, iterator.method().values());
-    return new Loop(variables, checked, isTidy, isTidy ? stops : List.of());
+    return new Loop(variables, checked, isTidy, mayWrite, isTidy ? stops : List.of());
   }
 
   private static List<Integer> variablesOf(BitSet body, int beforeTheLoop, Flow flow) {

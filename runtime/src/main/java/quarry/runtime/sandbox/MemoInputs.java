@@ -157,7 +157,7 @@ final class MemoInputs {
   private boolean isStateless(JobClass type) {
     return !reach.classes.isEnum(type)
         && reach.classes.ancestry(type).own().stream().allMatch(t -> t.instanceFields().isEmpty())
-        && reach.present().stream().noneMatch(t -> t != type && reach.classes.isSubtype(t, type));
+        && !reach.hasSubclasses(type);
   }
 
   /** Whether this use of the method's own object may learn more of it than the key says. */

@@ -425,9 +425,7 @@ final class MemoKey {
    * Whether two objects of that type with equal fields are alike: no constants, and of one class.
    */
   private boolean isToldByItsFields(JobClass type) {
-    return !reach.classes.isEnum(type)
-        && reach.present().stream()
-            .noneMatch(it -> it != type && reach.classes.isSubtype(it, type));
+    return !reach.classes.isEnum(type) && !reach.hasSubclasses(type);
   }
 
   private static @Nullable MemoKey ofResult(

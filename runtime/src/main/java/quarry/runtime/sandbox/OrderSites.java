@@ -173,7 +173,7 @@ final class OrderSites {
     Folds.Loop loop = null;
     if (isStream || signature.startsWith("iterator()")) {
       var tidy = new TidyTurns(site, reach, origin -> memos.isPartOfAKey(site, origin));
-      loop = isStream ? Folds.streamAt(site, tidy) : Folds.loopAt(site, tidy);
+      loop = isStream ? Folds.streamAt(site, tidy, reach) : Folds.loopAt(site, tidy, reach);
     }
     if (loop != null) {
       code.dup();
@@ -212,6 +212,7 @@ final class OrderSites {
         code.dup().loadConstant(i).aload(loop.variables().get(i)).aastore();
       }
     }
+    load(loop.mayWrite());
     Support.call(load(mayStop).ldc(site.place()), Turns.class, isStream ? "ofStream" : "ofLoop");
   }
 

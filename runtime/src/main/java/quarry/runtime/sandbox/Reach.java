@@ -88,6 +88,10 @@ final class Reach {
     return present.values();
   }
 
+  boolean hasSubclasses(JobClass type) {
+    return present().stream().anyMatch(it -> it != type && classes.isSubtype(it, type));
+  }
+
   /** Whether a call of the method may run another. */
   boolean isOverridden(JobClass.Method method) {
     return method.isVirtual()

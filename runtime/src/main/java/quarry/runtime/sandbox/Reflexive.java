@@ -3,8 +3,12 @@ package quarry.runtime.sandbox;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LookupSwitchInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.classfile.instruction.SwitchCase;
+import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.reflect.AccessFlag;
 import java.util.BitSet;
@@ -68,7 +72,7 @@ final class Reflexive {
       steps.forEach(step -> reached.set(step.at()));
       List.copyOf(steps).forEach(this::follow);
     }
-    return values.flow.hasHandlers()
+    return mayRecover()
         ? ANY
         : reached.stream()
             .filter(at -> values.instruction(at) instanceof ReturnInstruction)
@@ -78,8 +82,52 @@ final class Reflexive {
             .collect(Collectors.toSet());
   }
 
+  /** The handler that a record pattern has only throws again. */
+  private boolean mayRecover() {
+    Flow flow = values.flow;
+    return flow.heads().stream()
+        .filter(flow::isHandler)
+        .flatMap(handler -> flow.reachable(handler, -1).stream())
+        .anyMatch(at -> values.instruction(at) instanceof ReturnInstruction);
+  }
+
+  /** Where the instruction leads. A switch whose first case is for the twins' type takes that. */
+  private List<Integer> successorsOf(int at) {
+    List<SwitchCase> cases =
+        switch (values.instruction(at)) {
+          case TableSwitchInstruction table -> table.cases();
+          case LookupSwitchInstruction lookup -> lookup.cases();
+          default -> List.of();
+        };
+    return cases.stream()
+        .filter(it -> it.caseValue() == 0)
+        .filter(_ ->
+            values.operandsOf(at).stream().flatMap(Set::stream).allMatch(this::findsTheFirstCase))
+        .findFirst()
+        .map(first -> List.of(values.flow.indexOf(first.target())))
+        .orElseGet(() -> values.flow.successors(at));
+  }
+
+  private boolean findsTheFirstCase(int origin) {
+    List<Set<Integer>> operands = values.operandsOf(origin);
+    return operands.size() == 2
+        && isWhole(operands.getFirst())
+        && signsOf(operands.getLast()).equals(Set.of(0))
+        && reach.checker.check(values.instruction(origin))
+            instanceof Checker.OwnCall(JobClass.Method finder)
+        && finder.name.startsWith(Desugar.HELPER)
+        && finder.code().stream()
+            .filter(it ->
+                it instanceof TypeCheckInstruction
+                    || it instanceof InvokeInstruction
+                    || it instanceof FieldInstruction)
+            .findFirst()
+            .filter(first -> first instanceof TypeCheckInstruction test && isOfTheTwins(test))
+            .isPresent();
+  }
+
   private void follow(Step step) {
-    List<Integer> next = values.flow.successors(step.at());
+    List<Integer> next = successorsOf(step.at());
     String test = values.instruction(step.at()).opcode().name();
     List<Set<Integer>> operands = values.operandsOf(step.at());
     for (int i = 0; i < next.size(); i++) {
@@ -141,7 +189,7 @@ final class Reflexive {
       if (isWhole(operands.getFirst())) {
         return resultsOf(call);
       }
-      return name.matches("(deepE|e)quals(IgnoreCase)?")
+      return name.matches("(deepE|e)quals(IgnoreCase)?|containsAll")
           ? Set.of(1)
           : name.matches("compare(To)?") ? Set.of(0) : ANY;
     }
@@ -165,8 +213,7 @@ final class Reflexive {
   }
 
   private boolean isOfTheTwins(TypeCheckInstruction test) {
-    return !method.is(AccessFlag.STATIC)
-        && twins.contains(DataFlow.parameter(0))
+    return isThisATwin()
         && reach.classes.ancestry(method.owner).own().stream()
             .anyMatch(type -> type.type().equals(test.type().asSymbol()));
   }
@@ -188,6 +235,7 @@ final class Reflexive {
     List<Set<Integer>> ofA = values.operandsOf(a);
     List<Set<Integer>> ofB = values.operandsOf(b);
     return a == b
+        || (isTheirClass(a) && isTheirClass(b))
         || (describe(a).equals(describe(b))
             && ofA.size() == ofB.size()
             && IntStream.range(0, ofA.size())
@@ -197,9 +245,32 @@ final class Reflexive {
                             && areAlike(ofA.get(i), ofB.get(i)))));
   }
 
+  private boolean isTheirClass(int origin) {
+    return switch (values.instruction(origin)) {
+      case InvokeInstruction call ->
+          (call.name().stringValue() + call.type()).equals("getClass()Ljava/lang/Class;")
+              && values.operandsOf(origin).size() == 1
+              && isWhole(values.operandsOf(origin).getFirst());
+      case ConstantInstruction literal ->
+          literal.constantValue().equals(method.owner.type())
+              && isThisATwin()
+              && !reach.hasSubclasses(method.owner);
+      default -> false;
+    };
+  }
+
+  private boolean isThisATwin() {
+    return !method.is(AccessFlag.STATIC) && twins.contains(DataFlow.parameter(0));
+  }
+
   /** To call a getter is to read its field. */
   private String describe(int at) {
     Instruction instruction = values.instruction(at);
+    if (instruction instanceof InvokeInstruction call
+        && call.opcode() == Opcode.INVOKEVIRTUAL
+        && Checker.isHashOrText(call.name().stringValue(), call.typeSymbol())) {
+      return call.name().stringValue();
+    }
     Instruction read =
         reach.checker.check(instruction) instanceof Checker.OwnCall(JobClass.Method callee)
             ? callee.getterOf()

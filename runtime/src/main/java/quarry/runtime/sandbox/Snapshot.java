@@ -31,6 +31,7 @@ final class Snapshot {
   private final Comparands comparands;
   private @Nullable Set<Object> tables;
   private @Nullable Predicate<Object> leftOut;
+  private Predicate<Object> isWatched = _ -> false;
   private boolean isBlind;
 
   /**
@@ -106,8 +107,12 @@ final class Snapshot {
     return isBlind;
   }
 
-  /** Before anything is added: leaves out the memos of those objects, and allows no others. */
-  void leaveOutMemosOf(Predicate<Object> holders) {
+  /**
+   * Before anything is added: leaves out the objects that others watch, and the memos of those
+   * holders. It then allows no other memos.
+   */
+  void leaveOut(Predicate<Object> watched, Predicate<Object> holders) {
+    isWatched = watched;
     leftOut = holders;
   }
 
@@ -115,7 +120,8 @@ final class Snapshot {
     return object != null
         && (!StaticCopier.isImmutableLeaf(object) || comparands.mayTellApart(object))
         && !seen.contains(object)
-        && !shared.contains(object);
+        && !shared.contains(object)
+        && !isWatched.test(object);
   }
 
   private void note(Object object, List<@Nullable Object> open) {

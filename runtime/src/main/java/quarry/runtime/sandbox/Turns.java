@@ -26,6 +26,7 @@ public final class Turns {
   final boolean mayStop;
 
   private final Object table;
+  private final boolean mayWrite;
   private final OwnStatics own = Statics.own(Meter.current());
   private final int depth = own.misses.depth;
   private final String place;
@@ -38,8 +39,9 @@ public final class Turns {
   private boolean hasBegun;
   private boolean isOver;
 
-  private Turns(Object table, boolean mayStop, String place) {
+  private Turns(Object table, boolean mayWrite, boolean mayStop, String place) {
     this.table = table;
+    this.mayWrite = mayWrite;
     this.mayStop = mayStop;
     this.place = place;
     own.misses.orders.unfinished.add(this);
@@ -50,12 +52,13 @@ public final class Turns {
       Iterator<?> elements,
       @Nullable Object table,
       @Nullable Object[] variables,
+      boolean mayWrite,
       boolean mayStop,
       String place) {
     if (table == null) {
       return elements;
     }
-    var turns = new Turns(table, mayStop, place);
+    var turns = new Turns(table, mayWrite, mayStop, place);
     turns.roots.add(KeyOrders.bottomOf(table));
     Collections.addAll(turns.roots, variables);
     return new Elements(turns, elements);
@@ -63,12 +66,12 @@ public final class Turns {
 
   /** For rewritten code: the same for a stream, whose functions are yet to come. */
   public static Stream<?> ofStream(
-      Stream<?> elements, @Nullable Object table, boolean mayStop, String place) {
+      Stream<?> elements, @Nullable Object table, boolean mayWrite, boolean mayStop, String place) {
     return table == null
         ? elements
         : StreamSupport.stream(
             Spliterators.spliteratorUnknownSize(
-                ofLoop(elements.iterator(), table, new Object[0], mayStop, place),
+                ofLoop(elements.iterator(), table, new Object[0], mayWrite, mayStop, place),
                 Spliterator.ORDERED),
             false);
   }
@@ -92,7 +95,7 @@ public final class Turns {
     if (test == null || table == null) {
       return test;
     }
-    var turns = new Turns(table, false, place);
+    var turns = new Turns(table, true, false, place);
     turns.roots.add(test);
     turns.roots.addAll(StaticCopier.contents(KeyOrders.bottomOf(table)));
     return new Removal(turns, test);
@@ -156,13 +159,13 @@ public final class Turns {
     Meter meter = Meter.current();
     Misses misses = own.misses;
     hasBegun = true;
-    if (own.isBlamed()) {
+    if (!mayWrite || own.isBlamed()) {
       return;
     }
     own.memosUsedByMiss();
     if (atFirst == null) {
       atFirst = misses.newSnapshot();
-      atFirst.leaveOutMemosOf(misses::outlastsTheTask);
+      atFirst.leaveOut(misses::mustStay, misses::outlastsTheTask);
       roots.forEach(atFirst::add);
       hashesAtFirst = meter.hashesGiven();
     } else if (atFirst.hasChanged(moved -> misses.orders.tables.addMoved(moved, table, depth))) {

@@ -1,0 +1,58 @@
+package quarry.runtime.sandbox;
+
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ArrayStoreInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** Tells code that plainly writes to no object: it stores to none, and calls only its like. */
+final class WriteFree {
+  /** The JDK's methods that neither write nor run any of the job's code. */
+  private static final Pattern CALLS =
+      Pattern.compile(
+          "java/lang/(Math .*|String (length|charAt|isEmpty)\\(.*"
+              + "|(Integer|Long|Double|Float|Short|Byte|Character|Boolean) \\w+\\([ZBCSIJFD]*\\).*)");
+
+  private static final int MAX_NESTING = 3;
+
+  private WriteFree() {}
+
+  static boolean holds(Instruction instruction, Reach reach) {
+    return holds(instruction, reach, 0);
+  }
+
+  /** For the call that makes a lambda: whether to apply that writes nothing. */
+  static boolean isSuchALambda(Instruction maker, Reach reach) {
+    return reach.checker.check(maker) instanceof Checker.OwnCall(JobClass.Method factory)
+        && factory.name.equals(Lambdas.FACTORY)
+        && factory.owner.methods.values().stream()
+            .filter(it -> it.isVirtual() && !Checker.isHashOrText(it.name, it.type))
+            .filter(it -> !it.signature().equals(KeyClasses.EQUALS))
+            .allMatch(it -> holdsIn(it, reach, 0));
+  }
+
+  private static boolean holds(Instruction instruction, Reach reach, int nesting) {
+    if (!(instruction instanceof InvokeInstruction call)) {
+      return !(instruction instanceof ArrayStoreInstruction
+          || instruction.opcode() == Opcode.PUTFIELD
+          || instruction.opcode() == Opcode.PUTSTATIC);
+    } else if (reach.checker.check(call) instanceof Checker.OwnCall(JobClass.Method callee)) {
+      return nesting < MAX_NESTING
+          && !reach.isOverridden(callee)
+          && holdsIn(callee, reach, nesting + 1);
+    }
+    String name = Formulas.describe(call);
+    return CALLS.matcher(name).matches()
+        || (name.matches("java/util/Map\\$Entry get(Key|Value)\\(.*")
+            && reach.present().stream()
+                .noneMatch(it -> reach.classes.ancestry(it).platform().contains(Map.Entry.class)));
+  }
+
+  private static boolean holdsIn(JobClass.Method method, Reach reach, int nesting) {
+    return !method.code().isEmpty()
+        && method.code().stream()
+            .allMatch(it -> !(it instanceof Instruction each) || holds(each, reach, nesting));
+  }
+}
