@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
@@ -24,12 +25,10 @@ import quarry.wire.Frame;
 
 /**
  * Works out how others can reach this peer. Unless it was given an address it keeps relays, also
- * when dialling back worked: the peer that tried may have been inside the same firewall.
+ * when dialling back worked: the peer that tried may have been inside the same firewall. So may the
+ * relays be, which only a sender can tell: see {@link RelaySearch}.
  */
 public final class Reachability {
-  private static final int RELAYS = 2;
-  private static final int KEEP_ALIVE_TICKS = 4;
-
   private static final int PROBE_RETRY_TICKS = 5;
   private static final int PROBE_AGAIN_TICKS = 600;
 
@@ -69,21 +68,25 @@ public final class Reachability {
   public Member.Presence presence(boolean mostlyAwake) {
     return new Member.Presence(
         address == null ? "" : address.toString(),
-        List.copyOf(relays),
+        Stream.concat(relays.stream(), network.spares().linked().stream()).distinct().toList(),
         address != null && mostlyAwake);
   }
 
   public void tick() {
     ticks++;
-    if (given) {
-      return;
+    network.search().tick(sampler);
+    network.spares().tick();
+    if (!given) {
+      noticeMove();
     }
-    noticeMove();
-    keepRelays();
+    // Spares alone would leave a peer in the hands of those who chose themselves.
+    if (!given || !relays.isEmpty() || !network.spares().linked().isEmpty()) {
+      keepRelays();
+    }
     if (ticks % PROBE_AGAIN_TICKS == 0) {
       dialRelaysAfresh();
     }
-    if (ticks >= probeAtTick) {
+    if (!given && ticks >= probeAtTick) {
       probe();
     }
   }
@@ -109,19 +112,20 @@ public final class Reachability {
 
   /** A relay whose link broke stays announced while it is dialled again: others still know it. */
   private void keepRelays() {
-    relays.removeIf(relay -> !keepLinked(relay));
-    int missing = RELAYS - courted.size() - (int) relays.stream().filter(this::isOpen).count();
+    relays.removeIf(relay -> !network.routes().keepLinked(relay));
+    int missing =
+        Relaying.DRAWN - courted.size() - (int) relays.stream().filter(this::isOpen).count();
     if (missing > 0) {
       courted.addAll(findRelays(missing));
     }
-    courted.removeIf(relay -> !keepLinked(relay));
+    courted.removeIf(relay -> !network.routes().keepLinked(relay));
     for (PeerId relay : List.copyOf(courted)) {
       if (network.routes().linkTo(relay) != null) {
         courted.remove(relay);
         relays.add(relay);
       }
     }
-    while (relays.size() > RELAYS) {
+    while (relays.size() > Relaying.DRAWN) {
       relays.remove(Collections.min(relays, Comparator.comparing(this::isOpen)));
     }
   }
@@ -146,19 +150,6 @@ public final class Reachability {
                 _ -> shut.add(relay));
       }
     }
-  }
-
-  /** False once dialling it has failed. */
-  private boolean keepLinked(PeerId relay) {
-    Routes routes = network.routes();
-    Link link = routes.linkTo(relay);
-    if (link == null && !routes.looksDiallable(relay)) {
-      return false;
-    }
-    if (link == null || link.idleTicks() >= KEEP_ALIVE_TICKS) {
-      routes.send(relay, Link.signal(Frame.Signal.PING));
-    }
-    return true;
   }
 
   private List<PeerId> findRelays(int count) {

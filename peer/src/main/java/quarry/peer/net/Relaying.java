@@ -5,6 +5,8 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.identity.Identity;
@@ -27,11 +29,29 @@ final class Relaying {
   private static final int PEERS_REMEMBERED = 4096;
   private static final long BOUNCE_REMEMBERED_MS = 2000;
 
+  /** How many relays a peer draws for itself. It announces them first, and then its spares. */
+  static final int DRAWN = 2;
+
+  private static final Hash OFFER = Hasher.of("offer to relay 1").hash();
+
+  /** How a relay looks from here, the least promising first. */
+  private enum Prospect {
+    NONE,
+    SUSPECT,
+    FAILED_BEFORE,
+    SPARE_TO_DIAL,
+    SPARE_LINKED,
+    TO_DIAL,
+    LINKED
+  }
+
   private record Path(PeerId relay, PeerId to) {}
 
   private final Host host;
   private final Routes routes;
   private final Receiver receiver;
+  private final Consumer<PeerId> lost;
+  private final Consumer<Identity> offered;
   private final Announcements announcements = new Announcements();
 
   /** The relay through which each peer last wrote, which serves before gossip names any. */
@@ -40,10 +60,17 @@ final class Relaying {
   private final Lru<Path, Long> failedAtMs = new Lru<>(PEERS_REMEMBERED);
   private final Lru<OwnerId, RateLimit> rates = new Lru<>(PEERS_REMEMBERED);
 
-  Relaying(Host host, Routes routes, Receiver receiver) {
+  Relaying(
+      Host host,
+      Routes routes,
+      Receiver receiver,
+      Consumer<PeerId> lost,
+      Consumer<Identity> offered) {
     this.host = host;
     this.routes = routes;
     this.receiver = receiver;
+    this.lost = lost;
+    this.offered = offered;
   }
 
   /** False if the peer has no relay that is worth trying. */
@@ -64,6 +91,44 @@ final class Relaying {
     }
     post(relay, signed.toBuilder().setMessage(bytes));
     return true;
+  }
+
+  /** Offers to be the peer's relay, once by every way that may lead there. */
+  void offer(PeerId to) {
+    Relayed.Builder offer =
+        Relayed.newBuilder()
+            .setTo(to.bytes())
+            .setOffer(true)
+            .setSignature(host.signer().sign(digest(to, OFFER)));
+    Stream<PeerId> ways =
+        routes.linkTo(to) == null
+            ? Stream.concat(Stream.of(to), announcedBy(to).stream())
+            : Stream.of(to);
+    ways.filter(way -> !way.equals(host.self()) && routes.mayReach(way))
+        .forEach(way -> post(way, offer));
+  }
+
+  /** Whether the peer has said how to reach it, and none of that works from here. */
+  boolean isWalledOff(PeerId peer) {
+    Member member = receiver.find(peer);
+    List<PeerId> relays = announcedBy(peer);
+    return member != null
+        && !(member.presence().address().isEmpty() && relays.isEmpty())
+        && !routes.mayReach(peer)
+        && relays.stream().noneMatch(relay -> relay.equals(host.self()) || routes.mayReach(relay));
+  }
+
+  /**
+   * The drawn relays of a peer with spares have failed someone, so they are not dialled in turn.
+   */
+  void prepare(PeerId to) {
+    List<PeerId> relays = announcedBy(to);
+    if (relays.size() > DRAWN) {
+      relays.stream()
+          .limit(DRAWN)
+          .filter(relay -> !relay.equals(host.self()))
+          .forEach(routes::dialAhead);
+    }
   }
 
   private void post(PeerId relay, Relayed.Builder envelope) {
@@ -110,14 +175,14 @@ final class Relaying {
   /** The relay could not be reached or could not deliver, so try the next. */
   void retry(PeerId relay, Relayed envelope) {
     PeerId to = PeerId.from(envelope.getTo());
-    if (!relaysOf(to).contains(relay)) {
+    if (envelope.getOffer() || !relaysOf(to).contains(relay)) {
       return;
     }
     failedAtMs.put(new Path(relay, to), host.loop().nowMs());
     Link direct = routes.linkTo(to);
     PeerId next = direct == null ? bestRelay(to) : to;
     if (next == null) {
-      receiver.unreachable(to);
+      lost.accept(to);
     } else {
       routes.send(next, Frame.newBuilder().setRelayed(envelope).build());
     }
@@ -125,13 +190,16 @@ final class Relaying {
 
   private void open(PeerId relay, Relayed envelope) {
     ByteString bytes = envelope.getMessage();
-    if (bytes.isEmpty() && envelope.getAnnounced().isEmpty()) {
+    if (bytes.isEmpty() && envelope.getAnnounced().isEmpty() && !envelope.getOffer()) {
       return;
     }
     Hash hash;
     Identity sender;
     try {
-      hash = bytes.isEmpty() ? Hash.from(envelope.getAnnounced()) : hash(bytes);
+      hash =
+          envelope.getOffer()
+              ? OFFER
+              : bytes.isEmpty() ? Hash.from(envelope.getAnnounced()) : hash(bytes);
       sender = host.trust().signatures().signer(digest(host.self(), hash), envelope.getSignature());
     } catch (Malformed e) {
       // Nobody is named: it may be the relay's work, or that of whoever gave it to the relay.
@@ -143,6 +211,10 @@ final class Relaying {
     // The link cannot be read more slowly, since it carries other members' messages too.
     if (rate.delayMs(nowMs, 0) > 0) {
       host.monitor().count("net_frames_dropped", 1);
+      return;
+    }
+    if (envelope.getOffer()) {
+      offered.accept(sender);
       return;
     }
     if (bytes.isEmpty()) {
@@ -173,28 +245,47 @@ final class Relaying {
     return rate;
   }
 
-  /** A relay with a sound link if there is one, else one to dial, else one with a doubtful link. */
   private @Nullable PeerId bestRelay(PeerId to) {
     PeerId best = null;
-    int bestRank = 0;
+    Prospect bestProspect = Prospect.NONE;
     for (PeerId relay : relaysOf(to)) {
       Long failedMs = failedAtMs.get(new Path(relay, to));
       if (failedMs != null && host.loop().nowMs() - failedMs < BOUNCE_REMEMBERED_MS) {
         continue;
       }
-      Link link = routes.linkTo(relay);
-      int rank = link == null ? (routes.looksDiallable(relay) ? 2 : 0) : link.isSuspect() ? 1 : 3;
-      if (rank > bestRank) {
+      Prospect prospect = prospectOf(relay, announcedBy(to).indexOf(relay) >= DRAWN);
+      if (prospect.compareTo(bestProspect) > 0) {
         best = relay;
-        bestRank = rank;
+        bestProspect = prospect;
       }
     }
     return best;
   }
 
-  private List<PeerId> relaysOf(PeerId peer) {
+  /** A spare chose itself and may be a liar, so it serves only where the drawn relays fail. */
+  private Prospect prospectOf(PeerId relay, boolean isSpare) {
+    Link link = routes.linkTo(relay);
+    if (link != null) {
+      return link.isSuspect()
+          ? Prospect.SUSPECT
+          : isSpare ? Prospect.SPARE_LINKED : Prospect.LINKED;
+    }
+    if (!routes.looksDiallable(relay)) {
+      return Prospect.NONE;
+    }
+    if (routes.hasFailed(relay)) {
+      return Prospect.FAILED_BEFORE;
+    }
+    return isSpare ? Prospect.SPARE_TO_DIAL : Prospect.TO_DIAL;
+  }
+
+  private List<PeerId> announcedBy(PeerId peer) {
     Member member = receiver.find(peer);
-    List<PeerId> relays = new ArrayList<>(member == null ? List.of() : member.presence().relays());
+    return member == null ? List.of() : member.presence().relays();
+  }
+
+  private List<PeerId> relaysOf(PeerId peer) {
+    List<PeerId> relays = new ArrayList<>(announcedBy(peer));
     PeerId last = heardThrough.get(peer);
     if (last != null) {
       relays.add(last);

@@ -16,6 +16,7 @@ import quarry.wire.Frame;
 /** The one link in use to each peer, and the frames that wait while a link is being made. */
 final class Routes {
   private static final int MAX_WAITING_PEERS = 4096;
+  private static final int KEEP_ALIVE_TICKS = 4;
   private static final long FIRST_BACKOFF_MS = 125;
   private static final long MAX_BACKOFF_MS = 2000;
   private static final long FAILURE_REMEMBERED_MS = 60_000;
@@ -63,6 +64,36 @@ final class Routes {
   /** Whether the peer has an address that has not lately failed. */
   boolean looksDiallable(PeerId peer) {
     return addresses.apply(peer) != null && recentFailure(peer) == null;
+  }
+
+  /** Whether the last dial of its present address failed, however long ago. */
+  boolean hasFailed(PeerId peer) {
+    Failure failure = failures.get(peer);
+    return failure != null && failure.address().equals(addresses.apply(peer));
+  }
+
+  /** Whether there is a link to the peer, or hope of one. */
+  boolean mayReach(PeerId peer) {
+    return current.containsKey(peer) || looksDiallable(peer);
+  }
+
+  /** Makes a link ahead of need, with a frame that asks for nothing. */
+  void dialAhead(PeerId peer) {
+    if (!current.containsKey(peer) && !waiting.containsKey(peer) && looksDiallable(peer)) {
+      send(peer, Link.signal(Frame.Signal.PONG));
+    }
+  }
+
+  /** Keeps a link open, if called every tick. False once dialling the peer has failed. */
+  boolean keepLinked(PeerId peer) {
+    if (!mayReach(peer)) {
+      return false;
+    }
+    Link link = current.get(peer);
+    if (link == null || link.idleTicks() >= KEEP_ALIVE_TICKS) {
+      send(peer, Link.signal(Frame.Signal.PING));
+    }
+    return true;
   }
 
   /** Sends on the link to the peer, dialling first if there is none. */

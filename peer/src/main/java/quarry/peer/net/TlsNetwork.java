@@ -32,6 +32,8 @@ public final class TlsNetwork implements Network {
   private final Links links;
   private final Routes routes;
   private final Relaying relaying;
+  private final RelaySearch search;
+  private final SpareRelays spares;
   private final Clones clones;
   private final Map<Link, Integer> callsUnderWay = new HashMap<>();
   private final DialBack dialBack;
@@ -48,7 +50,9 @@ public final class TlsNetwork implements Network {
     sockets = new Sockets(key, host.loop(), host.monitor(), room);
     links = new Links(host, sockets, greeter, new Dispatch());
     routes = new Routes(host, links, room, this::addressOf, this::undeliverable);
-    relaying = new Relaying(host, routes, receiver);
+    spares = new SpareRelays(host.self(), routes);
+    relaying = new Relaying(host, routes, receiver, this::lost, spares::offered);
+    search = new RelaySearch(host, routes, relaying, receiver);
     clones = new Clones(host, greeter.instance());
     dialBack = new DialBack(host, links);
   }
@@ -88,6 +92,9 @@ public final class TlsNetwork implements Network {
       return;
     }
     Link link = routes.linkTo(to);
+    if (link == null) {
+      relaying.prepare(to);
+    }
     boolean direct = link == null ? routes.looksDiallable(to) : !link.isSuspect();
     if (direct || !relaying.send(to, message)) {
       routes.send(to, Frame.newBuilder().setMessage(message).build());
@@ -135,6 +142,14 @@ public final class TlsNetwork implements Network {
     return links;
   }
 
+  RelaySearch search() {
+    return search;
+  }
+
+  SpareRelays spares() {
+    return spares;
+  }
+
   DialBack dialBack() {
     return dialBack;
   }
@@ -157,11 +172,23 @@ public final class TlsNetwork implements Network {
       if (frame.hasRelayed()) {
         relaying.retry(peer, frame.getRelayed());
       }
-      lost |= !frame.hasMessage() || !relaying.send(peer, frame.getMessage());
+      lost |= frame.hasMessage() ? !relaying.send(peer, frame.getMessage()) : !isTentative(frame);
     }
     if (lost) {
-      receiver.unreachable(peer);
+      lost(peer);
     }
+  }
+
+  /** Such frames are expected to fail, and one search for a relay must not set off another. */
+  private static boolean isTentative(Frame frame) {
+    return frame.hasSought()
+        || frame.getRelayed().getOffer()
+        || frame.getSignal() == Frame.Signal.PONG;
+  }
+
+  private void lost(PeerId peer) {
+    search.missed(peer);
+    receiver.unreachable(peer);
   }
 
   private void serve(Link client, Frame.Call call) {
@@ -220,6 +247,7 @@ public final class TlsNetwork implements Network {
         }
         case RELAYED -> relaying.receive(link, frame.getRelayed());
         case BOUNCED -> relaying.retry(link.peer(), frame.getBounced());
+        case SOUGHT -> search.help(link, PeerId.from(frame.getSought()));
         case DIAL_BACK -> dialBack.serve(link, frame.getDialBack());
         case DIALLED_BACK -> dialBack.answered(link, frame.getDialledBack());
         case CLONED_AT -> clones.told(link, frame.getClonedAt());

@@ -41,6 +41,10 @@ final class Node implements Receiver, AutoCloseable {
   final BlockingQueue<Received> inbox = new LinkedBlockingQueue<>();
   final BlockingQueue<Asked> asked = new LinkedBlockingQueue<>();
   final List<PeerId> unreachable = new CopyOnWriteArrayList<>();
+
+  /** The peers that this one cannot dial, though others can. */
+  final List<PeerId> walledOff = new CopyOnWriteArrayList<>();
+
   volatile BiConsumer<Identity, Message> handler =
       (from, message) -> inbox.add(new Received(from.peer(), payload(message)));
   private final Map<PeerId, Member> directory;
@@ -137,7 +141,15 @@ final class Node implements Receiver, AutoCloseable {
 
   @Override
   public Member find(PeerId peer) {
-    return directory.get(peer);
+    Member member = directory.get(peer);
+    if (member == null || !walledOff.contains(peer) || member.presence().address().isEmpty()) {
+      return member;
+    }
+    // Its own port answers with the wrong key, so the dial fails.
+    return new Member(
+        member.identity(),
+        new Member.Presence(
+            address.toString(), member.presence().relays(), member.presence().steady()));
   }
 
   @Override
