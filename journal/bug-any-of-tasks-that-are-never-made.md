@@ -13,3 +13,6 @@
 **Cost.** Such a function is called twice for each task, the first time on one core. A range's batch size of 0 now means "not rehearsed".
 
 **Rejected.** Making all such tasks at once, which a join of a billion cannot afford.
+
+**What failed.** A second tester found that the first rehearsal ran 32 batches with no bound on their fuel, so a function that gets dearer hid an early true task. It also missed a cursor in a static field.
+The first part is now one batch, and a job whose tasks change statics rehearses too (`MakerThatGetsDearerUnderAny`, `MakerChangesAStaticUnderAny`). A call may still reach a limit at up to twice the true task's index.

@@ -11,3 +11,5 @@
 **Test.** `SharedRowsBesideTheirView` in `SharedObjectsTest`.
 
 **Cost.** A shared task that changes such an array fails at the line.
+
+**What failed.** A second tester found that a checked task's value which was like such a part then failed with a `NullPointerException` (`CheckedRowBesideAView`).

@@ -57,7 +57,10 @@ public final class Baggage implements JobRecord.Copier {
   /** How much of the latest parcel is arrays that were {@link #packed} already. */
   long repeatedBytes;
 
+  /** What the memos held when that was first asked. A join's function may add to them. */
   private @Nullable Set<Object> remembered;
+
+  private boolean hasRunAgain;
   private @Nullable Set<Object> staticEntries;
 
   private @Nullable Crates crates;
@@ -145,6 +148,7 @@ public final class Baggage implements JobRecord.Copier {
     tables = null;
     packed = null;
     remembered = null;
+    hasRunAgain = false;
     staticEntries = null;
     crates = null;
     watch.clear();
@@ -202,14 +206,15 @@ public final class Baggage implements JobRecord.Copier {
     }
   }
 
-  /** Whether the code may change anything that it holds. If in doubt, it may. */
-  public boolean mayChangeWhatItHolds(Object code) {
-    return Reading.allIn(List.of(code)).stream()
-        .anyMatch(it ->
-            Views.isView(it)
-                || (Watch.canChange(it)
-                    && codec.mayWrite(code.getClass(), it)
-                    && codec.handover.mayBeWrittenIfGiven(it)));
+  /** Whether the code may change a static field, or anything that it holds. If in doubt, it may. */
+  public boolean mayLeaveAChange(Object code) {
+    return codec.handover.changesStatics
+        || Reading.allIn(Collections.singletonList(code)).stream()
+            .anyMatch(it ->
+                Views.isView(it)
+                    || (Watch.canChange(it)
+                        && codec.mayWrite(code.getClass(), it)
+                        && codec.handover.mayBeWrittenIfGiven(it)));
   }
 
   /** Ends a run. Throws {@link TaskFailure} if another task would miss what it has written. */
@@ -274,8 +279,11 @@ public final class Baggage implements JobRecord.Copier {
     return repeatedBytes;
   }
 
-  /** This code of the job has run, and may have changed arrays that were packed before. */
+  /** This code of the job has run, and may have changed packed arrays or filled memos. */
   public void ran(Object code) {
+    hasRunAgain = true;
+    staticEntries = null;
+    originals.forgetStaticSets();
     if (packed != null) {
       packed.removeIf(array -> codec.mayWrite(code.getClass(), array));
     }
@@ -319,7 +327,7 @@ public final class Baggage implements JobRecord.Copier {
       }
       remembered = Reading.allIn(tables);
     }
-    return remembered.contains(object);
+    return remembered.contains(object) || (hasRunAgain && codec.handover.outlastsTheTask(object));
   }
 
   /** Whether the entry may be a part of a map that a static field or a memo holds. */

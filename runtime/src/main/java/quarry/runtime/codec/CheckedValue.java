@@ -95,7 +95,8 @@ public final class CheckedValue {
 
   /** The same for the objects of a {@link Loan}. Each is tied to the parts that it is like. */
   public void tieTo(List<?> lent, Baggage baggage) {
-    twinsAmong(lent)
+    // No other task holds what was lent only as a part of another object.
+    twinsAmong(lent.stream().filter(it -> it != null && baggage.shownThrough(it) != null).toList())
         .forEach((index, twins) -> {
           Object twin =
               twins.stream().filter(Codec::mayChange).findFirst().orElse(twins.getFirst());

@@ -41,8 +41,12 @@ final class Originals {
     this.handover = handover;
   }
 
-  void clear() {
+  void forgetStaticSets() {
     knowsStaticSets = false;
+  }
+
+  void clear() {
+    forgetStaticSets();
     if (!roots.isEmpty() || !reached.isEmpty() || !owners.isEmpty()) {
       roots.clear();
       reached = Set.of();

@@ -91,6 +91,11 @@ public record Translation(Version from, Version to) {
         "it now reads a component whose objects the join's values may hold too, and the failed job did not keep their identity");
   }
 
+  private boolean isCompared(Object object) {
+    return to.codec.comparesObjects
+        || to.codec.handover.placeThatTellsApart(object.getClass()) != null;
+  }
+
   private boolean showsIdentity(Object object) {
     return to.codec.comparesObjects
         || object.getClass().isArray()
@@ -169,7 +174,7 @@ public record Translation(Version from, Version to) {
       List<Object> alike = constantsLike(contents, to.codec);
       Malformed.unless(
           contents instanceof String
-              || !showsIdentity(contents)
+              || !isCompared(contents)
               || (alike.size() == 1 && constantsLike(old, from.codec).size() == 1),
           "the task holds a static "
               + Names.ofClass(contents.getClass())

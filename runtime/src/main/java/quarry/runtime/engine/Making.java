@@ -70,7 +70,8 @@ final class Making {
   static Node ofJoin(Vertex.Kind gate, Object maker, int count, Planner planner) {
     if (cannotChange(maker, planner)) {
       Body body = planner.encode(maker, Body.RUN, Holders.Use.REPEATED);
-      return planner.gate(new Range.Indexed(gate, body, 0, count, Cuts.FAN_OUT));
+      return planner.gate(
+          new Range.Indexed(gate, body, 0, count, batchFor(gate, maker, Cuts.FAN_OUT, planner)));
     }
     planner.baggage.makesTasks(maker);
     Body packed = packIfItCanTravel(maker, planner);
@@ -81,8 +82,7 @@ final class Making {
       making.makeBatch(Math.min(count, batchOf(packed)));
       making.dealOut(count, packed.parcel().objects >= count);
       if (!making.isComplete(count) && !making.hasChanged()) {
-        boolean rehearses = gate == Vertex.Kind.ANY && planner.baggage.mayChangeWhatItHolds(maker);
-        int batch = rehearses ? Range.Indexed.UNREHEARSED : making.tasks.size();
+        int batch = batchFor(gate, maker, making.tasks.size(), planner);
         return making.inBatches(
             planner.encode(maker, Body.RUN, Holders.Use.REPEATED), count, batch);
       }
@@ -110,6 +110,12 @@ final class Making {
     return making.isComplete(range.to)
         ? planner.gate(range.gate, making.tasks.toArray())
         : making.inBatches(range.maker, range.to, making.tasks.size());
+  }
+
+  private static int batchFor(Vertex.Kind gate, Object maker, int usual, Planner planner) {
+    return gate == Vertex.Kind.ANY && planner.baggage.mayLeaveAChange(maker)
+        ? Range.Indexed.UNREHEARSED
+        : usual;
   }
 
   static int batchOf(Body maker) {

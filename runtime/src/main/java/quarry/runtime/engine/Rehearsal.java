@@ -26,7 +26,7 @@ final class Rehearsal {
   /** The gate over the rehearsed part of the range, and the rest. */
   Node plan() {
     Rope before = state();
-    long wanted = Math.max(range.from, Limits.FAN_OUT * (long) Making.batchOf(range.maker));
+    long wanted = Math.max(range.from, Making.batchOf(range.maker));
     int end = (int) Math.min(range.to, range.from + wanted);
     int batch =
         callFrom(
@@ -36,8 +36,8 @@ final class Rehearsal {
     }
     int next = range.from + batch;
     while (next < end && Meter.current().used() < MAX_FUEL) {
-      int calls = callFrom(next, Math.min(end - next, batch), Long.MAX_VALUE);
-      if (!state().isSameAs(before)) {
+      int calls = Math.min(end - next, batch);
+      if (callFrom(next, calls, 4 * Making.BATCH_FUEL) < calls || !state().isSameAs(before)) {
         break;
       }
       next += calls;

@@ -39,6 +39,9 @@ public final class Handover {
       Map<Integer, Set<String>> capturesRead,
       Map<Integer, Set<String>> inputsRead) {}
 
+  /** Whether tasks change a static field that they must put back. */
+  public final boolean changesStatics;
+
   private final List<@Nullable Object> lasting = new ArrayList<>();
   private final Map<String, Footprint> footprints = new HashMap<>();
   private final Map<String, String> lines = new HashMap<>();
@@ -69,6 +72,12 @@ public final class Handover {
     guarded = types.tableKinds;
     lookalikes = plan.lookalikes;
     standIns = statics.standIns;
+    changesStatics =
+        plan.slots.stream()
+            .anyMatch(it ->
+                it.discipline() == StaticPlan.Discipline.RESTORE
+                    && plan.isChangedByTasks(it)
+                    && !plan.isRootsOwn(it.field()));
     foreignWrites = new ForeignWrites(reach, plan);
     Footprints all = new Footprints(reach);
     comparesObjects = Comparisons.anyOfObjects(reach);

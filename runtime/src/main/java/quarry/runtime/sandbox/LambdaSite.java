@@ -16,9 +16,7 @@ import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.Utf8Entry;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.ExceptionCatch;
-import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.LookupSwitchInstruction;
 import java.lang.classfile.instruction.SwitchCase;
@@ -204,9 +202,15 @@ public record LambdaSite(
               .map(it -> it.name().stringValue())
               .findAny()
               .orElse(UNNAMED);
-      case FieldInstruction field -> field.name() + "::";
-      case InvokeInstruction call -> call.name() + "()::";
-      case null, default -> "::";
+      // Any edit before it in the method may be one of that expression.
+      case null, default ->
+          "receiver "
+              + Integer.toHexString(
+                  before.stream()
+                      .filter(it -> !(it instanceof InvokeDynamicInstruction))
+                      .toList()
+                      .toString()
+                      .hashCode());
     };
   }
 
