@@ -53,6 +53,8 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [`replay --with` ran the wrong lambda](bug-replay-takes-another-lambda.md)
 - [HTTP and Python gave a doubtful result with no warning](bug-convicted-left-out-of-results.md)
 - [Python changed some arguments silently](bug-python-text-arguments.md)
+- [`replay --with` lost identities and orders](bug-replay-loses-identity-and-order.md)
+- [A job at f = 0 ended with a false value while the audit that exposed it still ran](bug-job-ends-before-its-audit.md)
 
 ### Plain Java
 
@@ -88,6 +90,13 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A memo's value showed the order of the set that was its key](bug-order-of-a-key.md)
 - [Any `groupingBy` or `distinct` refused a job that passed on a memo's arrays](bug-streams-seemed-to-compare-everything.md)
 - [Commons Math's tests and distributions failed for a generator that they never used](bug-unused-generators-read-the-clock.md)
+- [A change was lost to a continuation that read only a range or an entry](bug-range-or-entry-hides-its-original.md)
+- [`any` said true for a task that plain Java never makes](bug-any-of-tasks-that-are-never-made.md)
+- [A shared task could not give back its list of arrays](bug-lent-collection-seemed-changed.md)
+- [A change to a memo's list was lost if a join's function had handed it out](bug-maker-hands-out-memos-values.md)
+- [A cleared hash table of a library's showed how far it had grown](bug-cleared-table-shows-its-capacity.md)
+- [A memo's key was taken to keep what it had lost](bug-keys-that-seemed-whole.md)
+- [An `==` in `compareTo` was taken for a short cut, though it decided](bug-short-cut-that-decides.md)
 
 ### Lost jobs and results
 
@@ -115,6 +124,12 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [Revocations in a row lost other members' jobs](bug-revocations-at-once.md)
 - [A committee that was down to its quorum was stranded by its next restart](bug-bare-quorum.md)
 - [Jobs on small grids lost their spare seat, or never got it](bug-spare-seat-missing.md)
+- [A second `leave` could erase the last copies of a result](bug-second-leave-loses-a-result.md)
+- [A refused `leave` succeeded at the second try, and lost the job](bug-second-leave-forgets-a-hand-over.md)
+- [A loop of `revoke` lost a result on a large grid](bug-revoke-misses-the-holders.md)
+- [A sleeper lost its seat, and a keeper that was gone kept its own](bug-wrong-seat-vacated.md)
+- [A power cut could make a sound folder look restored](bug-power-cut-looks-like-a-restore.md)
+- [A peer that could not vote still took seats](bug-seats-without-votes.md)
 
 ### Security and crashes
 
@@ -130,6 +145,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [An honest relay was named for another member's bad frame](bug-blamed-relay.md)
 - [A forged task ended the worker](bug-short-hash-ends-the-worker.md)
 - [A sweep of jobs with large roots ended the peer that took them over HTTP](bug-large-roots-end-the-peer.md)
+- [A revocation was undone by a copy of the operator's folder](bug-rival-charters.md)
 
 ### Jobs that a liar held up
 
@@ -146,6 +162,9 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A thief could live on new deadlines](bug-returned-loans.md)
 - [A host that backdated its lies was not shunned](bug-backdated-lies.md)
 - [A lying board could still aim the whole grid at one peer](bug-lying-board-aims-a-crowd.md)
+- [One request for endless checks stopped other people's jobs](bug-endless-checks.md)
+- [A long false item that claimed to be quick was run by the whole grid](bug-long-lie-claims-to-be-quick.md)
+- [A witness that called every date too old held its hosts for ever](bug-witness-keeps-a-host-asking.md)
 
 ### Searches that did not end
 
@@ -202,7 +221,9 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 
 - [A saved job was told "busy"](bug-busy-but-saved.md)
 - [A cancel did not stop an audit](bug-cancel-does-not-stop-an-audit.md)
+- [The Java client could not do without its first contacts](bug-clients-learn-no-peers.md)
 - [A volunteer who gave one core had two busy for minutes](bug-core-limit-is-passed.md)
+- [Nothing could mend a damaged charter](bug-damaged-charter-cannot-be-mended.md)
 - [A project as an editor saves it was busy for ever, or a bug in Quarry](bug-editors-projects.md)
 - [A failed `service install` forgot the service's options](bug-failed-install-forgets-options.md)
 - [Status and profiles showed false figures](bug-false-figures.md)
@@ -211,9 +232,13 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A peer that stopped on a full drive raised the alarm for bugs](bug-full-drive-called-a-bug.md)
 - [A member with no room stopped `quarry leave`](bug-full-heir-stops-leave.md)
 - [A full list of jobs took no new ones](bug-full-list-hides-new-jobs.md)
+- [A client waited on the same few silent gateways](bug-gateways-behind-firewalls.md)
+- [A half-saved job keeps its keepers from leaving (open)](bug-half-saved-job-blocks-leave.md)
+- [`status` said that no keeper answered while most did](bug-keepers-said-not-to-answer.md)
 - [After an upgrade, a retry with the same Idempotency-Key got 409](bug-key-reused-after-upgrade.md)
 - [`submit` refused a root task that `run` accepted](bug-large-root-refused.md)
 - [The Java client threw on the status of a job with a large value](bug-large-value-in-status.md)
+- [`leave` hung if the peer was just starting](bug-leave-at-a-start-hangs.md)
 - [`quarry limits` erased comments and did not know "none"](bug-limits-file.md)
 - [A local grid did not start after a revocation, and its copy joined it](bug-local-grid-with-a-revoked-peer.md)
 - [A name of 64 hex digits found no job](bug-name-like-an-id.md)
@@ -222,17 +247,26 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [Two taps cancelled a job, and the page showed false things](bug-page-cancels-by-accident.md)
 - [A full disk made a valid job "refused", and bad jobs gave 500](bug-passing-trouble-refused.md)
 - [An ended job's profile differed between peers](bug-profiles-differ.md)
+- [The Python client waited 180 s for a frozen peer](bug-python-waits-for-a-frozen-peer.md)
+- [Peers kept relays inside their own campus firewall](bug-relays-inside-the-firewall.md)
 - [The release failed in an accented folder, and lacked its debugger](bug-release-does-not-start.md)
+- [A client forgot good peers for a short list](bug-remembered-peers-run-short.md)
 - [A restored folder that was then rotated cannot renew later members](bug-renewal-after-restore-and-rotation.md)
 - [Following the upgrade steps took away the right to submit](bug-renewal-drops-terms.md)
 - [Replacing all first contacts split the grid for half an hour](bug-replaced-contacts-split-the-grid.md)
+- [`replay --with` cannot run a failure inside a search (open)](bug-replay-of-a-search.md)
 - [A retired or revoked job was called certified](bug-retired-job-called-certified.md)
 - [A keyed retry of a resumption was refused though its job was saved](bug-retried-resumption-refused.md)
 - [submit said "refused" of a saved job if its ticket did not fit the disk](bug-saved-but-refused.md)
 - [The profile of a search showed almost no span](bug-searches-have-no-span.md)
 - [A peer that sent large values over a slow link was taken for dead](bug-sender-on-a-slow-link-is-taken-for-dead.md)
+- [Slow bytes that came through a relay counted as the relay's](bug-slow-bytes-through-a-relay.md)
+- [A few holders on slow links held up a fast peer's fetch](bug-slow-holders-hold-up-a-fast-peer.md)
+- [Four small faults of the clients](bug-small-faults-of-the-clients.md)
+- [A frozen gateway made a waiting client leak threads](bug-threads-wait-for-a-frozen-gateway.md)
 - [A crash forgot ten minutes of traffic](bug-traffic-forgotten-in-a-crash.md)
 - [A failed fetch was called a result that does not repeat](bug-unfetched-checks.md)
+- [An upload waited 18 s for a frozen gateway](bug-upload-to-a-frozen-gateway.md)
 - [`result --wait` did not wait for a silent grid](bug-wait-gives-up-at-once.md)
 - [A job's figures stood still with no reason given](bug-wait-without-a-reason.md)
 

@@ -53,7 +53,7 @@ For memos, see [keys](bug-memo-keys-lost-something.md), [undone changes](bug-und
 After those fixes a third model wrote 217 more: 101 had the same value, 63 failed fairly, 29 failed but should run, 20 differed silently, and 4 were too large for the oracle. Five of its eight finds came
 from the fixes themselves. What was left is mended: [the order of a key](bug-order-of-a-key.md) and [casts of views](bug-cast-of-a-travelled-view.md).
 
-Two more models each wrote ordinary programs first, and then programs aimed at the newest fixes. The first had read six of those fixes before it began.
+Three more models each wrote ordinary programs first, and then programs aimed at the newest fixes. The first had read six of those fixes before it began.
 
 | Commit | Batch | Programs | Same value | Failed at a line (0.2.0 ran) | Silent differences |
 |---|---|---|---|---|---|
@@ -61,5 +61,7 @@ Two more models each wrote ordinary programs first, and then programs aimed at t
 | | aimed | 158 | 25 | 102 (9) | 31 |
 | 81a0d396 | ordinary | 60 | 55 | 5 (0) | **0** |
 | | aimed | 113 | 40 | 56 (14) | 16, and one that the manual states |
+| 83e6b5ae | ordinary | 73 | 65 | 8 (0) | **0** |
+| | aimed | 120 | 38 | 50 (4) | 32 |
 
-So two ordinary batches have come out clean, and no aimed one has. Ten of the last 16 came from the fixes that they were aimed at.
+So three ordinary batches have come out clean, and no aimed one has. A model that then aimed at the fixes for the last batch found four more silent differences, and five regressions. It kept no count of its programs.

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.runtime.codec.PlainValues;
 import quarry.wire.Outcome;
 
@@ -169,6 +170,24 @@ class MendedRunTest {
           .isInstanceOf(RefusedJob.class)
           .hasMessageContaining(wanted);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a search's task names its nodes by their bytes",
+      withExceptions = RefusedJob.class)
+  void aSearchIsMended() throws Exception {
+    String game =
+        """
+        import java.util.*;
+        import quarry.api.*;
+        public record Job(int n) implements Task<Integer>, Minimax<Integer> {
+          public List<Integer> moves(Integer left) { return left == 0 ? List.of() : List.of(left - 1); }
+          public int score(Integer left) { return -1 / left; }
+          public Step<Integer> run() { return Step.score(this, n); }
+        }
+        """;
+    assertThat(mend(game, "-1 / left", "-1")).isNotNull();
   }
 
   @Test
