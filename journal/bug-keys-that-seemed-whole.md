@@ -4,7 +4,7 @@
 
 **Cause.** `MemoKey` took any store of an argument for keeping it. It took a method that packs its own class's fields to tell the whole object, though a subclass, a superclass or an enum's identity may hold more.
 
-**Fix.** An argument counts only if the constructor always leaves it in one field, which `equals` compares (`KeptArguments`). A method tells its object only if it is not overridden, the class has no subclass and is no enum, and inherited fields count too. A radix must be a constant. The text of a `Number`, or of a type that two enums share, tells nothing. A key that inherits an `equals` with no `getClass` fails if the miss may run its class's own methods.
+**Fix.** An argument counts only if the constructor always leaves it in one field, which `equals` compares (`KeptArguments`). A method tells its object only if it is not overridden, the class has no subclass and is no enum, and inherited fields count too. A radix must be a constant. The text of a `Number`, or of a type that two enums share, tells nothing. A key that inherits an `equals` with no `getClass` fails if the miss may run its class's own methods, or the job tests for that class. The `name()` of an `Enum<?>` tells nothing in a job with two enums.
 
 **Test.** `keys.java.txt`, up to `DigitsInOneRadix`.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A miss may go through a table of its key only if that is in the one order that all tasks agree on (`FixedOrder`): ascending, or as a static list has the elements. Otherwise the task fails at that line (`KeyOrders`). Asking the table is always allowed, and a copy of it inherits the rule. So is a loop or stream whose turns `Turns` sees to be independent, which keeps most dynamic programs over sets running.
 
-That check is made as the job runs. All that the loop's body can reach is noted before the first turn and compared after each, no identity hash may be made, and no turn may throw. Each element then does the same in any order. A loop may stop early if every stop gives one constant (`Stops`). It is then watched in the fixed order too, since a turn that one task skips may throw in another, which must fail. Only the local variables are judged by reading the code (`Accumulator`): each is updated by one operation that is associative and commutative, and is not read otherwise. A least `double` and a sum with a remainder are so for most numbers only, so their operands are checked too.
+That check is made as the job runs. All that the loop's body can reach is noted before the first turn and compared after each, no identity hash may be made if the task asks for hash codes, and no turn may throw. Each element then does the same in any order. A loop may stop early if every stop gives one constant (`Stops`). It is then watched in the fixed order too, since a turn that one task skips may throw in another, which must fail. Only the local variables are judged by reading the code (`Accumulator`): each is updated by one operation that is associative and commutative, and is not read otherwise. A least `double` and a sum with a remainder are so for most numbers only, so their operands are checked too.
 
 **Test.** `turns.java.txt`, `memos.java.txt` from `OrderOfASetKey` to `TextOfALinkedSetAsKey`, and the libraries' keys in `libraries.java.txt`.
 
@@ -18,7 +18,7 @@ The second fix proved by the shape of a loop's code that its turns share nothing
 
 Two other checks were thought through and not built. Comparing a hit with its miss sees nothing, since each task starts with an empty table. Running the miss again in the fixed order leaves entries that plain Java never makes, and a later hit on one goes unchecked. `Turns` at first let no loop stop early, which refused ordinary games over subsets. Watching every such loop in the fixed order would have refused those that note a witness, so `TidyTurns` keeps the old proof as a guess at which to watch.
 
-A tester then found plain sums that took over 25 s in place of 0.8 s, beside a large table that is set on first use. What memos hold is now left to their own watch on writes, and turns that plainly write nothing (`WriteFree`) are not compared. `TurnsTest` bounds their fuel.
+A tester then found plain sums that took over 25 s in place of 0.8 s, beside a large table that is set on first use. What memos hold is now left to their own watch on writes, and turns that plainly write nothing (`WriteFree`) are not compared. `TurnsTest` bounds their fuel. The same tester found three right programs refused, which run again: a wrapped `TreeSet` of records, a library's copy of a key, and turns that put new objects into sets of their own.
 
 **Found by reading, with that change.** The order also showed in these ways, which now fail at the line:
 

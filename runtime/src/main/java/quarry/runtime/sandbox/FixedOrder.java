@@ -104,11 +104,16 @@ final class FixedOrder {
 
   /** A library's linked tables claim to be so too. */
   private static boolean isSortedNaturally(Object table) {
-    return KeyOrders.bottomOf(table) instanceof TreeMap
+    return KeyOrders.bottomOf(table) instanceof TreeMap<?, ?> tree
         && switch (table) {
           case SortedSet<?> set -> set.comparator() == null;
           case SortedMap<?, ?> map -> map.comparator() == null;
-          default -> false;
+          default ->
+              tree.comparator() == null
+                  && Arrays.equals(
+                      elementsOf(table).toArray(),
+                      tree.keySet().toArray(),
+                      (a, b) -> Identity.same(a, b) ? 0 : 1);
         };
   }
 

@@ -1,8 +1,10 @@
 package quarry.runtime.sandbox;
 
 import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.reflect.AccessFlag;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -49,8 +52,11 @@ final class KeyClasses {
 
   private final Map<JobClass, List<JobClass.Field>> leftOut = new HashMap<>();
 
-  /** The classes that inherit an {@code equals} which does not ask for the class. */
-  private final Set<JobClass> heirs = new HashSet<>();
+  /**
+   * The classes that inherit an {@code equals} which does not ask for the class, each with whether
+   * other code may.
+   */
+  private final Map<JobClass, Boolean> heirs = new HashMap<>();
 
   /** For initialisers, and jobs without memos. */
   KeyClasses() {}
@@ -78,7 +84,7 @@ final class KeyClasses {
         ownEquals.add(type.displayName());
         leftOut.put(type, leftOut(type, EQUALS, reach));
         if (isHeir(type, reach)) {
-          heirs.add(type);
+          heirs.put(type, isAskedFor(type, reach));
         }
       }
     }
@@ -98,14 +104,39 @@ final class KeyClasses {
                 it -> it instanceof InvokeInstruction call && call.name().equalsString("getClass"));
   }
 
+  /** Whether an author's test of a type, or {@code getClass}, may tell an heir from its kin. */
+  private static boolean isAskedFor(JobClass heir, Reach reach) {
+    JobClass base = Objects.requireNonNull(methodOf(heir, EQUALS, reach)).owner;
+    List<String> finer =
+        reach.classes.ancestry(heir).own().stream()
+            .filter(type -> !reach.classes.isSubtype(base, type))
+            .map(type -> type.name)
+            .toList();
+    return reach.present().stream()
+        .filter(type -> reach.classes.isAuthors(type.name))
+        .flatMap(type -> type.methods.values().stream())
+        .filter(method -> reach.isReached(method) && !method.signature().equals(EQUALS))
+        .flatMap(method -> method.code().stream())
+        .anyMatch(it ->
+            switch (it) {
+              case TypeCheckInstruction test ->
+                  test.opcode() == Opcode.INSTANCEOF
+                      && finer.contains(test.type().asInternalName());
+              case InvokeInstruction call ->
+                  call.name().stringValue().matches("getClass|isInstance");
+              default -> false;
+            });
+  }
+
   /** By class, such a field that this miss may read, or else that it runs the class's own code. */
   Map<String, String> looseFor(CodeWalk miss) {
     Map<String, String> found =
         looseWhere(
             field -> miss.accesses.containsKey(field) || (miss.makesTexts && isShown(field)));
-    heirs.stream()
+    heirs.keySet().stream()
         .filter(type ->
-            type.methods.values().stream().anyMatch(it -> it.isVirtual() && miss.covers(it)))
+            heirs.getOrDefault(type, false)
+                || type.methods.values().stream().anyMatch(it -> it.isVirtual() && miss.covers(it)))
         .forEach(type -> found.putIfAbsent(type.displayName(), "their classes"));
     return found;
   }

@@ -8,7 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.KeyTables.Standing;
 
@@ -30,6 +30,10 @@ public final class KeyOrders {
   /** Whether the key of any of the task's misses has held a collection. */
   boolean hasHadACollection;
 
+  /** The first watched loop whose turns have made identity hash codes, which follow their order. */
+  @Nullable Turns hashing;
+
+  private boolean hasShownAHash;
   private final Statics statics;
 
   /** Whether a value may follow the order of its key, where plain Java may lack that value. */
@@ -50,6 +54,23 @@ public final class KeyOrders {
         misses.orders.tables.begin(
             object, number, misses.depth, parts.stream().filter(KeyTables::isTable).toList());
       }
+    }
+  }
+
+  /** For rewritten code, and for texts: the job is given a hash code, other than for a table. */
+  public static void showingAHash() {
+    OwnStatics own = Meter.current().own;
+    if (own != null) {
+      own.misses.orders.hasShownAHash = true;
+    }
+  }
+
+  /** Fails the task, which is not the job's only one, if a loop may have shown its order. */
+  void end() {
+    if (!unfinished.isEmpty()) {
+      throw Guards.forbidden(unfinished.getLast().complaint("stops early or throws"));
+    } else if (hashing != null && hasShownAHash) {
+      throw Guards.forbidden(hashing.complaint("makes identity hash codes"));
     }
   }
 
@@ -150,9 +171,9 @@ public final class KeyOrders {
     if (target == null || source == null) {
       return;
     }
-    if (!isTable(target) || isLinked(bottomOf(target)) || isJobs(target)) {
+    if (!isTable(target) || isLinked(bottomOf(target)) || isAuthors(target)) {
       goingThrough(source);
-    } else if (bottomOf(target) instanceof SortedMap<?, ?> sorted) {
+    } else if (bottomOf(target) instanceof TreeMap<?, ?> sorted) {
       if (ifWatched(source, true, false) != null && Ties.mayShow(source, sorted.comparator())) {
         goingThrough(source);
       }
@@ -190,6 +211,15 @@ public final class KeyOrders {
   /** Whether its methods are the author's or a library's. */
   private static boolean isJobs(@Nullable Object table) {
     return table != null && JobClassLoader.defined(bottomOf(table).getClass());
+  }
+
+  private static boolean isAuthors(Object table) {
+    return isJobs(table)
+        && !Meter.current()
+            .statics
+            .keyClasses
+            .libraries
+            .contains(bottomOf(table).getClass().getName());
   }
 
   /** Whether Java says in which order it iterates. */

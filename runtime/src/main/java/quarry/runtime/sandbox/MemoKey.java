@@ -309,7 +309,8 @@ final class MemoKey {
       }
       String name = call.owner().asInternalName() + "." + call.name().stringValue();
       all =
-          FAITHFUL.matcher(name + call.type()).matches()
+          (FAITHFUL.matcher(name + call.type()).matches()
+                  && !(name.startsWith("java/lang/Enum.") && spansLikeTexts(ConstantDescs.CD_Enum)))
               || (name.matches("java/lang/(Integer|Long).toString")
                   && parts.size() == 2
                   && numbers.constant(parts.getLast()) != null)

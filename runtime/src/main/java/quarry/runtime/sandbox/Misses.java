@@ -202,8 +202,8 @@ public final class Misses {
 
   /** Fails the task if it has changed what a memo holds, and so what a later hit would give. */
   void end(boolean isOnlyTask) {
-    if (!isOnlyTask && !orders.unfinished.isEmpty()) {
-      throw Guards.forbidden(orders.unfinished.getLast().complaint("stops early or throws"));
+    if (!isOnlyTask) {
+      orders.end();
     }
     for (int number = 0; number < remembered.length; number++) {
       Memos.Table table = statics.memos.get(number);

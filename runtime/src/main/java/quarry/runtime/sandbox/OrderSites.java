@@ -1,6 +1,7 @@
 package quarry.runtime.sandbox;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_String;
 
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Opcode;
@@ -94,6 +95,9 @@ final class OrderSites {
       itself.run();
       return;
     }
+    if (mayShowAHash(site, call)) {
+      Support.call(code, KeyOrders.class, "showingAHash");
+    }
     Checker.Use use = reach.checker.check(call);
     boolean isJdks = use instanceof Checker.Call;
     boolean isLibrarys = entersALibrary(site);
@@ -130,6 +134,16 @@ final class OrderSites {
         itself.run();
       }
     }
+  }
+
+  /** What a {@code hashCode} method works out is taken to go into its own result alone. */
+  private boolean mayShowAHash(Site site, InvokeInstruction call) {
+    JobClass.Method method = site.method();
+    return isAuthors(site)
+        && call.name().stringValue().matches("hash|\\w*[hH]ashCode")
+        && !call.owner().asSymbol().equals(CD_String)
+        && !method.name.equals("hashCode")
+        && !method.name.startsWith(Desugar.HELPER);
   }
 
   /** For a call that makes one object from another. */

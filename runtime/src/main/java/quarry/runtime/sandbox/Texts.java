@@ -61,7 +61,7 @@ public final class Texts {
 
     @Override
     public int hashCode() {
-      return Hashes.hashCode(value);
+      return shownHashOf(value);
     }
   }
 
@@ -135,8 +135,13 @@ public final class Texts {
               ? object.toString()
               : getName(HashTables.getClass(object))
                   + "@"
-                  + Integer.toHexString(Hashes.hashCode(object));
+                  + Integer.toHexString(shownHashOf(object));
     };
+  }
+
+  private static int shownHashOf(Object object) {
+    KeyOrders.showingAHash();
+    return Hashes.hashCode(object);
   }
 
   /** A job's class that only implements the interface has the text of any other object. */

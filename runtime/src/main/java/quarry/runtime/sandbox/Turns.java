@@ -170,8 +170,8 @@ public final class Turns {
       hashesAtFirst = meter.hashesGiven();
     } else if (atFirst.hasChanged(moved -> misses.orders.tables.addMoved(moved, table, depth))) {
       own.blame(complaint("changes an object that its next turn could see"));
-    } else if (meter.hashesGiven() != hashesAtFirst) {
-      own.blame(complaint("makes identity hash codes"));
+    } else if (meter.hashesGiven() != hashesAtFirst && misses.orders.hashing == null) {
+      misses.orders.hashing = this;
     }
   }
 
