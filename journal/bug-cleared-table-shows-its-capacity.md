@@ -8,4 +8,4 @@
 
 **Test.** `libraries.java.txt`, from `OrderThroughRemoveAll` to `GrownTableOfRecords`.
 
-**Cost.** Those programs fail at the line if the table grows, even where the code does no harm. A new table in each task mends them.
+**Cost.** Those programs fail at the line if the table grows, even where the code does no harm, or the keys are lists that never hold such an object (`KnownRefusalsTest`). A new table in each task mends them.

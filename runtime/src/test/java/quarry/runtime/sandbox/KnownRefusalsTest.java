@@ -95,8 +95,7 @@ class KnownRefusalsTest {
   @Test
   @ExpectedToFail(value = "the clone might show spare room", withExceptions = AssertionError.class)
   void aLibrarysListIsClearedAndCloned() throws IOException, URISyntaxException {
-    var library = IntArrayList.class.getProtectionDomain().getCodeSource().getLocation().toURI();
-    Files.copy(Path.of(library), folder.resolve("fastutil.jar"));
+    addFastutil();
     write(
         """
         static final it.unimi.dsi.fastutil.ints.IntArrayList ALL = new it.unimi.dsi.fastutil.ints.IntArrayList();
@@ -141,6 +140,28 @@ class KnownRefusalsTest {
             static Step<?> go() { return Step.forward(new Down(List.of(1), 60_000)); }
             """);
     assertThatCode(() -> TestJobs.answerOf(TestJobs.prepare(job))).doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the lists might hold such objects",
+      withExceptions = AssertionError.class)
+  void aLibrarysSetOfListsIsClearedBesideAnUnrelatedHashCode()
+      throws IOException, URISyntaxException {
+    addFastutil();
+    write(
+        """
+        static final class Unrelated { public int hashCode() { return 1; } }
+        static final Set<List<Integer>> ALL = new it.unimi.dsi.fastutil.objects.ObjectOpenHashSet<>();
+        static int count(int n) { ALL.clear(); for (int k = 0; k < n; k++) ALL.add(List.of(k)); return ALL.size(); }
+        static Step<?> go() { return Step.done(count(100)).then(n -> Step.done(count(n) + new Unrelated().hashCode())); }
+        """);
+    assertThat(PlainJava.complaintAbout(folder, "Job")).isEmpty();
+  }
+
+  private void addFastutil() throws IOException, URISyntaxException {
+    var library = IntArrayList.class.getProtectionDomain().getCodeSource().getLocation().toURI();
+    Files.copy(Path.of(library), folder.resolve("fastutil.jar"));
   }
 
   private void assertRuns(String members) throws IOException {
