@@ -148,6 +148,14 @@ public final class BlobStore implements Blobs {
     holding.download.addSources(sources);
   }
 
+  /** Gives the job's fetch one more source, if it is under way. */
+  public void addSource(Hash job, PeerId peer) {
+    Holding holding = holdings.get(job);
+    if (holding != null && holding.download != null) {
+      holding.download.addSources(List.of(peer));
+    }
+  }
+
   @Override
   public void release(Job job, Use use) {
     Holding holding = holdings.get(job.id());

@@ -153,6 +153,10 @@ final class Custody implements Tenure.Holder {
     } else if (entry != null && entry.rank == 1) {
       persist(entry, gateway);
     }
+    if (entry != null) {
+      // The gateway that the blobs are being fetched from may have gone.
+      context.blobs().addSource(entry.id, gateway);
+    }
   }
 
   /** Why this peer has not saved a job that it was asked to save, if it is for want of room. */

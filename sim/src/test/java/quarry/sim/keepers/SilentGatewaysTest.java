@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -109,6 +110,31 @@ class SilentGatewaysTest {
     gateways.getFirst().machine.pause(Machine.SleepClock.LEAPS);
     assertThat(bench.world.runUntil(() -> chunks[1] > 0, 7_000)).isTrue();
     assertThat(bench.world.runUntil(() -> attempt.reply != null, 60_000)).isTrue();
+    assertThat(attempt.reply).isInstanceOf(Submitted.Saved.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepersTurnToTheNextGatewayIfTheFirstFreezesAsTheyFetch(boolean nextIsAKeeper) {
+    byte[] input = new byte[20 << 20];
+    new Random(1).nextBytes(input);
+    var draft = bench.draft().addInputs(bench.blob("in", ByteString.copyFrom(input)));
+    List<Station> gateways = new ArrayList<>(bench.stations);
+    Bench.Attempt attempt = bench.begin(bench.laptop.client(gateways), draft);
+    Chain signed = bench.ticketOf(attempt);
+    List<Station> next = nextIsAKeeper ? bench.keepersOf(signed) : bench.strangersTo(signed);
+    Collections.swap(gateways, 1, gateways.indexOf(next.getLast()));
+    boolean[] fetching = {false};
+    bench
+        .world
+        .network()
+        .filter((_, _, message) -> {
+          fetching[0] |= message.hasBlobs();
+          return true;
+        });
+    assertThat(bench.world.runUntil(() -> fetching[0], 10_000)).isTrue();
+    gateways.getFirst().machine.pause(Machine.SleepClock.LEAPS);
+    assertThat(bench.world.runUntil(() -> attempt.reply != null, 30_000)).isTrue();
     assertThat(attempt.reply).isInstanceOf(Submitted.Saved.class);
   }
 
