@@ -42,6 +42,7 @@ from audit.promises.scenarios.keepers import (
     last_five,
     leave_and_crash,
     restored_cancel,
+    second_leave,
     slow_desertion,
     slow_leave,
 )
@@ -86,7 +87,7 @@ EXTRA: Scenarios = [long_idle, needle, wake, lids, flapping, bridge, star, sieve
 EXTRA += [clocks, wrong_date, full_restart, large, setback, stranded, flood, night, late_night]
 EXTRA += [curfew, rot, cramped, no_room, shutdown, amnesia, queued_retry, stubborn]
 EXTRA += [crowded, exodus, desertion, slow_leave, slow_desertion, last_five, forgetful]
-EXTRA += [leave_and_crash, emptied_cancel, restored_cancel, faded_cancel]
+EXTRA += [leave_and_crash, second_leave, emptied_cancel, restored_cancel, faded_cancel]
 EXTRA += [evictions, cached_inputs, overfill, locked, roomless]
 EXTRA += [revoke, revoke_busy, revoke_researcher, renewal, new_contacts]
 EXTRA += [snoop, overflow, glutton, comb, rivals, heavy]

@@ -1,7 +1,12 @@
 """Faults that are aimed at the keepers of one job. They need a grid with no liars."""
 
+import itertools
+import subprocess
+import threading
 import time
+from functools import partial
 
+from audit.command import QUARRY
 from audit.promises.machines import Peer, each, wait_for
 from audit.promises.run import Job, Run
 from audit.promises.scenarios.crashes import destroy, leave, replace, stop
@@ -80,6 +85,47 @@ def desertion(run: Run) -> None:
         expect_result(run, job, run.pick(2), "the leaving of all its keepers")
         replace(keepers)
         run.hold(APART_S)
+
+
+def leave_again(run: Run, peer: Peer, pause_s: float) -> None:
+    """Presses Ctrl-C on a `leave` that hangs, runs it again, and once more after a refusal."""
+    peer.keep_log()
+    peer.up = False
+    peer.disturbances += 1
+    line = [*peer.inside, QUARRY, "leave", f"--profile={peer.profile}"]
+    first = subprocess.run(["timeout", "--signal=INT", "15", *line], capture_output=True)
+    statuses = [first.returncode]
+    for wait_s in (0, pause_s):
+        if any(peer.profile.glob("*")):
+            time.sleep(wait_s)
+            statuses.append(run.command(peer, peer.name, "leave")[0])
+    run.write("left", peer=peer.name, statuses=statuses)
+    peer.up = any(peer.profile.glob("*"))
+    if not peer.up:
+        peer.kill()
+        peer.erase()
+
+
+def second_leave(run: Run) -> None:
+    """All holders of a result leave at once, with nobody to take it, so one must stay. For 8 peers.
+
+    An outage makes every first `leave` hang. It ends after that would have given up, or before.
+    """
+    with run.quiet():
+        for outage_s, pause_s in [(23, 15), (5, 0), (5, 0)]:
+            job, _ = ended_job(run, "text", 3)
+            run.cut(itertools.combinations(run.peers, 2))
+            threading.Timer(outage_s, run.cut, [[]]).start()
+            run.fault("leave, Ctrl-C, and leave again", run.peers)
+            each(run.peers, partial(leave_again, run, pause_s=pause_s))
+            gone = [peer for peer in run.peers if not peer.up]
+            run.note(f"{len(gone)} of {len(run.peers)} holders left")
+            run.look_for_deaths()  # A peer that refused must go on running.
+            replace(gone)
+            run.expect("P11", "the grid is whole again", wait_for(run.is_whole, 60), len(gone))
+            run.hold(APART_S)
+            run.look_for_deaths()
+            expect_result(run, job, run.pick(2), "its holders' second leave")
 
 
 def leave_on_slow_links(run: Run, victims: list[Peer], then_lose: list[Peer]) -> None:
