@@ -93,6 +93,22 @@ class ClientTest(unittest.TestCase):
         second.cancel()
         self.assertTrue(all(ended.acquire(timeout=PATIENCE_S) for _ in range(40)))
 
+    def test_a_program_does_not_end_in_the_middle_of_a_callback(self):
+        code = """if True:
+            import sys, threading, time, quarry
+            def save(job):
+                threading.main_thread().join()
+                time.sleep(0.2)
+                print("saved")
+            grid = quarry.Client(sys.argv[1])
+            job = grid.submit(sys.argv[2], "binary", 1_000_000, 100.0)
+            job.add_done_callback(save)
+            grid._peer.call("POST", f"jobs/{job.id}/cancel")
+            while not job.done():
+                time.sleep(0.01)"""
+        words = [sys.executable, "-c", code, self.profile, ENDLESS[0]]
+        self.assertEqual(subprocess.check_output(words, text=True, timeout=PATIENCE_S), "saved\n")
+
     def test_a_folders_name_picks_the_root_as_it_does_for_the_command(self):
         folder = self.scratch / "Solver"
         folder.mkdir()

@@ -106,7 +106,12 @@ class Job(Future[Any]):
             # Whatever it is, the caller must not be left waiting.
             end = partial(self._fail, error)
         # The callbacks may wait for other jobs, which need the watchers.
-        threading.Thread(target=end, name="quarry callbacks", daemon=True).start()
+        try:
+            # As with an executor, the program does not end in the middle of one.
+            threading.Thread(target=end, name="quarry callbacks", daemon=False).start()
+        except RuntimeError:
+            # Python 3.12 starts no threads while it waits for the last ones.
+            end()
         return True
 
     def _fail(self, error: Exception) -> None:

@@ -176,6 +176,8 @@ public record ExportedResult(Chain chain, Charter.Body charter) {
             .maxNestingDepth(MAX_NESTING)
             .build();
     return JsonFactory.builder()
+        // Its table of names refuses keys whose hashes collide.
+        .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
         .streamReadConstraints(limits)
         .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
         .enable(StreamReadFeature.USE_FAST_BIG_NUMBER_PARSER)
