@@ -8,9 +8,12 @@ import static quarry.cli.Shell.example;
 import static quarry.cli.Shell.quarry;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -111,16 +114,20 @@ class FoldersTest {
   }
 
   @Test
-  void aStoppedGridIsWaitedForAndTheSilenceNamesTheJob() {
+  void aStoppedGridIsWaitedForAndTheSilenceNamesTheJob() throws Exception {
     Path researcher = up("grid").resolve("researcher");
     String id =
         quarry("submit", example("Fib"), "--profile", researcher, "--detach", "--json", "--", 9)
             .text("id");
     quarry("grid", "down", "--dir", dir.resolve("grid")).expect(Exit.OK);
-    // One try takes nine seconds, so this has time for a second.
+    String prefix = id.substring(0, 8);
+    StringWriter notes = new StringWriter();
+    PrintWriter terminal = new PrintWriter(notes);
+    String[] waiting = {"result", prefix, "--wait", "--profile", researcher.toString()};
+    Thread waiter = Thread.startVirtualThread(() -> Quarry.run(terminal, terminal, waiting));
     CompletableFuture<Shell> byPrefix =
         CompletableFuture.supplyAsync(
-            () -> quarry("result", id.substring(0, 8), "--timeout=15s", "--profile", researcher),
+            () -> quarry("result", prefix, "--timeout=1s", "--profile", researcher),
             Thread::startVirtualThread);
     for (Shell silence :
         List.of(
@@ -128,7 +135,11 @@ class FoldersTest {
             quarry("cancel", id, "--json", "--profile", researcher))) {
       assertThat(silence.expect(Exit.NO_ANSWER).text("id")).isEqualTo(id);
     }
-    assertThat(byPrefix.join().expect(Exit.NO_ANSWER).err()).contains("still trying");
+    byPrefix.join().expect(Exit.NO_ANSWER);
+    var _ = Patience.await(Duration.ofMinutes(1), () -> notes.toString().contains("still trying"));
+    waiter.interrupt();
+    waiter.join();
+    assertThat(notes.toString()).contains("still trying");
   }
 
   @Test

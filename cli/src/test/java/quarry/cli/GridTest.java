@@ -239,14 +239,15 @@ class GridTest {
       Files.copy(own.resolve(file), profile.resolve(file), StandardCopyOption.COPY_ATTRIBUTES);
     }
     Files.createFile(profile.resolve(Ticket.FOLDER_NAME));
-    // A fresh and empty sample, so that it learns no way round the failing link.
-    Files.createFile(profile.resolve(KnownPeers.FILE_NAME));
     byte[] data = new byte[600_000];
     new Random(1).nextBytes(data);
     Path input = Files.write(scratch.resolve("data.bin"), data);
     int port = Profile.open(own).contacts().getFirst().address().resolve().getPort();
     try (FailingLink link = new FailingLink(port, data.length)) {
-      Files.writeString(profile.resolve("contacts.txt"), "127.0.0.1:" + link.port());
+      String contact = "127.0.0.1:" + link.port() + "\n";
+      Files.writeString(profile.resolve("contacts.txt"), contact);
+      // A fresh and full sample, so that for hours it learns no way round the failing link.
+      Files.writeString(profile.resolve(KnownPeers.FILE_NAME), contact.repeat(100));
       Shell shell =
           quarry(
                   "submit",
