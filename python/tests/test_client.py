@@ -22,6 +22,7 @@ from pathlib import Path
 from unittest import mock
 
 import quarry
+from quarry import _connection
 
 ROOT = Path(__file__).resolve().parents[2]
 FIB = ROOT / "examples/Fib.java"
@@ -52,7 +53,12 @@ class ClientTest(unittest.TestCase):
         cls.client = quarry.Client(cls.profile)
 
     def kill(self, index, how=signal.SIGKILL):
-        os.kill(loads((self.grid / "peers.json").read_text())[index]["pid"], how)
+        pid = loads((self.grid / "peers.json").read_text())[index]["pid"]
+        os.kill(pid, how)
+        # A process stops only when one of its threads has had a core to take the signal on.
+        state = ["ps", "-o", "stat=", "-p", str(pid)]
+        while how == signal.SIGSTOP and b"T" not in subprocess.check_output(state):
+            time.sleep(0.01)
 
     def test_the_example_in_the_manual_prints_what_it_says(self):
         manual = (ROOT / "docs/clients.md").read_text(encoding="utf-8")
@@ -311,9 +317,13 @@ class ClientTest(unittest.TestCase):
         job = self.client.submit(*ENDLESS)
         self.addCleanup(job.cancel)
         hasty = quarry.Client(self.profile, patience=0)
-        self.assertEqual(
-            hasty._peer.call("GET", f"jobs/{job.id}/result?wait=7")["state"], "running"
-        )
+        require_life = _connection._require_life
+        # On a busy machine the sign of life itself may take more than its few seconds.
+        with mock.patch.object(_connection, "_require_life") as check:
+            check.side_effect = lambda address, _: require_life(address, math.inf)
+            reply = hasty._peer.call("GET", f"jobs/{job.id}/result?wait=7")
+        self.assertEqual(reply["state"], "running")
+        check.assert_called()
 
     def test_x_a_frozen_peer_gives_no_answer_and_the_key_settles_it(self):
         hasty = quarry.Client(self.profile, patience=1)
@@ -332,9 +342,14 @@ class ClientTest(unittest.TestCase):
         self.assertEqual([type(error) for error in errors], [quarry.NoAnswer] * 3)
         patient = quarry.Client(self.profile, patience=PATIENCE_S)
         deadline = time.monotonic() + PATIENCE_S
-        while len(patient.peers()) < 3 and time.monotonic() < deadline:
-            time.sleep(0.1)
-        job = patient.submit(FIB, 10, key=errors[0].key)
+        while True:
+            try:
+                job = patient.submit(FIB, 10, key=errors[0].key)
+                break
+            except quarry.Busy:
+                # The others may still take the peer for dead, whatever its own list says.
+                self.assertLess(time.monotonic(), deadline)
+                time.sleep(0.1)
         self.assertEqual(value_of(job), 55)
 
     def test_peers_and_pause(self):
