@@ -54,3 +54,26 @@ Its own repairs had no second reader.
 **Do the new tests need their fixes?** With the heart of each fix undone, a case failed in `TrialTest`, `OblivionTest`, `ValueDownloadTest`, `ServiceTest` and `RevocationTurnTest`, and so did the new cases of
 `VolunteerTest`, `VolunteerCommandsTest` and `FoldersTest`, two of `MendedRunTest` and four of `ApiTest`. `InlinedSearchTest`'s cycles had not ended after 90 s, where they take 7; its other two cases only guard the new code.
 `ApiTest.aNameMayLookLikeAnId` passed, since the HTTP server remembers fresh names. `SubmissionTest` now has a case of that name, which fails without the fix.
+
+## Since ce57c613
+
+A third model, which wrote none of them, read every change to a test, fixture, judge or scenario after ce57c613, commit by commit. No limit, workload or seed of an older test was eased.
+Its own repairs had no second reader.
+
+| Test | What changed | Verdict | Evidence |
+|---|---|---|---|
+| `ForgettingTest` | `Checker$Answer` may outlast a job | Accepted | Read. It is in a cache of eight, which held the same facts before, in classes that the census skips |
+| `GridTest.anUnansweredSubmission…` | The client starts with a sample of peers | Right, but an empty sample is fresh for only a minute. **Now a full one** | The client must not learn a way round the failing link |
+| `KnownDifferencesTest` | Deleted; its two programs must fail at a line | Stricter, but one had another kind of list. **The first form is a case too** | It passes |
+| `CapturedRecordOfARange` (new) | Became another program | **The first is a case again** | It passes |
+| `LoopThrowsAnElement`, `TurnsReorderAnotherSet` (new) | It really throws; another message | As strict | Read |
+| `LiesTest`, `SlowLinksTest` | Expected failures must now pass | Stricter | Read |
+| `SlowLink` | Several machines; it says whose link is crowded | Accepted; kinder than a real network | Read. It knows that with no signal. Only `CrowdedLinksTest` has the signals |
+| The lab's clients | `GridClient.only` | As strict | Read. They still use only the gateways that they are given |
+| `committee.pml`, `model-check`, `SimDisk`, `Cooperative`, `Node`, `RelayTest`, `ApiTest`, `FalseDatesTest`, the promise check | New faults, cases and signatures | As strict | Read |
+
+**Can the new tests fail by chance?** Three could on a stalled machine, by reading; none was seen to. `FoldersTest` needed a try of 9 s to end within 15, and now waits for the event.
+Python's frozen peer might not have stopped yet, or be still taken for dead after its thaw, and its live peer had 3 s to show life.
+The new tests of the `peer` module that use sockets, files or unseeded chance ran in five JVMs on three cores with no failure: `CampusFirewallsTest` 263 times, and the others 40 or 74 times.
+
+**Do they show anything?** Each new expected failure fails for the reason that it gives. With their fixes undone, the new cases of `FoldersTest`, `TroubleTest` and `ExportedResultTest` fail.
