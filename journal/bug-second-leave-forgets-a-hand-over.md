@@ -11,3 +11,6 @@
 **Test.** `BequestTest.aHandOverThatNoHeirHasConfirmedIsRefusedEachTime`.
 
 **Cost.** A peer that holds such a record for others cannot leave while it is cut off from them.
+
+**What failed.** A second tester found that a former keeper which came back after the retention could no longer leave: the others had dropped the job, and ignored its stale record.
+They now answer that it is superseded, in a new field of protocol 3 (`aFormerKeeperOfAJobThatAllHaveDroppedMayLeave`).

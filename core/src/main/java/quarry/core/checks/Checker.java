@@ -268,6 +268,10 @@ public final class Checker {
     long microsLeft;
     long usedMicros;
     long longestMicros;
+
+    /** What was charged for steps that have not ended. */
+    long prepaidMicros;
+
     int agreed;
     int askedInVain;
     boolean hasCalledPanel;
@@ -345,7 +349,7 @@ public final class Checker {
       }
       for (Evaluation evaluation : evaluations) {
         if (evaluation.turn != null) {
-          overruns.review(owner, evaluation.turn);
+          prepaidMicros += overruns.review(owner, evaluation.turn);
         }
       }
       if (overruns.has(owner)) {
@@ -383,9 +387,15 @@ public final class Checker {
     public void ran(long micros) {
       usedMicros += micros;
       longestMicros = Math.max(longestMicros, micros);
-      rations.charge(owner, micros);
+      charge(micros);
       env.monitor().count("checks_cpu_micros", micros);
       ration(owner);
+    }
+
+    private void charge(long stepMicros) {
+      long paidMicros = Math.min(prepaidMicros, stepMicros);
+      prepaidMicros -= paidMicros;
+      rations.charge(owner, stepMicros - paidMicros);
     }
 
     /** Its host would wait out the ration, since it hears that this peer is still at it. */
@@ -452,7 +462,7 @@ public final class Checker {
           if (turn != null) {
             // Or an owner could have every core for nothing, by withdrawing just before the end.
             long micros = 1000 * turn.ranMs(env.clock().nowMs());
-            rations.charge(owner, micros);
+            charge(micros);
             longestMicros = Math.max(longestMicros, micros);
             scheduler.cancel(turn);
           }

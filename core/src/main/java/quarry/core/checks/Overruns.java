@@ -26,14 +26,17 @@ final class Overruns {
     this.rations = rations;
   }
 
-  /** To be called every few seconds while the step runs. */
-  void review(OwnerId owner, Turn step) {
+  /** To be called every few seconds while the step runs. Says how much it has charged. */
+  long review(OwnerId owner, Turn step) {
     long ranMs = step.ranMs(clock.nowMs());
-    if (ranMs > Timings.LONGEST_STEP_MS) {
-      Tab earlier = tabs.put(step, new Tab(owner, ranMs));
-      rations.charge(owner, 1000 * (ranMs - (earlier == null ? 0 : earlier.paidMs())));
-      scheduler.setSpare(step, rations.delayMs(owner) > 0);
+    if (ranMs <= Timings.LONGEST_STEP_MS) {
+      return 0;
     }
+    Tab earlier = tabs.put(step, new Tab(owner, ranMs));
+    long micros = 1000 * (ranMs - (earlier == null ? 0 : earlier.paidMs()));
+    rations.charge(owner, micros);
+    scheduler.setSpare(step, rations.delayMs(owner) > 0);
+    return micros;
   }
 
   boolean has(OwnerId owner) {

@@ -135,8 +135,12 @@ final class Bequest {
     if (entry.isPromised() && !canDoWithoutHeirs(entry, placement)) {
       return false;
     }
-    int copies = placement.confirmed().size();
-    return copies >= context.survivors() || (copies > 0 && placement.awaited(entry).isEmpty());
+    // One that has dropped a later record will not take this one, and does not need it.
+    long copies =
+        placement.confirmed().size()
+            + placement.unconfirmed().stream().filter(entry.superseders::contains).count();
+    return copies >= context.survivors()
+        || (copies > 0 && entry.superseders.containsAll(placement.awaited(entry)));
   }
 
   /** A receipt cannot be taken back, so any successor that it is used for must outlive its loss. */

@@ -1,8 +1,12 @@
 package quarry.core.keepers;
 
 import com.google.protobuf.ByteString;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.OwnerId;
+import quarry.core.identity.PeerId;
 import quarry.core.keepers.Limits.Load;
 import quarry.model.Hash;
 import quarry.wire.RecordNote;
@@ -60,6 +64,9 @@ final class Entry {
   long retryMs = Long.MIN_VALUE;
   int retries;
 
+  /** Those who have told this peer, as it left, that they have dropped a later record. */
+  Set<PeerId> superseders = Set.of();
+
   /** A digest of the peers that the last visit found unconfirmed. */
   long targets;
 
@@ -75,6 +82,12 @@ final class Entry {
     sinceMs = note.getSinceMs();
     nextToken = note.getNextToken();
     this.pinnedUntilMs = pinnedUntilMs;
+  }
+
+  void noteSuperseded(PeerId by) {
+    if (superseders.size() < Context.REACH) {
+      superseders = Stream.concat(superseders.stream(), Stream.of(by)).collect(Collectors.toSet());
+    }
   }
 
   boolean hasEnded() {

@@ -140,6 +140,10 @@ final class Exchange {
           sentKibibytes += entry.recordBytes >> 10;
           copy(from, entry);
         }
+      } else if (item.getSuperseded()) {
+        if (entry != null && entry.rank == item.getRank() && door.isLeaving()) {
+          entry.noteSuperseded(from);
+        }
       } else if (!isListing) {
         answer = answerRecord(from, item, pulledKibibytes <= MAX_PULLED_KIBIBYTES);
       } else if (!inventory.getIsReply()) {
@@ -188,6 +192,9 @@ final class Exchange {
     Entry entry = store.find(id);
     if (entry == null && hasExpired(theirs)) {
       return null;
+    }
+    if (theirs.getHolding() == Holding.NONE && store.isSuperseded(id, theirs.getRank())) {
+      return refusal(id, theirs.getRank()).toBuilder().setSuperseded(true).build();
     }
     if (theirs.getRank() > store.rank(id)) {
       if (entry == null && (!store.isWritable() || door.isLeaving())) {

@@ -104,6 +104,26 @@ class BequestTest {
   }
 
   @Test
+  void aFormerKeeperOfAJobThatAllHaveDroppedMayLeave() {
+    Bench bench = new Bench(1, 9);
+    bench.world.cooperative().amend(charter -> charter.setRetentionMs(60_000));
+    Chain job = bench.start().save();
+    Station former = bench.keepersOf(job).getFirst();
+    former.leave(former.machine::powerOff);
+    bench.world.runFor(20_000);
+    bench.finish(job.id());
+    assertThat(
+            bench.world.runUntil(
+                () -> bench.up().stream().noneMatch(it -> it.holds(job.id())), 7_200_000))
+        .isTrue();
+    former.machine.restart();
+    bench.world.runFor(5_000);
+    assertThat(former.holds(job.id())).isTrue();
+
+    assertThat(leave(bench, List.of(former), 1)).containsExactly(0);
+  }
+
+  @Test
   void aReceiptThatWasNotNeededHoldsNobodyBack() {
     Bench bench = new Bench(1, 9).start();
     Chain job = bench.save();

@@ -125,6 +125,37 @@ class EndlessChecksTest {
     assertThat(grid.world().runUntil(order::isClosed, 3_600_000)).isTrue();
   }
 
+  /** They waited 700 s when it was paid for twice. */
+  @Test
+  void aLongCheckIsPaidForOnce() {
+    assertThat(waitOfTinyJobsBesideLongSteps()).isLessThan(550_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a host's checks wait out its ration, though cores idle",
+      withExceptions = AssertionError.class)
+  void tinyJobsOnTwoMembersWaitForNoLongerThanTheLongChecksRun() {
+    assertThat(waitOfTinyJobsBesideLongSteps()).isLessThan(2 * 130_000);
+  }
+
+  /** In all, of one after another with a pause between. */
+  private static long waitOfTinyJobsBesideLongSteps() {
+    Grid grid = new Grid(1, new Fleet(2, 2, 1, 1, 1)).start();
+    Order order = grid.newResearcher(0).submit(JobSpec.of(Shape.WIDE, 2, 130_000), 1);
+    Researcher other = grid.newResearcher(1);
+    long waitedMs = 0;
+    for (int salt = 0; salt < 40; salt++) {
+      long fromMs = grid.world().nowMs();
+      Order tiny = other.submit(JobSpec.of(Shape.BINARY, 2, 100).withSalt(salt), 1);
+      grid.world().runUntil(tiny::isClosed, 900_000);
+      waitedMs += grid.world().nowMs() - fromMs;
+      grid.world().runFor(20_000);
+    }
+    assertThat(order.isClosed()).isTrue();
+    return waitedMs;
+  }
+
   /** Its workers treat a check's fuel as real ones do in a job with shared tasks. */
   private static Grid grid(int slots) {
     Grid grid = new Grid(1, new Fleet(PEERS, 4, slots, slots, 1));
