@@ -16,6 +16,7 @@ import quarry.core.kernel.Reasons;
 import quarry.core.kernel.Timings;
 import quarry.model.Hash;
 import quarry.model.Weight;
+import quarry.wire.Graph;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;
 
@@ -24,6 +25,9 @@ import quarry.wire.Payload;
  * on entry, and notes, which are hints.
  */
 public final class FactStore {
+  /** Each step of credibility adds this much to a rank. Less than that only settles a tie. */
+  public static final int CREDIBLE_RANK = 4;
+
   private static final int MAX_TASKS = 200_000;
   private static final int MAX_HOLDERS = 3;
   private static final int MAX_OFFERS = 2;
@@ -115,8 +119,9 @@ public final class FactStore {
   }
 
   /**
-   * An outcome is always kept. Of two graphs, the one of the higher rank is, and then the later,
-   * unless it has got less far: an earlier holder's ledger may well be read last.
+   * An outcome is always kept. Of two graphs, the more credible is, then the one that has got
+   * further, then the one of the higher rank, and then the later. An earlier holder's ledger may
+   * well be read last, or be the one that the reader was told of.
    */
   public void add(Certified fact, int rank) {
     Known task = open(fact.taskId().a());
@@ -131,9 +136,12 @@ public final class FactStore {
   }
 
   private static boolean outranks(Certified spawn, int rank, Known task) {
-    return (rank == task.rank && task.fact != null)
-        ? !Residue.isBehind(spawn.fact().getGraph(), task.fact.fact().getGraph())
-        : rank >= task.rank;
+    if (task.fact == null || rank / CREDIBLE_RANK != task.rank / CREDIBLE_RANK) {
+      return rank >= task.rank;
+    }
+    Graph offered = spawn.fact().getGraph();
+    Graph held = task.fact.fact().getGraph();
+    return rank >= task.rank ? !Residue.isBehind(offered, held) : Residue.isBehind(held, offered);
   }
 
   public void addCut(long taskId, ByteString cut, int rank) {

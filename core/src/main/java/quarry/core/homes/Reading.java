@@ -44,7 +44,7 @@ public final class Reading {
   private static final int MAX_ANSWERS = 16;
 
   /** Above any that a home's copy can have. */
-  private static final int HOLDER_RANK = 8;
+  private static final int HOLDER_RANK = 2 * FactStore.CREDIBLE_RANK;
 
   /** One event takes in so many entries, or bytes. A fact's signatures may take a millisecond. */
   private static final int SLICE_ENTRIES = 128;
@@ -278,7 +278,8 @@ public final class Reading {
 
     int homesAgreeing = fromHolder ? 0 : sight(from, new Said(ledger.getWriter(), entry));
     boolean credible = fromHolder || homesAgreeing >= Math.min(2, homes.size() - 1);
-    int rank = fromHolder ? HOLDER_RANK : (credible ? 4 : 1) + (isNamed ? 2 : 0);
+    int rank =
+        fromHolder ? HOLDER_RANK : (credible ? FactStore.CREDIBLE_RANK : 1) + (isNamed ? 2 : 0);
     if (entry.hasFact()) {
       Certified fact = verify(entry);
       store.add(fact, rank);

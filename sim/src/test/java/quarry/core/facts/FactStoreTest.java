@@ -60,6 +60,19 @@ class FactStoreTest {
     }
   }
 
+  @Test
+  void thatHoldsAlsoAgainstTheNamedHoldersButNotAgainstAMoreCredibleOne() {
+    Certified first = spawning(Script.task("a", 1));
+    Certified further = spawning(Script.task("c", 8));
+    store.add(first, 6);
+    store.add(further, 4);
+    store.add(first, 6);
+    assertThat(store.take(first.taskId())).extracting(it -> it.fact()).isSameAs(further);
+    store.add(first, 4);
+    store.add(further, 3);
+    assertThat(store.take(first.taskId())).extracting(it -> it.fact()).isSameAs(first);
+  }
+
   private Certified spawning(Task... tasks) {
     Fact.Builder fact = Fact.newBuilder();
     for (Task task : tasks) {
