@@ -131,7 +131,9 @@ final class FindInquiry extends Inquiry {
       long mute = serving.values().stream().filter(Tell::getMute).count();
       if (serving.size() < shape.quorum()) {
         progress.setWaitReason(
-            Stranding.explain(context, known, serving.size(), catchingUp.values()));
+            serving.size() + awaited.size() < shape.quorum()
+                ? Stranding.explain(context, known, serving.size(), catchingUp.values())
+                : Stranding.explainDoubt(shape, serving.size() + catchingUp.size()));
       } else if (serving.values().stream().filter(tell -> !tell.getCramped()).count()
           < shape.quorum()) {
         progress.setWaitReason(

@@ -8,6 +8,14 @@ import quarry.wire.Stand;
 final class Stranding {
   private Stranding() {}
 
+  /** For when the keepers that are silent, but not known to be gone, would make a quorum. */
+  static String explainDoubt(Shape shape, int answering) {
+    return ("only %d of the job's %d keepers answer in time, and its end waits for %d. Others seem to"
+            + " be online, perhaps behind slow links. If they have gone, `quarry submit --resume"
+            + " ID` would finish it")
+        .formatted(answering, shape.size(), shape.quorum());
+  }
+
   /**
    * @param voting how many keepers answer and have caught up
    * @param catchingUp the others that answer

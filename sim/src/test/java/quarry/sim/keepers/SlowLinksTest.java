@@ -263,6 +263,7 @@ class SlowLinksTest {
     Client client = bench.laptop.client(List.of(gateway));
     JobStatus status = Bench.got(bench.await(done -> client.status(job.id(), done), 10_000));
     assertThat(status.isStranded()).isFalse();
+    assertThat(status.progress().getWaitReason()).contains("slow links").doesNotContain("stranded");
   }
 
   @Test
