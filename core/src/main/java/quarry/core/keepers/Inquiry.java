@@ -193,10 +193,16 @@ abstract class Inquiry {
     }
     boolean mayLag = freshest.getIsLagging() || workOf(freshest) != workOf(shown);
     long limitMs = Timings.EXPLAIN_MS + (mayLag ? -Timings.TICK_MS : Timings.TICK_MS);
+    if (reports.stream()
+        .anyMatch(it -> workOf(it) == workOf(shown) && it.getMsSinceProgress() >= limitMs)) {
+      return "some of its keepers have had no news of it lately, so these figures may lag";
+    }
+    // One keeper may take regained work for progress, where another knows of the wait.
     return reports.stream()
-            .anyMatch(it -> workOf(it) == workOf(shown) && it.getMsSinceProgress() >= limitMs)
-        ? "some of its keepers have had no news of it lately, so these figures may lag"
-        : "";
+        .filter(it -> !it.getIsLagging() && it.getMsSinceProgress() >= limitMs)
+        .map(Progress::getWaitReason)
+        .findFirst()
+        .orElse("");
   }
 
   private static long workOf(Progress report) {
