@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import quarry.core.cache.Lru;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.wire.MembersMessage;
@@ -19,15 +18,10 @@ final class Probes {
   /** The first may only say that an old link has closed. */
   private static final int REFUSALS_THAT_COUNT = 2;
 
-  /** A crowded link excuses silence for no longer, since any member can crowd one. */
-  private static final long EXCUSED_MS = 60_000;
-
-  private static final long EXCUSE_REMEMBERED_MS = 300_000;
-
   enum Outcome {
     ANSWERED,
     SILENT,
-    /** This peer was too busy or asleep to tell, or a link too crowded. */
+    /** This peer was too busy or asleep to tell. */
     UNSURE
   }
 
@@ -40,7 +34,6 @@ final class Probes {
   private final Env env;
   private final MemberList list;
   private final Map<PeerId, Probe> probes = new HashMap<>();
-  private final Lru<PeerId, Long> excusedSinceMs = new Lru<>(MAX_PROBES);
 
   Probes(Env env, MemberList list) {
     this.env = env;
@@ -90,22 +83,9 @@ final class Probes {
               } else if (probe.pings < PINGS) {
                 pingAndWait(peer, probe);
               } else {
-                end(peer, excuse(peer) ? Outcome.UNSURE : Outcome.SILENT);
+                end(peer, Outcome.SILENT);
               }
             });
-  }
-
-  private boolean excuse(PeerId peer) {
-    if (!env.network().isCrowded(peer)) {
-      return false;
-    }
-    long nowMs = env.clock().nowMs();
-    Long sinceMs = excusedSinceMs.get(peer);
-    if (sinceMs == null || nowMs - sinceMs > EXCUSE_REMEMBERED_MS) {
-      excusedSinceMs.put(peer, nowMs);
-      return true;
-    }
-    return nowMs - sinceMs < EXCUSED_MS;
   }
 
   private void ping(PeerId peer) {
@@ -114,7 +94,6 @@ final class Probes {
   }
 
   void answered(PeerId peer) {
-    excusedSinceMs.remove(peer);
     end(peer, Outcome.ANSWERED);
   }
 

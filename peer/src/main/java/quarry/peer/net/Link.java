@@ -121,7 +121,7 @@ final class Link implements Wire.Reader {
 
   /** Whether a ping has gone unanswered. */
   boolean isSuspect() {
-    return silentTicks > (isCrowded() ? BROKEN_AFTER_TICKS : PING_AFTER_TICKS);
+    return silentTicks > PING_AFTER_TICKS;
   }
 
   /** Whether a long frame has lately crossed it slowly, in either direction. */
@@ -134,7 +134,10 @@ final class Link implements Wire.Reader {
     return crowdedThereTicks > 0 || toldCrowdedTicks > 0;
   }
 
-  /** Asks the other side for patience. An idle link needs none, and is left to be retired. */
+  /**
+   * Tells the other side that answers may be late. An idle link needs none, and is left to be
+   * retired.
+   */
   void tellCrowded() {
     if (toldCrowdedTicks <= CROWDED_TICKS - SLOW_TICKS
         && idleTicks < SLOW_TICKS
@@ -186,8 +189,7 @@ final class Link implements Wire.Reader {
     readSlowlyTicks = Math.max(0, readSlowlyTicks - 1);
     crowdedThereTicks = Math.max(0, crowdedThereTicks - 1);
     toldCrowdedTicks = Math.max(0, toldCrowdedTicks - 1);
-    if (silentTicks >= (isCrowded() ? CROWDED_TICKS : BROKEN_AFTER_TICKS)
-        || stalledTicks >= STALLED_AFTER_TICKS) {
+    if (silentTicks >= BROKEN_AFTER_TICKS || stalledTicks >= STALLED_AFTER_TICKS) {
       wire.close(new IOException("the other side went silent"));
       return;
     }

@@ -13,8 +13,7 @@ class CrowdedLinksTest extends NodeFixture {
   }
 
   @Test
-  void aSenderThatIsReadSlowlyAsksItsOtherPeersForPatienceAndTheyDoNotPassThatOn()
-      throws Exception {
+  void aSenderThatIsReadSlowlyTellsItsOtherPeersAndTheyDoNotPassThatOn() throws Exception {
     Node sender = listed("sender");
     Node reader = listed("reader");
     Node neighbour = listed("neighbour");
