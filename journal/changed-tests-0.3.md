@@ -68,6 +68,7 @@ Its own repairs had no second reader.
 | `CapturedRecordOfARange` (new) | Became another program | **The first is a case again** | It passes |
 | `LoopThrowsAnElement`, `TurnsReorderAnotherSet` (new) | It really throws; another message | As strict | Read |
 | `LiesTest`, `SlowLinksTest` | Expected failures must now pass | Stricter | Read |
+| `SlowLinksTest.aPeerWhoseLinkIsFull…` (new) | Passed, and is now expected to fail | Accepted; the test is the same | Its fix [was undone](bug-sender-on-a-slow-link-is-taken-for-dead.md), and the README lists the bug |
 | `SlowLink` | Several machines; it says whose link is crowded | Accepted; kinder than a real network | Read. It knows that with no signal. Only `CrowdedLinksTest` has the signals |
 | The lab's clients | `GridClient.only` | As strict | Read. They still use only the gateways that they are given |
 | `committee.pml`, `model-check`, `SimDisk`, `Cooperative`, `Node`, `RelayTest`, `ApiTest`, `FalseDatesTest`, the promise check | New faults, cases and signatures | As strict | Read |
@@ -77,3 +78,10 @@ Python's frozen peer might not have stopped yet, or be still taken for dead afte
 The new tests of the `peer` module that use sockets, files or unseeded chance ran in five JVMs on three cores with no failure: `CampusFirewallsTest` 263 times, and the others 40 or 74 times.
 
 **Do they show anything?** Each new expected failure fails for the reason that it gives. With their fixes undone, the new cases of `FoldersTest`, `TroubleTest` and `ExportedResultTest` fail.
+
+**Two changes to the core, judged by reading only.** Neither lets a liar cause a wrong answer or stop a job.
+
+- [Progress outranks the named holder](bug-named-holder-outranks-progress.md). Depth is part of a task's ID, so nobody can claim rounds that were not run. But a member can have a slightly deeper cut certified and write it to the homes,
+  where it now beats the named holder's copy. Each recovery from the homes can then lose all the finished work in that ledger.
+- [A wait that one keeper knows of](bug-regained-work-without-a-reason.md). A lying keeper can have its own reason shown, as it could before by claiming the most work. The reason is only displayed.
+  Only the first keeper that has seen no progress is heard, so if that one gives no reason, a later one's is missed.
