@@ -151,7 +151,9 @@ final class Reservation extends Errand<Reservation.Result> {
     void begin() {
       IntStream.range(1, rotation.count())
           .mapToObj(i -> (proposer + i) % rotation.count())
-          .sorted(Comparator.comparing(rotation.roll()::isSilent))
+          .sorted(
+              Comparator.comparing(rotation.roll()::isSilent)
+                  .thenComparing(rotation.roll()::isDoubtful))
           .limit(MAX_WITNESSES)
           .forEach(witnesses::add);
       // The gateways that were silent as proposers take their time again as witnesses.

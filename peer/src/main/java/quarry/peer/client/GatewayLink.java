@@ -9,6 +9,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.peer.keys.Contact;
@@ -28,6 +29,13 @@ final class GatewayLink {
   /** Longer than any request takes: it only frees the links to frozen peers. */
   private static final long CALL_TIMEOUT_S = 70;
 
+  /** How long a connection may bring nothing at all after a roll call's empty request. */
+  private static final long MUTE_S = 5;
+
+  /** On a slow link, a longer request may hold up those behind it for seconds. */
+  private static final int SHORT_REQUEST_BYTES = 16 << 10;
+
+  private final AtomicInteger uploads = new AtomicInteger();
   private final Profile profile;
   private final Contact contact;
   private final Executor thread =
@@ -91,14 +99,31 @@ final class GatewayLink {
   }
 
   private CompletableFuture<ClientReply> send(ClientConnection open, ClientRequest request) {
+    int upload = request.getSerializedSize() > SHORT_REQUEST_BYTES ? 1 : 0;
+    uploads.addAndGet(upload);
+    if (request.getSerializedSize() == 0 && uploads.get() == 0) {
+      closeIfMute(open);
+    }
     return CompletableFuture.completedFuture(request)
         .thenComposeAsync(open::send, thread)
         .orTimeout(CALL_TIMEOUT_S, TimeUnit.SECONDS)
         .whenComplete((_, failure) -> {
+          uploads.addAndGet(-upload);
           if (failure != null) {
             // That also frees the thread, if it is writing to a frozen peer.
             open.close();
             trouble = explain(open, failure);
+          }
+        });
+  }
+
+  /** After a change of network a connection is dead, though nothing says so. */
+  private static void closeIfMute(ClientConnection open) {
+    long before = open.packetsRead();
+    CompletableFuture.delayedExecutor(MUTE_S, TimeUnit.SECONDS)
+        .execute(() -> {
+          if (open.packetsRead() == before) {
+            open.close();
           }
         });
   }

@@ -47,6 +47,7 @@ public final class ClientConnection implements AutoCloseable {
   private final FrameDecoder decoder = FrameDecoder.forClient();
   private final Trickle trickle = new Trickle();
   private final AtomicLong lastId = new AtomicLong();
+  private final AtomicLong packetsRead = new AtomicLong();
   private final Map<Long, CompletableFuture<ClientReply>> calls = new ConcurrentHashMap<>();
 
   /** With {@code asksCharter}, it claims to have none, and so is sent the peer's. */
@@ -127,6 +128,11 @@ public final class ClientConnection implements AutoCloseable {
     }
   }
 
+  /** Grows for as long as anything arrives. */
+  public long packetsRead() {
+    return packetsRead.get();
+  }
+
   private static long nowMs() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
@@ -205,6 +211,7 @@ public final class ClientConnection implements AutoCloseable {
         int header = in.readInt();
         byte[] body = new byte[FrameDecoder.bodyBytes(header)];
         in.readFully(body);
+        packetsRead.incrementAndGet();
         Frame frame = decoder.accept(header, ByteBuffer.wrap(body));
         synchronized (trickle) {
           trickle.note(decoder.missingBytes(), nowMs());

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +39,35 @@ class SilentGatewaysTest {
     assertThat(bench.submit(client(), bench.draft()).reply).isInstanceOf(Submitted.Saved.class);
     JobStatus end = Bench.got(bench.await(done -> client().cancel(job.id(), done), 10_000));
     assertThat(end.chain().state()).isEqualTo(JobListing.State.CANCELLED);
+  }
+
+  @Test
+  void twoLostContactsMakeAClientDialOnlyAFewOthers() {
+    hideAllBut(IntStream.range(2, 18).toArray());
+    Set<Station> dialled = new HashSet<>();
+    for (Station gateway : bench.stations) {
+      gateway.gatewayLie =
+          (_, reply) -> {
+            dialled.add(gateway);
+            return reply;
+          };
+    }
+    assertThat(bench.submit(client(), bench.draft()).reply).isInstanceOf(Submitted.Saved.class);
+    bench.world.runFor(10_000);
+    assertThat(dialled.size()).isBetween(2, 8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 13, 29, 49})
+  void theOnlyGatewayInReachIsFoundAmongFifty(int place) {
+    hideAllBut(0);
+    List<Station> known = new ArrayList<>(Collections.nCopies(50, bench.stations.getLast()));
+    known.set(place, bench.stations.getFirst());
+    JobStatus status =
+        Bench.got(bench.await(done -> bench.laptop.client(known).status(job.id(), done), 10_000));
+    assertThat(status.chain().id()).isEqualTo(job.id());
+    assertThat(bench.submit(bench.laptop.client(known), bench.draft()).reply)
+        .isInstanceOf(Submitted.Saved.class);
   }
 
   @Test
