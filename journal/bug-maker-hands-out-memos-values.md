@@ -10,4 +10,4 @@
 
 **Test.** `MakerHandsOutMemosLists` and `MakerHandsOutStaticRanges` in `SharedObjectsTest`.
 
-**Cost.** A function that hands out ranges or entries of unknown collections walks the static ones at each call.
+**Cost.** A function that hands out ranges or new entries of unknown collections walks the static ones at each call. At first any entry did, which took a second tester's join of 20,000 from 2.3 s to 39 s.

@@ -60,7 +60,13 @@ public final class Baggage implements JobRecord.Copier {
   /** What the memos held when that was first asked. A join's function may add to them. */
   private @Nullable Set<Object> remembered;
 
-  private boolean hasRunAgain;
+  /** The join's function that has run last in this run. */
+  private @Nullable Object maker;
+
+  /** What it held when the static entries were listed, of which that list so knows. */
+  private Set<Object> capturedByMaker = Set.of();
+
+  private boolean mayHaveNewEntries;
   private @Nullable Set<Object> staticEntries;
 
   private @Nullable Crates crates;
@@ -148,7 +154,8 @@ public final class Baggage implements JobRecord.Copier {
     tables = null;
     packed = null;
     remembered = null;
-    hasRunAgain = false;
+    maker = null;
+    capturedByMaker = Set.of();
     staticEntries = null;
     crates = null;
     watch.clear();
@@ -281,8 +288,8 @@ public final class Baggage implements JobRecord.Copier {
 
   /** This code of the job has run, and may have changed packed arrays or filled memos. */
   public void ran(Object code) {
-    hasRunAgain = true;
-    staticEntries = null;
+    maker = code;
+    mayHaveNewEntries = true;
     originals.forgetStaticSets();
     if (packed != null) {
       packed.removeIf(array -> codec.mayWrite(code.getClass(), array));
@@ -327,13 +334,15 @@ public final class Baggage implements JobRecord.Copier {
       }
       remembered = Reading.allIn(tables);
     }
-    return remembered.contains(object) || (hasRunAgain && codec.handover.outlastsTheTask(object));
+    return remembered.contains(object) || (maker != null && codec.handover.outlastsTheTask(object));
   }
 
   /** Whether the entry may be a part of a map that a static field or a memo holds. */
   boolean isStaticEntry(Object entry) {
-    if (staticEntries == null) {
+    if (staticEntries == null || (mayHaveNewEntries && !capturedByMaker.contains(entry))) {
       staticEntries = Twins.entriesOfStaticMaps(codec.handover);
+      capturedByMaker = Reading.allIn(Collections.singletonList(maker));
+      mayHaveNewEntries = false;
     }
     return staticEntries.contains(entry) || staticEntries.contains(Twins.ANY_ENTRY);
   }

@@ -106,9 +106,7 @@ final class Folds {
     boolean isTidy = body.length() <= exit && tidy.areLikelyIn(body, flow.following(start));
     boolean mayWrite =
         body.stream()
-            .anyMatch(at ->
-                at != flow.following(start)
-                    && !WriteFree.holds((Instruction) flow.code.get(at), reach));
+            .anyMatch(at -> at != flow.following(start) && !WriteFree.holds(flow.code, at, reach));
     var checked = new BitSet();
     if (Stops.setAFlag(stops, writes, exit, flow)) {
       return new Loop(variables, checked, isTidy, mayWrite, isTidy ? stops : List.of());

@@ -4,8 +4,12 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Tells code that plainly writes to no object: it stores to none, and calls only its like. */
 final class WriteFree {
@@ -15,12 +19,17 @@ final class WriteFree {
           "java/lang/(Math .*|String (length|charAt|isEmpty)\\(.*"
               + "|(Integer|Long|Double|Float|Short|Byte|Character|Boolean) \\w+\\([ZBCSIJFD]*\\).*)");
 
+  private static final Pattern LOOKUP =
+      Pattern.compile("java/util/\\w+ contains(Key)?\\(Ljava/lang/Object;\\)Z");
+  private static final Pattern BOXING =
+      Pattern.compile("java/lang/(Integer|Long|Character) valueOf\\(.*");
+
   private static final int MAX_NESTING = 3;
 
   private WriteFree() {}
 
-  static boolean holds(Instruction instruction, Reach reach) {
-    return holds(instruction, reach, 0);
+  static boolean holds(List<?> code, int at, Reach reach) {
+    return holds(code, at, reach, 0);
   }
 
   /** For the call that makes a lambda: whether to apply that writes nothing. */
@@ -33,7 +42,10 @@ final class WriteFree {
             .allMatch(it -> holdsIn(it, reach, 0));
   }
 
-  private static boolean holds(Instruction instruction, Reach reach, int nesting) {
+  private static boolean holds(List<?> code, int at, Reach reach, int nesting) {
+    if (!(code.get(at) instanceof Instruction instruction)) {
+      return true;
+    }
     if (!(instruction instanceof InvokeInstruction call)) {
       return !(instruction instanceof ArrayStoreInstruction
           || instruction.opcode() == Opcode.PUTFIELD
@@ -45,14 +57,34 @@ final class WriteFree {
     }
     String name = Formulas.describe(call);
     return CALLS.matcher(name).matches()
+        || (LOOKUP.matcher(name).matches()
+            && code.get(at - 1) instanceof InvokeInstruction boxing
+            && BOXING.matcher(Formulas.describe(boxing)).matches()
+            && hasOnlyPlainTables(reach))
         || (name.matches("java/util/Map\\$Entry get(Key|Value)\\(.*")
             && reach.present().stream()
                 .noneMatch(it -> reach.classes.ancestry(it).platform().contains(Map.Entry.class)));
   }
 
+  /** Whether the job has no collection or comparator that could run its code for a number. */
+  private static boolean hasOnlyPlainTables(Reach reach) {
+    return reach.present().stream()
+        .noneMatch(type ->
+            Stream.of(Iterable.class, Map.class, Comparator.class)
+                    .anyMatch(reach.classes.ancestry(type).platform()::contains)
+                || type.methods.values().stream()
+                    .filter(reach::isReached)
+                    .flatMap(method -> method.code().stream())
+                    .anyMatch(it ->
+                        it instanceof InvokeInstruction call
+                            && call.typeSymbol()
+                                .returnType()
+                                .equals(Platform.describe(Comparator.class))));
+  }
+
   private static boolean holdsIn(JobClass.Method method, Reach reach, int nesting) {
     return !method.code().isEmpty()
-        && method.code().stream()
-            .allMatch(it -> !(it instanceof Instruction each) || holds(each, reach, nesting));
+        && IntStream.range(0, method.code().size())
+            .allMatch(at -> holds(method.code(), at, reach, nesting));
   }
 }
