@@ -220,6 +220,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 ### Other broken promises
 
 - [A saved job was told "busy"](bug-busy-but-saved.md)
+- [Python cut callbacks off at exit, and `verify` refused keys that collide](bug-callbacks-cut-off-and-colliding-keys.md)
 - [A cancel did not stop an audit](bug-cancel-does-not-stop-an-audit.md)
 - [The Java client could not do without its first contacts](bug-clients-learn-no-peers.md)
 - [A volunteer who gave one core had two busy for minutes](bug-core-limit-is-passed.md)
@@ -242,12 +243,14 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [`quarry limits` erased comments and did not know "none"](bug-limits-file.md)
 - [A local grid did not start after a revocation, and its copy joined it](bug-local-grid-with-a-revoked-peer.md)
 - [A name of 64 hex digits found no job](bug-name-like-an-id.md)
+- [After a blackout, a stale ledger could still send a job back by several rounds](bug-named-holder-outranks-progress.md)
 - [An offline peer logged every dial](bug-offline-peer-floods-its-log.md)
 - [Release 0.2.0 opened data that it could not read](bug-old-release-opens-new-data.md)
 - [Two taps cancelled a job, and the page showed false things](bug-page-cancels-by-accident.md)
 - [A full disk made a valid job "refused", and bad jobs gave 500](bug-passing-trouble-refused.md)
 - [An ended job's profile differed between peers](bug-profiles-differ.md)
 - [The Python client waited 180 s for a frozen peer](bug-python-waits-for-a-frozen-peer.md)
+- [`status` showed the same figures after 5 s, with no reason](bug-regained-work-without-a-reason.md)
 - [Peers kept relays inside their own campus firewall](bug-relays-inside-the-firewall.md)
 - [The release failed in an accented folder, and lacked its debugger](bug-release-does-not-start.md)
 - [A client forgot good peers for a short list](bug-remembered-peers-run-short.md)
@@ -259,16 +262,18 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A keyed retry of a resumption was refused though its job was saved](bug-retried-resumption-refused.md)
 - [submit said "refused" of a saved job if its ticket did not fit the disk](bug-saved-but-refused.md)
 - [The profile of a search showed almost no span](bug-searches-have-no-span.md)
-- [A peer that sent large values over a slow link was taken for dead](bug-sender-on-a-slow-link-is-taken-for-dead.md)
+- [A peer that sent large values over a slow link was taken for dead (partly open)](bug-sender-on-a-slow-link-is-taken-for-dead.md)
 - [Slow bytes that came through a relay counted as the relay's](bug-slow-bytes-through-a-relay.md)
 - [A few holders on slow links held up a fast peer's fetch](bug-slow-holders-hold-up-a-fast-peer.md)
+- [`status` called a live job stranded while large values crossed slow links](bug-slow-links-look-stranded.md)
 - [Four small faults of the clients](bug-small-faults-of-the-clients.md)
 - [A frozen gateway made a waiting client leak threads](bug-threads-wait-for-a-frozen-gateway.md)
 - [A crash forgot ten minutes of traffic](bug-traffic-forgotten-in-a-crash.md)
 - [A failed fetch was called a result that does not repeat](bug-unfetched-checks.md)
-- [An upload waited 18 s for a frozen gateway](bug-upload-to-a-frozen-gateway.md)
+- [An upload waited up to 40 s for a frozen gateway](bug-upload-to-a-frozen-gateway.md)
 - [`result --wait` did not wait for a silent grid](bug-wait-gives-up-at-once.md)
 - [A job's figures stood still with no reason given](bug-wait-without-a-reason.md)
+- [A wrong date made one Idempotency-Key two jobs](bug-wrong-date-forgets-keys.md)
 
 ### Tests
 

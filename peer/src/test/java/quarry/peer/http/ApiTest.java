@@ -10,6 +10,7 @@ import static quarry.peer.http.Caller.job;
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
@@ -17,6 +18,7 @@ import java.net.URI;
 import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Base64;
 import java.util.HashMap;
@@ -331,6 +333,23 @@ class ApiTest {
       withExceptions = Problem.class)
   void alsoIfItsRootIsNowEncodedDifferently() throws Exception {
     retryAfterAnUpgrade(old -> old.getRootBuilder().setBody(ByteString.copyFromUtf8("older")));
+  }
+
+  @Test
+  void aKeyOutlastsADateThatLeapsAhead() throws Exception {
+    Path profile = folder.resolve("leapt");
+    Ticket ticket = new Ticket(JobRecord.getDefaultInstance(), Map.of());
+    JobOptions options = new JobOptions(null, null, null, null, null);
+    try (Retries.Claim first = new Retries(profile).claim("first")) {
+      first.keep(ticket, options);
+      for (File file : profile.resolve(Retries.FOLDER_NAME).toFile().listFiles()) {
+        Files.setLastModifiedTime(file.toPath(), FileTime.fromMillis(0));
+      }
+      try (Retries.Claim afterARestart = new Retries(profile).claim("second")) {
+        afterARestart.keep(ticket, options);
+      }
+      assertThat(first.signed()).isNotNull();
+    }
   }
 
   private static void retryAfterAnUpgrade(Consumer<Submission.Body.Builder> change)
