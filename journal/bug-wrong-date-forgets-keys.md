@@ -6,8 +6,8 @@
 
 **Cause.** Keys were deleted when they were a day old by the machine's date.
 
-**Fix.** Only those beyond the newest 10,000 are deleted.
+**Fix.** A key is deleted only if it is also beyond the newest 10,000.
 
 **Test.** `ApiTest.aKeyOutlastsADateThatLeapsAhead`.
 
-**Cost.** A key stays taken for longer. Once a peer has 10,000, those written under a date that is behind go first.
+**Cost.** A key stays taken for longer, and a peer keeps a file for each keyed job of the last day, however many. Once a peer has 10,000, those written under a date that is behind go first.

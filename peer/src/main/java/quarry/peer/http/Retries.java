@@ -6,6 +6,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -41,7 +42,8 @@ public final class Retries {
   /** Beside a resumption stands a hash of the options that it was asked for with. */
   private static final String ASKED = ".asked";
 
-  private static final int MAX_KEPT = 10_000;
+  private static final Duration KEPT_FOR = Duration.ofDays(1);
+  private static final int ALWAYS_KEPT = 10_000;
   private static final int PRUNE_EVERY = 500;
 
   private final Path folder;
@@ -88,19 +90,21 @@ public final class Retries {
     return Hasher.of("asked 1").add(Json.write(chosen).getBytes(UTF_8)).hash().hex();
   }
 
-  /** By number alone, since a date that leaps ahead would make every key old. */
   private void prune() {
     record Aged(File file, long writtenMs) {}
+    long oldestMs = System.currentTimeMillis() - KEPT_FOR.toMillis();
     File[] files = folder.toFile().listFiles((_, name) -> !name.endsWith(ASKED));
     List<Aged> newestFirst =
         Stream.of(files == null ? new File[0] : files)
             .map(file -> new Aged(file, file.lastModified()))
             .sorted(Comparator.comparingLong(Aged::writtenMs).reversed())
             .toList();
-    for (Aged old :
-        newestFirst.subList(Math.min(MAX_KEPT, newestFirst.size()), newestFirst.size())) {
-      old.file().delete();
-      new File(old.file() + ASKED).delete();
+    // Age alone is not enough, since a date that leaps ahead makes every key old.
+    for (int i = ALWAYS_KEPT; i < newestFirst.size(); i++) {
+      if (newestFirst.get(i).writtenMs() < oldestMs) {
+        newestFirst.get(i).file().delete();
+        new File(newestFirst.get(i).file() + ASKED).delete();
+      }
     }
   }
 
