@@ -11,6 +11,7 @@ DAY_S = 86_400
 def skew(run: Run, victims: list[Peer], offsets: list[list[int]], seconds: float) -> None:
     if not FAKETIME.exists():
         raise RuntimeError("a false clock needs libfaketime")
+    earlier = [run.save("tree", 10, 10, peer) for peer in victims]
     for peer in victims:
         peer.kill()
         peer.false_clock = True
@@ -29,6 +30,7 @@ def skew(run: Run, victims: list[Peer], offsets: list[list[int]], seconds: float
         run.hold(seconds if any(aheads) else 5)
     for peer in victims:
         peer.false_clock = False
+    each(earlier, run.attempt)  # Their idempotency keys must have outlived the jumps.
 
 
 def clocks(run: Run) -> None:
