@@ -29,5 +29,5 @@ A tester then found plain sums that took over 25 s in place of 0.8 s, beside a l
 - a library's views and copies of its own table, and its helpers;
 - a table that is cleared when full, or a miss that an earlier task's loop stopped short of, where a task had a hit and plain Java a miss.
 
-A loop that may stop early is watched in any order, which took a tester's search for a pair among 30,000 numbers from 1.2 s to 74 s. Asking a plain table for a number now counts as writing nothing.
+A loop that may stop early is watched in any order, which took a tester's search for a pair among 30,000 numbers from 1.2 s to 74 s. Asking a plain table for a number now counts as writing nothing, if the job has no collection or order of its own (`LookupRunsACompareTo`).
 Other calls in such a loop still cost the square of its size.

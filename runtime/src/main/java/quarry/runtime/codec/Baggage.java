@@ -63,7 +63,7 @@ public final class Baggage implements JobRecord.Copier {
   /** The join's function that has run last in this run. */
   private @Nullable Object maker;
 
-  /** What it held when the static entries were listed, of which that list so knows. */
+  /** Itself and what it held when the static entries were first listed for it. */
   private Set<Object> capturedByMaker = Set.of();
 
   private boolean mayHaveNewEntries;
@@ -341,7 +341,9 @@ public final class Baggage implements JobRecord.Copier {
   boolean isStaticEntry(Object entry) {
     if (staticEntries == null || (mayHaveNewEntries && !capturedByMaker.contains(entry))) {
       staticEntries = Twins.entriesOfStaticMaps(codec.handover);
-      capturedByMaker = Reading.allIn(Collections.singletonList(maker));
+      if (maker != null && !capturedByMaker.contains(maker)) {
+        capturedByMaker = Reading.allIn(List.of(maker));
+      }
       mayHaveNewEntries = false;
     }
     return staticEntries.contains(entry) || staticEntries.contains(Twins.ANY_ENTRY);

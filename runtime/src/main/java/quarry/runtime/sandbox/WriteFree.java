@@ -66,12 +66,13 @@ final class WriteFree {
                 .noneMatch(it -> reach.classes.ancestry(it).platform().contains(Map.Entry.class)));
   }
 
-  /** Whether the job has no collection or comparator that could run its code for a number. */
+  /** Whether the job has no collection or order of its own that could run its code for a number. */
   private static boolean hasOnlyPlainTables(Reach reach) {
     return reach.present().stream()
         .noneMatch(type ->
             Stream.of(Iterable.class, Map.class, Comparator.class)
                     .anyMatch(reach.classes.ancestry(type).platform()::contains)
+                || type.methods.values().stream().anyMatch(it -> it.name.equals("compareTo"))
                 || type.methods.values().stream()
                     .filter(reach::isReached)
                     .flatMap(method -> method.code().stream())
