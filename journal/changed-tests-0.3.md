@@ -85,3 +85,6 @@ The new tests of the `peer` module that use sockets, files or unseeded chance ra
   where it now beats the named holder's copy. Each recovery from the homes can then lose all the finished work in that ledger.
 - [A wait that one keeper knows of](bug-regained-work-without-a-reason.md). A lying keeper can have its own reason shown, as it could before by claiming the most work. The reason is only displayed.
   Only the first keeper that has seen no progress is heard, so if that one gives no reason, a later one's is missed.
+
+Another model read that review's own repairs, and found two a little weaker: `FoldersTest` no longer saw `--timeout` try again, and a Python test had replaced the deadline that it is named for.
+Both were mended as it advised, and not read again.

@@ -317,10 +317,13 @@ class ClientTest(unittest.TestCase):
         job = self.client.submit(*ENDLESS)
         self.addCleanup(job.cancel)
         hasty = quarry.Client(self.profile, patience=0)
-        require_life = _connection._require_life
         # On a busy machine the sign of life itself may take more than its few seconds.
-        with mock.patch.object(_connection, "_require_life") as check:
-            check.side_effect = lambda address, _: require_life(address, math.inf)
+        with (
+            mock.patch.object(_connection, "_SHORTEST_CHECK_S", 60),
+            mock.patch.object(
+                _connection, "_require_life", wraps=_connection._require_life
+            ) as check,
+        ):
             reply = hasty._peer.call("GET", f"jobs/{job.id}/result?wait=7")
         self.assertEqual(reply["state"], "running")
         check.assert_called()

@@ -15,7 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -121,10 +123,13 @@ class FoldersTest {
             .text("id");
     quarry("grid", "down", "--dir", dir.resolve("grid")).expect(Exit.OK);
     String prefix = id.substring(0, 8);
-    StringWriter notes = new StringWriter();
-    PrintWriter terminal = new PrintWriter(notes);
-    String[] waiting = {"result", prefix, "--wait", "--profile", researcher.toString()};
-    Thread waiter = Thread.startVirtualThread(() -> Quarry.run(terminal, terminal, waiting));
+    Map<Thread, StringWriter> waiters = new HashMap<>();
+    for (String patience : List.of("--wait", "--timeout=10m")) {
+      StringWriter notes = new StringWriter();
+      PrintWriter terminal = new PrintWriter(notes);
+      String[] waiting = {"result", prefix, patience, "--profile", researcher.toString()};
+      waiters.put(Thread.startVirtualThread(() -> Quarry.run(terminal, terminal, waiting)), notes);
+    }
     CompletableFuture<Shell> byPrefix =
         CompletableFuture.supplyAsync(
             () -> quarry("result", prefix, "--timeout=1s", "--profile", researcher),
@@ -136,10 +141,14 @@ class FoldersTest {
       assertThat(silence.expect(Exit.NO_ANSWER).text("id")).isEqualTo(id);
     }
     byPrefix.join().expect(Exit.NO_ANSWER);
-    var _ = Patience.await(Duration.ofMinutes(1), () -> notes.toString().contains("still trying"));
-    waiter.interrupt();
-    waiter.join();
-    assertThat(notes.toString()).contains("still trying");
+    for (Map.Entry<Thread, StringWriter> waiter : waiters.entrySet()) {
+      StringWriter notes = waiter.getValue();
+      var _ =
+          Patience.await(Duration.ofMinutes(1), () -> notes.toString().contains("still trying"));
+      waiter.getKey().interrupt();
+      waiter.getKey().join();
+      assertThat(notes.toString()).contains("still trying");
+    }
   }
 
   @Test
