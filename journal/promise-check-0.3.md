@@ -127,6 +127,53 @@ In the split, nine keepers left in turn, and all three first contacts were among
 For the five minutes until the run ended, neither half could read the other's jobs. [The bug's entry](bug-replaced-contacts-split-the-grid.md) has the cause and the fix.
 A seed does not fix the keys, and so not the keepers. `new_contacts` therefore replaces the three contacts on purpose.
 
+## After the last testers' finds
+
+A fourth model, which wrote none of the product, made these runs. All but one had a fresh seed. It added `second_leave` and a retry after each jump of the clock.
+One or two runs shared a lane of eight cores, at times with a build, while other work ran on the machine.
+
+| Commit | Options | Saved | Calls | Violations |
+|---|---|---|---|---|
+| 83e6b5ae | `--seed 678796213 --peers 8 --no-load second_leave` | 10 | 94 | First draft. The check itself failed, with status 2. The one who stayed exited later |
+| 83e6b5ae | `--seed 1068300883 --peers 8 --no-load second_leave` | 10 | 116 | A draft with no outage. **The one who stayed exited later**, so the next job was not saved |
+| 83e6b5ae | `--seed 386419199 --peers 8 --no-load second_leave` | 11 | 99 | A draft with no pause. **The one who stayed exited later** |
+| 83e6b5ae | `--seed 36312111 --peers 8 --no-load second_leave` | 11 | 109 | A draft. **All eight exited** as handed over, though each `leave` was refused |
+| 83e6b5ae | `--seed 212926094 --peers 8 --no-load second_leave` | 12 | 131 | The final scenario. **The same**, and one more exit |
+| 93e09340 | `--seed 334755525 --peers 9 --no-load emptied_cancel restored_cancel last_five` | 13 | 210 | None |
+| 93e09340 | `--seed 294400401 --no-load slow_leave leave_and_crash` | 17 | 177 | None |
+| 93e09340 | `--seed 907580955 --peers 8 --no-load evictions cached_inputs overfill slow_links` | 33 | 643 | None |
+| 93e09340 | `--seed 513438291 --peers 10 --liars 1 --no-load stubborn` | 88 | 985 | None |
+| 93e09340 | `--seed 295129233 --peers 18 --no-load exodus desertion slow_desertion` | 21 | 213 | None |
+| 47585d7e | `--seed 466011433 --peers 8 --no-load second_leave` | 12 | 113 | None |
+| 47585d7e | `--seed 191721238 --no-load revoke_busy revoke_researcher renewal locked crowded` | 375 | 3,087 | None |
+| 47585d7e | `--seed 534761186 --laptops --mix data calm strike roam one_way blackout farewell stranded night` | 307 | 3,956 | None |
+| 47585d7e | `--seed 868439657 --peers 7 --slots 2 --mix tricky --cancels 0.3 strike split old_disks damage blackout` | 177 | 2,287 | None |
+| 47585d7e | `--seed 27169926 --peers 8 --no-load no_room cramped rot full_disks queued_retry amnesia` | 14 | 161 | None |
+| 6c7b4ca6 | `--seed 228816055 --peers 5 --no-load emptied_cancel restored_cancel` | 8 | 141 | None |
+| 6c7b4ca6 | `--seed 976150528 --no-load new_contacts` | 13 | 111 | None |
+| 6c7b4ca6 | `--seed 82266823 --peers 13 --liars 1 --cancels 0.3 strike old_disks split flapping damage blackout shutdown attrition` | 520 | 8,343 | None |
+| ad30d457 | `--seed 224390310 long_idle needle wake clocks wrong_date full_restart bridge star sieve large lids setback` | 257 | 3,150 | **One idempotency key made two jobs**, in `wrong_date` |
+| ad30d457 | `--seed 230554652` | 592 | 9,380 | None |
+| ad30d457 | `--seed 626896565 --peers 14 --liars 2 strike split three_way lossy workers blackout` | 277 | 5,021 | None |
+| ad30d457 | `--seed 704637419 --mix searches flapping stale_address flood revoke stranded` | 458 | 4,289 | None |
+| ad30d457 | `--seed 307121050 --peers 8 --no-load true_bounds long_shared graphs bulk widest deepest` | 29 | 256 | None |
+| ad30d457 | `--seed 276958802 --peers 5 --slots 3 --heap 512 --no-load snoop overflow glutton rivals heavy comb` | 31 | 356 | None |
+| ad30d457 | `--seed 563688732 --peers 70 --no-load forgetful faded_cancel roomless` | 18 | 446 | None |
+| ad30d457 | `--seed 240847268 --peers 8 --no-load clocks wrong_date` | 18 | 155 | **The same.** A control, with the new retry |
+| 9b4e1a41 | `--seed 670189833 --peers 8 --no-load clocks wrong_date` | 18 | 156 | None, with the new retry |
+| 9b4e1a41 | `--seed 224390310 long_idle needle wake clocks wrong_date full_restart bridge star sieve large lids setback` | 254 | 3,092 | None. The same seed again, but that retry comes by chance |
+| 9b4e1a41 | `--seed 500567297` | 565 | 8,644 | None |
+| 9b4e1a41 | `--seed 628909524 --peers 7 --slots 2 --mix tricky --cancels 0.3 strike split old_disks damage blackout` | 155 | 1,929 | None |
+| 9b4e1a41 | `--seed 877665533 --peers 9 --no-load emptied_cancel restored_cancel last_five` | 13 | 221 | None |
+| 9b4e1a41 | `--seed 930068669 --peers 8 --no-load second_leave` | 12 | 127 | None |
+| 9b4e1a41 | `--seed 865653718 --peers 8 --no-load evictions cached_inputs overfill slow_links` | 33 | 614 | None |
+| 9b4e1a41 | `--seed 519767650 --no-load slow_leave leave_and_crash` | 17 | 147 | None |
+| 9b4e1a41 | `--seed 854181211 --peers 5 --no-load emptied_cancel restored_cancel` | 8 | 141 | None |
+| 9b4e1a41 | `--seed 1030546076 --no-load new_contacts` | 13 | 110 | None |
+
+The 31 runs after 83e6b5ae saved 4,366 jobs and made 58,661 calls, with no wrong value or lost job. Each time the judge noticed all 20 planted violations.
+The two jobs of one key each kept their own end, though the judge, which goes by name, also reported a changed end.
+
 ## What it found
 
 | Fault | State at its last run |
@@ -137,6 +184,7 @@ A seed does not fix the keys, and so not the keepers. `new_contacts` therefore r
 | A recursion 99,000 deep does not end in 150 s, and a formula of 90,000 tasks not in 90 | seen up to 060dc036. Each took 1 s at e0a40d86 |
 | On seven members, a blackout with two lost disks strands jobs. By reading, each of the three keepers that are left needs three others | seen in two runs of two up to 0f532a49, and in none of those at 060dc036, 28b7b4f6 and 81b58466 |
 | If all first contacts are replaced at once, newcomers form a second grid, which the first does not find for minutes | mended by ce57c613. `new_contacts` fails at 3dc8db27 and passes at 81b58466 |
+| A date that jumps ahead by over a day [erases a peer's idempotency keys](bug-wrong-date-forgets-keys.md) | mended by 9b4e1a41. `wrong_date` with its retry fails at ad30d457 and passes there |
 
 ## Changes to the check after a run
 
@@ -151,10 +199,13 @@ No time limit was raised.
 | `stuck` | Removed. Its initialiser passed the limit of 10 s, so the job was rightly refused |
 | `slow_leave`, `overfill` | Each gained a control |
 | `new_contacts` | Added, since `desertion` replaces all first contacts only by chance |
+| `second_leave` | Added for [a tester's find](bug-second-leave-loses-a-result.md) that the check had missed |
+| `clocks`, `wrong_date` | Each retries a key from before the jumps. Under load the keys may be pruned before the jump, so this is sure only with `--no-load` |
 
 ## Not shown
 
 - `renewal`, `locked`, `forgetful` and `glutton` pass on 0.2.0, so they do not reach the bugs that they were written for. `stubborn` needs liars that 0.2.0 lacks.
 - Not run on 0.2.0: `stubborn`, `overflow`, `comb`, `heavy`, `bulk`, `widest`, `deepest`, `faded_cancel`, `roomless`, `new_contacts`, and those with slow links.
-- Each of the README's lines has run on some commit of 0.3.0, but no one commit had the whole check. 81b58466 had 9 of the 19.
+- Each of the README's lines has run on some commit of 0.3.0, but no one commit had the whole check. 81b58466 had 9 of the 19. All 20 ran between 93e09340 and 9b4e1a41, which had 9. Later commits had none.
+- On 83e6b5ae, `second_leave` shows the last holders vouching for each other, but in five runs never the erased result, which needs a narrow race.
 - No liar of the lab poisons a shared task or a constant. `Strain.java` has jobs for one.
