@@ -122,6 +122,7 @@ A developer (a model) then ran the two lines that were left, unchanged, at 81b58
 in 5,044 calls, and `--seed 29649` with `snoop` 31 in 357.
 
 In the simulator, `chaos-all` on 12 peers passed 3,000 fresh seeds from 3,000,000 at 1a7363d4, and 3,000 from 3,100,000 at 81b58466. They ran 26,240 jobs.
+It passed 1,800 more from 4,000,000 at 27d2326d, and 1,200 from 4,100,000 at 9b4e1a41, with 13,237 jobs. Only the clients' roll call changed the simulated code between those two.
 
 In the split, nine keepers left in turn, and all three first contacts were among them. They joined again with new keys and empty folders, and met only each other.
 For the five minutes until the run ended, neither half could read the other's jobs. [The bug's entry](bug-replaced-contacts-split-the-grid.md) has the cause and the fix.
@@ -170,6 +171,8 @@ One or two runs shared a lane of eight cores, at times with a build, while other
 | 9b4e1a41 | `--seed 519767650 --no-load slow_leave leave_and_crash` | 17 | 147 | None |
 | 9b4e1a41 | `--seed 854181211 --peers 5 --no-load emptied_cancel restored_cancel` | 8 | 141 | None |
 | 9b4e1a41 | `--seed 1030546076 --no-load new_contacts` | 13 | 110 | None |
+| f5c8fc2d | `--seed 25733 --peers 14 --liars 2 strike split three_way lossy workers blackout` | 221 | 3,044 | None. The last fix's author ran it |
+| f5c8fc2d | `--seed 17586 --peers 8 --no-load true_bounds long_shared graphs bulk widest deepest` | 29 | 251 | None. Likewise |
 
 The 31 runs after 83e6b5ae saved 4,366 jobs and made 58,661 calls, with no wrong value or lost job. Each time the judge noticed all 20 planted violations.
 The two jobs of one key each kept their own end, though the judge, which goes by name, also reported a changed end.
@@ -206,6 +209,6 @@ No time limit was raised.
 
 - `renewal`, `locked`, `forgetful` and `glutton` pass on 0.2.0, so they do not reach the bugs that they were written for. `stubborn` needs liars that 0.2.0 lacks.
 - Not run on 0.2.0: `stubborn`, `overflow`, `comb`, `heavy`, `bulk`, `widest`, `deepest`, `faded_cancel`, `roomless`, `new_contacts`, and those with slow links.
-- Each of the README's lines has run on some commit of 0.3.0, but no one commit had the whole check. 81b58466 had 9 of the 19. All 20 ran between 93e09340 and 9b4e1a41, which had 9. Later commits had none.
+- Each of the README's lines has run on some commit of 0.3.0, but no one commit had the whole check. 81b58466 had 9 of the 19. All 20 ran between 93e09340 and 9b4e1a41, which had 9. f5c8fc2d, after one more fix to the runtime, had 2.
 - On 83e6b5ae, `second_leave` shows the last holders vouching for each other, but in five runs never the erased result, which needs a narrow race.
 - No liar of the lab poisons a shared task or a constant. `Strain.java` has jobs for one.
