@@ -11,3 +11,5 @@
 **Test.** `KeysTest.joiningAgainMendsADamagedCharter`.
 
 **Cost.** The profile lacks later revocations until it meets a peer.
+
+**What failed.** Given an invitation from elsewhere, `join` then said that the profile belonged to that cooperative. A model tester saw it. The refusal now names a cooperative only if it is not the invitation's.

@@ -59,12 +59,13 @@ public final class Invitation {
     }
     Profile old = Profile.openToRenew(folder, charter());
     if (!old.identity().owner().bytes().equals(member().getOwnerKey())) {
+      // This invitation's charter may stand in for a damaged one.
+      String cooperative = old.charter().getBody().getName();
       throw new IOException(
           folder
               + " already belongs to another membership, "
               + old.identity().ownerName()
-              + " of "
-              + old.charter().getBody().getName()
+              + (cooperative.equals(charter().getBody().getName()) ? "" : " of " + cooperative)
               + "; use another folder, or `quarry leave` first");
     }
     old.adopt(charter());

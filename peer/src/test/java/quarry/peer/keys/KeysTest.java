@@ -191,6 +191,12 @@ class KeysTest {
     Files.write(laptop.resolve("charter"), new byte[300]);
     assertThatThrownBy(() -> Profile.open(laptop)).hasMessageContaining("quarry join");
     assertThatThrownBy(() -> invite("other", 40).join(laptop)).hasMessageContaining("belongs to");
+    Invitation foreign =
+        Cooperative.create(folder.resolve("foreign"), "Elsewhere", _ -> {})
+            .invite("stranger", "north", true, Instant.now().plus(Duration.ofDays(1)));
+    assertThatThrownBy(() -> foreign.join(laptop))
+        .hasMessageContaining("another membership, member")
+        .hasMessageNotContaining("Elsewhere");
     invite("member", 40).join(laptop);
     assertThat(Profile.open(laptop).identity().peer()).isEqualTo(old.identity().peer());
   }
