@@ -10,6 +10,9 @@
 
 **Test.** `HintsTest`, `DoublingGraphTest`, and the lie `SWOLLEN_REPORTS` in `LiesTest`. On real processes, the first reproduction's hint now ends no peer.
 
+That reproduction is not in the project, since its liar can only lie if a backup happens to take one of its tasks over. It once failed at 00019a0a because none did in its one job.
+A copy that ran twelve such jobs in turn saw a take-over in eight of them, and sent 12 hints. All twelve jobs ended, and every peer lived.
+
 **Cost.** Work on a large value starts one check later. At f = 0, a recovered graph that uses its values more than eight times over, and for over 64 MiB, is computed again.
 
 **What failed.** A limit on all joins was rejected on paper: whether a job reached it would depend on where its steps were cut.
