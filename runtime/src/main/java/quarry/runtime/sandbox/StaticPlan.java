@@ -102,6 +102,7 @@ final class StaticPlan {
   private final Map<String, List<Slot>> byId = new HashMap<>();
   private final Map<Site, Integer> readModes = new HashMap<>();
   private final Map<JobClass.Field, ConstantDesc> blanks = new HashMap<>();
+  private @Nullable Boolean rootMayHoldAStatic;
 
   /** {@code doubted} names the fields for which {@link StaticSurvey} has refuted a first guess. */
   StaticPlan(Reach reach, Callees callees, Set<String> doubted) {
@@ -151,8 +152,31 @@ final class StaticPlan {
     return readModes.getOrDefault(read, Statics.READS);
   }
 
-  /** Whether only the job's first task can read the field, so that it is as good as a local. */
+  /**
+   * Whether the field is as good as a local of the root's constructor, or of its {@code run}. The
+   * root is encoded between the two, so they must not meet in one object.
+   */
   boolean isRootsOwn(JobClass.Field field) {
+    return isOnlyTheRoots(field) && !(isUsedIn("run", field) && mayRootHoldAStatic());
+  }
+
+  /** Of the fields that only the root uses. What the others hold keeps its identity anyway. */
+  private boolean mayRootHoldAStatic() {
+    if (rootMayHoldAStatic == null) {
+      rootMayHoldAStatic =
+          reach.main().instanceFields().stream().anyMatch(it -> !it.type().isPrimitive())
+              && uses.keySet().stream()
+                  .anyMatch(it ->
+                      !it.type().isPrimitive() && isOnlyTheRoots(it) && isUsedIn("<init>", it));
+    }
+    return rootMayHoldAStatic;
+  }
+
+  private boolean isUsedIn(String method, JobClass.Field field) {
+    return tasks.accessesOf(field).stream().anyMatch(site -> site.method().name.equals(method));
+  }
+
+  private boolean isOnlyTheRoots(JobClass.Field field) {
     JobClass main = reach.main();
     boolean isMadeByTasks =
         main.methods.values().stream()
