@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.Trust;
 import quarry.core.keepers.ListParts;
@@ -17,16 +18,26 @@ import quarry.wire.ListPart;
 
 /**
  * Adds one part of a researcher's list to the listings, and gives how often the list must be
- * halved. A gateway can leave some jobs out, so the lists of b + 1 are merged.
+ * halved. A gateway can leave some jobs out, so the lists of b + 1 are merged. Fewer must do only
+ * if every other gateway has failed or is silent, or the time is up.
  */
 final class Listing extends Errand<Answer<Integer>> {
+  /** Even those that were silent before get this long. */
   private static final long SECOND_OPINION_MS = 1_400;
+
+  private static final long LOOK_AGAIN_MS = 200;
 
   private final Trust trust;
   private final OwnerId self;
   private final BitSet answered = new BitSet();
   private final Map<ByteString, JobListing> listings;
   private final ListPart part;
+  private final long endMs;
+
+  /** The gateways whose try has ended, with a list or without. */
+  private final BitSet passed = new BitSet();
+
+  private int asked = -1;
 
   Listing(
       Rotation rotation,
@@ -40,10 +51,15 @@ final class Listing extends Errand<Answer<Integer>> {
     this.self = self;
     this.part = part;
     this.listings = listings;
+    endMs = clock.nowMs() + LIMIT_MS;
   }
 
   @Override
   void attempt(int gateway) {
+    if (asked >= 0) {
+      passed.set(asked);
+    }
+    asked = gateway;
     int turn = turn();
     ask(
         gateway,
@@ -81,13 +97,27 @@ final class Listing extends Errand<Answer<Integer>> {
     }
     if (answered.isEmpty()) {
       rotation.prefer(gateway);
-      allow(SECOND_OPINION_MS);
+      allow(Math.max(SECOND_OPINION_MS, endMs - clock.nowMs()));
+      clock.after(SECOND_OPINION_MS, this::finishIfNobodyIsLeft);
     }
     answered.set(gateway);
-    if (answered.cardinality() > trust.charter().getBody().getLyingKeepers() || hasTriedAll()) {
+    if (answered.cardinality() > trust.charter().getBody().getLyingKeepers()
+        || (turn == turn() && hasTriedAll())) {
       finish(new Answer.Got<>(part.getSplits()));
     } else {
       moveOn(turn, "no other peer answers");
     }
+  }
+
+  private void finishIfNobodyIsLeft() {
+    if (IntStream.range(0, rotation.count()).noneMatch(this::mayYetAnswer)) {
+      finish(new Answer.Got<>(part.getSplits()));
+    } else if (!isFinished()) {
+      clock.after(LOOK_AGAIN_MS, this::finishIfNobodyIsLeft);
+    }
+  }
+
+  private boolean mayYetAnswer(int gateway) {
+    return !answered.get(gateway) && !passed.get(gateway) && !rotation.roll().isSilent(gateway);
   }
 }
