@@ -10,4 +10,4 @@
 
 **Test.** `SilentGatewaysTest.aFastUploadSoonLeavesAGatewayThatFreezes` and `keepersTurnToTheNextGatewayIfTheFirstFreezesAsTheyFetch`, which took 45 simulated seconds before.
 
-**Cost.** A fast upload needs four times the round trips: at 50 ms each, about 4 s more for 100 MB, by calculation. A tester's link that stalled for 9 to 12 s in mid-upload now needs `submit --retry`, where it was waited out before.
+**Cost.** A fast upload needs four times the round trips: at 50 ms each, about 4 s more for 100 MB, by calculation. It also [failed uploads whose link stalled](bug-stall-in-mid-upload.md), which is mended.

@@ -30,6 +30,7 @@ final class Saving extends Errand<Submitted> {
   private final Function<Hash, ByteString> chunks;
   private final Uplink uplink = new Uplink();
   private final long bytes;
+  private final Stalls stalls;
   private long deadlineMs;
 
   /** The time spent on carrying, less the part of the limit that is meant for that. */
@@ -42,6 +43,9 @@ final class Saving extends Errand<Submitted> {
   // The upload that is under way: when it began, and how much of its time may go uncounted.
   private long uploadedSinceMs;
   private long uploadMs;
+
+  /** When the last request is late. If its try ends sooner, the link has broken. */
+  private long lateAtMs;
 
   /** What the keepers last said, which tells the user more than a dead gateway does. */
   private @Nullable String shortfall;
@@ -61,6 +65,7 @@ final class Saving extends Errand<Submitted> {
     this.signed = signed;
     this.chunks = chunks;
     bytes = signed.job().blobBytes();
+    stalls = new Stalls(bytes);
     if (bytes > Chunks.CHUNK_BYTES) {
       uploadBytesLeft = UNCOUNTED_UPLOADS * bytes;
       copyingMsLeft = bytes / Uplink.USUAL_BYTES_PER_MS;
@@ -92,6 +97,9 @@ final class Saving extends Errand<Submitted> {
   void attempt(int gateway) {
     if (isUploading) {
       uplink.unanswered();
+      if (clock.nowMs() < lateAtMs) {
+        stalls.end();
+      }
     }
     endUpload(0);
     new Try(gateway).begin();
@@ -115,15 +123,17 @@ final class Saving extends Errand<Submitted> {
 
   private void resetDeadline(long pendingMs) {
     if (!isFinished()) {
-      allow(Math.max(0, deadlineMs + Math.max(0, overtimeMs + pendingMs) - clock.nowMs()));
+      long extraMs = Math.max(0, overtimeMs + pendingMs + stalls.leftMs());
+      allow(Math.max(0, deadlineMs + extraMs - clock.nowMs()));
     }
   }
 
   /** Stops the clock for the upload that was under way, less the time that went on other things. */
   private void endUpload(long otherMs) {
-    overtimeMs += Math.clamp(clock.nowMs() - uploadedSinceMs - otherMs, 0, uploadMs);
+    long tookMs = Math.max(0, clock.nowMs() - uploadedSinceMs - otherMs);
+    long carryingMs = Math.min(tookMs, uploadMs);
+    overtimeMs += carryingMs + stalls.excuse(tookMs - carryingMs);
     uploadMs = 0;
-    resetDeadline(0);
   }
 
   /** The talk with one gateway. */
@@ -159,14 +169,19 @@ final class Saving extends Errand<Submitted> {
       uploadMs = uplink.allowanceMs(uncounted);
       askedMs = clock.nowMs();
       uploadedSinceMs = askedMs;
+      if (isUploading) {
+        stalls.expect();
+      }
       resetDeadline(uploadMs + (wasCopying ? PATIENCE_MS : 0));
       // A gateway that has not yet answered may be dead.
       long carryingMs =
           hasAnswered ? uplink.allowanceMs(carried) : carried / Uplink.USUAL_BYTES_PER_MS;
+      long patienceMs = (wasCopying ? 2 : 1) * PATIENCE_MS + carryingMs;
+      lateAtMs = askedMs + patienceMs;
       ask(
           gateway,
           ClientRequest.newBuilder().setSave(save.setRecord(signed.record())).build(),
-          (wasCopying ? 2 : 1) * PATIENCE_MS + carryingMs,
+          patienceMs,
           this::read);
     }
 
@@ -179,6 +194,8 @@ final class Saving extends Errand<Submitted> {
       if (isCurrent()) {
         isUploading = false;
         endUpload(reply.hasReceipts() ? Keepers.SAVE_ANSWER_MS : 0);
+        stalls.end();
+        resetDeadline(0);
       }
       if (reply.hasMissing()) {
         goOn(reply.getMissing());

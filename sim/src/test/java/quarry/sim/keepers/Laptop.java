@@ -7,6 +7,7 @@ import quarry.core.client.Gateways;
 import quarry.core.kernel.Env;
 import quarry.sim.world.Machine;
 import quarry.sim.world.SimNetwork;
+import quarry.sim.world.World;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
 
@@ -19,8 +20,11 @@ final class Laptop {
 
   private final SimNetwork network;
   private final SlowLink slowLink;
+  private final World world;
+  private long stalledUntilMs = Long.MIN_VALUE;
 
   Laptop(Bench bench) {
+    world = bench.world;
     network = bench.world.network();
     slowLink = bench.slowLink;
     machine = bench.world.addMachine(0);
@@ -63,7 +67,16 @@ final class Laptop {
     carry(machine, gateway.machine, request.getSerializedSize(), serve);
   }
 
+  /** Its link holds all bytes back for so long, and loses none. */
+  void stall(long ms) {
+    stalledUntilMs = world.nowMs() + ms;
+  }
+
   private void carry(Machine from, Machine to, int bytes, Runnable action) {
+    if (world.nowMs() < stalledUntilMs) {
+      world.after(stalledUntilMs - world.nowMs(), () -> carry(from, to, bytes, action));
+      return;
+    }
     Runnable pass = () -> network.carry(from, to, bytes, action);
     if (ownPeer != null && (ownPeer.machine.equals(from) || ownPeer.machine.equals(to))) {
       pass.run();
