@@ -1,9 +1,11 @@
 package quarry.peer.net;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,9 @@ final class Routes {
   private final Map<PeerId, Link> current = new HashMap<>();
   private final Map<PeerId, Waiting> waiting = new HashMap<>();
   private final Lru<PeerId, Failure> failures = new Lru<>(MAX_WAITING_PEERS);
+
+  /** The peers whose last link went silent, and that have not been dialled since. */
+  private final Set<PeerId> wentSilent = Collections.newSetFromMap(new Lru<>(MAX_WAITING_PEERS));
 
   Routes(
       Host host,
@@ -119,6 +124,7 @@ final class Routes {
     PeerId peer = link.peer();
     Link old = current.get(peer);
     failures.remove(peer);
+    wentSilent.remove(peer);
     if (old != null && beats(old, link)) {
       link.retire();
       return;
@@ -132,7 +138,11 @@ final class Routes {
 
   /** Says whether the link was the one in use. */
   boolean remove(Link link) {
-    return current.remove(link.peer(), link);
+    boolean wasInUse = current.remove(link.peer(), link);
+    if (wasInUse && link.isSuspect()) {
+      wentSilent.add(link.peer());
+    }
+    return wasInUse;
   }
 
   /**
@@ -172,6 +182,9 @@ final class Routes {
       undeliverable.accept(to, stopWaiting(to));
       return;
     }
+    if (wentSilent.remove(to)) {
+      host.loop().after(Sockets.CONNECT_TIMEOUT_MS, () -> doubt(to, address, queue));
+    }
     links.dial(
         new Contact(address, to),
         Frame.Hello.Purpose.PEER,
@@ -189,6 +202,16 @@ final class Routes {
             undeliverable.accept(to, stopWaiting(to));
           }
         });
+  }
+
+  /**
+   * A frozen peer's machine still accepts connections, and the handshake has long to fail. Other
+   * ways are used meanwhile. The dial goes on, since the peer may only be slow.
+   */
+  private void doubt(PeerId to, Address address, Waiting queue) {
+    if (isStillWaiting(to, queue)) {
+      failures.put(to, new Failure(address, host.loop().nowMs(), FIRST_BACKOFF_MS));
+    }
   }
 
   private List<Frame> stopWaiting(PeerId peer) {

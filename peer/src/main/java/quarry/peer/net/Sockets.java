@@ -30,7 +30,7 @@ import quarry.peer.keys.TlsKey;
 /** Makes and accepts TCP connections with mutual TLS 1.3. */
 @SuppressWarnings("FutureReturnValueIgnored") // The result of addListener is the same future.
 final class Sockets {
-  private static final int CONNECT_TIMEOUT_MS = 3000;
+  static final int CONNECT_TIMEOUT_MS = 3000;
 
   /** What the kernel holds is past overtaking, so it holds little. */
   private static final int SEND_BUFFER_BYTES = 256 << 10;
