@@ -6,9 +6,9 @@
 
 **Cause.** The gateway took the reason only from the freshest keeper, which saw the regained work as progress. Another that hears often knew of the wait, but had a lower total.
 
-**Fix.** If any keeper that hears often reports a wait, `status` gives that reason.
+**Fix.** If any keeper that hears often reports a wait, `status` gives that reason. At first only the furthest of the stalled keepers was heard, which may have no reason yet; a model found that by reading.
 
-**Test.** That seed, in the timing of the day. No test pins the case.
+**Test.** `StatusTest.aWaitIsNamedWhicheverStalledKeeperKnowsOfIt`.
 
 **Cost.** A reason may be shown for a second after its wait has ended.
 

@@ -201,6 +201,7 @@ abstract class Inquiry {
     return reports.stream()
         .filter(it -> !it.getIsLagging() && it.getMsSinceProgress() >= limitMs)
         .map(Progress::getWaitReason)
+        .filter(reason -> !reason.isEmpty())
         .findFirst()
         .orElse("");
   }

@@ -63,12 +63,12 @@ class BequestTest {
               return !(message.hasKeepers() && signed.contains(to));
             });
     List<Integer> answers = new ArrayList<>();
-    bench.keepersOf(job).forEach(keeper -> leave(bench, keeper, answers));
+    bench.keepersOf(job).forEach(keeper -> keeper.bequeath(answers::add));
     bench.world.runFor(2_000);
     List<Station> heirs = strangers.stream().filter(it -> signed.contains(it.machine)).toList();
     assertThat(heirs).hasSizeGreaterThan(2);
 
-    heirs.forEach(heir -> leave(bench, heir, answers));
+    heirs.forEach(heir -> heir.bequeath(answers::add));
     bench.world.runFor(2_000);
     deafness.undo();
     bench.world.runFor(90_000);
@@ -160,13 +160,13 @@ class BequestTest {
     Bench bench = new Bench(1, 8).start();
     endWithValue(bench);
     List<Integer> answers = new ArrayList<>();
-    bench.stations.forEach(holder -> leave(bench, holder, answers));
+    bench.stations.forEach(holder -> holder.bequeath(answers::add));
     bench.world.runFor(10_000);
     for (Station holder : bench.stations) {
       if (interruption.equals("woken")) {
         holder.keepers.stay();
       } else {
-        leave(bench, holder, answers);
+        holder.bequeath(answers::add);
       }
     }
     bench.world.runFor(90_000);
@@ -265,17 +265,10 @@ class BequestTest {
     Random random = new Random(withinMs);
     List<Integer> answers = new ArrayList<>();
     for (Station leaver : leavers) {
-      bench.world.after(random.nextInt(withinMs), () -> leave(bench, leaver, answers));
+      bench.world.after(random.nextInt(withinMs), () -> leaver.bequeath(answers::add));
     }
     bench.world.runFor(90_000);
     assertThat(answers).hasSameSizeAs(leavers);
     return answers;
-  }
-
-  private static void leave(Bench bench, Station leaver, List<Integer> answers) {
-    leaver.keepers.bequeath(left -> {
-      answers.add(left);
-      bench.world.after(0, left == 0 ? leaver.machine::powerOff : leaver.keepers::stay);
-    });
   }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import quarry.core.blobs.BlobStore;
 import quarry.core.facts.Facts;
 import quarry.core.identity.Identity;
@@ -47,6 +48,7 @@ final class Station implements Program, Roots {
   Keepers keepers;
   Membership membership;
   BlobStore blobs;
+  Progress progress = Progress.newBuilder().setTasksDone(7).setCpuMicros(7).build();
 
   /** What it makes of its honest reply to a client. Null is silence. */
   BiFunction<ClientRequest, ClientReply, ClientReply> gatewayLie = (_, reply) -> reply;
@@ -79,6 +81,14 @@ final class Station implements Program, Roots {
   void leave(Runnable done) {
     membership.setGoing(true);
     keepers.leave(() -> membership.leave(done));
+  }
+
+  /** As {@code quarry leave} does. Tells how many jobs it could not pass on. */
+  void bequeath(IntConsumer done) {
+    keepers.bequeath(left -> {
+      done.accept(left);
+      bench.world.after(0, left == 0 ? machine::powerOff : keepers::stay);
+    });
   }
 
   Signer signer() {
@@ -195,7 +205,7 @@ final class Station implements Program, Roots {
 
   @Override
   public Progress progress(Hash jobId) {
-    return Progress.newBuilder().setTasksDone(7).setCpuMicros(7).build();
+    return progress;
   }
 
   @Override

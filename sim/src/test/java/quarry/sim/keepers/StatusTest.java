@@ -8,7 +8,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quarry.core.client.JobStatus;
 import quarry.core.keepers.Chain;
+import quarry.core.kernel.Timings;
 import quarry.sim.world.Machine;
+import quarry.wire.Progress;
 
 /** What keepers report beside a job's record. */
 class StatusTest {
@@ -72,6 +74,22 @@ class StatusTest {
     bench.world.runFor(60_000);
     assertThat(bench.status(job.id()).progress().getWaitReason())
         .contains("only 2 of the job's 5", "Seats vacated in an absence: 1");
+  }
+
+  @Test
+  void aWaitIsNamedWhicheverStalledKeeperKnowsOfIt() {
+    Bench bench = new Bench(1, 8).start();
+    Chain job = bench.save();
+    List<Station> keepers = bench.keepersOf(job);
+    keepers.forEach(it -> it.progress = report(9, 0).setIsLagging(true).build());
+    keepers.get(0).progress = report(8, 0).build();
+    keepers.get(1).progress = report(7, Timings.EXPLAIN_MS - 1).build();
+    keepers.get(2).progress = report(6, 9_000).setWaitReason("no peer is free").build();
+    assertThat(bench.status(job.id()).progress().getWaitReason()).isEqualTo("no peer is free");
+  }
+
+  private static Progress.Builder report(long cpuMicros, long stalledMs) {
+    return Progress.newBuilder().setCpuMicros(cpuMicros).setMsSinceProgress(stalledMs);
   }
 
   @Test
