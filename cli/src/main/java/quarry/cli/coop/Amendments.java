@@ -1,5 +1,7 @@
 package quarry.cli.coop;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -11,6 +13,7 @@ import quarry.cli.Exit;
 import quarry.cli.GridOptions;
 import quarry.cli.Output;
 import quarry.cli.Problem;
+import quarry.cli.coop.ArrearsPoll.Keeper;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.GridException;
 import quarry.peer.keys.Contact;
@@ -18,6 +21,7 @@ import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Profile;
 import quarry.peer.net.ClientConnection;
 import quarry.wire.Charter;
+import quarry.wire.ClientReply;
 import quarry.wire.ClientReply.Arrears;
 import quarry.wire.ClientRequest;
 
@@ -34,8 +38,8 @@ record Amendments(Cooperative cooperative, GridOptions grid, Output output) {
     Charter make() throws IOException;
   }
 
-  private interface Question<T> {
-    T ask(Profile profile, Contact peer) throws IOException;
+  private interface Question<P, T> {
+    T ask(P peer) throws IOException;
   }
 
   /** Returns once a peer has a charter with the change, and with all that came before it. */
@@ -76,13 +80,11 @@ record Amendments(Cooperative cooperative, GridOptions grid, Output output) {
     cooperative.catchUp(theirs);
   }
 
-  /** Each peer gets this profile's charter before it answers. */
-  ArrearsPoll arrears() throws IOException {
-    Profile profile = grid.profile(output);
-    return new ArrearsPoll(this::keepers, peers -> ask(peers, Amendments::arrearsAt, profile));
+  ArrearsPoll arrears() {
+    return new ArrearsPoll(this::keepers, this::arrearsOf);
   }
 
-  private List<Contact> keepers() throws IOException {
+  private List<Keeper> keepers() throws IOException {
     try (GridClient client = grid.connect(output)) {
       return ArrearsPoll.keepersAmong(grid.gateways(output), client.peers());
     } catch (GridException.NoAnswer e) {
@@ -90,21 +92,43 @@ record Amendments(Cooperative cooperative, GridOptions grid, Output output) {
     }
   }
 
+  /** Those that cannot be dialled from here are asked through a gateway. */
+  private Map<Keeper, Arrears> arrearsOf(List<Keeper> peers) throws IOException {
+    Profile profile = grid.profile(output);
+    Map<Keeper, Arrears> answers =
+        ask(
+            peers.stream().filter(it -> it.contact() != null).toList(),
+            it -> arrearsAt(profile, requireNonNull(it.contact())));
+    List<Keeper> hidden =
+        peers.stream().filter(it -> it.listed() != null && !answers.containsKey(it)).toList();
+    if (!hidden.isEmpty()) {
+      try (GridClient client = grid.connect(output)) {
+        answers.putAll(ask(hidden, it -> client.arrears(requireNonNull(it.listed()))));
+      }
+    }
+    return answers;
+  }
+
+  /** The peer gets this profile's charter before it answers. */
   private static Arrears arrearsAt(Profile profile, Contact peer) throws IOException {
     var request =
         ClientRequest.newBuilder().setGetArrears(ClientRequest.GetArrears.getDefaultInstance());
     try (ClientConnection connection = ClientConnection.open(profile, peer, ANSWER_TIME)) {
-      return connection.call(request.build(), ANSWER_TIME).getArrears();
+      ClientReply reply = connection.call(request.build(), ANSWER_TIME);
+      if (!reply.hasArrears()) {
+        throw new IOException("the peer did not tell its arrears");
+      }
+      return reply.getArrears();
     }
   }
 
   /** From many peers, since one may lag or lie. */
   private List<Charter> chartersOfTheGrid(String ifNoAnswer) throws IOException {
+    Profile profile = grid.profile(output);
     List<Charter> charters =
         ask(
                 grid.gateways(output).stream().limit(PEERS_ASKED).toList(),
-                (profile, peer) -> ClientConnection.charterAt(profile, peer, ANSWER_TIME),
-                grid.profile(output))
+                peer -> ClientConnection.charterAt(profile, peer, ANSWER_TIME))
             .values()
             .stream()
             .distinct()
@@ -115,22 +139,20 @@ record Amendments(Cooperative cooperative, GridOptions grid, Output output) {
     return charters;
   }
 
-  private static <T> Map<Contact, T> ask(
-      List<Contact> peers, Question<T> question, Profile profile) {
-    Map<Contact, T> answers = new LinkedHashMap<>();
+  private static <P, T> Map<P, T> ask(List<P> peers, Question<P, T> question) {
+    Map<P, T> answers = new LinkedHashMap<>();
     peers.stream()
         .gather(
             Gatherers.mapConcurrent(
-                ASKED_AT_ONCE,
-                peer -> answer(question, profile, peer).map(it -> Map.entry(peer, it))))
+                ASKED_AT_ONCE, peer -> answer(question, peer).map(it -> Map.entry(peer, it))))
         .flatMap(Optional::stream)
         .forEach(it -> answers.put(it.getKey(), it.getValue()));
     return answers;
   }
 
-  private static <T> Optional<T> answer(Question<T> question, Profile profile, Contact peer) {
+  private static <P, T> Optional<T> answer(Question<P, T> question, P peer) {
     try {
-      return Optional.of(question.ask(profile, peer));
+      return Optional.of(question.ask(peer));
     } catch (IOException silent) {
       return Optional.empty();
     }

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.function.Consumer;
 import quarry.wire.Charter;
-import quarry.wire.ClientReply.Arrears;
 
 /**
  * Has a revocation wait until the grid has made up for the last one from this folder. A revoked
@@ -24,11 +23,14 @@ record RevocationTurn(Path folder, Grid grid, InstantSource clock, Consumer<Stri
   /** A peer can claim any arrears, and must not put off its own revocation for longer. */
   static final Duration LONGEST_WAIT = Duration.ofMinutes(10);
 
+  /** Until this long after the last, a revocation that no longer waits still looks, and warns. */
+  private static final Duration WARNING_TIME = Duration.ofHours(1);
+
   private static final Duration POLL = Duration.ofMillis(200);
 
   /** The peers that may keep jobs. */
   interface Grid {
-    Arrears arrears() throws IOException;
+    boolean isSettled() throws IOException;
   }
 
   Charter take(Amendments.Change revocation) throws IOException, InterruptedException {
@@ -39,7 +41,7 @@ record RevocationTurn(Path folder, Grid grid, InstantSource clock, Consumer<Stri
           var _ = turn.lock()) {
         ByteBuffer lastMs = ByteBuffer.allocate(Long.BYTES);
         turn.read(lastMs, 0);
-        awaitHandOvers(Math.min(lastMs.getLong(0), clock.millis()) + LONGEST_WAIT.toMillis());
+        awaitHandOvers(Math.min(lastMs.getLong(0), clock.millis()));
         try {
           return revocation.make();
         } finally {
@@ -50,23 +52,22 @@ record RevocationTurn(Path folder, Grid grid, InstantSource clock, Consumer<Stri
     }
   }
 
-  private void awaitHandOvers(long untilMs) throws IOException, InterruptedException {
-    if (clock.millis() >= untilMs || isSettled()) {
+  private void awaitHandOvers(long lastMs) throws IOException, InterruptedException {
+    if (clock.millis() >= lastMs + WARNING_TIME.toMillis() || grid.isSettled()) {
       return;
     }
-    note.accept("Waiting for the jobs and results of the member who was revoked last to move.");
-    while (!isSettled()) {
-      if (clock.millis() >= untilMs) {
-        note.accept(
-            "Warning: some have not moved in ten minutes, and further revocations may lose them.");
+    long untilMs = lastMs + LONGEST_WAIT.toMillis();
+    if (clock.millis() < untilMs) {
+      note.accept("Waiting for the jobs and results of the member who was revoked last to move.");
+    }
+    while (clock.millis() < untilMs) {
+      Thread.sleep(POLL);
+      if (grid.isSettled()) {
         return;
       }
-      Thread.sleep(POLL);
     }
-  }
-
-  private boolean isSettled() throws IOException {
-    Arrears left = grid.arrears();
-    return left.getSeats() + left.getCopies() == 0;
+    note.accept(
+        "Warning: ten minutes after the last revocation, some jobs or results have not moved, or"
+            + " their keepers do not answer. Further revocations may lose them.");
   }
 }

@@ -1,6 +1,5 @@
 package quarry.cli.coop;
 
-import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -9,14 +8,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import quarry.model.Hash;
-import quarry.peer.keys.Contact;
 import quarry.wire.Charter;
-import quarry.wire.ClientReply.Arrears;
-import quarry.wire.PeerListing;
 
 /** Each look at the grid takes 20 made-up seconds. */
 class RevocationTurnTest {
@@ -43,32 +37,11 @@ class RevocationTurnTest {
   }
 
   @Test
-  void aHolderThatTheProfileDoesNotKnowIsWaitedFor() throws Exception {
-    List<PeerListing> listed =
-        IntStream.rangeClosed(1, 2 * ArrearsPoll.MAX_ASKED)
-            .mapToObj(port ->
-                PeerListing.newBuilder()
-                    .setPeerKey(new Hash(port, 0, 0, 0).bytes())
-                    .setAddress(port == 1 ? "" : "127.0.0.1:" + port)
-                    .setSteady(true)
-                    .setAlwaysOn(port == 1_900)
-                    .build())
-            .toList();
-    List<Integer> asked = new ArrayList<>();
-    ArrearsPoll poll =
-        new ArrearsPoll(
-            () -> ArrearsPoll.keepersAmong(List.of(Contact.parse("127.0.0.1:9999")), listed),
-            peers -> {
-              asked.add(peers.size());
-              return peers.stream()
-                  .filter(it -> it.address().port() == 1_900 && ++looks < 3)
-                  .collect(toMap(it -> it, _ -> Arrears.newBuilder().setCopies(1).build()));
-            });
-
-    assertThat(List.of(poll.arrears(), poll.arrears(), poll.arrears()))
-        .extracting(Arrears::getCopies)
-        .containsExactly(1L, 1L, 0L);
-    assertThat(asked).containsExactly(0, ArrearsPoll.MAX_ASKED, 1, 1, ArrearsPoll.MAX_ASKED);
+  void oneThatComesTooLateToWaitStillWarns() throws Exception {
+    looksBeforeRevoking(_ -> 0);
+    now = now.plus(RevocationTurn.LONGEST_WAIT);
+    assertThat(looksBeforeRevoking(_ -> 1)).isOne();
+    assertThat(notes).singleElement().asString().contains("Warning");
   }
 
   private int looksBeforeRevoking(IntUnaryOperator seatsAtLook) throws Exception {
@@ -76,7 +49,7 @@ class RevocationTurnTest {
     RevocationTurn.Grid grid =
         () -> {
           now = now.plus(LOOK);
-          return Arrears.newBuilder().setSeats(seatsAtLook.applyAsInt(++looks)).build();
+          return seatsAtLook.applyAsInt(++looks) == 0;
         };
     new RevocationTurn(folder, grid, () -> now, notes::add).take(Charter::getDefaultInstance);
     return looks;

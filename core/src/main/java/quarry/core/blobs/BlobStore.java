@@ -125,6 +125,12 @@ public final class BlobStore implements Blobs {
     return holding != null && holding.kept;
   }
 
+  /** How much a fetch of the job's blobs still lacks, or 0 if none has begun. */
+  public long missingBytes(Hash job) {
+    Holding holding = holdings.get(job);
+    return holding == null ? 0 : missing(holding).stream().mapToLong(holding.chunks::get).sum();
+  }
+
   /** A chunk of a job that is held or cached, or null. */
   public @Nullable ByteString chunk(Hash hash) {
     return shelf.has(hash) ? Chunks.read(env.disk(), hash) : null;

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import quarry.core.blobs.Chunks;
 import quarry.core.facts.Conviction;
+import quarry.core.identity.PeerId;
 import quarry.core.identity.Signer;
 import quarry.core.identity.Trust;
 import quarry.core.job.Electorate;
@@ -235,6 +236,21 @@ public final class Client {
         reply -> {
           Errand.expect(reply, reply.hasPeers());
           return reply.getPeers().getListingsList();
+        },
+        done);
+  }
+
+  /** What that peer has yet to make up for after a revocation, as one gateway reports it. */
+  public void arrears(PeerId peer, Consumer<Answer<ClientReply.Arrears>> done) {
+    ask(
+        ClientRequest.newBuilder()
+            .setGetArrears(ClientRequest.GetArrears.newBuilder().setPeerKey(peer.bytes()))
+            .build(),
+        Errand.LIMIT_MS,
+        Errand.PATIENCE_MS,
+        reply -> {
+          Errand.expect(reply, reply.hasArrears());
+          return reply.getArrears();
         },
         done);
   }

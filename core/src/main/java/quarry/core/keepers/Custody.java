@@ -447,7 +447,7 @@ final class Custody implements Tenure.Holder {
       tickLater();
     }
     if (door.isLeaving()) {
-      tenure.setLeaving(true, door.isLeavingForGood());
+      tenure.setLeaving(true, door.challenge());
     }
     Map<PeerId, Boolean> early = greetings.remove(chain.id());
     tenure.begin(early != null && fresh && chain.epoch() == 0 ? early.keySet() : List.of());

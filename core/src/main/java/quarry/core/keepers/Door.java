@@ -32,7 +32,7 @@ final class Door {
   private final List<Consumer<Boolean>> waitingForDisk = new ArrayList<>(0);
 
   private boolean leaving;
-  private boolean forGood;
+  private long challenge;
 
   Door(Context context, Store store, Vault vault, Tokens tokens, Limits limits) {
     this.context = context;
@@ -56,12 +56,24 @@ final class Door {
   }
 
   boolean isLeavingForGood() {
-    return forGood;
+    return challenge != 0;
+  }
+
+  /**
+   * New for each try to leave for good, and else 0. A word that echoes it was spoken since the try
+   * began, so of two peers that leave, only the first can count on the other.
+   */
+  long challenge() {
+    return challenge;
   }
 
   void setLeaving(boolean leaving, boolean forGood) {
     this.leaving = leaving;
-    this.forGood = forGood;
+    if (!forGood) {
+      challenge = 0;
+    } else if (challenge == 0) {
+      challenge = context.env().random().nextLong() | 1;
+    }
   }
 
   void receive(PeerId from, KeepersMessage.Probe probe) {

@@ -112,7 +112,7 @@ final class Exchange {
             .setRank(theirRank)
             .setHolding(Holding.SAVING)
             .build();
-    Item answer = answerRecord(peer, theirs, true);
+    Item answer = answerRecord(peer, theirs, true, false);
     if (answer != null) {
       send(peer, List.of(answer), answer.getWanted());
     }
@@ -125,6 +125,7 @@ final class Exchange {
         && restarted.size() < MAX_RESTARTED) {
       restarted.add(from);
     }
+    boolean isFresh = !door.isLeavingForGood() || inventory.getEcho() == door.challenge();
     List<Item> answers = new ArrayList<>();
     Set<Hash> copied = new HashSet<>();
     long pulledKibibytes = 0;
@@ -145,7 +146,7 @@ final class Exchange {
           entry.noteSuperseded(from);
         }
       } else if (!isListing) {
-        answer = answerRecord(from, item, pulledKibibytes <= MAX_PULLED_KIBIBYTES);
+        answer = answerRecord(from, item, pulledKibibytes <= MAX_PULLED_KIBIBYTES, isFresh);
       } else if (!inventory.getIsReply()) {
         answer = answerListing(item);
       } else {
@@ -160,7 +161,7 @@ final class Exchange {
       }
     }
     if (!answers.isEmpty()) {
-      send(from, answers, true);
+      send(from, answers, true, inventory.getChallenge());
     }
   }
 
@@ -187,7 +188,7 @@ final class Exchange {
         });
   }
 
-  private @Nullable Item answerRecord(PeerId from, Item theirs, boolean mayPull) {
+  private @Nullable Item answerRecord(PeerId from, Item theirs, boolean mayPull, boolean isFresh) {
     Hash id = Hash.from(theirs.getJobId());
     Entry entry = store.find(id);
     if (entry == null && hasExpired(theirs)) {
@@ -209,7 +210,8 @@ final class Exchange {
     if (theirs.getRank() < entry.rank) {
       return ours;
     }
-    if (entry.holders.note(from, theirs.getHolding(), context.members())
+    if ((isFresh || theirs.getHolding() == Holding.NONE)
+        && entry.holders.note(from, theirs.getHolding(), context.members())
         && theirs.getHolding() != Holding.WHOLE) {
       declined.accept(id);
     }
@@ -268,7 +270,12 @@ final class Exchange {
   }
 
   private void send(PeerId to, List<Item> items, boolean isReply) {
+    send(to, items, isReply, 0);
+  }
+
+  private void send(PeerId to, List<Item> items, boolean isReply, long echo) {
     Inventory.Builder inventory = Inventory.newBuilder().setIsReply(isReply).addAllItems(items);
+    inventory.setChallenge(door.challenge()).setEcho(echo);
     context.send(to, KeepersMessage.newBuilder().setInventory(inventory));
   }
 

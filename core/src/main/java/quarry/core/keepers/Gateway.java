@@ -38,6 +38,7 @@ final class Gateway {
   private final Door door;
   private final Custody custody;
   private final Courier courier;
+  private final Bailiff bailiff;
   private final Map<OwnerId, Integer> callsByOwner = new HashMap<>();
   private final Map<Long, Canvass> canvasses = new HashMap<>();
   private final Map<Long, ListInquiry> lists = new HashMap<>();
@@ -50,12 +51,14 @@ final class Gateway {
   private final Pieces pieces = new Pieces();
   private int calls;
 
-  Gateway(Context context, Store store, Door door, Custody custody, Courier courier) {
+  Gateway(
+      Context context, Store store, Door door, Custody custody, Courier courier, Bailiff bailiff) {
     this.context = context;
     this.store = store;
     this.door = door;
     this.custody = custody;
     this.courier = courier;
+    this.bailiff = bailiff;
   }
 
   void serve(Identity client, ClientRequest request, Consumer<ClientReply> reply) {
@@ -83,7 +86,8 @@ final class Gateway {
         case LIST_PEERS -> listPeers(client, call);
         case GET_PART -> courier.serve(request.getGetPart(), call);
         case GET_CHUNK -> getChunk(request.getGetChunk(), call);
-        case LIST_LIES, GET_ARREARS, KIND_NOT_SET ->
+        case GET_ARREARS -> bailiff.serve(request.getGetArrears(), call);
+        case LIST_LIES, KIND_NOT_SET ->
             throw new Malformed("this peer does not know that kind of request");
       }
     } catch (Malformed e) {

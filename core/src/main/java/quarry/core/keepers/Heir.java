@@ -9,6 +9,12 @@ import quarry.wire.KeepersMessage;
 
 /** Answers an invitation to a job's next committee with a receipt, once all of it is on disk. */
 final class Heir {
+  /** Several chunks come side by side, so a shorter time may show nothing on a fair link. */
+  private static final long FIRST_PACE_MS = 4_000;
+
+  /** Half of what the keepers allow for, so they would soon pass this heir over anyway. */
+  private static final long SLOW_BYTES_PER_MS = 1 << 10;
+
   private final Context context;
   private final Store store;
   private final Vault vault;
@@ -41,6 +47,7 @@ final class Heir {
       entry.onTrial = false;
       entry.accepting = true;
       custody.fetch(chain, proposer, result -> fetched(proposer, entry, chain, result));
+      watchPace(entry, chain, invite.getOnlyIfFast(), FIRST_PACE_MS);
     } else if (!able && !entry.keepsBlobs) {
       decline(chain);
     }
@@ -50,6 +57,32 @@ final class Heir {
   private boolean hasRoom(Job job, KeepersMessage.Invite invite) {
     return (!invite.getIsNew() || door.overload(job.owner(), 1) == null)
         && (invite.getValueBytes() == 0 || vault.hasRoom(job, invite.getValueBytes()));
+  }
+
+  /** The job is short of a keeper while this peer copies it, so it says if another should try. */
+  private void watchPace(Entry entry, Chain chain, boolean onlyIfFast, long forMs) {
+    long before = context.blobs().missingBytes(entry.id);
+    long dueBytes = forMs * SLOW_BYTES_PER_MS;
+    if (before <= 2 * dueBytes) {
+      return;
+    }
+    Runnable check =
+        () -> {
+          if (!entry.accepting || !store.isLatest(entry)) {
+            return;
+          }
+          boolean isSlow = before - context.blobs().missingBytes(entry.id) < dueBytes;
+          if (isSlow) {
+            regret(chain, true);
+          }
+          if (isSlow && onlyIfFast) {
+            entry.accepting = false;
+            custody.releaseBlobs(chain.job());
+          } else {
+            watchPace(entry, chain, onlyIfFast, 2 * forMs);
+          }
+        };
+    context.env().clock().after(forMs, check);
   }
 
   private void fetched(PeerId proposer, Entry entry, Chain chain, Blobs.Result result) {
@@ -76,10 +109,17 @@ final class Heir {
     }
   }
 
-  /** Tells all the keepers, since one that waits to leave is seldom the one that invites. */
   private void decline(Chain chain) {
+    regret(chain, false);
+  }
+
+  /** Tells all the keepers, since one that waits to leave is seldom the one that invites. */
+  private void regret(Chain chain, boolean isSlow) {
     KeepersMessage.Regret.Builder regret =
-        KeepersMessage.Regret.newBuilder().setJobId(chain.id().bytes()).setEpoch(chain.epoch());
+        KeepersMessage.Regret.newBuilder()
+            .setJobId(chain.id().bytes())
+            .setEpoch(chain.epoch())
+            .setSlow(isSlow);
     for (PeerId keeper : chain.committee().seatedPeers()) {
       if (!keeper.equals(context.self())) {
         context.send(keeper, KeepersMessage.newBuilder().setRegret(regret));

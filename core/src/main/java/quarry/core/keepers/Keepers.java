@@ -50,6 +50,7 @@ public final class Keepers {
   private final Exchange exchange;
   private final Repair repair;
   private final Courier courier;
+  private final Bailiff bailiff;
   private final Gateway gateway;
 
   /** Who waits for the bequest that is under way. */
@@ -79,9 +80,10 @@ public final class Keepers {
     heir = new Heir(context, store, vault, tokens, door, custody);
     desk = new Desk(context, store, custody);
     courier = new Courier(context, vault);
-    gateway = new Gateway(context, store, door, custody, courier);
-    exchange = new Exchange(context, store, index, door, custody, gateway::listed, this::declined);
+    exchange = new Exchange(context, store, index, door, custody, this::listed, this::declined);
     repair = new Repair(context, store, tokens, custody, exchange);
+    bailiff = new Bailiff(context, custody, repair);
+    gateway = new Gateway(context, store, door, custody, courier, bailiff);
   }
 
   public void start() {
@@ -99,6 +101,8 @@ public final class Keepers {
       case TELL -> gateway.receive(peer, message.getTell());
       case LIST_ASK -> list(peer, message.getListAsk());
       case LIST_TELL -> gateway.receive(peer, message.getListTell());
+      case ARREARS_ASK -> bailiff.receive(peer, message.getArrearsAsk());
+      case ARREARS_TELL -> bailiff.receive(peer, message.getArrearsTell());
       case STAND -> receive(from, message.getStand());
       case PROPOSAL -> {
         Tenure tenure = tenure(message.getProposal().getJobId(), message.getProposal().getEpoch());
@@ -117,7 +121,7 @@ public final class Keepers {
       case REGRET -> {
         Tenure tenure = tenure(message.getRegret().getJobId(), message.getRegret().getEpoch());
         if (tenure != null) {
-          tenure.declined(peer);
+          tenure.receive(peer, message.getRegret());
         }
       }
       case INVENTORY -> exchange.receive(peer, message.getInventory());
@@ -132,24 +136,7 @@ public final class Keepers {
 
   /** The callback runs exactly once, within 15 seconds, and maybe inside this call. */
   public void serve(Identity client, ClientRequest request, Consumer<ClientReply> reply) {
-    if (request.hasGetArrears() && context.env().trust().admits(client)) {
-      reply.accept(ClientReply.newBuilder().setArrears(arrears()).build());
-    } else {
-      gateway.serve(client, request, reply);
-    }
-  }
-
-  private ClientReply.Arrears arrears() {
-    long seats =
-        custody.tenures().stream()
-            .filter(Tenure::hasHeirs)
-            .map(tenure -> tenure.chain().committee())
-            .filter(committee ->
-                committee.keepers().stream()
-                    .anyMatch(it ->
-                        context.env().trust().isRevoked(it) && committee.seatOf(it.peer()) >= 0))
-            .count();
-    return ClientReply.Arrears.newBuilder().setSeats(seats).setCopies(repair.backlog()).build();
+    gateway.serve(client, request, reply);
   }
 
   /** Runs the action if the job turns out to have ended. A keeper of it then knows that too. */
@@ -220,7 +207,7 @@ public final class Keepers {
 
   private void setLeaving(boolean leaving, boolean forGood) {
     door.setLeaving(leaving, forGood);
-    custody.tenures().forEach(tenure -> tenure.setLeaving(leaving, forGood));
+    custody.tenures().forEach(tenure -> tenure.setLeaving(leaving, door.challenge()));
   }
 
   /** The running jobs in whose committees this peer sits. */
@@ -238,6 +225,10 @@ public final class Keepers {
     if (context.members().size() <= MAX_GREETED) {
       Context.peers(context.members().sample(MAX_GREETED, _ -> true)).forEach(exchange::greet);
     }
+  }
+
+  private void listed(PeerId holder, Hash id) {
+    gateway.listed(holder, id);
   }
 
   private void declined(Hash id) {

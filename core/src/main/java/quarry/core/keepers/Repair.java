@@ -57,6 +57,9 @@ final class Repair {
   /** At a start any charter is new, since a revocation may have come just before. */
   private long serial = -1;
 
+  /** A rival charter adds to these, and leaves the serial as it is. */
+  private int revokedKeys;
+
   /** The member list drops a revoked member only a moment after the charter does. */
   private long charterNewUntilMs = Long.MIN_VALUE;
 
@@ -102,10 +105,13 @@ final class Repair {
 
   /** How many results are still being copied since the charter last changed. */
   int backlog() {
-    boolean isSwept =
-        serial == context.charter().getSerial()
-            && (!isCharterNew() || listDigest == context.members().digest());
+    boolean isSwept = !isAmended() && (!isCharterNew() || listDigest == context.members().digest());
     return isSwept ? stale.size() : store.entries().size();
+  }
+
+  private boolean isAmended() {
+    return serial != context.charter().getSerial()
+        || revokedKeys != context.env().trust().revokedKeys();
   }
 
   private boolean isCharterNew() {
@@ -128,9 +134,10 @@ final class Repair {
         entry.listers.retain(peer -> !restarted.contains(peer));
       }
     }
-    boolean isAmended = serial != context.charter().getSerial();
+    boolean isAmended = isAmended();
     if (isAmended) {
       serial = context.charter().getSerial();
+      revokedKeys = context.env().trust().revokedKeys();
       charterNewUntilMs = context.nowMs() + LATE_MS;
     }
     if (isAmended || listDigest != context.members().digest() || !restarted.isEmpty()) {

@@ -38,6 +38,10 @@ final class Succession {
   private static final int NEVER = Integer.MAX_VALUE / TICKS_PER_TURN;
   private static final int MAX_SKIPPED = Context.REACH * 3 / 4;
   private static final long COPIED_BYTES_PER_TICK = 1 << 20;
+  private static final int LEAST_TICKS_PER_SKIP = 2;
+
+  /** Tried beside a slow heir. All may be behind one link, where each delays the others' copies. */
+  private static final int RESERVES = 3;
 
   private final Context context;
   private final Chain chain;
@@ -49,6 +53,7 @@ final class Succession {
   private final Map<PeerId, KeepersMessage.Acceptance> accepted = new HashMap<>();
   private final List<PeerId> invited = new ArrayList<>();
   private final Set<PeerId> declined = new HashSet<>();
+  private final Set<PeerId> slow = new HashSet<>();
   private BitSet away = new BitSet();
   private int awayTicks;
   private int lossTicks;
@@ -64,7 +69,7 @@ final class Succession {
     this.self = self;
     this.attendance = attendance;
     long bytes = chain.job().blobBytes();
-    ticksPerSkip = 2 + bytes / COPIED_BYTES_PER_TICK;
+    ticksPerSkip = LEAST_TICKS_PER_SKIP + bytes / COPIED_BYTES_PER_TICK;
   }
 
   /** Invites keepers if it is this one's turn. Returns a proposal if it has one. */
@@ -133,7 +138,7 @@ final class Succession {
     BitSet changed = changedSeats(successor);
     BitSet lost = attendance.lost();
     List<PeerId> next =
-        Context.peers(candidates(lost, lost.cardinality() + SLACK + skipped(lossTicks)));
+        Context.peers(candidates(lost, lost.cardinality() + SLACK + skipped(lost, lossTicks)));
     return changed.stream()
             .anyMatch(seat ->
                 !successor.isVacant(seat) || mayVacateSpare(seat) || isBare() || isDeadWeight(seat))
@@ -230,6 +235,12 @@ final class Succession {
 
   private void invite(BitSet lost) {
     List<PeerId> guests = new ArrayList<>(Context.peers(candidates(lost, reach(lost))));
+    List<PeerId> reserves =
+        guests.stream()
+            .filter(guest -> !declined.contains(guest))
+            .skip(lost.cardinality() + proposingTicks / ticksPerSkip)
+            .toList();
+    guests.removeIf(guest -> reserves.contains(guest) && slow.contains(guest));
     // With too few heirs, one that is going keeps its seat, and more seats are filled than were.
     List<PeerId> present =
         IntStream.range(0, committee.shape().size())
@@ -256,6 +267,7 @@ final class Succession {
           invite
               .setRecord(chain.record())
               .setValueBytes(attendance.neededBytes())
+              .setOnlyIfFast(reserves.contains(guest))
               .setIsNew(lost.stream().allMatch(turnedAway));
         }
         context.send(guest, KeepersMessage.newBuilder().setInvite(invite));
@@ -352,9 +364,10 @@ final class Succession {
     return !declined.containsAll(Context.peers(candidates(attendance.lost(), declined.size() + 1)));
   }
 
-  void declined(PeerId heir) {
-    if (declined.size() < Context.REACH) {
-      declined.add(heir);
+  void regretted(PeerId heir, boolean isSlow) {
+    Set<PeerId> alike = isSlow ? slow : declined;
+    if (alike.size() < Context.REACH) {
+      alike.add(heir);
     }
   }
 
@@ -364,12 +377,33 @@ final class Succession {
   }
 
   private int reach(BitSet lost) {
-    return lost.cardinality() + skipped(proposingTicks);
+    return lost.cardinality() + skipped(lost, proposingTicks);
   }
 
-  /** The longer a loss lasts, the more of the next peers may have been full or silent. */
-  private int skipped(int ticks) {
-    return (int) Math.min(MAX_SKIPPED, ticks / ticksPerSkip);
+  /**
+   * The longer a loss lasts, the more of the next peers may have been silent. Those that say that
+   * they are full or slow get no time to copy.
+   */
+  private int skipped(BitSet lost, int ticks) {
+    long skipped = Math.clamp(unfit(lost), ticks / ticksPerSkip, ticks / LEAST_TICKS_PER_SKIP);
+    return (int) Math.min(MAX_SKIPPED, skipped);
+  }
+
+  /** How much further down the line to look because of those. */
+  private int unfit(BitSet lost) {
+    int wanted = lost.cardinality();
+    int full = 0;
+    boolean isLate = false;
+    for (Member heir : candidates(lost, wanted + declined.size())) {
+      if (declined.contains(heir.peer())) {
+        full++;
+      } else if (wanted-- > 0) {
+        isLate |= slow.contains(heir.peer());
+      } else {
+        break;
+      }
+    }
+    return full + (isLate ? RESERVES : 0);
   }
 
   private List<Member> candidates(BitSet lost, int count) {

@@ -66,6 +66,10 @@ final class Tenure {
   private final BitSet lacking = new BitSet();
   private final BitSet movedOn = new BitSet();
   private final BitSet voting = new BitSet();
+
+  /** Those of the voting that have said so since this keeper began to leave for good. */
+  private final BitSet echoing = new BitSet();
+
   private final BitSet owed = new BitSet();
   private final BitSet asking = new BitSet();
   private final Map<Integer, Stand> deferred = new TreeMap<>();
@@ -80,9 +84,9 @@ final class Tenure {
   private boolean writing;
   private boolean mute;
   private boolean leaving;
-  private boolean forGood;
   private boolean warned;
   private boolean sentAccount;
+  private long leaveChallenge;
   private long ticks;
   private long crampedTicks;
   private long retryWriteAtTick;
@@ -166,9 +170,10 @@ final class Tenure {
     return receipt;
   }
 
-  void setLeaving(boolean leaving, boolean forGood) {
+  /** With the {@link Door#challenge}. */
+  void setLeaving(boolean leaving, long challenge) {
     this.leaving = leaving;
-    this.forGood = forGood;
+    leaveChallenge = challenge;
     attendance.heard(self, leaving, unstoredBytes());
     advance();
   }
@@ -187,8 +192,8 @@ final class Tenure {
     IntStream.range(0, question.size()).forEach(attendance::doubt);
   }
 
-  void declined(PeerId heir) {
-    succession.declined(heir);
+  void receive(PeerId heir, KeepersMessage.Regret regret) {
+    succession.regretted(heir, regret.getSlow());
   }
 
   /** Whether any peer might take a seat, and has not said that it lacks room. */
@@ -198,7 +203,8 @@ final class Tenure {
 
   /** Whether more than a quorum of the others vote and stay. A bare one outlives no restart. */
   boolean hasVoteToSpare() {
-    return voting.stream().filter(seat -> !attendance.isLost(seat)).count() > question.quorum();
+    return voting.stream().filter(seat -> echoing.get(seat) && !attendance.isLost(seat)).count()
+        > question.quorum();
   }
 
   /** Whether it cannot store its votes, and so casts none. */
@@ -301,6 +307,7 @@ final class Tenure {
       return;
     }
     voting.set(seat, stand.getStatus() == Stand.Status.VOTING);
+    echoing.set(seat, stand.getEcho() == leaveChallenge);
     if (stand.getStatus() != Stand.Status.BLANK) {
       holding.set(seat);
     }
@@ -522,12 +529,12 @@ final class Tenure {
   }
 
   private void speak() {
+    Stand.Builder own = agreement.stand();
     Stand stand =
-        agreement
-            .stand()
+        own.setChallenge(own.getChallenge() != 0 ? own.getChallenge() : leaveChallenge)
             .setHeld(anteroom.held())
             .setLeaving(leaving)
-            .setForGood(forGood)
+            .setForGood(leaveChallenge != 0)
             .setUnstoredBytes(unstoredBytes())
             .build();
     if (!stand.equals(told)) {
@@ -547,7 +554,7 @@ final class Tenure {
 
   private void send(int seat, Stand.Builder stand) {
     stand.setJobId(chain.id().bytes()).setEpoch(chain.epoch());
-    stand.setLeaving(leaving).setForGood(forGood).setUnstoredBytes(unstoredBytes());
+    stand.setLeaving(leaving).setForGood(leaveChallenge != 0).setUnstoredBytes(unstoredBytes());
     send(seat, KeepersMessage.newBuilder().setStand(stand));
   }
 

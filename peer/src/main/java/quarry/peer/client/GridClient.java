@@ -22,6 +22,7 @@ import quarry.core.client.JobStatus;
 import quarry.core.client.Submitted;
 import quarry.core.facts.Conviction;
 import quarry.core.identity.OwnerId;
+import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.keepers.Chain;
 import quarry.model.Hash;
@@ -29,6 +30,7 @@ import quarry.peer.Daemon;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Profile;
 import quarry.wire.Blob;
+import quarry.wire.ClientReply;
 import quarry.wire.JobListing;
 import quarry.wire.JobRecord;
 import quarry.wire.Payload;
@@ -226,6 +228,11 @@ public final class GridClient implements AutoCloseable {
 
   public List<PeerListing> peers() throws IOException {
     return answer(client::peers);
+  }
+
+  /** What that peer has yet to make up for after a revocation. */
+  public ClientReply.Arrears arrears(PeerId peer) throws IOException {
+    return answer(done -> client.arrears(peer, done));
   }
 
   /** The code or an input of a job that runs or has failed. */

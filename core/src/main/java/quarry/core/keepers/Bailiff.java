@@ -1,0 +1,78 @@
+package quarry.core.keepers;
+
+import java.util.HashMap;
+import java.util.Map;
+import quarry.core.identity.PeerId;
+import quarry.core.identity.Trust;
+import quarry.model.Malformed;
+import quarry.wire.Busy;
+import quarry.wire.ClientReply;
+import quarry.wire.ClientRequest;
+import quarry.wire.KeepersMessage;
+
+/**
+ * Tells an operator what a peer has yet to make up for after a revocation: this one, or another
+ * that the operator cannot dial.
+ */
+final class Bailiff {
+  private static final long PATIENCE_MS = 5_000;
+
+  private record Asked(PeerId peer, Call call) {}
+
+  private final Context context;
+  private final Custody custody;
+  private final Repair repair;
+  private final Map<Long, Asked> asked = new HashMap<>();
+
+  Bailiff(Context context, Custody custody, Repair repair) {
+    this.context = context;
+    this.custody = custody;
+    this.repair = repair;
+  }
+
+  void serve(ClientRequest.GetArrears request, Call call) {
+    if (request.getPeerKey().isEmpty()) {
+      call.answer(ClientReply.newBuilder().setArrears(own()));
+      return;
+    }
+    PeerId peer = PeerId.from(request.getPeerKey());
+    Malformed.unless(context.members().isAlive(peer), "that peer is not online");
+    long number = context.env().random().nextLong();
+    asked.put(number, new Asked(peer, call));
+    call.whenAnswered(() -> asked.remove(number));
+    call.after(PATIENCE_MS, () -> call.busy(Busy.Cause.OVERLOAD, "that peer does not answer"));
+    var ask =
+        KeepersMessage.ArrearsAsk.newBuilder()
+            .setCall(number)
+            .setCharterSerial(context.charter().getSerial());
+    context.send(peer, KeepersMessage.newBuilder().setArrearsAsk(ask));
+  }
+
+  /** One that has not heard of the revocation yet would say that all is well. */
+  void receive(PeerId from, KeepersMessage.ArrearsAsk ask) {
+    if (context.charter().getSerial() >= ask.getCharterSerial()) {
+      var tell = KeepersMessage.ArrearsTell.newBuilder().setCall(ask.getCall()).setArrears(own());
+      context.send(from, KeepersMessage.newBuilder().setArrearsTell(tell));
+    }
+  }
+
+  void receive(PeerId from, KeepersMessage.ArrearsTell tell) {
+    Asked question = asked.get(tell.getCall());
+    if (question != null && question.peer().equals(from)) {
+      question.call().answer(ClientReply.newBuilder().setArrears(tell.getArrears()));
+    }
+  }
+
+  private ClientReply.Arrears own() {
+    Trust trust = context.env().trust();
+    long seats =
+        custody.tenures().stream()
+            .filter(Tenure::hasHeirs)
+            .map(tenure -> tenure.chain().committee())
+            .filter(committee ->
+                committee.keepers().stream()
+                    .anyMatch(it -> trust.isRevoked(it) && committee.seatOf(it.peer()) >= 0))
+            .count();
+    return ClientReply.Arrears.newBuilder().setSeats(seats).setCopies(repair.backlog()).build();
+  }
+}

@@ -1,0 +1,90 @@
+package quarry.sim.keepers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quarry.core.client.Submitted;
+import quarry.core.job.Job;
+import quarry.core.keepers.Chain;
+
+/** The next in line for a large job's seat cannot copy it soon, and others can. */
+class SlowHeirsTest {
+  private static final int MB = 1_000_000;
+
+  private final Bench bench = new Bench(1, 16).start();
+
+  @ParameterizedTest(name = "{0} are {1}")
+  @CsvSource({"2, slow", "3, slow", "3, full"})
+  void aJobOutlivesTwoPairsOfLossesTwentySecondsApart(int unfit, String trouble) {
+    Chain job = save(60 * MB);
+    for (Station heir : line(job).subList(0, unfit)) {
+      if (trouble.equals("slow")) {
+        bench.slowLink.narrow(heir.machine, 2_000);
+      } else {
+        heir.machine.disk().setFull(true);
+      }
+    }
+    for (int i = 0; i < 4; i += 2) {
+      bench.keepersOf(job).subList(i, i + 2).forEach(it -> it.machine.powerOff());
+      bench.world.runFor(20_000);
+    }
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
+  @Test
+  void aSlowHeirTakesTheSeatIfThereIsNoOther() {
+    Chain job = save(12 * MB);
+    line(job).stream().skip(1).forEach(it -> it.machine.powerOff());
+    bench.slowLink.narrow(line(job).getFirst().machine, 2_000);
+    Station leaver = bench.keepersOf(job).getFirst();
+    bench.world.runFor(20_000);
+    leaver.machine.powerOff();
+    bench.awaitWholeCommittee(job.id(), 70_000);
+  }
+
+  /** The first in line is slow, and then gone. The second has stopped copying, being slow too. */
+  @Test
+  void alsoOneThatWasFirstAskedOnlyIfFast() {
+    Chain job = save(12 * MB);
+    List<Station> line = line(job);
+    line.stream().skip(2).forEach(it -> it.machine.powerOff());
+    line.subList(0, 2).forEach(it -> bench.slowLink.narrow(it.machine, 2_000));
+    bench.world.runFor(20_000);
+    bench.keepersOf(job).getFirst().machine.powerOff();
+    bench.world.runFor(16_000);
+    line.getFirst().machine.powerOff();
+    bench.awaitWholeCommittee(job.id(), 120_000);
+  }
+
+  private Chain save(int inputBytes) {
+    byte[] input = new byte[inputBytes];
+    new SplittableRandom(1).nextBytes(input);
+    Bench.Attempt attempt =
+        bench.begin(
+            bench.client(), bench.draft().addInputs(bench.blob("in", ByteString.copyFrom(input))));
+    bench.world.runFor(90_000);
+    assertThat(attempt.reply).isInstanceOf(Submitted.Saved.class);
+    // The gateway would need no copy.
+    bench.stations.forEach(it -> it.blobs.emptyCache());
+    return bench.seated(bench.ticketOf(attempt).id());
+  }
+
+  /** The heirs, the first first. */
+  private List<Station> line(Chain job) {
+    List<Station> strangers = bench.strangersTo(job);
+    return strangers
+        .getFirst()
+        .membership
+        .members()
+        .surest(Job.keepersKey(job.id().a()), 16)
+        .stream()
+        .flatMap(member -> strangers.stream().filter(it -> it.machine.id().equals(member.peer())))
+        .toList();
+  }
+}
