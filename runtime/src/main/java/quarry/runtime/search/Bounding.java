@@ -244,8 +244,7 @@ final class Bounding {
           engine.failure(descent.thrown, descent.node, task.toBuilder().setExplore(alone).build()));
     }
     List<Object> path = step.path(nodes, claim.path(), descent::branchesOf);
-    return report.setOutcome(
-        step.answer(Optional.of(new Solution<>(descent.unsigned(leaf.cost()), path))));
+    return report.setOutcome(step.answer(Optional.of(new Solution<>(descent.givenCost(), path))));
   }
 
   /** A leaf with an empty path and no cost has no bytes, so it is wrapped. */

@@ -39,8 +39,10 @@ final class Descent {
   private final double limit;
   private final Incumbent incumbent;
 
-  // For each node on the path: its bound, its branches, the one taken, and the fuel up to there.
+  // For each node on the path: its bound, the same as the author gave it, with the sign of a zero,
+  // its branches, the one taken, and the fuel up to there.
   private double[] bounds = new double[64];
+  private double[] given = new double[64];
   private Object[][] branches = new Object[64][];
   private int[] path = new int[64];
   private long[] pathFuel = new long[64];
@@ -60,9 +62,9 @@ final class Descent {
     limit = goal.getLimit();
   }
 
-  /** The cost as the author gave it. */
-  double unsigned(double cost) {
-    return sign * cost + 0.0;
+  /** The cost of the leaf that was followed last, as the author gave it. */
+  double givenCost() {
+    return given[depth];
   }
 
   /** The leaf at that path, if there is one within the limit. {@code nodes} gets the held nodes. */
@@ -186,6 +188,7 @@ final class Descent {
   private @Nullable Best visit(Object held, @Nullable Best best) {
     makeRoom();
     double bound = depth == 0 ? Double.NEGATIVE_INFINITY : bounds[depth - 1];
+    given[depth] = depth == 0 ? sign * bound : given[depth - 1];
     Object[] below = NONE;
     Object copy = null;
     Throwable failure = null;
@@ -194,11 +197,15 @@ final class Descent {
     calls.begin();
     try {
       copy = calls.open(held);
-      double own = sign * problem.bound(copy) + 0.0;
+      double asGiven = problem.bound(copy);
+      double own = sign * asGiven + 0.0;
       if (Double.isNaN(own)) {
         throw TaskFailure.mistake("a bound is not a number");
       }
-      bound = Math.max(bound, own);
+      if (own >= bound) {
+        bound = own;
+        given[depth] = asGiven;
+      }
       if (!isBeaten(bound, best, depth)) {
         isLeaf = problem.isSolution(copy);
         if (!isLeaf && depth == MAX_DEPTH) {
@@ -221,7 +228,7 @@ final class Descent {
   private Best leaf(double cost, @Nullable Object copy, @Nullable Throwable failure) {
     thrown = failure;
     node = copy;
-    double shown = unsigned(cost);
+    double shown = given[depth];
     String number = shown == (long) shown ? String.valueOf((long) shown) : String.valueOf(shown);
     String text = failure == null ? number + ", at " + Names.of(copy) : "";
     return new Best(cost, Arrays.copyOf(path, depth), text, pathFuel[depth]);
@@ -238,6 +245,7 @@ final class Descent {
   private void makeRoom() {
     if (depth == path.length) {
       bounds = Arrays.copyOf(bounds, 2 * depth);
+      given = Arrays.copyOf(given, 2 * depth);
       branches = Arrays.copyOf(branches, 2 * depth);
       path = Arrays.copyOf(path, 2 * depth);
       pathFuel = Arrays.copyOf(pathFuel, 2 * depth);
