@@ -11,3 +11,5 @@
 **Test.** `JobPackageTest.theWordsGoToAConstructorThatTheyFit`.
 
 **Cost.** A root that took a nested array from a word needs a constructor that takes a flat one.
+
+**Later.** `5` went to `Job(double)` though there was a `Job(int)`. Among constructors that differ only in their kinds of number, a word now chooses as its literal would (`Overloads`; `JobPackageTest.aNumberPicksTheConstructorThatItsLiteralWould`). To reach the `double`, write `5.0`.

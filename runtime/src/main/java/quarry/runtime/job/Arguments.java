@@ -18,8 +18,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -49,7 +51,7 @@ final class Arguments {
     return new Arguments(ClassFile.of().parse(bytes)).construct(main, args);
   }
 
-  /** Calls a public constructor that the words fit, the canonical one by choice. */
+  /** Calls a public constructor that the words fit, as {@link Overloads} chooses. */
   private Object construct(Class<?> main, List<String> args) throws RefusedJob {
     if (!main.isRecord() || !Task.class.isAssignableFrom(main)) {
       throw new RefusedJob(main.getName() + " must be a record that implements quarry.api.Task");
@@ -65,19 +67,20 @@ final class Arguments {
                     .thenComparing(Constructor::toString))
             .toList();
     List<RefusedJob> misfits = new ArrayList<>();
+    Map<Constructor<?>, Object[]> fitting = new LinkedHashMap<>();
     for (Constructor<?> constructor : constructors) {
       if (constructor.getParameterCount() == args.size()) {
-        Object[] values;
         try {
-          values = values(constructor, args);
+          fitting.put(constructor, values(constructor, args));
         } catch (RefusedJob misfit) {
           misfits.add(misfit);
-          continue;
         }
-        return call(constructor, values);
       }
     }
-    if (!misfits.isEmpty()) {
+    if (!fitting.isEmpty()) {
+      Constructor<?> chosen = Overloads.choose(List.copyOf(fitting.keySet()), args);
+      return call(chosen, Objects.requireNonNull(fitting.get(chosen)));
+    } else if (!misfits.isEmpty()) {
       throw new RefusedJob(
           misfits.stream().map(Arguments::reason).collect(Collectors.joining("; or ")));
     }

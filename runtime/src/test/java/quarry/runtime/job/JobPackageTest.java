@@ -89,6 +89,22 @@ class JobPackageTest {
     assertThat(answerOf(TestJobs.source(job, word))).isEqualTo(rows);
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, 32.0", "5.0, 5.0", "5000000000, -1.0", "five, 4.0"})
+  void aNumberPicksTheConstructorThatItsLiteralWould(String word, double x) throws Exception {
+    String job =
+        """
+        public record Job(double x) implements Task<Double> {
+          public Job(byte n) { this(0.0); }
+          public Job(int n) { this(Math.pow(2, n)); }
+          public Job(long n) { this(-1.0); }
+          public Job(String name) { this((double) name.length()); }
+          public Step<Double> run() { return Step.done(x); }
+        }
+        """;
+    assertThat(answerOf(TestJobs.source(job, word))).isEqualTo(x);
+  }
+
   @Test
   void anotherConstructorsParametersAreNamedToo() {
     Path tree = TestJobs.ROOT.resolve("examples/Tree.java");
