@@ -38,6 +38,9 @@ public record Translation(Version from, Version to) {
   /** A continuation and the values that it joins. */
   public record Join(Parcel code, Parcel input) {}
 
+  /** A search's problem and one of its nodes, as objects of the edited job. */
+  public record Search(Object problem, @Nullable Object node) {}
+
   /** Needs a meter. Throws {@link Malformed}, naming the edit that is in the way. */
   public Parcel apply(ByteString bytes, Style style) {
     Baggage baggage = begin(0);
@@ -64,6 +67,16 @@ public record Translation(Version from, Version to) {
       join.code.markAsLast();
     }
     return join;
+  }
+
+  /** The same for a search's problem and a node, which has the problem's objects by number. */
+  public Search applyToSearch(ByteString problemBytes, ByteString nodeBytes) {
+    Baggage baggage = begin(0);
+    Translator ofProblem = new Translator(problemBytes, Style.TASK, baggage);
+    Object problem = Objects.requireNonNull(ofProblem.readAll());
+    Translator ofNode = new Translator(nodeBytes, Style.TASK, baggage);
+    ofNode.problemsObjects = ofProblem.built;
+    return new Search(problem, ofNode.readAll());
   }
 
   private Baggage begin(int depth) {
@@ -120,6 +133,8 @@ public record Translation(Version from, Version to) {
     /** Of the record that was built last, which is the outermost. */
     private Supplier<Set<Object>> unread = Set::of;
 
+    private List<Object> problemsObjects = List.of();
+
     Translator(ByteString bytes, Style style, Baggage baggage) {
       super(from.codec, style, Parcel.of(bytes), 0, baggage);
       this.baggage = baggage;
@@ -157,6 +172,10 @@ public record Translation(Version from, Version to) {
 
     @Override
     @Nullable Object compactConstant(int number) {
+      int inProblem = number - from.codec.constants.size();
+      if (inProblem >= 0 && inProblem < problemsObjects.size()) {
+        return problemsObjects.get(inProblem);
+      }
       ByteString named = from.codec.encode(super.compactConstant(number), Style.VALUE);
       return new Translator(named, Style.VALUE, new Baggage(to.codec)).readWhole();
     }

@@ -47,6 +47,21 @@ final class Searches implements Engine {
     }
   }
 
+  /** What such a body holds. */
+  record Parts(SearchTask task, Rope problem) {
+    /** A task that cannot be read has no kind. */
+    static Parts of(Body body) {
+      Rope rope = body.parcel().rope();
+      try {
+        CodedInputStream in = rope.head().newCodedInput();
+        SearchTask task = SearchTask.parseFrom(in.readBytes());
+        return new Parts(task, rope.from(in.getTotalBytesRead()));
+      } catch (IOException e) {
+        return new Parts(SearchTask.getDefaultInstance(), Rope.EMPTY);
+      }
+    }
+  }
+
   private final Program program;
   private final Incumbents incumbents;
   private final Pacer pacer;
@@ -81,16 +96,9 @@ final class Searches implements Engine {
   }
 
   StepReport.Builder run(Body body, StepOrder order) {
-    Rope rope = body.parcel().rope();
-    SearchTask task;
-    try {
-      CodedInputStream in = rope.head().newCodedInput();
-      task = SearchTask.parseFrom(in.readBytes());
-      problem = rope.from(in.getTotalBytesRead());
-    } catch (IOException e) {
-      task = SearchTask.getDefaultInstance();
-    }
-    step = new SearchStep(this, program.codec(), program.memory(), task, problem.wire());
+    Parts parts = Parts.of(body);
+    problem = parts.problem;
+    step = new SearchStep(this, program.codec(), program.memory(), parts.task, problem.wire());
     return step.run(order);
   }
 

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.runtime.codec.PlainValues;
 import quarry.wire.Outcome;
 
@@ -173,9 +172,6 @@ class MendedRunTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a search's task names its nodes by their bytes",
-      withExceptions = RefusedJob.class)
   void aSearchIsMended() throws Exception {
     String game =
         """
@@ -187,7 +183,7 @@ class MendedRunTest {
           public Step<Integer> run() { return Step.score(this, n); }
         }
         """;
-    assertThat(mend(game, "-1 / left", "-1")).isNotNull();
+    assertThat(mend(game, "-1 / left", "-1")).isEqualTo(-1);
   }
 
   @Test
