@@ -11,3 +11,5 @@
 **Cost.** Right programs fail if their names do tell their objects apart, as with an enum whose one field is unique. The object itself, or a record, serves as the key.
 
 **Equal collections of two classes.** The tester also had a miss tell `List.of`, which throws when it is asked about null, from `Arrays.asList`. No task sees the other's key, so `KeyKinds` closes the two ways by which a class shows. Once a task's key has held a collection, its misses may not ask for a collection's class, and it may not catch from them a failed cast or an exception of the kinds that collections throw, unless that arose in the author's own code. This also fails a miss that asks so about a list of its own. The cases are in `keys.java.txt`, from `KeyIsAskedAboutNull` on. A library that asks for a class is trusted to give the same either way.
+
+**Later, found by reading and then shown.** A collection's class showed through any interface that only one of the job's collections implements, and through its iterator's class (`KeyIsAskedFor*`, `KeysIteratorIsAskedForItsClass`). A field that `equals` leaves out was read unseen by a `compareTo` or a static comparator that the JDK called for the miss (`*ReadsWhatEqualsLeavesOut`). Both now fail at the line.

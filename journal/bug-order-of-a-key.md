@@ -31,3 +31,5 @@ A tester then found plain sums that took over 25 s in place of 0.8 s, beside a l
 
 A loop that may stop early is watched in any order, which took a tester's search for a pair among 30,000 numbers from 1.2 s to 74 s. Asking a plain table for a number now counts as writing nothing, if the job has no collection or order of its own (`LookupRunsACompareTo`).
 Other calls in such a loop still cost the square of its size.
+
+**Later, found by reading and then shown.** A task or a turn that took an element out of a static or remembered `HashSet` and put it back, through a record that hid the write, changed the order that a miss then saw and kept. A new order now counts as a change while a miss runs (`TurnsReorderARememberedSet`, `MissSees*InANewOrder`). A tester also found that a key which was a `TreeSet` was told to become one (`SortedKeyIsNotToldToBeSorted`).

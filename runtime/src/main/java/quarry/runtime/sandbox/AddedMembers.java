@@ -117,7 +117,7 @@ final class AddedMembers {
       writeRecordMembers(out, components());
       writeRecordCopy(out, components());
       writeRecordShow(out, components());
-    } else if (isRoot && platformSuperclass != Enum.class) {
+    } else if (needsHashAndText()) {
       writeHashAndText(out);
     }
     if (travelsWhole()) {
@@ -186,12 +186,27 @@ final class AddedMembers {
     return isRoot && STATELESS.contains(platformSuperclass);
   }
 
+  private boolean needsHashAndText() {
+    return !type.isRecord() && isRoot && platformSuperclass != Enum.class;
+  }
+
+  private boolean inheritsHashOfContents() {
+    return List.class.isAssignableFrom(platformSuperclass)
+        || Set.class.isAssignableFrom(platformSuperclass)
+        || AbstractMap.class.isAssignableFrom(platformSuperclass)
+        || Map.Entry.class.isAssignableFrom(platformSuperclass);
+  }
+
+  /** Writes the start of a constructor. See {@link IdentityHashes}. */
+  void writeNewObject(CodeBuilder code, boolean hasMemos) {
+    if (needsHashAndText() && !inheritsHashOfContents() && (hasMemos || travelsWhole())) {
+      code.aload(0).loadConstant(travelsWhole() ? 1 : 0);
+      Support.call(code, IdentityHashes.class, "ofNewObject").putfield(self, HASH_FIELD, CD_int);
+    }
+  }
+
   private void writeHashAndText(ClassBuilder out) {
-    boolean byContent =
-        List.class.isAssignableFrom(platformSuperclass)
-            || Set.class.isAssignableFrom(platformSuperclass)
-            || AbstractMap.class.isAssignableFrom(platformSuperclass)
-            || Map.Entry.class.isAssignableFrom(platformSuperclass);
+    boolean byContent = inheritsHashOfContents();
     if (!byContent) {
       out.withField(HASH_FIELD, CD_int, ClassFile.ACC_PRIVATE | ClassFile.ACC_SYNTHETIC);
     }
@@ -208,11 +223,14 @@ final class AddedMembers {
           }
           code.aload(0).getfield(self, HASH_FIELD, CD_int);
           code.ifThen(
-              Opcode.IFEQ,
-              first ->
-                  Support.call(first.aload(0), Hashes.class, "nextHash")
-                      .putfield(self, HASH_FIELD, CD_int));
-          code.aload(0).getfield(self, HASH_FIELD, CD_int).ireturn();
+              Opcode.IFLE,
+              unsettled -> {
+                unsettled.aload(0).dup().getfield(self, HASH_FIELD, CD_int);
+                Support.call(unsettled, IdentityHashes.class, "needed")
+                    .putfield(self, HASH_FIELD, CD_int);
+              });
+          code.aload(0).getfield(self, HASH_FIELD, CD_int);
+          code.loadConstant(Integer.MAX_VALUE).iand().ireturn();
         });
     overrideUnlessDeclared(out, "hashCode", CD_int);
     overrideUnlessDeclared(out, "toString", CD_String);

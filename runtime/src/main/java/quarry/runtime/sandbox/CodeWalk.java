@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,9 @@ final class CodeWalk {
   enum Scope {
     /** Into the author's methods, and into lambdas that go straight to the JDK. */
     AUTHORS,
-    /** Into libraries too. */
+    /** Also into the libraries that are not among the {@link TrustedLibraries}. */
+    UNTRUSTED,
+    /** Into all libraries. */
     CALLS,
     /** Also into all that the JDK or the engine may later call on a new object. */
     ALL
@@ -35,6 +38,10 @@ final class CodeWalk {
    */
   record Touch(Site site, int order, boolean certain) {}
 
+  private static final Pattern COMPARING =
+      Pattern.compile(
+          "java/util/.*(Tree|Sorted|Navigable|Priority|Comparator|[sS]ort|\\.(min|max|binarySearch|compare)).*");
+
   /** The first use of each class, in order. */
   final Map<JobClass, Touch> touched = new LinkedHashMap<>();
 
@@ -43,6 +50,9 @@ final class CodeWalk {
 
   /** Whether the JDK may be asked for the text of an object of the job's. */
   boolean makesTexts;
+
+  /** Whether it calls what may sort or compare the job's objects. */
+  private boolean compares;
 
   /** Whether it comes to a use of a class that {@link Checker} bars. */
   boolean meetsBarred;
@@ -80,6 +90,33 @@ final class CodeWalk {
       type.methods.values().stream()
           .filter(method -> reach.isReached(method) && !walk.covers(method))
           .forEach(walk::enterKeptLambdas);
+    }
+    return walk;
+  }
+
+  /**
+   * A walk of what the JDK may call back as this one's code runs, though that code does not make
+   * it: the job's comparisons, and the lambdas that initialisers keep.
+   */
+  CodeWalk ofCallbacks() {
+    var walk = new CodeWalk(reach, callees, Scope.ALL);
+    boolean readsAFunction =
+        accesses.keySet().stream()
+            .anyMatch(field ->
+                field
+                    .type()
+                    .descriptorString()
+                    .matches("\\[*Ljava/util/(Comparator;|function/.*)"));
+    for (JobClass type : reach.present()) {
+      if (!reach.classes.isTrusted(type.name) && !type.name.contains(Lambdas.NAME_PART)) {
+        for (JobClass.Method method : type.methods.values()) {
+          if (compares && method.name.matches("compare(To)?")) {
+            walk.enter(method, false);
+          } else if (readsAFunction && method.name.equals("<clinit>")) {
+            walk.enterKeptLambdas(method);
+          }
+        }
+      }
     }
     return walk;
   }
@@ -157,10 +194,11 @@ final class CodeWalk {
     makesTexts |=
         call.name().stringValue().matches("append|valueOf|toString|deepToString|format(ted)?")
             && call.type().stringValue().matches(".*Ljava/lang/Object;\\).*|\\(\\).*");
+    compares |= COMPARING.matcher(call.owner().asInternalName() + "." + call.name()).matches();
     List<JobClass.Method> targets = callees.possible(call);
     for (JobClass.Method target : targets) {
       touch(call.opcode() == Opcode.INVOKESTATIC ? target.owner : null, site, certain);
-      if (scope != Scope.AUTHORS || reach.classes.isAuthors(target.owner.name)) {
+      if (goesInto(target.owner)) {
         callers.computeIfAbsent(target, _ -> new ArrayList<>()).add(site);
         enter(target, certain && targets.size() == 1);
         if (scope != Scope.ALL
@@ -170,6 +208,14 @@ final class CodeWalk {
         }
       }
     }
+  }
+
+  private boolean goesInto(JobClass type) {
+    return switch (scope) {
+      case AUTHORS -> reach.classes.isAuthors(type.name);
+      case UNTRUSTED -> !reach.classes.isTrusted(type.name);
+      case CALLS, ALL -> true;
+    };
   }
 
   private void enterKeptLambdas(JobClass.Method method) {

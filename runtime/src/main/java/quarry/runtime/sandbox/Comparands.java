@@ -48,7 +48,7 @@ final class Comparands {
             add(new Site(method, at), reach);
           } else if (method.code().get(at) instanceof InvokeInstruction call) {
             interns |= call.name().equalsString("intern");
-            if (reach.classes.isAuthors(type.name)
+            if (!reach.classes.isTrusted(type.name)
                 && !(method.name.startsWith(Desugar.HELPER)
                     && type.isRecord()
                     && call.owner().name().equalsString("java/util/Objects"))) {
@@ -98,9 +98,9 @@ final class Comparands {
                     .map(method::castTypeOf)
                     .collect(Collectors.toSet()))
             .toList();
-    // A library's containers compare what they know nothing about, and only to spare work.
+    // A trusted library's containers compare what they know nothing about, and only to spare work.
     boolean isContainers =
-        !reach.classes.isAuthors(method.owner.name)
+        reach.classes.isTrusted(method.owner.name)
             && sides.stream().allMatch(side -> side.contains(CD_Object));
     if (!sides.isEmpty() && !isContainers && !isShortCut(test, operands, reach)) {
       all.add(new Comparison(test.place(), sides));
@@ -120,7 +120,7 @@ final class Comparands {
   private static boolean isShortCut(Site test, List<Set<Integer>> sides, Reach reach) {
     JobClass.Method method = test.method();
     DataFlow values = method.values();
-    boolean isLibrarys = !reach.classes.isAuthors(method.owner.name);
+    boolean isLibrarys = reach.classes.isTrusted(method.owner.name);
     boolean isNamedSo = method.name.matches("equals|compare|compareTo");
     Set<Integer> origins = sides.stream().flatMap(Set::stream).collect(Collectors.toSet());
     if (isNamedSo
@@ -130,7 +130,7 @@ final class Comparands {
         && Reflexive.holds(method, reach)) {
       return true;
     }
-    // A library's comparisons are taken at their word.
+    // A trusted library's comparisons are taken at their word.
     boolean isComparison = isNamedSo && isLibrarys;
     return origins.stream()
         .allMatch(origin ->

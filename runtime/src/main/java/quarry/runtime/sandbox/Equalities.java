@@ -41,6 +41,13 @@ final class Equalities {
       Pattern.compile(
           "java/util/stream/(Stream.distinct|Collectors.(to\\w*(Set|Map)|groupingBy.*|toCollection))");
 
+  /** The calls that make one of the {@link TrustedLibraries}, whose code is not read, compare. */
+  private static final Pattern LIBRARYS =
+      Pattern.compile(
+          ".*\\.(contains\\w*|(lastI|i)ndexOf|(remove|retain)(All)?|frequency|\\w*[eE]qual(To)?"
+              + "|equivalent|distinct|to\\w*Set)|\\w*(Sets?|Multiset)(\\$Builder|Kt)?\\..*"
+              + "|\\w*([mM]ap|Table)\\.(get|put|compute|merge|addTo).*");
+
   private static final Pattern NO_SET =
       Pattern.compile("java/util/\\w*(List|Queue|Deque|Stack|Vector|TreeSet)");
 
@@ -63,7 +70,9 @@ final class Equalities {
       add(key, site.place(), reach.classes);
       return;
     }
-    for (int operand : operands.isEmpty() ? List.<Integer>of() : operandsCompared(call, reach)) {
+    List<Integer> compared =
+        asksALibrary(call, reach) ? argumentsOf(call) : operandsCompared(call, reach);
+    for (int operand : operands.isEmpty() ? List.<Integer>of() : compared) {
       isUntyped |= !Spill.typesOf(call).get(operand).equals(CD_Object);
       for (int origin : operands.get(operand)) {
         if (mayBeAnObject(site.method(), origin)) {
@@ -74,6 +83,22 @@ final class Equalities {
     if (isUntyped && placeOfElements == null) {
       placeOfElements = site.place();
     }
+  }
+
+  private static boolean asksALibrary(InvokeInstruction call, Reach reach) {
+    return reach.classes.isTrusted(call.owner().asInternalName())
+        && LIBRARYS.matcher(call.owner().asSymbol().displayName() + "." + call.name()).matches();
+  }
+
+  /** Those that may be or hold any object. Of a map's, only the first, which is the key. */
+  private static List<Integer> argumentsOf(InvokeInstruction call) {
+    List<ClassDesc> types = Spill.typesOf(call);
+    int first = call.opcode() == Opcode.INVOKESTATIC ? 0 : 1;
+    boolean isMaps = first == 1 && call.owner().asInternalName().matches(".*[mM]ap");
+    return IntStream.range(first, isMaps ? Math.min(2, types.size()) : types.size())
+        .filter(i -> mayHoldAny(types.get(i)) || types.get(i).displayName().equals("Iterable"))
+        .boxed()
+        .toList();
   }
 
   /** {@code deepEquals} looks into arrays, so with a table of numbers it asks nothing else. */

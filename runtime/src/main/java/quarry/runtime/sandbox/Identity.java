@@ -12,12 +12,12 @@ import org.jspecify.annotations.Nullable;
 public final class Identity {
   /** What jobs get for {@code new Object()}. */
   public static final class Plain {
-    private final int hash = Hashes.nextHash();
+    private final int number = IdentityHashes.ofNewObject(false) | Hashes.nextHash();
 
     @Override
     @SuppressWarnings("EqualsHashCode") // Equal only to itself.
     public int hashCode() {
-      return hash;
+      return number > 0 ? number : IdentityHashes.needed(number) & Integer.MAX_VALUE;
     }
   }
 

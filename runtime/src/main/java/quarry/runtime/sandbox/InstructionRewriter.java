@@ -85,10 +85,11 @@ final class InstructionRewriter {
   }
 
   private void watchOrders(Site site, Runnable itself) {
+    Runnable hashing = () -> HashSites.write(site, staticPlan, code, itself);
     if (!isInitialiser && staticPlan.memoSites.keysMayHaveOrders()) {
-      orderSites.write(site, itself);
+      orderSites.write(site, hashing);
     } else {
-      itself.run();
+      hashing.run();
     }
   }
 

@@ -43,6 +43,11 @@ final class JobClasses {
     return home.isEmpty() ? !name.contains("/") : name.startsWith(home);
   }
 
+  /** Whether it is a class of one of the {@link TrustedLibraries}. */
+  boolean isTrusted(String name) {
+    return !isAuthors(name) && TrustedLibraries.include(name);
+  }
+
   /** The class, if it is the job's own and can be used. */
   @Nullable JobClass find(String name) {
     JobClass found = parse(name);

@@ -35,8 +35,10 @@ final class KeyClasses {
   /** The names of the classes with an {@code equals} that the compiler did not write. */
   final Set<String> ownEquals = new HashSet<>();
 
-  /** A library's classes are taken at their word. */
   final Set<String> libraries = new HashSet<>();
+
+  /** Those of them that are taken at their word. */
+  final Set<String> trusted = new HashSet<>();
 
   /** Those whose text tells all of their fields, if the texts of those are telling. */
   final Set<String> telling = new HashSet<>();
@@ -66,6 +68,9 @@ final class KeyClasses {
       JobClass.Method text = type.methods.get(TO_STRING);
       if (!reach.classes.isAuthors(type.name)) {
         libraries.add(type.displayName());
+      }
+      if (reach.classes.isTrusted(type.name)) {
+        trusted.add(type.displayName());
       } else if ((text != null
           && reach.isReached(text)
           && (isGeneratedText(text) || MemoKey.showsAllFields(text, reach)))) {
@@ -98,7 +103,7 @@ final class KeyClasses {
     JobClass.Method equals = methodOf(type, EQUALS, reach);
     return equals != null
         && equals.owner != type
-        && reach.classes.isAuthors(equals.owner.name)
+        && !reach.classes.isTrusted(equals.owner.name)
         && equals.code().stream()
             .noneMatch(
                 it -> it instanceof InvokeInstruction call && call.name().equalsString("getClass"));
@@ -113,7 +118,7 @@ final class KeyClasses {
             .map(type -> type.name)
             .toList();
     return reach.present().stream()
-        .filter(type -> reach.classes.isAuthors(type.name))
+        .filter(type -> !reach.classes.isTrusted(type.name))
         .flatMap(type -> type.methods.values().stream())
         .filter(method -> reach.isReached(method) && !method.signature().equals(EQUALS))
         .flatMap(method -> method.code().stream())
@@ -165,7 +170,7 @@ final class KeyClasses {
   static List<JobClass.Field> leftOut(JobClass type, String signature, Reach reach) {
     JobClass.Method method = methodOf(type, signature, reach);
     if (method == null
-        || !reach.classes.isAuthors(method.owner.name)
+        || reach.classes.isTrusted(method.owner.name)
         || !reach.isReached(method)
         || (signature.equals(EQUALS) && !Comparisons.isOwnHashOrEquals(method))) {
       return List.of();

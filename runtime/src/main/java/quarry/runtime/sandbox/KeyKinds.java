@@ -3,7 +3,9 @@ package quarry.runtime.sandbox;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
+import java.lang.constant.ClassDesc;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.regex.Pattern;
@@ -21,35 +23,52 @@ public final class KeyKinds {
   private KeyKinds() {}
 
   /**
-   * Whether the instruction is an author's question about the class of what may be a collection.
+   * Whether the instruction asks for the class of what may be a collection. A trusted library does
+   * that on its caller's behalf only with {@code isInstance}.
    */
   static boolean asks(Site site, Reach reach) {
-    if (!reach.classes.isAuthors(site.method().owner.name)) {
-      return false;
-    } else if (site.instruction() instanceof TypeCheckInstruction test) {
-      return test.opcode() == Opcode.INSTANCEOF && isFiner(test, reach);
-    }
-    return site.instruction() instanceof InvokeInstruction call
-        && call.opcode() != Opcode.INVOKESTATIC
-        && (call.name().stringValue() + call.type())
-            .matches("getClass\\(\\).*|isInstance\\(Ljava/lang/Object;\\)Z");
+    String owner = site.method().owner.name;
+    return switch (site.instruction()) {
+      case TypeCheckInstruction test ->
+          test.opcode() == Opcode.INSTANCEOF
+              && !reach.classes.isTrusted(owner)
+              && isFiner(test, reach);
+      case InvokeInstruction call when call.opcode() != Opcode.INVOKESTATIC -> {
+        String signature = call.name().stringValue() + call.type();
+        yield signature.equals("isInstance(Ljava/lang/Object;)Z")
+            || (signature.startsWith("getClass()") && !reach.classes.isTrusted(owner));
+      }
+      default -> false;
+    };
   }
 
   /** Whether one collection may be of that type, and an equal one not. */
   static boolean isFiner(TypeCheckInstruction test, Reach reach) {
     String name = test.type().asInternalName();
-    JobClass own = name.startsWith("[") ? null : reach.classes.find(name);
-    return own != null
-        ? reach.classes.ancestry(own).platform().stream().anyMatch(KeyKinds::isCollection)
-        : name.matches("java/(util/(?!function/|stream/)[^$]*|lang/Cloneable|io/Serializable)")
-            && !COMMON.matcher(name).matches();
+    return !name.startsWith("[")
+        && !COMMON.matcher(name).matches()
+        && (name.matches("java/(util/(?!function/|stream/)[^$]*|lang/Cloneable|io/Serializable)")
+            || reach.present().stream()
+                .map(reach.classes::ancestry)
+                .filter(it -> it.platform().stream().anyMatch(KeyKinds::isCollection))
+                .anyMatch(it -> includes(it, test.type().asSymbol())));
+  }
+
+  private static boolean includes(JobClasses.Ancestry ancestry, ClassDesc type) {
+    return ancestry.own().stream().anyMatch(own -> own.type().equals(type))
+        || ancestry.platform().stream().anyMatch(jdk -> Comparands.isSubtype(jdk, type));
   }
 
   /** For rewritten code: precedes such a question. */
   public static void asking(@Nullable Object object) {
     OwnStatics own = Meter.current().own;
-    if (object != null && isCollection(object.getClass()) && own != null && isInSuchAMiss(own)) {
+    if (object == null || own == null || !isInSuchAMiss(own)) {
+      return;
+    }
+    if (isCollection(object.getClass())) {
       blame(own, " asks for the class of a collection");
+    } else if (object instanceof Iterator && !JobClassLoader.defined(object.getClass())) {
+      blame(own, " asks for the class of a collection's iterator");
     }
   }
 

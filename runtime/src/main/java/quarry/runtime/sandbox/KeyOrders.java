@@ -19,8 +19,7 @@ import quarry.runtime.sandbox.KeyTables.Standing;
  */
 public final class KeyOrders {
   static final String IN_A_KEY =
-      " a set or map in the key of a static memo table, which takes two orders of it"
-          + " for one key: make it a TreeSet or a TreeMap, or use a list as the key";
+      " a set or map in the key of a static memo table, which takes two orders of it for one key: ";
 
   /** The watched loops that have not come to the end of their table, outermost first. */
   final List<Turns> unfinished = new ArrayList<>(0);
@@ -77,12 +76,18 @@ public final class KeyOrders {
   /** For rewritten code: the piece of a key is looked up, which in plain Java may be a miss. */
   public static void lookingUp(@Nullable Object object) {
     OwnStatics own = Meter.current().own;
-    if (own != null
-        && own.misses.orders.hasUsedAnOrder
-        && own.misses.orders.collectionsIn(object).stream()
-            .anyMatch(part -> isTable(part) && !own.misses.orders.statics.order.holds(part))) {
-      own.blame(Guards.here() + " looks up" + IN_A_KEY);
+    if (own != null && own.misses.orders.hasUsedAnOrder) {
+      own.misses.orders.collectionsIn(object).stream()
+          .filter(part -> isTable(part) && !own.misses.orders.statics.order.holds(part))
+          .findFirst()
+          .ifPresent(part -> own.blame(Guards.here() + " looks up" + IN_A_KEY + adviceFor(part)));
     }
+  }
+
+  static String adviceFor(Object table) {
+    return bottomOf(table) instanceof TreeMap
+        ? "use a list as the key"
+        : "make it a TreeSet or a TreeMap, or use a list as the key";
   }
 
   private List<Object> collectionsIn(@Nullable Object piece) {
@@ -114,7 +119,8 @@ public final class KeyOrders {
           .blame(
               statics.memos.get(table).place()
                   + " keeps in its value, itself or as a copy,"
-                  + IN_A_KEY);
+                  + IN_A_KEY
+                  + adviceFor(part));
     }
   }
 
@@ -147,8 +153,10 @@ public final class KeyOrders {
 
   /** For rewritten code: precedes a call that goes through the object. */
   public static void goingThrough(@Nullable Object object) {
-    if (ifDisordered(object, true) != null) {
-      Statics.own(Meter.current()).blame(Guards.here() + " goes through" + IN_A_KEY);
+    Object table = ifDisordered(object, true);
+    if (table != null) {
+      Statics.own(Meter.current())
+          .blame(Guards.here() + " goes through" + IN_A_KEY + adviceFor(table));
     }
   }
 

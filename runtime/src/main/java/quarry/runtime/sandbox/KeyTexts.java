@@ -41,7 +41,7 @@ public final class KeyTexts {
     if (object == null
         || (object instanceof Number && Identity.isPlainValue(object))
         || Statics.isInitialising()
-        || meter.statics.keyClasses.libraries.contains(object.getClass().getName())) {
+        || meter.statics.keyClasses.trusted.contains(object.getClass().getName())) {
       return;
     }
     meter.tick(PART_FUEL);

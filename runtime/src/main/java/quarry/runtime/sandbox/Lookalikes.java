@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where an author's code could tell an object from what travels in its place: a collection of
- * another class, or a checked task's copy of a constant. A library's collections are trusted to do
- * what their interfaces say.
+ * another class, or a checked task's copy of a constant. That includes all code but that of the
+ * {@link TrustedLibraries}.
  */
 public final class Lookalikes {
   /** The methods whose answers the stand-in works out from the elements. */
@@ -77,7 +77,7 @@ public final class Lookalikes {
     for (JobClass type : reach.present()) {
       for (JobClass own : reach.classes.ancestry(type).own()) {
         for (JobClass.Method method : own.methods.values()) {
-          if (reach.classes.isAuthors(own.name)
+          if (!reach.classes.isTrusted(own.name)
               && !method.is(AccessFlag.STATIC)
               && !method.code().isEmpty()
               && DERIVED.matcher(method.signature()).matches()) {
@@ -85,7 +85,7 @@ public final class Lookalikes {
           }
         }
       }
-      if (reach.classes.isAuthors(type.name)) {
+      if (!reach.classes.isTrusted(type.name)) {
         type.methods.values().stream().filter(reach::isReached).forEach(this::read);
       }
     }

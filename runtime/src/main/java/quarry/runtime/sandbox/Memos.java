@@ -179,7 +179,7 @@ final class Memos {
     boolean isVariable = of.has(Kind.ASSIGN);
     // Only companions need the walk of a library, which is long. Misses sees the rest.
     boolean isLibrarys = !isAuthors(of.field) && uses.containsKey(of.field);
-    CodeWalk.Scope scope = isLibrarys ? CodeWalk.Scope.ALL : CodeWalk.Scope.AUTHORS;
+    CodeWalk.Scope scope = isLibrarys ? CodeWalk.Scope.ALL : CodeWalk.Scope.UNTRUSTED;
     List<Memo> found = new ArrayList<>();
     for (Use store : of.writes()) {
       if (store.direct() && ((store.kind() == Kind.ASSIGN) == isVariable) && remembers(store)) {

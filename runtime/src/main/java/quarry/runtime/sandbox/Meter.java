@@ -81,6 +81,9 @@ public final class Meter {
   /** How often a hash code has stood in for one that shows an address. */
   int addressesHidden;
 
+  /** How many calls that ask for a hash code are running. See {@link IdentityHashes}. */
+  int hashesAskedFor;
+
   private final Hook hook;
   private final Consumer<String> printed;
   private @Nullable PrintStream out;
@@ -132,6 +135,7 @@ public final class Meter {
     tank = cancelled ? EMPTY_TANK : granted;
     depthLeft = MAX_CALL_DEPTH;
     hashesGiven = 0;
+    hashesAskedFor = 0;
     laterFuel = 0;
     inEquals = false;
     own = null;

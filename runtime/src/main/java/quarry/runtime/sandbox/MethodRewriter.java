@@ -34,6 +34,7 @@ final class MethodRewriter {
   private final boolean isInitialiser;
   private final boolean isEquals;
   private final boolean hashesCollection;
+  private final boolean hasMemos;
   private final int depthSlot;
   private final int usedSlot;
   private final int frames;
@@ -68,6 +69,7 @@ final class MethodRewriter {
     usedSlot = depthSlot + 1;
     tab = new Tab(method, reach.checker, plan, code, usedSlot + 2);
     memos = staticPlan.memoSites;
+    hasMemos = !staticPlan.tables.isEmpty();
     freeSlot = usedSlot + 2 + Tab.SLOTS + memos.slotsOf(method);
     instructions = new InstructionRewriter(method, reach, statics, staticPlan, code, freeSlot);
     int stack = method.model.code().map(c -> ((CodeAttribute) c).maxStack()).orElse(0);
@@ -131,6 +133,9 @@ final class MethodRewriter {
   private void writeEntry() {
     if (isInitialiser) {
       Support.call(code.ldc(method.owner.name), Initialising.class, "begins");
+    }
+    if (method.name.equals("<init>")) {
+      new AddedMembers(method.owner, reach.classes).writeNewObject(code, hasMemos);
     }
     if (hashesCollection) {
       Support.call(code, Hashes.class, "collectionBegins").istore(usedSlot);

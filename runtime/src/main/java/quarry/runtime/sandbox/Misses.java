@@ -225,9 +225,10 @@ public final class Misses {
     }
   }
 
+  /** A hash table's new order counts, since a miss would keep it for tasks that have the old. */
   boolean holdsAChangedValue() {
     return Arrays.stream(remembered)
-        .anyMatch(table -> table != null && table.snapshot.hasChanged());
+        .anyMatch(table -> table != null && table.snapshot.hasChangedOrMoved());
   }
 
   private boolean isChanged(int number) {

@@ -351,7 +351,7 @@ final class OwnStatics {
     var changes = new StaticChanges(statics.survey, copies);
     boolean differs = changes.differ(real, copyIfAny(real));
     changes.compared().map(copies::get).forEach(writes::addCopy);
-    return differs;
+    return differs || changes.hasMoved;
   }
 
   private boolean compareIfDue(int index, BooleanSupplier comparison) {

@@ -93,6 +93,12 @@ final class Snapshot {
     return isBlind || hasChanged(_ -> {});
   }
 
+  /** The same, but a hash table also counts if it has only changed its order. */
+  boolean hasChangedOrMoved() {
+    List<Object> moved = new ArrayList<>(0);
+    return isBlind || hasChanged(moved::add) || !moved.isEmpty();
+  }
+
   /** The same. The listener gets each hash table that has only changed its order. */
   boolean hasChanged(Consumer<Object> listener) {
     for (Noted old : noted) {

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class StaticChanges {
   private static final int VISIT_FUEL = 50;
 
+  /** Whether a table or a queue has the elements of its original in another order. */
+  boolean hasMoved;
+
   private final Statics.Survey survey;
   private final IdentityHashMap<Object, Object> copies;
   private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -129,6 +132,7 @@ final class StaticChanges {
       if (place == null) {
         return parts;
       }
+      hasMoved |= place != i;
       for (int offset = 0; i + offset < parts.size(); offset += size) {
         ordered.set(i + offset, parts.get(place + offset));
       }

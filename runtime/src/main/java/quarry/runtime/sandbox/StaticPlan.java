@@ -234,13 +234,14 @@ final class StaticPlan {
             .filter(_ -> setsOthers)
             .flatMap(each -> slotsOf(each.id()).stream().map(Slot::index))
             .toList();
+    Map<String, String> looseKeys = new HashMap<>();
+    if (!keyClasses.ownEquals.isEmpty()) {
+      looseKeys.putAll(keyClasses.looseFor(found.getFirst().reached.ofCallbacks()));
+      looseKeys.putAll(keyClasses.looseFor(found.getFirst().reached));
+    }
     tables.add(
         new Memos.Table(
-            field.id(),
-            found.getFirst().store.site().place(),
-            variables,
-            isOfObjects,
-            keyClasses.looseFor(found.getFirst().reached)));
+            field.id(), found.getFirst().store.site().place(), variables, isOfObjects, looseKeys));
   }
 
   private void addSlots(FieldUses of, boolean isDoubted) {

@@ -141,7 +141,10 @@ public final class Texts {
 
   private static int shownHashOf(Object object) {
     KeyOrders.showingAHash();
-    return Hashes.hashCode(object);
+    IdentityHashes.asking();
+    int hash = Hashes.hashCode(object);
+    IdentityHashes.asked();
+    return hash;
   }
 
   /** A job's class that only implements the interface has the text of any other object. */

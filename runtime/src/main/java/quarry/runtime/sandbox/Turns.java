@@ -151,7 +151,9 @@ public final class Turns {
         + what
         + " as it goes through"
         + KeyOrders.IN_A_KEY
-        + (mayStop ? ". A loop that may stop early needs the list" : "");
+        + (mayStop
+            ? "use a list as the key, since a loop that may stop early is checked in every order"
+            : KeyOrders.adviceFor(table));
   }
 
   /** Before each turn, and after the last. */

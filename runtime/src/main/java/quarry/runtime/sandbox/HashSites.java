@@ -1,0 +1,79 @@
+package quarry.runtime.sandbox;
+
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.OperatorInstruction;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Lets {@link IdentityHashes} see the calls that ask for a hash code, other than for a table. */
+final class HashSites {
+  private HashSites() {}
+
+  /** Writes the instruction, which {@code itself} does, with what goes before and after it. */
+  static void write(Site site, StaticPlan plan, CodeBuilder code, Runnable itself) {
+    if (asks(site, plan.reach) && !isOnlyKept(site, plan, new HashSet<>())) {
+      Support.call(code, IdentityHashes.class, "asking");
+      itself.run();
+      Support.call(code, IdentityHashes.class, "asked");
+    } else {
+      itself.run();
+    }
+  }
+
+  private static boolean asks(Site site, Reach reach) {
+    JobClass.Method method = site.method();
+    if (!(site.instruction() instanceof InvokeInstruction call)
+        || !call.name().stringValue().matches("hash|hashCode|deepHashCode")
+        || reach.classes.isTrusted(method.owner.name)
+        || isAPartOfHashCode(method)
+        || (!reach.classes.isAuthors(method.owner.name) && isCollection(method.owner, reach))) {
+      return false;
+    }
+    String owner = call.owner().asInternalName();
+    return call.opcode() == Opcode.INVOKESTATIC
+        ? call.type().stringValue().contains("Ljava/lang/Object;")
+            && (owner.startsWith("java/") || reach.classes.isTrusted(owner))
+        : call.name().equalsString("hashCode") && !owner.equals("java/lang/String");
+  }
+
+  private static boolean isCollection(JobClass type, Reach reach) {
+    return reach.classes.ancestry(type).platform().stream().anyMatch(KeyKinds::isCollection);
+  }
+
+  /** What such a method works out is taken to go into the result of {@code hashCode} alone. */
+  private static boolean isAPartOfHashCode(JobClass.Method method) {
+    JobClass.Method hashCode = method.owner.methods.get("hashCode()I");
+    return method.name.matches("hashCode|lambda\\$hashCode\\$.*")
+        || (method.name.startsWith(Desugar.HELPER)
+            && hashCode != null
+            && hashCode.code().stream()
+                .anyMatch(it ->
+                    it instanceof InvokeInstruction call && call.name().equalsString(method.name)));
+  }
+
+  /**
+   * Whether the result goes only into fields that just {@code hashCode} and {@code equals} read.
+   */
+  private static boolean isOnlyKept(Site site, StaticPlan plan, Set<Integer> seen) {
+    DataFlow values = site.method().values();
+    return !seen.add(site.at())
+        || values.usersOf(site.at()).stream()
+            .allMatch(user -> {
+              Instruction use = values.instruction(user.at());
+              return use instanceof OperatorInstruction
+                  ? isOnlyKept(new Site(site.method(), user.at()), plan, seen)
+                  : use.opcode() == Opcode.PUTFIELD
+                      && plan.reach.checker.check(use)
+                          instanceof Checker.OwnField(JobClass.Field field)
+                      && plan.tasks.accessesOf(field).stream().allMatch(HashSites::showsNothing);
+            });
+  }
+
+  private static boolean showsNothing(Site access) {
+    return access.instruction().opcode() == Opcode.PUTFIELD
+        || access.method().name.matches("hashCode|equals");
+  }
+}
