@@ -2,26 +2,8 @@ package quarry.runtime.sandbox;
 
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
-import java.lang.classfile.Opcode;
-import java.lang.classfile.TypeKind;
-import java.lang.classfile.instruction.ArrayLoadInstruction;
-import java.lang.classfile.instruction.ArrayStoreInstruction;
-import java.lang.classfile.instruction.BranchInstruction;
-import java.lang.classfile.instruction.ConstantInstruction;
-import java.lang.classfile.instruction.ConvertInstruction;
 import java.lang.classfile.instruction.ExceptionCatch;
-import java.lang.classfile.instruction.FieldInstruction;
-import java.lang.classfile.instruction.IncrementInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.LoadInstruction;
-import java.lang.classfile.instruction.NewMultiArrayInstruction;
-import java.lang.classfile.instruction.OperatorInstruction;
-import java.lang.classfile.instruction.ReturnInstruction;
-import java.lang.classfile.instruction.StackInstruction;
-import java.lang.classfile.instruction.StoreInstruction;
-import java.lang.constant.ClassDesc;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +26,7 @@ final class DataFlow {
   final Flow flow;
 
   private final JobClass.Method method;
-  private final boolean followsVariables;
+  private final Effects<Set<Integer>> effects;
   private final List<ExceptionCatch> handlers = new ArrayList<>();
   private final Map<Integer, List<Set<Integer>>> operands = new TreeMap<>();
   private final Map<Integer, List<Operand>> users = new HashMap<>();
@@ -66,7 +48,7 @@ final class DataFlow {
 
   private DataFlow(JobClass.Method method, boolean followsVariables) {
     this.method = method;
-    this.followsVariables = followsVariables;
+    effects = new Effects<>(followsVariables, this::take);
     flow = new Flow(method.code());
     for (CodeElement element : flow.code) {
       if (element instanceof ExceptionCatch handler) {
@@ -110,6 +92,11 @@ final class DataFlow {
     return users.getOrDefault(origin, List.of());
   }
 
+  /** The origins in the local variables and then on the stack, where a branch may lead. */
+  List<Set<Integer>> frameAt(int target) {
+    return frames.getOrDefault(target, List.of());
+  }
+
   private void run(int start) {
     List<Set<Integer>> frame = new ArrayList<>(frames.getOrDefault(start, List.of()));
     for (int at = start; at < flow.code.size(); ) {
@@ -121,7 +108,7 @@ final class DataFlow {
           merge(flow.indexOf(handler.handler()), caught);
         }
       }
-      if (!apply(instruction(at), at, frame)) {
+      if (!effects.apply(instruction(at), at, frame)) {
         return;
       }
       List<Integer> next = flow.successors(at);
@@ -164,136 +151,11 @@ final class DataFlow {
     }
   }
 
-  /** False if the sandbox never gets past this instruction. */
-  private boolean apply(Instruction instruction, int at, List<Set<Integer>> frame) {
-    switch (instruction) {
-      case LoadInstruction load when !followsVariables ->
-          compute(at, frame, load.typeKind().slotSize());
-      case StoreInstruction store when !followsVariables ->
-          compute(at, frame, 0, store.typeKind().slotSize());
-      case LoadInstruction load -> push(frame, frame.get(load.slot()), load.typeKind().slotSize());
-      case StoreInstruction store ->
-          frame.set(store.slot(), pop(frame, store.typeKind().slotSize()));
-      case IncrementInstruction increment -> {
-        frame.add(frame.get(increment.slot()));
-        compute(at, frame, 0, 1);
-        frame.set(increment.slot(), Set.of(at));
-      }
-      case StackInstruction _ -> shuffle(instruction.opcode(), frame);
-      case ConstantInstruction constant -> compute(at, frame, constant.typeKind().slotSize());
-      case ArrayLoadInstruction load -> compute(at, frame, load.typeKind().slotSize(), 1, 1);
-      case ArrayStoreInstruction store -> compute(at, frame, 0, 1, 1, store.typeKind().slotSize());
-      case ConvertInstruction c ->
-          compute(at, frame, c.toType().slotSize(), c.fromType().slotSize());
-      case OperatorInstruction operator -> operate(operator, at, frame);
-      case FieldInstruction field -> access(field, at, frame);
-      case InvokeInstruction call -> invoke(call, at, frame);
-      case NewMultiArrayInstruction arrays -> compute(at, frame, 1, ones(arrays.dimensions()));
-      case BranchInstruction branch -> {
-        int tested = flow.isGoto(at) ? 0 : Math.min(2, BaseCase.valuesTested(branch.opcode()));
-        compute(at, frame, 0, ones(tested));
-      }
-      case ReturnInstruction result when result.typeKind() == TypeKind.VOID -> {}
-      case ReturnInstruction result -> compute(at, frame, 0, result.typeKind().slotSize());
-      default -> {
-        switch (instruction.opcode()) {
-          case NOP, CHECKCAST -> {}
-          case NEW -> compute(at, frame, 1);
-          case NEWARRAY, ANEWARRAY, INSTANCEOF -> compute(at, frame, 1, 1);
-          case MONITORENTER, MONITOREXIT -> pop(frame, 1);
-          case ATHROW, TABLESWITCH, LOOKUPSWITCH -> compute(at, frame, 0, 1);
-          default -> {
-            return false;
-          }
-        }
-      }
-    }
-    return true;
-  }
-
-  private void operate(OperatorInstruction operator, int at, List<Set<Integer>> frame) {
-    int size = operator.typeKind().slotSize();
-    switch (operator.opcode()) {
-      case ARRAYLENGTH, INEG, LNEG, FNEG, DNEG -> compute(at, frame, size, size);
-      case LSHL, LSHR, LUSHR -> compute(at, frame, 2, 2, 1);
-      case LCMP, DCMPL, DCMPG -> compute(at, frame, 1, 2, 2);
-      default -> compute(at, frame, size, size, size);
-    }
-  }
-
-  private void access(FieldInstruction field, int at, List<Set<Integer>> frame) {
-    int size = sizeOf(field.typeSymbol());
-    switch (field.opcode()) {
-      case GETSTATIC -> compute(at, frame, size);
-      case PUTSTATIC -> compute(at, frame, 0, size);
-      case GETFIELD -> compute(at, frame, size, 1);
-      default -> compute(at, frame, 0, 1, size);
-    }
-  }
-
-  private void invoke(InvokeInstruction call, int at, List<Set<Integer>> frame) {
-    List<ClassDesc> taken = new ArrayList<>(call.typeSymbol().parameterList());
-    if (call.opcode() != Opcode.INVOKESTATIC) {
-      taken.addFirst(call.owner().asSymbol());
-    }
-    ClassDesc result = call.typeSymbol().returnType();
-    String name = call.name().stringValue();
-    if (taken.size() == 1
-        && (name.equals("valueOf") || name.endsWith("Value"))
-        && Conversions.isBoxing(taken.getFirst(), result)
-        && Platform.find(call.owner().asInternalName()) != null) {
-      push(frame, pop(frame, sizeOf(taken.getFirst())), sizeOf(result));
-    } else {
-      compute(at, frame, sizeOf(result), taken.stream().mapToInt(DataFlow::sizeOf).toArray());
-    }
-  }
-
-  private void compute(int at, List<Set<Integer>> frame, int resultSize, int... operandSizes) {
-    List<Set<Integer>> taken = new ArrayList<>();
-    for (int i = operandSizes.length - 1; i >= 0; i--) {
-      taken.addFirst(pop(frame, operandSizes[i]));
-    }
+  private Set<Integer> take(int at, List<Set<Integer>> taken) {
     List<Set<Integer>> known = operands.putIfAbsent(at, taken);
     if (known != null) {
       widen(known, taken);
     }
-    push(frame, Set.of(at), resultSize);
-  }
-
-  private static void shuffle(Opcode opcode, List<Set<Integer>> frame) {
-    switch (opcode) {
-      case POP -> pop(frame, 1);
-      case POP2 -> pop(frame, 2);
-      case SWAP -> Collections.swap(frame, frame.size() - 1, frame.size() - 2);
-      case DUP -> duplicate(frame, 1, 0);
-      case DUP_X1 -> duplicate(frame, 1, 1);
-      case DUP_X2 -> duplicate(frame, 1, 2);
-      case DUP2 -> duplicate(frame, 2, 0);
-      case DUP2_X1 -> duplicate(frame, 2, 1);
-      default -> duplicate(frame, 2, 2);
-    }
-  }
-
-  private static void duplicate(List<Set<Integer>> frame, int count, int below) {
-    int top = frame.size();
-    frame.addAll(top - count - below, List.copyOf(frame.subList(top - count, top)));
-  }
-
-  private static void push(List<Set<Integer>> frame, Set<Integer> value, int size) {
-    frame.addAll(Collections.nCopies(size, value));
-  }
-
-  private static Set<Integer> pop(List<Set<Integer>> frame, int size) {
-    Set<Integer> value = frame.get(frame.size() - size);
-    frame.subList(frame.size() - size, frame.size()).clear();
-    return value;
-  }
-
-  private static int sizeOf(ClassDesc type) {
-    return TypeKind.from(type).slotSize();
-  }
-
-  private static int[] ones(int count) {
-    return Collections.nCopies(count, 1).stream().mapToInt(one -> one).toArray();
+    return Set.of(at);
   }
 }

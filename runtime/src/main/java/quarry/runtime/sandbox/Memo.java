@@ -10,16 +10,15 @@ import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.IncrementInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.OperatorInstruction;
-import java.lang.classfile.instruction.ReturnInstruction;
-import java.lang.classfile.instruction.StoreInstruction;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -263,42 +262,11 @@ final class Memo {
 
   /** Whether the two give one key the same value, so that it does not matter which comes first. */
   boolean worksLike(Memo other) {
-    return (method == other.method && test == other.test) || recipe().equals(other.recipe());
+    return (method == other.method && miss.equals(other.miss)) || recipe().equals(other.recipe());
   }
 
-  private List<String> recipe() {
-    List<String> steps = new ArrayList<>();
-    work().forEach(site -> addSteps(site.instruction(), steps, new HashSet<>()));
-    return steps;
-  }
-
-  /** Two lambdas are alike if their code is. */
-  private void addSteps(Object element, List<String> steps, Set<JobClass.Method> entered) {
-    if (!(element instanceof Instruction instruction)
-        || instruction instanceof LoadInstruction
-        || instruction instanceof StoreInstruction) {
-      return;
-    }
-    if (!(reach.checker.check(instruction) instanceof Checker.OwnCall(JobClass.Method callee)
-        && callee.name.matches("(lambda|desugared)\\$.*"))) {
-      boolean isCapture =
-          instruction instanceof FieldInstruction field
-              && field.owner().asInternalName().contains(Lambdas.NAME_PART);
-      steps.add(
-          isCapture
-              ? ((FieldInstruction) instruction).name().stringValue()
-              : Formulas.describe(instruction));
-      return;
-    }
-    Stream<JobClass.Method> bodies =
-        callee.name.equals(Lambdas.FACTORY)
-            ? callee.owner.methods.values().stream()
-                .filter(each -> each.isVirtual() && !Checker.isHashOrText(each.name, each.type))
-            : Stream.of(callee);
-    bodies
-        .filter(entered::add)
-        .toList()
-        .forEach(body -> body.code().forEach(each -> addSteps(each, steps, entered)));
+  private List<Object> recipe() {
+    return Recipe.of(this, keyOperands(store.site()), reach);
   }
 
   /** Whether this lookup of the memo's key gives nothing away about whether the key was there. */
@@ -342,15 +310,17 @@ final class Memo {
   /** Code after a miss may take the value only from a variable that the miss sets anew. */
   private boolean onlyLeadsToTest(int origin) {
     Set<Integer> stored = values.operandsOf(store.site().at()).getLast();
+    BitSet untested = after(values.flow.following(origin), test);
     return values.usersOf(origin).stream()
         .allMatch(user ->
             user.at() == test
                 || region.get(user.at())
                 || ((user.at() > origin && user.at() < test)
                     ? (!values.usersOf(user.at()).isEmpty() && onlyLeadsToTest(user.at()))
-                    : values.operandsOf(user.at()).get(user.index()).stream()
-                        .anyMatch(
-                            o -> o != origin && (stored.contains(o) || (o >= 0 && miss.get(o))))));
+                    : !untested.get(user.at())
+                        && values.operandsOf(user.at()).get(user.index()).stream()
+                            .anyMatch(o ->
+                                o != origin && (stored.contains(o) || (o >= 0 && miss.get(o))))));
   }
 
   private Stream<Site> sitesIn(BitSet instructions) {
@@ -425,7 +395,7 @@ final class Memo {
                   && GrowingLists.asksIfShort(
                       store.site(), test, o -> dependsOn(o, found, new HashSet<>()))
               : comparesWithConstants(test, found))
-          && splitsAt(found, stored)) {
+          && splitsAt(found)) {
         return true;
       }
     }
@@ -433,14 +403,22 @@ final class Memo {
   }
 
   private boolean comparesWithConstants(int at, Set<Integer> found) {
-    return values.operandsOf(at).stream()
-        .flatMap(Set::stream)
-        .allMatch(origin ->
-            found.contains(origin)
-                || (origin >= 0 && origin < at && comparesWithConstants(origin, found)));
+    return values.operandsOf(at).stream().allMatch(operand -> isConstantBut(found, operand, at));
   }
 
-  private boolean splitsAt(Set<Integer> found, Set<Integer> stored) {
+  /** A lookup's default counts too. A choice of constants might be the caller's. */
+  private boolean isConstantBut(Set<Integer> found, Set<Integer> operand, int user) {
+    return (operand.size() == 1 || found.containsAll(operand))
+        && operand.stream()
+            .allMatch(origin ->
+                found.contains(origin)
+                    ? values.operandsOf(origin).stream()
+                        .skip(2)
+                        .allMatch(otherwise -> isConstantBut(Set.of(), otherwise, origin))
+                    : origin >= 0 && origin < user && comparesWithConstants(origin, found));
+  }
+
+  private boolean splitsAt(Set<Integer> found) {
     List<BitSet> sides = values.flow.successors(test).stream().map(s -> after(s, test)).toList();
     int missSide = sides.getFirst().get(store.site().at()) ? 0 : 1;
     miss.clear();
@@ -462,47 +440,74 @@ final class Memo {
       return miss.get(store.site().at());
     }
     region.or(hit);
-    // A second table may hold the value, while the first says whether it is there.
-    Set<Integer> remembered = new HashSet<>(found);
-    remembered.addAll(fillsOnce ? Set.of() : stored);
-    for (int at : region.stream().toArray()) {
-      var site = new Site(method, at);
-      if (site.instruction() instanceof ArrayLoadInstruction && hit.get(at) && hasKeyOf(site)) {
-        remembered.add(at);
-      } else if (site.instruction() instanceof ArrayStoreInstruction && hasKeyOf(site)) {
-        remembered.addAll(values.operandsOf(at).getLast());
+    return !asksAgainUntested(found) && new Aftermath(this, entries(found), reach).isAlike();
+  }
+
+  /** A way into the miss that goes round the test may bring a known entry along. */
+  private boolean asksAgainUntested(Set<Integer> found) {
+    return after(values.flow.first(), test).intersects(miss)
+        && miss.stream()
+            .filter(at -> values.flow.successors(at).size() > 1)
+            .anyMatch(at -> dependsOn(Set.of(at), found, new HashSet<>()));
+  }
+
+  /**
+   * The instructions on the key's entries in the tables that the miss writes. A second table may
+   * hold the value, while the first says whether it is there.
+   */
+  private Map<Integer, String> entries(Set<Integer> found) {
+    Map<Integer, String> entries = new TreeMap<>();
+    if (!fillsOnce) {
+      Flow flow = values.flow;
+      for (int at = flow.first(); at < flow.code.size(); at = flow.following(at)) {
+        String table = tableOf(new Site(method, at));
+        if (table != null) {
+          entries.put(at, table);
+        }
       }
+      String own = entries.computeIfAbsent(store.site().at(), _ -> "own");
+      found.forEach(lookup -> entries.put(lookup, own));
+      Set<String> written =
+          miss.stream()
+              .filter(at -> entries.containsKey(at) && WayValues.writes(values.instruction(at)))
+              .mapToObj(entries::get)
+              .collect(Collectors.toSet());
+      entries.values().removeIf(table -> !table.equals(own) && !written.contains(table));
     }
-    Set<Integer> alike = new HashSet<>(remembered);
-    region.stream()
-        .filter(at -> !fillsOnce && formulas.of(at) == formulas.of(stored))
-        .forEach(alike::add);
-    var results = new Formulas(values, alike);
-    Set<Integer> onHit = new HashSet<>(remembered);
-    onHit.removeIf(origin ->
-        origin < 0 || miss.get(origin) || (stored.contains(origin) && !found.contains(origin)));
-    BitSet afterStore = after(store.site().at(), test);
-    afterStore.and(miss);
-    return results(hit, results).equals(results(afterStore, results))
-        && region.stream()
-            .allMatch(at -> leavesOnlyAs(at, remembered.contains(at) ? onHit : Set.of()));
+    return entries;
   }
 
-  private Set<Integer> results(BitSet side, Formulas results) {
-    return side.stream()
-        .filter(at -> values.instruction(at) instanceof ReturnInstruction)
-        .boxed()
-        .flatMap(at -> values.operandsOf(at).stream())
-        .map(results::of)
-        .collect(Collectors.toSet());
+  /** Names the table, or the memo's own variable, if the instruction is on the key's entry. */
+  private @Nullable String tableOf(Site site) {
+    List<Set<Integer>> operands = values.operandsOf(site.at());
+    String named = Formulas.describe(site.instruction());
+    if (store.kind() == Kind.ASSIGN) {
+      return !named.equals(Formulas.describe(store.site().instruction()))
+          ? null
+          : site.instruction().opcode().name().endsWith("STATIC")
+              ? named
+              : named + formulas.of(operands.getFirst());
+    }
+    boolean mayBeEntry =
+        !(site.instruction() instanceof InvokeInstruction call)
+            || (call.opcode() != Opcode.INVOKESTATIC
+                && (WayValues.writes(call)
+                    || call.name().stringValue().matches("get|getOrDefault|containsKey")));
+    return mayBeEntry
+            && hasKey()
+            && hasKeyOf(site)
+            && operands.getFirst().stream().allMatch(this::isKept)
+        ? "table " + formulas.of(operands.getFirst())
+        : null;
   }
 
-  /** Whether code after the region takes this value only where it could take one of the others. */
-  private boolean leavesOnlyAs(int origin, Set<Integer> others) {
-    return values.usersOf(origin).stream()
-        .allMatch(user ->
-            region.get(user.at())
-                || !Collections.disjoint(values.operandsOf(user.at()).get(user.index()), others));
+  /** Whether the table comes from a field. */
+  private boolean isKept(int table) {
+    return table >= 0
+        && (values.instruction(table) instanceof FieldInstruction
+            || (!values.operandsOf(table).isEmpty()
+                && values.operandsOf(table).getFirst().stream()
+                    .allMatch(outer -> outer < table && isKept(outer))));
   }
 
   /** What can run from {@code start} on, until {@code stop} does. */

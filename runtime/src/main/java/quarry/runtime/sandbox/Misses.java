@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.ConcurrentModificationException;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
@@ -107,6 +108,13 @@ public final class Misses {
     OwnStatics own = Meter.current().own;
     if (own != null) {
       KeyKinds.catching(thrown, own);
+      if (thrown instanceof ConcurrentModificationException && own.misses.depth > depth) {
+        own.blame(
+            Guards.here()
+                + " catches a ConcurrentModificationException from a static memo table, which is"
+                + " empty in each task: in place of a computeIfAbsent that calls itself, use get"
+                + " and then put");
+      }
       own.misses.unwind(depth, isInMiss ? depth + 1 : depth);
     }
   }

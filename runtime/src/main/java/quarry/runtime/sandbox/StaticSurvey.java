@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +68,11 @@ final class StaticSurvey {
   /** What an initialiser can read that plain Java may run in the midst of a task. */
   private final Set<Object> readLate = identitySet();
 
+  /** The memo tables that were seen, by what holds them, and how many have each row. */
+  private final IdentityHashMap<Object, Set<String>> memoFields = new IdentityHashMap<>();
+
+  private final IdentityHashMap<Object, Integer> memoRows = new IdentityHashMap<>();
+
   private final BitSet deep = new BitSet();
 
   /** What one walk found below its root. */
@@ -114,6 +120,8 @@ final class StaticSurvey {
       rest.forEach(root -> findScratch(root.value(), Objects.requireNonNull(root.slot())));
       rest.forEach(root -> classify(root, Objects.requireNonNull(root.slot())));
       rest.forEach(root -> review(root.value(), Objects.requireNonNull(root.slot())));
+      // The row and the holder are parts of the key, so two that share their entries are no memo.
+      survey.overwritten().removeIf(row -> memoRows.getOrDefault(row, 0) > 1);
       findParts(rest);
     }
     survey.flat().andNot(deep);
@@ -367,7 +375,7 @@ final class StaticSurvey {
       doubted.add(slot.field().id());
     }
     if (slot.discipline() == Discipline.MEMO && !survey.entangled().get(slot.index())) {
-      addMemoTable(value, Math.max(1, slot.dimensions()), slot.field().id());
+      addMemoTable(value, Math.max(1, slot.dimensions()), slot.field().id(), slot);
     }
     List<Object> objects = walk(List.of(value)).objects;
     for (Object object : objects) {
@@ -378,7 +386,7 @@ final class StaticSurvey {
         int depth = survey.memoFields().getOrDefault(field, 0);
         Object table = depth > 0 ? JobFields.read(field, object) : null;
         if (table != null) {
-          addMemoTable(table, depth, JobFields.idOf(field));
+          addMemoTable(table, depth, JobFields.idOf(field), object);
         }
       }
     }
@@ -408,7 +416,11 @@ final class StaticSurvey {
   }
 
   /** An order may take two keys for one. A library's table has parts of its own. */
-  private void addMemoTable(Object table, int depth, String fieldId) {
+  private void addMemoTable(Object table, int depth, String fieldId, Object holder) {
+    if (memoFields.computeIfAbsent(holder, _ -> new HashSet<>()).add(fieldId)) {
+      levelsOf(table, depth)
+          .forEach(rows -> rows.forEach(it -> memoRows.merge(it, 1, Integer::sum)));
+    }
     if (!(table instanceof SortedMap<?, ?> map
             && (map.comparator() != null || plan.memos.sortsCoarsely(fieldId)))
         && !isAuthors(table)) {

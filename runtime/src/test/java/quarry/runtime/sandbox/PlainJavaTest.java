@@ -76,6 +76,11 @@ class PlainJavaTest {
   }
 
   @TestFactory
+  List<DynamicTest> tablesThatLookLikeMemos() {
+    return testsOf(new MemoPrograms());
+  }
+
+  @TestFactory
   List<DynamicTest> sharedObjects() {
     return testsOf(new SharingPrograms());
   }

@@ -32,6 +32,11 @@ class SharedObjectsTest {
   }
 
   @TestFactory
+  List<DynamicTest> withHitsAndMissesThatMayDiffer() {
+    return casesIn("hits.java.txt");
+  }
+
+  @TestFactory
   List<DynamicTest> withKeysInSeveralOrders() {
     return casesIn("turns.java.txt");
   }

@@ -1,0 +1,13 @@
+# A static table of things seen passed for a memo
+
+**How it showed.** `if (unique) { if (SEEN[r]) continue; SEEN[r] = true; } count++;` gave [5, 5, 5] for plain Java's [5, 1, 1], and a grid certified it. So did a miss that copies one local variable to another, a hit that throws, a table of "seen once" and "seen often", and a mark that a miss leaves behind.
+
+**Found by** an independent tester (a model), who read the rule and wrote programs against it. The seeded test then found a value that goes round the test, and a hit that stores.
+
+**Cause.** The sandbox compared only the sets of what a hit and a miss may return, and the values that a miss makes. It saw neither where each goes on, nor which way leads to which value.
+
+**Fix.** Those comparisons are gone. `Aftermath` follows every way through the miss, and then the hit that would find what this way has stored. Both must leave at one place with the same live values. A miss that uses the old entry must leave one that is a hit.
+
+**Test.** `hits.java.txt` in `SharedObjectsTest`, with 16 right memos that must still run, and `PlainJavaTest.tablesThatLookLikeMemos`.
+
+**Cost.** A right memo now fails at the line if its hit may throw, or if its miss goes on in a way that is equal only by arithmetic, such as `return n * 2` after a branch where a hit works that out too. Flags that are stored as codes are now proved, where they passed by chance.

@@ -1,0 +1,299 @@
+package quarry.runtime.sandbox;
+
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.ExceptionCatch;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import quarry.runtime.sandbox.Terms.Sort;
+
+/**
+ * Proves that a {@link Memo}'s method cannot tell a miss from a later hit. It follows every way
+ * through the miss, and then the hit that would find what that way has stored. Both must leave at
+ * one place with the same values. A way that stores nothing is taken again by every later call.
+ */
+final class Aftermath {
+  private static final int MAX_STEPS = 200_000;
+
+  /** The place of a return, whose frame is only the result. */
+  private static final int RETURNED = -1;
+
+  private final Memo memo;
+  private final DataFlow values;
+  private final Flow flow;
+  private final WayValues made;
+  private final Terms terms;
+  private final Reach reach;
+  private final int test;
+  private final int locals;
+  private final String entry;
+  private final boolean missJumps;
+  private final BitSet afterHit;
+  private final BitSet afterMiss;
+  private final boolean hitBranches;
+  private final Way start;
+  private final int condition;
+
+  /** Terms from this one on were made after the test. */
+  private final int firstMade;
+
+  private final Map<List<Integer>, Boolean> live = new HashMap<>();
+  private int steps;
+
+  /** {@code entries} are as for {@link WayValues}. */
+  Aftermath(Memo memo, Map<Integer, String> entries, Reach reach) {
+    this.memo = memo;
+    this.reach = reach;
+    values = memo.method.values();
+    flow = values.flow;
+    made = new WayValues(memo.test(), reach, entries);
+    terms = made.terms;
+    test = memo.test().at();
+    locals = memo.method.operands().firstFreeSlot();
+    entry = entries.getOrDefault(memo.store.site().at(), "");
+    start = made.beginningAt(memo.start().at());
+    missJumps = flow.successors(test).getFirst() == start.at;
+    afterMiss = flow.reachable(start.at, test);
+    afterHit = flow.reachable(flow.successors(test).get(missJumps ? 1 : 0), test);
+    hitBranches =
+        afterHit.stream().anyMatch(at -> !afterMiss.get(at) && flow.successors(at).size() > 1);
+    List<Integer> tested = new ArrayList<>();
+    for (Set<Integer> operand : values.operandsOf(test)) {
+      tested.add(made.madeEarlier(operand, "tested " + tested.size(), start));
+    }
+    condition = made.make(test, tested, start);
+    firstMade = terms.count();
+  }
+
+  boolean isAlike() {
+    Way miss = start.goingOnAt(start.at);
+    miss.facts.put(condition, made.jumpsIf(test) == missJumps);
+    miss.hasStored = memo.fillsOnce;
+    return follow(miss, true, end -> !end.hasStored || isLikeItsHit(end));
+  }
+
+  private boolean isLikeItsHit(Way miss) {
+    Map<Integer, Integer> stored = new HashMap<>();
+    start.entries.forEach((name, old) -> stored.put(old, miss.entries.getOrDefault(name, old)));
+    int again = terms.replace(condition, stored, _ -> false);
+    boolean missesAgain = again == terms.flag(made.jumpsIf(test) == missJumps);
+    boolean hits = !missesAgain && terms.is(again, Sort.CONSTANT);
+    // A second miss must do what the first did.
+    liveSlots(miss).forEach(slot -> miss.used.addAll(terms.oldsIn(miss.frame.get(slot))));
+    if (!hits
+        && miss.used.stream()
+            .anyMatch(name ->
+                name.equals(entry)
+                    || !terms.is(miss.entries.getOrDefault(name, 0), Sort.CONSTANT))) {
+      return false;
+    }
+    Way hit = start.goingOnAt(flow.successors(test).get(missJumps ? 1 : 0));
+    hit.replaceValues(value -> terms.replace(value, stored, _ -> false));
+    hit.memory = miss.memory;
+    hit.facts.putAll(miss.facts);
+    return missesAgain || follow(hit, false, end -> endsLike(end, miss));
+  }
+
+  private boolean endsLike(Way hit, Way miss) {
+    return hit.at == miss.at
+        && hit.frame.size() == miss.frame.size()
+        && liveSlots(hit)
+            .allMatch(
+                slot -> terms.match(hit.frame.get(slot), miss.frame.get(slot), afterHit::get));
+  }
+
+  /**
+   * Whether every way from there has an end that is good. {@link Misses} sees to a miss's throw.
+   */
+  private boolean follow(Way first, boolean isMiss, Predicate<Way> isGood) {
+    Deque<Way> open = new ArrayDeque<>(List.of(first));
+    Set<List<?>> seen = new HashSet<>();
+    while (!open.isEmpty()) {
+      Way way = open.pop();
+      if (++steps > MAX_STEPS || (!isMiss && way.at != RETURNED && throwsOnHit(way.at))) {
+        return false;
+      } else if (way.at == RETURNED || hasLeft(way.at, isMiss ? afterHit : afterMiss)) {
+        if (!isGood.test(way)) {
+          return false;
+        }
+      } else if (!isMiss || !isJoin(way.at) || seen.add(forgetting(way).state())) {
+        open.addAll(isMiss ? caught(way) : List.of());
+        open.addAll(step(way.goingOnAt(way.at), isMiss));
+      }
+    }
+    return true;
+  }
+
+  /** What only moves values about is followed further, since javac shares such code. */
+  private boolean hasLeft(int at, BitSet otherSide) {
+    Instruction next = values.instruction(at);
+    return at == test
+        || (otherSide.get(at)
+            && !(next instanceof ConstantInstruction
+                || next instanceof LoadInstruction
+                || next instanceof StoreInstruction
+                || next instanceof ReturnInstruction
+                || flow.isGoto(at)));
+  }
+
+  private boolean throwsOnHit(int at) {
+    return !afterMiss.get(at)
+        && (values.instruction(at).opcode() == Opcode.ATHROW
+            || (made.acts(at) && callsAThrow(values.instruction(at), new HashSet<>())));
+  }
+
+  private boolean callsAThrow(Instruction instruction, Set<JobClass.Method> entered) {
+    return instruction.opcode() == Opcode.ATHROW
+        || (reach.checker.check(instruction) instanceof Checker.OwnCall(JobClass.Method callee)
+            && entered.add(callee)
+            && callee.code().stream()
+                .anyMatch(it -> it instanceof Instruction inner && callsAThrow(inner, entered)));
+  }
+
+  private List<Way> step(Way way, boolean isMiss) {
+    int at = way.at;
+    Instruction instruction = values.instruction(at);
+    List<Integer> taken = new ArrayList<>();
+    int[] result = {-1};
+    Effects.Maker<Integer> maker =
+        (_, operands) -> {
+          taken.addAll(operands);
+          result[0] = made.make(at, operands, way);
+          return result[0];
+        };
+    if (!new Effects<>(true, maker).apply(instruction, at, way.frame)) {
+      return List.of();
+    }
+    Boolean outcome = instruction instanceof BranchInstruction ? outcomeOf(result[0], way) : null;
+    // The test may be made twice.
+    if (outcome == null && (result[0] >= firstMade || made.isEntry(at))) {
+      taken.forEach(operand -> way.used.addAll(terms.oldsIn(operand)));
+    }
+    if (isMiss && made.acts(at)) {
+      way.memory = terms.of("after " + at, List.of(way.memory), Sort.OTHER);
+    }
+    List<Integer> next = flow.successors(at);
+    if (instruction instanceof ReturnInstruction) {
+      way.frame.clear();
+      way.frame.addAll(taken);
+      next = List.of(RETURNED);
+    } else if (instruction instanceof BranchInstruction && next.size() == 2) {
+      return outcome != null
+          ? List.of(way.goingOnAt(sideOf(at, outcome)))
+          : List.of(assuming(way, result[0], taken, true), assuming(way, result[0], taken, false));
+    }
+    return next.stream().distinct().map(way::goingOnAt).toList();
+  }
+
+  private @Nullable Boolean outcomeOf(int tested, Way way) {
+    return terms.is(tested, Sort.CONSTANT)
+        ? Boolean.valueOf(tested == terms.flag(true))
+        : way.facts.get(tested);
+  }
+
+  private int sideOf(int branch, boolean outcome) {
+    return flow.successors(branch).get(outcome == made.jumpsIf(branch) ? 0 : 1);
+  }
+
+  private Way assuming(Way way, int tested, List<Integer> operands, boolean outcome) {
+    Way side = way.goingOnAt(sideOf(way.at, outcome));
+    int flag = operands.getFirst();
+    if (values.instruction(way.at).opcode().name().matches("IFEQ|IFNE")
+        && isMade(flag)
+        && terms.is(flag, Sort.FLAG)) {
+      side.replaceValues(value -> value == flag ? terms.flag(!outcome) : value);
+    }
+    // Only these can decide a hit's branch, and each other fact would double the ways.
+    if (way.hasStored && hitBranches) {
+      side.facts.put(tested, outcome);
+    }
+    return side;
+  }
+
+  /** The ways into the miss's own handlers, if the next instruction throws. */
+  private List<Way> caught(Way way) {
+    Instruction next = values.instruction(way.at);
+    boolean mayThrow =
+        next instanceof InvokeInstruction call
+            ? !Conversions.isBox(call.owner().asSymbol()) || call.typeSymbol().parameterCount() > 0
+            : next.opcode().name().matches("ATHROW|[IL](DIV|REM)|.ALOAD");
+    List<Way> ways = new ArrayList<>();
+    for (Object element : mayThrow && !made.isEntry(way.at) ? flow.code : List.of()) {
+      if (element instanceof ExceptionCatch clause
+          && memo.miss.get(flow.indexOf(clause.tryStart()))
+          && flow.indexOf(clause.tryStart()) <= way.at
+          && way.at < flow.indexOf(clause.tryEnd())) {
+        Way handling = way.goingOnAt(flow.indexOf(clause.handler()));
+        handling.frame.subList(locals, handling.frame.size()).clear();
+        handling.frame.add(terms.unknown("thrown", Sort.OTHER));
+        ways.add(handling);
+      }
+    }
+    return ways;
+  }
+
+  private boolean isJoin(int at) {
+    return flow.isHandler(at) || flow.isHead(at) || (!afterHit.get(at) && isEnteredTwice(at));
+  }
+
+  private boolean isEnteredTwice(int at) {
+    int before = flow.preceding(at);
+    return flow.jumpersTo(at).size() + (flow.successors(before).contains(at) ? 1 : 0) > 1;
+  }
+
+  /** Keeps of what the miss has made only which values are equal, so that the ways are few. */
+  private Way forgetting(Way way) {
+    for (int slot = 0; slot < locals; slot++) {
+      if (!isLive(slot, way.at)) {
+        way.frame.set(slot, terms.flag(false));
+      }
+    }
+    Map<Integer, Integer> names = new HashMap<>();
+    way.replaceValues(value ->
+        isMade(value)
+            ? names.computeIfAbsent(
+                value,
+                _ -> {
+                  Sort sort = terms.is(value, Sort.FLAG) ? Sort.FLAG : Sort.OTHER;
+                  return terms.unknown(List.of(way.at, names.size()), sort);
+                })
+            : value);
+    Map<Integer, Boolean> facts = Map.copyOf(way.facts);
+    way.facts.clear();
+    facts.forEach((fact, holds) -> way.facts.put(terms.replace(fact, names, this::isMade), holds));
+    way.facts.remove(-1);
+    return way;
+  }
+
+  private boolean isMade(int term) {
+    return term >= firstMade && !terms.is(term, Sort.CONSTANT);
+  }
+
+  private IntStream liveSlots(Way end) {
+    return IntStream.range(0, end.frame.size())
+        .filter(slot -> end.at == RETURNED || isLive(slot, end.at));
+  }
+
+  /** The stack always is. */
+  private boolean isLive(int slot, int at) {
+    return slot >= locals
+        || live.computeIfAbsent(
+            List.of(slot, at), _ -> CarriedLocals.isRead(flow, slot, List.of(at)));
+  }
+}

@@ -1,0 +1,182 @@
+package quarry.runtime.sandbox;
+
+import java.lang.classfile.Instruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.IncrementInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.LookupSwitchInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
+import java.lang.classfile.instruction.SwitchCase;
+import java.lang.classfile.instruction.TableSwitchInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+
+/**
+ * Writes down how a {@link Memo} works a value out from its key, in words that do not depend on the
+ * method around it. Two memos with one recipe give one key the same value.
+ */
+final class Recipe {
+  /** A longer one, such as that of a value which rests on itself, is like no other. */
+  private static final int MAX_STEPS = 1_000;
+
+  private final List<Object> steps = new ArrayList<>();
+  private final Memo memo;
+  private final DataFlow values;
+  private final Formulas formulas;
+  private final Reach reach;
+  private final List<Set<Integer>> keys;
+
+  /** The values from before the miss, by formula, and the miss's variables, by slot. */
+  private final Map<Integer, Integer> inputs = new HashMap<>();
+
+  private final Map<Integer, Integer> variables = new HashMap<>();
+
+  /** The inputs that are made in no one way, such as parameters. */
+  private final Set<Integer> given = new HashSet<>();
+
+  private Recipe(Memo memo, List<Set<Integer>> keys, Reach reach) {
+    this.memo = memo;
+    this.keys = keys;
+    this.reach = reach;
+    values = memo.method.values();
+    formulas = new Formulas(values, Set.of());
+  }
+
+  /** {@code keys} has the origins of each part of the key. */
+  static List<Object> of(Memo memo, List<Set<Integer>> keys, Reach reach) {
+    var recipe = new Recipe(memo, keys, reach);
+    recipe.addTest();
+    recipe.addMiss();
+    // What is not the key itself is known only by how the key is made from it.
+    if (!recipe.given.isEmpty()) {
+      Set<Integer> used = Set.copyOf(recipe.given);
+      recipe.given.clear();
+      keys.forEach(recipe::addMaking);
+      if (!recipe.given.containsAll(used)) {
+        recipe.steps.add(memo);
+      }
+    }
+    return recipe.steps;
+  }
+
+  /** Two memos must also agree on which entries are still to be worked out. */
+  private void addTest() {
+    int test = memo.test().at();
+    String opcode = values.instruction(test).opcode().name();
+    List<Set<Integer>> operands = values.operandsOf(test);
+    boolean missJumps = values.flow.successors(test).getFirst() == memo.start().at();
+    boolean holds = missJumps == WayValues.jumpsIf(opcode);
+    boolean asksForKey =
+        operands.getFirst().stream()
+            .allMatch(at ->
+                at >= 0
+                    && values.instruction(at) instanceof InvokeInstruction call
+                    && call.name().equalsString("containsKey"));
+    if (memo.store.kind() != FieldUses.Kind.FILL) {
+      steps.add(List.of(WayValues.relationOf(opcode), holds));
+      if (!asksForKey && !opcode.endsWith("NULL")) {
+        operands.forEach(this::addInput);
+      }
+    }
+  }
+
+  private void addMiss() {
+    if (memo.store.kind() == FieldUses.Kind.FILL) {
+      addInput(values.operandsOf(memo.test().at()).getLast());
+      return;
+    }
+    int start = memo.start().at();
+    for (int at : memo.miss.stream().toArray()) {
+      add(
+          values.instruction(at),
+          new HashSet<>(),
+          slot -> {
+            if (!variables.containsKey(slot)
+                && CarriedLocals.isRead(values.flow, slot, List.of(start))) {
+              addInput(values.frameAt(start).get(slot));
+            }
+            return variables.computeIfAbsent(slot, _ -> variables.size());
+          });
+    }
+  }
+
+  private void addInput(Set<Integer> origins) {
+    int part = keys.stream().map(formulas::of).toList().indexOf(formulas.of(origins));
+    if (part >= 0) {
+      steps.add("key " + part);
+    } else {
+      addMaking(origins);
+    }
+  }
+
+  private void addMaking(Set<Integer> origins) {
+    int formula = formulas.of(origins);
+    int origin = origins.size() == 1 ? origins.iterator().next() : -1;
+    if (origin < 0 || values.instruction(origin) instanceof IncrementInstruction) {
+      // An object that is no part of the key has no state that the miss uses.
+      boolean isThis =
+          origins.equals(Set.of(DataFlow.parameter(0)))
+              && memo.method.operandCount() > memo.method.type.parameterCount();
+      steps.add(isThis ? "this" : "input " + inputs.computeIfAbsent(formula, _ -> inputs.size()));
+      given.addAll(isThis ? Set.of() : Set.of(formula));
+    } else if (inputs.containsKey(formula) && steps.size() > MAX_STEPS) {
+      steps.add(memo);
+    } else {
+      inputs.putIfAbsent(formula, inputs.size());
+      add(values.instruction(origin), new HashSet<>(), slot -> slot);
+      formulas.partsOf(origin).forEach(this::addInput);
+    }
+  }
+
+  /** Two lambdas are alike if their code is. */
+  private void add(Object element, Set<JobClass.Method> entered, IntFunction<Integer> variable) {
+    switch (element) {
+      case LoadInstruction load -> steps.add("load " + variable.apply(load.slot()));
+      case StoreInstruction store -> steps.add("store " + variable.apply(store.slot()));
+      case IncrementInstruction step ->
+          steps.add(describe(step) + " " + variable.apply(step.slot()));
+      case FieldInstruction field when field.owner().asInternalName().contains(Lambdas.NAME_PART) ->
+          steps.add(field.name().stringValue());
+      case Instruction call
+          when reach.checker.check(call) instanceof Checker.OwnCall(JobClass.Method callee)
+              && callee.name.matches("(lambda|desugared)\\$.*") ->
+          bodiesOf(callee)
+              .filter(entered::add)
+              .toList()
+              .forEach(body -> body.code().forEach(each -> add(each, entered, slot -> slot)));
+      case Instruction other -> steps.add(describe(other));
+      default -> {}
+    }
+  }
+
+  private static Stream<JobClass.Method> bodiesOf(JobClass.Method callee) {
+    return callee.name.equals(Lambdas.FACTORY)
+        ? callee.owner.methods.values().stream()
+            .filter(each -> each.isVirtual() && !Checker.isHashOrText(each.name, each.type))
+        : Stream.of(callee);
+  }
+
+  /** With all that the instruction holds, but for slots and the targets of jumps. */
+  static String describe(Instruction instruction) {
+    return Formulas.describe(instruction)
+        + switch (instruction) {
+          case IncrementInstruction step -> step.constant();
+          case TypeCheckInstruction check -> check.type().asInternalName();
+          case TableSwitchInstruction table -> valuesOf(table.cases());
+          case LookupSwitchInstruction lookup -> valuesOf(lookup.cases());
+          default -> "";
+        };
+  }
+
+  private static List<Integer> valuesOf(List<SwitchCase> cases) {
+    return cases.stream().map(SwitchCase::caseValue).toList();
+  }
+}
