@@ -8,6 +8,8 @@
 
 **Fix.** Those comparisons are gone. `Aftermath` follows every way through the miss, and then the hit that would find what this way has stored. Both must leave at one place with the same live values. A miss that uses the old entry must leave one that is a hit.
 
-**Test.** `hits.java.txt` in `SharedObjectsTest`, with 16 right memos that must still run, and `PlainJavaTest.tablesThatLookLikeMemos`.
+**Test.** `hits.java.txt` in `SharedObjectsTest`, with right memos that must still run, and `PlainJavaTest.tablesThatLookLikeMemos`.
 
 **Cost.** A right memo now fails at the line if its hit may throw, or if its miss goes on in a way that is equal only by arithmetic, such as `return n * 2` after a branch where a hit works that out too. Flags that are stored as codes are now proved, where they passed by chance.
+
+**What failed.** The first version refused memos that mark an entry to find cycles, and hits with an `assert`. `Marks` now checks as the task runs that no value equals such a mark.

@@ -12,12 +12,14 @@ import java.lang.classfile.instruction.StoreInstruction;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,11 @@ final class Aftermath {
   private final int firstMade;
 
   private final Map<List<Integer>, Boolean> live = new HashMap<>();
+  private final Set<Integer> marks = new TreeSet<>();
+
+  /** What the ways leave in the entry, if another miss may find that. */
+  private final Set<Integer> left = new HashSet<>();
+
   private int steps;
 
   /** {@code entries} are as for {@link WayValues}. */
@@ -85,7 +92,8 @@ final class Aftermath {
     Way miss = start.goingOnAt(start.at);
     miss.facts.put(condition, made.jumpsIf(test) == missJumps);
     miss.hasStored = memo.fillsOnce;
-    return follow(miss, true, end -> !end.hasStored || isLikeItsHit(end));
+    return follow(miss, true, end -> !end.hasStored || isLikeItsHit(end))
+        && Collections.disjoint(marks, left);
   }
 
   private boolean isLikeItsHit(Way miss) {
@@ -95,6 +103,9 @@ final class Aftermath {
     boolean missesAgain = again == terms.flag(made.jumpsIf(test) == missJumps);
     boolean hits = !missesAgain && terms.is(again, Sort.CONSTANT);
     // A second miss must do what the first did.
+    if (!hits) {
+      left.add(miss.entries.getOrDefault(entry, -1));
+    }
     liveSlots(miss).forEach(slot -> miss.used.addAll(terms.oldsIn(miss.frame.get(slot))));
     if (!hits
         && miss.used.stream()
@@ -181,8 +192,15 @@ final class Aftermath {
       return List.of();
     }
     Boolean outcome = instruction instanceof BranchInstruction ? outcomeOf(result[0], way) : null;
-    // The test may be made twice.
-    if (outcome == null && (result[0] >= firstMade || made.isEntry(at))) {
+    if (outcome == null
+        && instruction instanceof BranchInstruction
+        && seeksMark(at, result[0], isMiss ? start : way)) {
+      outcome = false;
+    }
+    // The test may be made twice, and what LCMP gives counts where it is used.
+    if (outcome == null
+        && instruction.opcode() != Opcode.LCMP
+        && (result[0] >= firstMade || made.isEntry(at))) {
       taken.forEach(operand -> way.used.addAll(terms.oldsIn(operand)));
     }
     if (isMiss && made.acts(at)) {
@@ -199,6 +217,24 @@ final class Aftermath {
           : List.of(assuming(way, result[0], taken, true), assuming(way, result[0], taken, false));
     }
     return next.stream().distinct().map(way::goingOnAt).toList();
+  }
+
+  /** Notes a test such as {@code if (memo[n] == BUSY) throw}, for {@link Marks} to rule out. */
+  private boolean seeksMark(int branch, int tested, Way holder) {
+    Integer mark = terms.markSought(tested, holder.entries.getOrDefault(entry, -1));
+    boolean seeks =
+        mark != null
+            && flow.reachable(sideOf(branch, true), -1).stream()
+                .noneMatch(at -> values.instruction(at) instanceof ReturnInstruction);
+    if (seeks) {
+      marks.add(mark);
+    }
+    return seeks;
+  }
+
+  /** The marks of entries under way, which no finished value may equal. */
+  List<Object> marks() {
+    return marks.stream().map(terms::valueOf).toList();
   }
 
   private @Nullable Boolean outcomeOf(int tested, Way way) {

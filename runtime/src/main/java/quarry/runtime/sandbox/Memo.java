@@ -440,7 +440,12 @@ final class Memo {
       return miss.get(store.site().at());
     }
     region.or(hit);
-    return !asksAgainUntested(found) && new Aftermath(this, entries(found), reach).isAlike();
+    var aftermath = new Aftermath(this, entries(found), reach);
+    if (asksAgainUntested(found) || !aftermath.isAlike()) {
+      return false;
+    }
+    Marks.ruleOut(aftermath.marks(), store.site(), key.checks);
+    return true;
   }
 
   /** A way into the miss that goes round the test may bring a known entry along. */

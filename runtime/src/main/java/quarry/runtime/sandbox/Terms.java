@@ -1,5 +1,6 @@
 package quarry.runtime.sandbox;
 
+import java.lang.constant.ConstantDescs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -87,6 +88,24 @@ final class Terms {
 
   boolean is(int term, Sort sort) {
     return terms.get(term).sort == sort;
+  }
+
+  /** The whole number or null with which a condition compares that entry for equality, if any. */
+  @Nullable Integer markSought(int condition, int entry) {
+    Term test = terms.get(condition);
+    if (!test.what.equals("EQ")) {
+      return null;
+    }
+    Term first = terms.get(test.parts.getFirst());
+    List<Integer> sides = first.what.equals("LCMP") ? first.parts : test.parts;
+    Object mark = valueOf(sides.getLast());
+    return sides.getFirst() == entry && (mark instanceof Long || mark.equals(ConstantDescs.NULL))
+        ? sides.getLast()
+        : null;
+  }
+
+  Object valueOf(int constant) {
+    return terms.get(constant).what;
   }
 
   /** The entries whose old contents it depends on. */

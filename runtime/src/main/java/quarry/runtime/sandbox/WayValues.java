@@ -194,7 +194,9 @@ final class WayValues {
     var read = (FieldInstruction) instruction;
     List<String> name = List.of(Formulas.describe(read));
     if (reach.checker.check(read) instanceof Checker.OwnField(JobClass.Field field)) {
-      if (!field.is(AccessFlag.FINAL)) {
+      if (read.name().equalsString("$assertionsDisabled")) {
+        return terms.flag(true);
+      } else if (!field.is(AccessFlag.FINAL)) {
         return null;
       } else if (field.is(AccessFlag.ENUM)) {
         return terms.constant(name);

@@ -55,6 +55,7 @@ final class MemoPrograms implements Programs {
           "return GET;",
           "return w;",
           "throw new IllegalStateException();",
+          "if (GET == 1) throw new IllegalStateException();",
           "SET(1)",
           "SET(0)",
           "SET(n)",
