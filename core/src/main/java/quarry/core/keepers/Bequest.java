@@ -116,7 +116,9 @@ final class Bequest {
     boolean awaited =
         tenure != null
             ? tenure.hasHeirs()
-            : !Placement.of(context, entry, custody.holding(entry)).awaited(entry).isEmpty();
+            : !Placement.afterLeaving(context, entry, custody.holding(entry))
+                .awaited(entry)
+                .isEmpty();
     return awaited ? entry.bytes + Vault.bytesOf(vault.keptFor(id)) : 0;
   }
 
@@ -130,7 +132,7 @@ final class Bequest {
       return tenure != null && !tenure.hasHeirs() && tenure.hasVoteToSpare();
     }
     Holding own = custody.holding(entry);
-    Placement placement = Placement.of(context, entry, own);
+    Placement placement = Placement.afterLeaving(context, entry, own);
     Repair.offer(offers, placement.unconfirmed(), exchange.recordItem(entry));
     if (entry.isPromised() && !canDoWithoutHeirs(entry, placement)) {
       return false;

@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import quarry.core.identity.PeerId;
 import quarry.wire.KeepersMessage.Holding;
 
@@ -18,11 +19,21 @@ import quarry.wire.KeepersMessage.Holding;
 record Placement(boolean belongsHere, List<PeerId> confirmed, List<PeerId> unconfirmed) {
   /** Also drops the words of peers that may have dropped their copies since. */
   static Placement of(Context context, Entry entry, Holding own) {
+    return of(context, entry, own, List.of());
+  }
+
+  /** Where it will belong once this peer has gone. */
+  static Placement afterLeaving(Context context, Entry entry, Holding own) {
+    return of(context, entry, own, List.of(context.self()));
+  }
+
+  private static Placement of(Context context, Entry entry, Holding own, List<PeerId> going) {
     Confirmations words = entry.holders;
     words.dropStale(context.members());
     Predicate<Holding> counts =
         said -> said == Holding.WHOLE || (said == Holding.NO_BLOBS && own != Holding.WHOLE);
-    List<PeerId> unable = words.saying(counts.negate());
+    List<PeerId> unable =
+        Stream.concat(words.saying(counts.negate()).stream(), going.stream()).toList();
     int wanted = entry.hasEnded() ? entry.copies : context.survivors();
     int reach = Math.max(wanted, Math.min(wanted + unable.size(), Context.REACH));
     List<PeerId> near = Context.peers(context.closest(entry.id.a(), reach));

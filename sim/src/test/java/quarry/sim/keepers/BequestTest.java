@@ -145,6 +145,15 @@ class BequestTest {
   }
 
   @Test
+  void aLoneHolderPassesAResultOnThoughItIsStillTheClosest() {
+    Bench bench = new Bench(1, 2).start();
+    Chain job = endWithValue(bench);
+    assertThat(leave(bench, bench.keepersOf(job), 1)).containsExactly(0);
+    assertThat(bench.up().getFirst().machine.disk().payloads().has(VALUE.payload())).isTrue();
+    assertThat(bench.end(job.id()).payloads()).containsExactly(VALUE.payload());
+  }
+
+  @Test
   void holdersStayIfNobodyElseHasRoom() {
     Bench bench = new Bench(1, 12).start();
     Chain job = endWithValue(bench);
