@@ -10,4 +10,4 @@
 
 **Test.** `BulletinsTest.theRevocationsOfRivalChartersAllHoldUntilOneHasThemAll`.
 
-**Cost.** Bulletins have other fingerprints, within protocol 3. A rival charter lapses at a rotation, since a stolen key could sign one: rotate from the folder that made it.
+**Cost.** Bulletins have other fingerprints, within protocol 3. A rival charter lapses at a rotation, since a stolen key could sign one, so [the rotation takes it in first](bug-rotation-forgets-a-rival.md).

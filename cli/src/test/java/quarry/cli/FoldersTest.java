@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Profile;
 
@@ -113,6 +114,27 @@ class FoldersTest {
     Profile annAgain = Profile.open(join(original, "ann"));
     quarry("revoke", "ann", "--dir", copy, "--profile", researcher).expect(Exit.OK);
     assertThat(Profile.open(researcher).trust().isRevoked(annAgain.identity())).isTrue();
+  }
+
+  @Test
+  void norDoesItByRotatingAfterItsCharterHasOutrunTheOriginals() throws IOException {
+    Path grid = up("grid");
+    Path original = grid.resolve("cooperative");
+    Path ann = join(original, "ann");
+    Path otherOperator = join(original, "dan");
+    Path copy = Files.createDirectory(dir.resolve("copy"));
+    Files.copy(original.resolve("cooperative.key"), copy.resolve("cooperative.key"));
+    quarry("revoke", "ann", "--dir", original, "--profile", grid.resolve("researcher"))
+        .expect(Exit.OK);
+    Cooperative.open(copy).amend(_ -> {});
+    Profile.open(otherOperator).adopt(Cooperative.open(copy).amend(_ -> {}));
+    for (Contact peer : Cooperative.open(original).contacts()) {
+      quarry("peers", "--via", peer, "--profile", otherOperator).expect(Exit.OK);
+    }
+
+    quarry("rotate", "--dir", copy, "--profile", otherOperator).expect(Exit.OK);
+    assertThat(Profile.open(otherOperator).trust().isRevoked(Profile.open(ann).identity()))
+        .isTrue();
   }
 
   @Test

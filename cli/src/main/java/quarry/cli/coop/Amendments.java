@@ -128,9 +128,10 @@ record Amendments(Cooperative cooperative, GridOptions grid, Output output) {
     List<Charter> charters =
         ask(
                 grid.gateways(output).stream().limit(PEERS_ASKED).toList(),
-                peer -> ClientConnection.charterAt(profile, peer, ANSWER_TIME))
+                peer -> ClientConnection.chartersAt(profile, peer, ANSWER_TIME))
             .values()
             .stream()
+            .flatMap(List::stream)
             .distinct()
             .toList();
     if (charters.isEmpty()) {

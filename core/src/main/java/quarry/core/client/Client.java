@@ -104,6 +104,7 @@ public final class Client {
             .setCreatedMs(clock.wallMs())
             .setRoll(Electorate.roll(trust.charter().getBody()))
             .setNonce(ByteString.copyFrom(nonce));
+    long blobBytes;
     try {
       Malformed.unless(
           draft.getName().length() <= Chain.MAX_NAME_CHARS,
@@ -111,7 +112,7 @@ public final class Client {
       Chunks.check(draft);
       // A trial that never leaves this machine finds what keepers would refuse.
       JobRecord trial = Chain.sign(body.clone(), Seating.getDefaultInstance(), signer);
-      Job.verify(trial.getSubmission(), trust.signatures());
+      blobBytes = Job.verify(trial.getSubmission(), trust.signatures()).blobBytes();
     } catch (Malformed e) {
       refuse(e, failed);
       return;
@@ -120,6 +121,7 @@ public final class Client {
         ClientRequest.Reserve.newBuilder()
             .setPlace(Job.placeOf(body.build()))
             .setCollusion(draft.getCollusion())
+            .setBlobBytes(blobBytes > Chunks.CHUNK_BYTES ? blobBytes : 0)
             .build();
     Consumer<Reservation.Result> reserved =
         result -> {

@@ -1,7 +1,9 @@
 package quarry.core.identity;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -14,6 +16,7 @@ public final class Trust {
   private final Signatures signatures;
   private final LongSupplier wallMs;
   private final Set<Hash> revoked = new HashSet<>();
+  private final List<Charter> rivals = new ArrayList<>(0);
 
   /** For each proven liar, the researchers in whose jobs it was caught. */
   private final Map<OwnerId, Set<Person>> caught = new HashMap<>();
@@ -50,10 +53,14 @@ public final class Trust {
       if (!hasPresentKey(body)) {
         revoked.clear();
       }
+      rivals.add(charter);
       charter = offered;
+      rivals.removeIf(it -> !isRival(it.getBody()));
     }
-    if (hasPresentKey(body)) {
-      body.getRevokedList().forEach(key -> revoked.add(Hash.from(key)));
+    if (hasPresentKey(body)
+        && revoked.addAll(body.getRevokedList().stream().map(Hash::from).toList())
+        && !isNewer) {
+      rivals.add(offered);
     }
     return isNewer;
   }
@@ -62,6 +69,11 @@ public final class Trust {
   public boolean isRival(Charter.Body other) {
     return hasPresentKey(other)
         && !Set.copyOf(charter.getBody().getRevokedList()).containsAll(other.getRevokedList());
+  }
+
+  /** The charters that have the revocations in force which the newest one lacks. */
+  public List<Charter> rivals() {
+    return List.copyOf(rivals);
   }
 
   public int revokedKeys() {

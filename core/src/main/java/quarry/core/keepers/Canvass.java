@@ -10,6 +10,7 @@ import quarry.core.members.Member;
 import quarry.model.Malformed;
 import quarry.wire.Busy;
 import quarry.wire.ClientReply;
+import quarry.wire.ClientRequest;
 import quarry.wire.KeepersMessage;
 import quarry.wire.KeepersMessage.Willing;
 import quarry.wire.Seat;
@@ -38,17 +39,24 @@ final class Canvass {
   private int asked;
   private boolean patient = true;
 
-  Canvass(Context context, Call call, long number, OwnerId researcher, long place, Shape shape) {
+  Canvass(
+      Context context,
+      Call call,
+      long number,
+      OwnerId researcher,
+      ClientRequest.Reserve request,
+      Shape shape) {
     this.context = context;
     this.call = call;
     this.shape = shape;
     probe =
         KeepersMessage.Probe.newBuilder()
             .setCall(number)
-            .setPlace(place)
+            .setPlace(request.getPlace())
+            .setBlobBytes(request.getBlobBytes())
             .setOwnerKey(researcher.bytes())
             .build();
-    closest = context.closest(place, shape.size() + SPARES);
+    closest = context.closest(request.getPlace(), shape.size() + SPARES);
     candidates = Context.peers(closest);
     wanted = shape.size() + (shape.allowsSpare() && closest.size() > shape.size() ? 1 : 0);
   }

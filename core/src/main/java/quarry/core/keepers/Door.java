@@ -80,6 +80,10 @@ final class Door {
     KeepersMessage.Willing.Builder reply =
         KeepersMessage.Willing.newBuilder().setCall(probe.getCall());
     Busy overload = overload(OwnerId.from(probe.getOwnerKey()), 1);
+    if (overload == null && vault.keepsOut(probe.getBlobBytes())) {
+      context.blobs().dropIdle();
+      overload = busy(Busy.Cause.DISK_FULL, "results leave the keepers no room for the job's data");
+    }
     if (overload != null) {
       context.send(from, KeepersMessage.newBuilder().setWilling(reply.setBusy(overload)));
       return;

@@ -87,6 +87,7 @@ final class Gateway {
         case GET_PART -> courier.serve(request.getGetPart(), call);
         case GET_CHUNK -> getChunk(request.getGetChunk(), call);
         case GET_ARREARS -> bailiff.serve(request.getGetArrears(), call);
+        case LIST_RIVALS -> listRivals(call);
         case LIST_LIES, KIND_NOT_SET ->
             throw new Malformed("this peer does not know that kind of request");
       }
@@ -139,7 +140,7 @@ final class Gateway {
       return;
     }
     long number = context.env().random().nextLong();
-    Canvass canvass = new Canvass(context, call, number, client.owner(), request.getPlace(), shape);
+    Canvass canvass = new Canvass(context, call, number, client.owner(), request, shape);
     canvasses.put(number, canvass);
     call.whenAnswered(() -> canvasses.remove(number));
     // The job's code passes through this peer's disk. The canvass waits for disks too.
@@ -286,6 +287,11 @@ final class Gateway {
               .setShunned(context.env().trust().shuns(member.owner(), client.person())));
     }
     call.answer(ClientReply.newBuilder().setPeers(peers));
+  }
+
+  private void listRivals(Call call) {
+    var rivals = ClientReply.Rivals.newBuilder().addAllCharters(context.env().trust().rivals());
+    call.answer(ClientReply.newBuilder().setRivals(rivals));
   }
 
   private void getChunk(ClientRequest.GetChunk request, Call call) {

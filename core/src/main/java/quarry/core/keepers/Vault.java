@@ -84,6 +84,15 @@ final class Vault {
         > eighths(5 + times);
   }
 
+  /**
+   * Whether a new job's data would fit, but not beside the values. The database minds only its own
+   * size. Data that is too large even so is left to that, as it may be there already.
+   */
+  boolean keepsOut(long blobBytes) {
+    long freeBytes = context.env().disk().freeBytes();
+    return blobBytes > Math.max(0, freeBytes - bytes) && blobBytes <= freeBytes;
+  }
+
   boolean exceedsShare(OwnerId researcher, int times) {
     return bytesFor(researcher) > eighths(Purpose.ENDING.eighths * times);
   }

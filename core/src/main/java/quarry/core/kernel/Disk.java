@@ -39,6 +39,9 @@ public interface Disk {
    */
   boolean hasRoom();
 
+  /** What the tables leave of the owner's limit, which payloads share. */
+  long freeBytes();
+
   /**
    * A number that stays the same through restarts, and changes whenever the tables are found to
    * come from a backup or a copy. It begins as 0. An image of a whole drive goes unnoticed, and so

@@ -204,6 +204,11 @@ public final class SqliteDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public long freeBytes() {
+    return quotaBytes - usedBytes;
+  }
+
+  @Override
   public long lineage() {
     return stamps.lineage();
   }

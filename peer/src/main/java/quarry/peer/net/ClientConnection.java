@@ -11,6 +11,8 @@ import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -93,14 +95,23 @@ public final class ClientConnection implements AutoCloseable {
     }
   }
 
-  /** The charter that the peer has, verified. Neither side adopts the other's. */
-  public static Charter charterAt(Profile profile, Contact contact, Duration timeout)
+  /**
+   * The charter that the peer has, and then its rivals, all verified. Neither side adopts the
+   * other's.
+   */
+  public static List<Charter> chartersAt(Profile profile, Contact contact, Duration timeout)
       throws IOException {
     try (Socket tcp = new Socket()) {
       connect(tcp, contact, timeout);
-      Charter charter = new ClientConnection(profile, contact, tcp, true).read().getCharter();
-      profile.trust().signatures().verify(charter);
-      return charter;
+      ClientConnection connection = new ClientConnection(profile, contact, tcp, true);
+      List<Charter> charters = new ArrayList<>(List.of(connection.read().getCharter()));
+      var request =
+          ClientRequest.newBuilder().setListRivals(ClientRequest.ListRivals.getDefaultInstance());
+      connection.write(
+          Frame.newBuilder().setCall(Frame.Call.newBuilder().setId(1).setRequest(request)).build());
+      charters.addAll(connection.read().getAnswer().getReply().getRivals().getChartersList());
+      charters.forEach(profile.trust().signatures()::verify);
+      return charters;
     } catch (Malformed e) {
       throw new IOException("the peer sent no sound charter: " + e.getMessage(), e);
     }

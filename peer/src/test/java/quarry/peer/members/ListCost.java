@@ -191,6 +191,11 @@ final class ListCost {
     }
 
     @Override
+    public long freeBytes() {
+      return Long.MAX_VALUE;
+    }
+
+    @Override
     public long lineage() {
       return 0;
     }

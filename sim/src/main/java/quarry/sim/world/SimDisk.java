@@ -92,6 +92,11 @@ public final class SimDisk implements Disk {
   }
 
   @Override
+  public long freeBytes() {
+    return payloads.roomBytes();
+  }
+
+  @Override
   public long lineage() {
     return lineage;
   }

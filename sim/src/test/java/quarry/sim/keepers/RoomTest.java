@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.blobs.Chunks;
 import quarry.core.client.Answer;
 import quarry.core.client.Client;
+import quarry.core.client.Submitted;
 import quarry.core.keepers.Chain;
 import quarry.core.kernel.Parts;
 import quarry.model.Hash;
@@ -27,6 +28,23 @@ import quarry.wire.Payload;
 /** Keepers and gateways whose room for values runs out. */
 class RoomTest {
   private static final int MB = 1 << 20;
+
+  @Test
+  void aJobWhoseInputFitsOnlyWithoutTheResultsIsNotSigned() {
+    Bench bench = new Bench(1, 8).start();
+    bench.stations.forEach(it -> setRoom(it, 6 * MB));
+    Chain first = bench.save();
+    finish(bench, first, Content.synthetic(1, 2 * MB));
+    bench.end(first.id());
+    bench.world.runFor(10_000);
+
+    ByteString input = ByteString.copyFrom(new byte[5 * MB]);
+    Bench.Attempt large =
+        bench.submit(bench.client(), bench.draft().addInputs(bench.blob("in", input)));
+    assertThat(large.reply).isInstanceOf(Submitted.Busy.class);
+    assertThat(large.ticket).isNull();
+    bench.save(bench.draft().addInputs(bench.blob("in", input.substring(0, 3 * MB))));
+  }
 
   @Test
   void jobsThatWereSavedTogetherFillOnlyTheirResearchersShare() {
