@@ -219,7 +219,9 @@ class FoldersTest {
     quarry("invite", "bob", "--researcher", "--campus=south", "--dir", dir, "-o", dir.resolve("1"));
     quarry("invite", "bob", "--always-on", "--dir", dir, "-o", dir.resolve("2"));
     assertThat(quarry("members", "--dir", dir).out()).containsPattern("bob +south +researcher");
-    quarry("invite", "bob", "--researcher=false", "--dir", dir, "-o", dir.resolve("3"));
+    var lesser =
+        quarry("invite", "bob", "--researcher=false", "--dir", dir, "-o", dir.resolve("3"));
+    assertThat(lesser.err()).contains("earlier invitation", "quarry revoke");
     assertThat(quarry("members", "--dir", dir).out()).containsPattern("bob +south +volunteer");
   }
 

@@ -41,7 +41,7 @@ public final class InviteCommand implements Callable<Integer> {
   // share of the grid and runs code on it. Turn it on for members who are to submit jobs.
   @Option(
       names = "--researcher",
-      description = "They may submit jobs; --researcher=false ends that.")
+      description = "They may submit jobs; --researcher=false leaves that out of a renewal.")
   private @Nullable Boolean researcher;
 
   // Gains keepers that no liar can pose as. With 4 pretenders beside 10 desktops among 200 peers,
@@ -90,6 +90,11 @@ public final class InviteCommand implements Callable<Integer> {
             requireNonNullElse(alwaysOn, earlier.getAlwaysOn()),
             Instant.now().plus(valid))
         .write(file);
+    if ((earlier.getMaySubmit() && !maySubmit)
+        || (earlier.getAlwaysOn() && Boolean.FALSE.equals(alwaysOn))) {
+      output.note(
+          "The earlier invitation keeps its rights until it expires. To end them now, `quarry revoke` the member and invite again.");
+    }
     if (cooperative.contacts().isEmpty()) {
       output.note("The invitation names no peer to dial first; --contact HOST:PORT adds one.");
     }

@@ -58,6 +58,11 @@ public final class Invitation {
       return Profile.create(folder, machine, charter(), List.copyOf(contacts));
     }
     Profile old = Profile.openToRenew(folder, charter());
+    if (old.charter().getBody().getRevokedList().contains(member().getOwnerKey())) {
+      throw new IOException(
+          "this invitation's key was revoked, so keep the profile and ask for a new one. If the operator's folder is an old copy, `quarry revoke %s` brings it up to date"
+              .formatted(Hash.from(member().getOwnerKey()).hex()));
+    }
     if (!old.identity().owner().bytes().equals(member().getOwnerKey())) {
       // This invitation's charter may stand in for a damaged one.
       String cooperative = old.charter().getBody().getName();

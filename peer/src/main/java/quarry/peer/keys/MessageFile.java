@@ -37,7 +37,12 @@ public record MessageFile<T extends MessageLite>(String kind, Parser<T> parser) 
     Matcher header =
         Pattern.compile("(?i)quarry\\W{1,20}" + kind + "\\W{1,20}(\\d{1,3})(?!\\w)").matcher(text);
     Set<ByteString> bodies = new HashSet<>();
-    String problem = "has no line \"quarry " + kind + " " + VERSION + "\"; copy that line too";
+    String problem =
+        "has no line \"quarry "
+            + kind
+            + " "
+            + VERSION
+            + "\"; copy that line too. From an e-mail, save the attachment or the text that is shown, and not the raw message";
     for (boolean found = header.find(); found; ) {
       boolean known = header.group(1).equals(VERSION);
       int start = header.end();

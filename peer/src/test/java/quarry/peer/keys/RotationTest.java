@@ -138,6 +138,20 @@ class RotationTest {
   }
 
   @Test
+  void aRevokedKeyFromACopyIsNoReasonToLeave() throws IOException {
+    Cooperative original = cooperative.operator();
+    original.revoke("member");
+    Path again = member.folder().resolveSibling("again");
+    invite(original, "member").join(again);
+    assertThatThrownBy(() -> invite(oldCopy, "member").join(again))
+        .hasMessageContaining("was revoked")
+        .hasMessageNotContaining("quarry leave");
+
+    oldCopy.catchUp(original.charter());
+    invite(oldCopy, "member").join(again);
+  }
+
+  @Test
   void aCommandThatBeganBeforeARotationDoesNotOverwriteTheNewKey() throws IOException {
     Charter rotated = Cooperative.open(cooperative.folder()).rotate();
     assertThatThrownBy(() -> cooperative.join("late")).hasMessageContaining("just changed");
