@@ -224,6 +224,11 @@ public final class Baggage implements JobRecord.Copier {
                         && codec.handover.mayBeWrittenIfGiven(it)));
   }
 
+  /** Whether the run was given a copy of what a static field or memo may hold, or of its view. */
+  public boolean holdsWhatStaysBehind() {
+    return watch.hasTwins();
+  }
+
   /** Ends a run. Throws {@link TaskFailure} if another task would miss what it has written. */
   public void end() {
     watch.failIfChanged();

@@ -136,6 +136,10 @@ final class Watch {
     }
   }
 
+  boolean hasTwins() {
+    return twins != null;
+  }
+
   void failIfChanged() {
     held.forEach(handover::mustNotBeRemembered);
     if (twins != null) {

@@ -104,7 +104,7 @@ final class Caller {
         result = proofread(result);
       }
       if (use != Body.CHECK) {
-        meter.endTask(result instanceof Node);
+        meter.endTask(result instanceof Node || baggage.holdsWhatStaysBehind());
         meter.throwIfStopped();
       }
       bytes = planner.bytes;

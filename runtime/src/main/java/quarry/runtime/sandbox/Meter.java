@@ -186,12 +186,13 @@ public final class Meter {
   /**
    * Follows a task that ran to its end.
    *
-   * @param spawned whether it leaves anything to run after it
+   * @param mayShow whether it leaves anything to run after it, or holds a copy that would miss a
+   *     change to static fields. {@code Twins} finds such a copy only by contents that are put back
    * @throws StepStopped if plain Java would show another task what this one did to static fields
    */
-  public void endTask(boolean spawned) {
+  public void endTask(boolean mayShow) {
     if (own != null) {
-      own.end(isFirstTask && !spawned);
+      own.end(isFirstTask && !mayShow);
     }
   }
 

@@ -123,6 +123,36 @@ class RootsConstantsTest {
           RUN { boolean same = now == box; now = new Box(2); return Step.done("" + same); }\
         """,
         """
+        (List<Integer> two) { static final List<Integer> ALL = new ArrayList<>(List.of(10, 20, 30));
+          public Main() { this(ALL.subList(0, 2)); } static void raise() { ALL.set(0, 11); }
+          RUN { raise(); return Step.done("" + two); }\
+        """,
+        """
+        (List<Integer> back) { static final List<Integer> ALL = new ArrayList<>(List.of(10, 20, 30));
+          public Main() { this(ALL.reversed()); } RUN { ALL.set(0, 11); return Step.done("" + back); }\
+        """,
+        """
+        (Set<Integer> keys) { static final Map<Integer, Integer> ALL = new TreeMap<>(Map.of(1, 1, 2, 2));
+          public Main() { this(ALL.keySet()); } RUN { ALL.remove(1); return Step.done("" + keys); }\
+        """,
+        """
+        (Set<Integer> keys) { static final Map<Integer, Integer> ALL = new TreeMap<>(Map.of(1, 1, 2, 2));
+          public Main() { this(ALL.keySet()); } RUN { ALL.clear(); ALL.put(3, 3); return Step.done("" + keys); }\
+        """,
+        """
+        (List<Integer> all) { static final Integer[] ALL = {1, 2}; public Main() { this(Arrays.asList(ALL)); }
+          RUN { ALL[0] = ALL[0] + 8; return Step.done("" + all); }\
+        """,
+        """
+        (List<Integer> all) { static final Integer[] ALL = {1, 2}; public Main() { this(Arrays.asList(ALL)); }
+          RUN { ALL[0] = 9; return Step.done("" + all); }\
+        """,
+        """
+        (int[] row) { static final Map<Integer, int[]> ROWS = new HashMap<>();
+          static int[] rowOf(int n) { return ROWS.computeIfAbsent(n, k -> new int[k]); }
+          public Main() { this(rowOf(1)); } RUN { rowOf(1)[0] = 9; return Step.done("" + row[0]); }\
+        """,
+        """
         (StringBuilder log) { static final StringBuilder LOG = new StringBuilder(); public Main() { this(LOG); }
           RUN { log.append("a"); return Step.done("" + LOG); }\
         """
