@@ -54,7 +54,8 @@ public final class ReplayCommand implements Callable<Integer> {
       }
       Results.requireCurrentRuntime(chain.job());
       if (!outcome.getFailure().hasTask()) {
-        throw Problem.usage("the failed task was too large to keep; `quarry run` finds it again");
+        throw Problem.usage(
+            "the failed task was not kept, as it was too large or held something that cannot travel; `quarry run` finds it again");
       }
       Failures.Code code = Results.download(chain.job(), client);
       if (mended != null) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +104,19 @@ final class Constants {
     Malformed.unless(
         number >= 0 && number < all.size(), "a value names a constant that the job does not have");
     return handover.versionOf(all.get(number));
+  }
+
+  /** The names of the classes of all that those objects are or hold, but for the constants. */
+  Set<String> classesOfOthersIn(List<@Nullable Object> roots) {
+    Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    List<@Nullable Object> open = new ArrayList<>(roots);
+    while (!open.isEmpty()) {
+      Object next = open.removeLast();
+      if (next != null && !isPlain(next) && !numbers.containsKey(next) && seen.add(next)) {
+        open.addAll(partsOf(next));
+      }
+    }
+    return seen.stream().map(it -> it.getClass().getName()).collect(Collectors.toSet());
   }
 
   private Collection<?> partsOf(Object object) {

@@ -2,8 +2,12 @@ package quarry.runtime.codec;
 
 import com.google.protobuf.ByteString;
 import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -13,6 +17,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
 import quarry.runtime.sandbox.Counterparts;
+import quarry.runtime.sandbox.Handover;
+import quarry.runtime.sandbox.JobFields;
 import quarry.runtime.sandbox.LambdaSite;
 
 /**
@@ -104,9 +110,40 @@ public record Translation(Version from, Version to) {
         "it now reads a component whose objects the join's values may hold too, and the failed job did not keep their identity");
   }
 
-  private boolean isCompared(Object object) {
+  /** What a field held that only the root read has travelled as a copy. */
+  private void mustHoldNoCopyOfAConstant(@Nullable Object value) {
+    Set<String> copied =
+        from.codec.constants.classesOfOthersIn(
+            from.codec.handover.rootsOwnUnlikeIn(to.codec.handover));
+    Malformed.unless(
+        copied.isEmpty()
+            || Reading.allIn(Collections.singletonList(value)).stream()
+                .filter(it -> copied.contains(it.getClass().getName()))
+                .filter(it -> to.codec.constants.hasAny(it.getClass()))
+                .noneMatch(it -> to.codec.constants.numberOf(it) < 0 && isToldFromACopy(it)),
+        "it now uses a static field that only the root read, and the failed job did not keep the identity of what that holds");
+  }
+
+  /** By a comparison, or by a write to one of the two. */
+  private boolean isToldFromACopy(Object object) {
+    Handover handover = to.codec.handover;
     return to.codec.comparesObjects
-        || to.codec.handover.placeThatTellsApart(object.getClass()) != null;
+        || handover.placeThatTellsApart(object.getClass()) != null
+        || (Watch.canChange(object)
+            && (handover.changesStatics || handover.mayBeWrittenIfGiven(object)));
+  }
+
+  /** The old values in the new order. */
+  private static List<@Nullable Object> byName(
+      String what, List<String> names, List<String> oldNames, List<@Nullable Object> oldValues) {
+    List<@Nullable Object> values = new ArrayList<>();
+    for (String name : names) {
+      Malformed.unless(
+          oldNames.contains(name),
+          "%s now needs '%s', and the task holds only %s".formatted(what, name, oldNames));
+      values.add(oldValues.get(oldNames.indexOf(name)));
+    }
+    return values;
   }
 
   private boolean showsIdentity(Object object) {
@@ -135,6 +172,8 @@ public record Translation(Version from, Version to) {
 
     private List<Object> problemsObjects = List.of();
 
+    private final Map<Class<?>, Class<?>> oldTypes = new HashMap<>();
+
     Translator(ByteString bytes, Style style, Baggage baggage) {
       super(from.codec, style, Parcel.of(bytes), 0, baggage);
       this.baggage = baggage;
@@ -142,6 +181,7 @@ public record Translation(Version from, Version to) {
 
     @Nullable Object readAll() {
       Object value = readWhole();
+      mustHoldNoCopyOfAConstant(value);
       baggage.originals.add(value);
       return value;
     }
@@ -164,10 +204,30 @@ public record Translation(Version from, Version to) {
 
     @Override
     Object parts(Kind kind, List<@Nullable Object> parts) {
+      if (kind.isOwn()) {
+        return super.parts(kind, withFieldsByName(parts));
+      }
       Malformed.unless(
           Presorted.isInOrder(kind, parts),
           "the task holds a sorted set, map or queue, whose order has changed");
       return super.parts(kind, parts);
+    }
+
+    /** See {@link OwnObjects#parts}. */
+    private List<@Nullable Object> withFieldsByName(List<@Nullable Object> parts) {
+      Class<?> type = Objects.requireNonNull(parts.getFirst()).getClass().getComponentType();
+      List<String> names = JobFields.fieldNames(type);
+      List<String> oldNames = JobFields.fieldNames(Objects.requireNonNull(oldTypes.get(type)));
+      if (names.equals(oldNames)) {
+        return parts;
+      }
+      Malformed.unless(
+          Stream.of(names, oldNames).allMatch(it -> Set.copyOf(it).size() == it.size()),
+          "the fields of " + type.getName() + " have changed, and one hides another");
+      List<@Nullable Object> matched =
+          byName(type.getName(), names, oldNames, parts.subList(1, parts.size()));
+      matched.addFirst(parts.getFirst());
+      return matched;
     }
 
     @Override
@@ -193,7 +253,8 @@ public record Translation(Version from, Version to) {
       List<Object> alike = constantsLike(contents, to.codec);
       Malformed.unless(
           contents instanceof String
-              || !isCompared(contents)
+              || Reading.allIn(List.of(contents)).stream()
+                  .noneMatch(Translation.this::isToldFromACopy)
               || (alike.size() == 1 && constantsLike(old, from.codec).size() == 1),
           "the task holds a static "
               + Names.ofClass(contents.getClass())
@@ -212,7 +273,10 @@ public record Translation(Version from, Version to) {
 
     @Override
     Class<?> elementType(String name) {
-      return counterpart(super.elementType(name));
+      Class<?> old = super.elementType(name);
+      Class<?> type = counterpart(old);
+      oldTypes.put(type, old);
+      return type;
     }
 
     @Override
@@ -231,17 +295,9 @@ public record Translation(Version from, Version to) {
       LambdaSite site = to.site(type.type);
       String what = site == null ? type.type.getName() : site.describe();
       unread = () -> Reading.hiddenAmong(oldFields, old.footprint.capturesRead(), to.codec);
-      List<String> oldNames = from.fieldNames(old);
       List<String> names = to.fieldNames(type);
-      @Nullable Object[] fields = new Object[names.size()];
-      for (int i = 0; i < fields.length; i++) {
-        int index = oldNames.indexOf(names.get(i));
-        Malformed.unless(
-            index >= 0,
-            "%s now needs '%s', and the task holds only %s"
-                .formatted(what, names.get(i), oldNames));
-        fields[i] = oldFields[index];
-      }
+      @Nullable Object[] fields =
+          byName(what, names, from.fieldNames(old), Arrays.asList(oldFields)).toArray();
       try {
         return super.construct(type, fields);
       } catch (Malformed e) {

@@ -43,6 +43,7 @@ public final class Handover {
   public final boolean changesStatics;
 
   private final List<@Nullable Object> lasting = new ArrayList<>();
+  private final Map<String, @Nullable Object> ofTheRoot = new HashMap<>();
   private final Map<String, Footprint> footprints = new HashMap<>();
   private final Map<String, String> lines = new HashMap<>();
 
@@ -107,7 +108,9 @@ public final class Handover {
     }
     for (Class<?> type : classes) {
       for (Field field : JobFields.declaredFields(type)) {
-        if (Modifier.isStatic(field.getModifiers()) && !rootsOwn.contains(JobFields.idOf(field))) {
+        if (rootsOwn.contains(JobFields.idOf(field)) && Modifier.isStatic(field.getModifiers())) {
+          ofTheRoot.put(JobFields.idOf(field), JobFields.read(field, null));
+        } else if (Modifier.isStatic(field.getModifiers())) {
           Object value = JobFields.read(field, null);
           lasting.add(value);
           if (value instanceof Enum<?> && type.isInstance(value)) {
@@ -151,6 +154,17 @@ public final class Handover {
    */
   public List<@Nullable Object> lastingObjects() {
     return lasting;
+  }
+
+  /** What the fields hold that are left out of those here, and not in an edited job. */
+  public List<@Nullable Object> rootsOwnUnlikeIn(Handover edited) {
+    List<@Nullable Object> values = new ArrayList<>();
+    ofTheRoot.forEach((field, value) -> {
+      if (!edited.ofTheRoot.containsKey(field)) {
+        values.add(value);
+      }
+    });
+    return values;
   }
 
   /**

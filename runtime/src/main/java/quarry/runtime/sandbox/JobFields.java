@@ -41,6 +41,11 @@ public final class JobFields {
     return INSTANCE_FIELDS.get(object.getClass());
   }
 
+  /** In the order of {@link #fieldValues}. */
+  public static List<String> fieldNames(Class<?> type) {
+    return INSTANCE_FIELDS.get(type).stream().map(Field::getName).toList();
+  }
+
   /** Whether {@link #objectOf} can make objects of this class. */
   public static boolean canMake(Class<?> type) {
     return JobClassLoader.defined(type)
