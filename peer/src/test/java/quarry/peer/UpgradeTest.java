@@ -135,6 +135,24 @@ class UpgradeTest {
     assertThat(ExportedResult.verify(file).chain().outcome()).isEqualTo(ended.outcome());
   }
 
+  /** Earlier releases gave every failure an assurance. */
+  @Test
+  void anEarlierExportOfARetiredJobVerifies() throws IOException {
+    Chain ended = end("unfinished");
+    Path file = folder.resolve("retired-before.json");
+    ExportedResult.write(ended, peers.getFirst().profile().charter(), file);
+    String text =
+        Files.readString(file)
+            .replace("\"collusion\"", "\"assurance\":\"certified\",\"collusion\"");
+    String earlier = text.replace("quarry result 3", "quarry result 2");
+    Files.writeString(file, earlier);
+    assertThat(ExportedResult.verify(file).chain().outcome()).isEqualTo(ended.outcome());
+    for (String forged : List.of(text, earlier.replace("certified", "audited"))) {
+      Files.writeString(file, forged);
+      assertThatThrownBy(() -> ExportedResult.verify(file)).hasMessageContaining("differs");
+    }
+  }
+
   @Test
   void aLargeValueThatIsStillOnTheGridIsDescribedByItsSize() throws IOException {
     assumeThat(release).as("only this release left payloads").isEqualTo("0.2.0");

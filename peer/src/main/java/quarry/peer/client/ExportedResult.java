@@ -109,6 +109,10 @@ public record ExportedResult(Chain chain, Charter.Body charter) {
       // Key by key, so that a file still verifies when later versions write more keys.
       Map<String, @Nullable Object> signed = object(chain, charter);
       signed.put("format", texts.get("format"));
+      if (!FORMATS.getLast().equals(texts.get("format")) && chain.outcome() != null) {
+        // The first two wrote it for a retired job too.
+        signed.put("assurance", JobJson.assurance(chain));
+      }
       forEachKey(
           file,
           (key, in) ->

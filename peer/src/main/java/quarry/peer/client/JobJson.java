@@ -58,10 +58,14 @@ public final class JobJson {
       object.putAll(outcome(outcome, decoder));
     }
     if (chain.hasRunToItsEnd()) {
-      object.put("assurance", chain.job().collusion() == 0 ? "audited" : "certified");
+      object.put("assurance", assurance(chain));
     }
     object.put("collusion", chain.job().collusion());
     return object;
+  }
+
+  static String assurance(Chain chain) {
+    return chain.job().collusion() == 0 ? "audited" : "certified";
   }
 
   /** The result, and the members on whose word alone it may rest and who were convicted since. */
