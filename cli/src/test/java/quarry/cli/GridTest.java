@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.cli.grid.JavaProcess;
 import quarry.cli.grid.LocalGrid;
 import quarry.cli.grid.Scratch;
@@ -281,6 +282,26 @@ class GridTest {
     Profile.open(laptop).setContacts(List.of());
     assertThat(quarry("peers", "--profile", laptop, "--via", via).expect(Exit.USAGE).err())
         .contains("revoked");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a list goes by the member's key, and a revoked key is replaced",
+      withExceptions = AssertionError.class)
+  void aResearcherWhoWasRevokedAndInvitedAgainListsEarlierJobs() {
+    Path cooperative = dir.resolve("cooperative");
+    Path before = joinAsAlice(cooperative, "before");
+    quarry("submit", example("Fib"), "--name", "thesis", "--profile", before, "--", 3);
+    asResearcher("revoke", "alice", "--dir", cooperative);
+    assertThat(quarry("list", "--profile", joinAsAlice(cooperative, "after")).out())
+        .contains("thesis");
+  }
+
+  private static Path joinAsAlice(Path cooperative, String folder) {
+    Path invitation = scratch.resolve(folder + ".invitation");
+    quarry("invite", "alice", "--researcher", "--dir", cooperative, "-o", invitation);
+    quarry("join", invitation, "--profile", scratch.resolve(folder));
+    return scratch.resolve(folder);
   }
 
   @Test

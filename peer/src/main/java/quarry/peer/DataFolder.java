@@ -86,7 +86,7 @@ public final class DataFolder {
       }
     } else if (!askToLeave(folder)) {
       throw new IOException(
-          "other peers did not take over all the jobs and results that this machine keeps, so it has not left. Too few are online, have room or are fast enough, or a job has lost too many of its keepers to be handed over. Try again later, or give them up with --force");
+          "other peers did not take over all the jobs and results that this machine keeps, so it has not left. Too few are online, have room or are fast enough, or a job has lost too many of its keepers to be handed over. Try again later, or give them up with --force. A machine that was revoked or has expired can hand nothing over, and leaves only with --force");
     }
   }
 

@@ -39,7 +39,7 @@ public final class ListCommand implements Callable<Integer> {
       }
       output.answer(
           Map.of("jobs", jobs.stream().map(JobJson::listing).toList()),
-          jobs.isEmpty() ? "You have no jobs on the grid." : table);
+          jobs.isEmpty() ? "You have no jobs on the grid under this membership." : table);
       return Exit.OK;
     }
   }

@@ -71,7 +71,7 @@ public final class Invitation {
               + " already belongs to another membership, "
               + old.identity().ownerName()
               + (cooperative.equals(charter().getBody().getName()) ? "" : " of " + cooperative)
-              + "; use another folder, or `quarry leave` first");
+              + "; use another folder, or `quarry leave` first, with --force if that membership was revoked");
     }
     old.adopt(charter());
     contacts.addAll(old.contacts());
