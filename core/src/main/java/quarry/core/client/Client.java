@@ -48,6 +48,7 @@ public final class Client {
   private final Trust trust;
   private final Rotation rotation;
   private final Clock clock;
+  private final Dates dates;
   private final RandomGenerator random;
   private long saveLimitMs = Errand.LIMIT_MS;
 
@@ -57,6 +58,7 @@ public final class Client {
     this.trust = trust;
     this.rotation = new Rotation(gateways, clock);
     this.clock = clock;
+    this.dates = new Dates(clock);
     this.random = random;
   }
 
@@ -80,15 +82,21 @@ public final class Client {
       Function<Hash, ByteString> chunks,
       Consumer<JobRecord> signed,
       Consumer<Submitted> done) {
-    long deadlineMs = clock.nowMs() + saveLimitMs;
+    long beganMs = clock.nowMs();
     sign(
         draft,
         record -> {
           signed.accept(record);
-          long leftMs = Math.max(0, deadlineMs - clock.nowMs());
-          save(record, chunks, saving -> saving.save(leftMs), done);
+          send(record, chunks, beganMs, done);
         },
         done);
+  }
+
+  /** The rest of a {@link #submit} that began at that time with {@link #sign}. */
+  public void send(
+      JobRecord signed, Function<Hash, ByteString> chunks, long beganMs, Consumer<Submitted> done) {
+    long leftMs = Math.max(0, beganMs + saveLimitMs - clock.nowMs());
+    save(signed, chunks, saving -> saving.save(leftMs), done);
   }
 
   /**
@@ -129,6 +137,7 @@ public final class Client {
           if (committee != null) {
             // The gateways may have brought a newer charter.
             body.setRoll(Electorate.roll(trust.charter().getBody()));
+            dates.overruling(committee, trust.charter().getBody()).ifPresent(body::setCreatedMs);
             signed.accept(Chain.sign(body, committee.seating(), signer));
           } else if (result.failure() != null) {
             failed.accept(result.failure());
@@ -334,7 +343,7 @@ public final class Client {
       refuse(e, done);
       return;
     }
-    begin.accept(new Saving(rotation, trust, chain, chunks, done));
+    begin.accept(new Saving(rotation, trust, dates, chain, chunks, done));
   }
 
   private void refuse(Malformed why, Consumer<Submitted> done) {

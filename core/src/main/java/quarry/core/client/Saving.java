@@ -26,6 +26,7 @@ final class Saving extends Errand<Submitted> {
   private static final long POLL_MS = PATIENCE_MS / 4;
 
   private final Trust trust;
+  private final Dates dates;
   private final Chain signed;
   private final Function<Hash, ByteString> chunks;
   private final Uplink uplink = new Uplink();
@@ -57,11 +58,13 @@ final class Saving extends Errand<Submitted> {
   Saving(
       Rotation rotation,
       Trust trust,
+      Dates dates,
       Chain signed,
       Function<Hash, ByteString> chunks,
       Consumer<Submitted> done) {
     super(rotation, done);
     this.trust = trust;
+    this.dates = dates;
     this.signed = signed;
     this.chunks = chunks;
     bytes = signed.job().blobBytes();
@@ -112,7 +115,7 @@ final class Saving extends Errand<Submitted> {
 
   @Override
   Submitted giveUp(String lastTrouble) {
-    long ageMs = clock.wallMs() - signed.job().body().getCreatedMs();
+    long ageMs = dates.nowMs() - signed.job().body().getCreatedMs();
     if (shortfall != null && !held && ageMs > Tokens.lifeMs(trust.charter().getBody())) {
       return new Submitted.Refused(
           "the job was signed too long ago to be saved now, and no peer in reach holds it:"

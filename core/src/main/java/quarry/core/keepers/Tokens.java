@@ -83,6 +83,11 @@ public final class Tokens {
     return Math.min(LONGEST_LIFE_MS, charter.getRetentionMs());
   }
 
+  /** The Unix time at which the token was made, by its keeper's clock. */
+  public static long issuedMs(ByteString token, Charter.Body charter) {
+    return lapseOf(token) - lifeMs(charter);
+  }
+
   /** When a token made now goes stale. Nothing learned now may be forgotten before then. */
   long horizonMs() {
     return context.nowMs() + Math.min(FRESH_MS, lifeMs(context.charter()));

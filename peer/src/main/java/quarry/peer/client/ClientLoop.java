@@ -55,7 +55,14 @@ final class ClientLoop implements Clock, Executor, AutoCloseable {
       if (thread.isShutdown()) {
         throw closed();
       }
-      execute(() -> operation.accept(result::complete));
+      execute(() -> {
+        try {
+          operation.accept(result::complete);
+        } catch (RuntimeException e) {
+          // A bad argument is no reason to fail other threads' calls.
+          failure.accept(e);
+        }
+      });
       return result.get();
     } catch (ExecutionException e) {
       if (e.getCause() instanceof GridException unanswered) {

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -80,22 +81,22 @@ public final class GridClient implements AutoCloseable {
 
   /** Takes the time that the user has already waited out of later submissions' ten seconds. */
   public void deduct(Duration waited) {
-    loop.execute(() -> client.deduct(waited.toMillis()));
+    long waitedMs = TimeUnit.MILLISECONDS.convert(waited);
+    loop.execute(() -> client.deduct(waitedMs));
   }
 
   /**
    * Saves a new job, and returns its ID.
    *
-   * @param signed gets the ticket before any peer does. If there is no answer after that, {@link
-   *     #retry} settles it; if there is none before, nothing was saved
+   * @param signed gets the ticket on this thread, before any peer does. If it throws, nothing is
+   *     sent. If there is no answer after that, {@link #retry} settles it; if there is none before,
+   *     nothing was saved
    */
   public Hash submit(Draft draft, Consumer<Ticket> signed) throws IOException {
-    return saved(done ->
-        client.submit(
-            draft.body(),
-            source(draft.chunks()),
-            record -> signed.accept(new Ticket(record, draft.chunks())),
-            done));
+    long beganMs = loop.nowMs();
+    Ticket ticket = sign(draft);
+    signed.accept(ticket);
+    return saved(done -> client.send(ticket.record(), source(draft.chunks()), beganMs, done));
   }
 
   /** Signs a new job and sends it to nobody, for a caller that first stores the ticket. */
@@ -173,7 +174,8 @@ public final class GridClient implements AutoCloseable {
 
   /** As {@link #result}, but leaves a large value on the grid. */
   public JobStatus status(Hash id, Duration wait) throws IOException {
-    return answer(done -> client.result(id, wait.toMillis(), done));
+    long waitMs = TimeUnit.MILLISECONDS.convert(wait);
+    return answer(done -> client.result(id, waitMs, done));
   }
 
   public JobStatus status(Hash id) throws IOException {

@@ -16,12 +16,14 @@ import quarry.wire.JobListing;
  */
 final class FreshJobs {
   private static final int MAX_KEPT = 1_000;
-  private static final long KEPT_MS = Duration.ofMinutes(1).toMillis();
+  private static final long KEPT_NANOS = Duration.ofMinutes(1).toNanos();
 
-  private final LinkedHashMap<ByteString, JobCard> cards = new LinkedHashMap<>();
+  private record Added(JobCard card, long atNanos) {}
+
+  private final LinkedHashMap<ByteString, Added> cards = new LinkedHashMap<>();
 
   synchronized void add(JobCard card) {
-    cards.put(card.getBody().getJobId(), card);
+    cards.put(card.getBody().getJobId(), new Added(card, System.nanoTime()));
     if (cards.size() > MAX_KEPT) {
       cards.pollFirstEntry();
     }
@@ -43,7 +45,9 @@ final class FreshJobs {
   }
 
   private Stream<JobCard> fresh() {
-    long oldestMs = System.currentTimeMillis() - KEPT_MS;
-    return cards.values().stream().filter(card -> card.getBody().getCreatedMs() >= oldestMs);
+    long nowNanos = System.nanoTime();
+    return cards.values().stream()
+        .filter(it -> nowNanos - it.atNanos() <= KEPT_NANOS)
+        .map(Added::card);
   }
 }

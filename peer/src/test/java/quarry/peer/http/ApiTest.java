@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
@@ -287,6 +289,34 @@ class ApiTest {
       api.await(client.retry(ticket).hex());
 
       assertThat(api.save(Map.of("resume", "lost"), KEY, "orphan")).isEqualTo(ticket.id().hex());
+    }
+  }
+
+  @Test
+  void oneThreadsMistakeFailsNoOtherCallOfASharedClient() throws Exception {
+    Path file = Files.writeString(folder.resolve("Fib.java"), SmallGrid.example("Fib"));
+    Draft draft = Draft.of(JobPackage.prepare(file, List.of("7"), List.of(), grid.cache), "", 1);
+    Hash endless = Hash.fromHex(api.save(job("Tree", "", "binary", 100_000, 20)));
+    Daemon daemon = grid.daemons.getFirst();
+    try (GridClient client = GridClient.inside(daemon.profile(), daemon)) {
+      var end = new FutureTask<>(() -> client.result(endless, ChronoUnit.FOREVER.getDuration()));
+      Thread follower = Thread.ofPlatform().start(end);
+      eventually("it waits", () -> end.isDone() || follower.getState() == Thread.State.WAITING);
+      RuntimeException full = new IllegalStateException("no room for the ticket");
+
+      assertThatThrownBy(() ->
+              client.submit(
+                  draft,
+                  _ -> {
+                    throw full;
+                  }))
+          .isSameAs(full);
+      assertThatThrownBy(() -> client.resolve(null)).isInstanceOf(RuntimeException.class);
+
+      client.cancel(endless);
+      assertThat(end.get().chain().hasEnded()).isTrue();
+    } finally {
+      api.post(200, "/v1/jobs/" + endless.hex() + "/cancel");
     }
   }
 

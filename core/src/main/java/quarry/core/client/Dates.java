@@ -1,0 +1,46 @@
+package quarry.core.client;
+
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import quarry.core.keepers.Committee;
+import quarry.core.keepers.Tokens;
+import quarry.core.kernel.Clock;
+import quarry.wire.Charter;
+
+/**
+ * Dates new jobs. A name means the job with the latest date, so this machine's clock is overruled
+ * if most of a job's first keepers say that it is ahead, or that it is behind.
+ */
+final class Dates {
+  /** More than it takes to find keepers. */
+  private static final long TOLERANCE_MS = 15_000;
+
+  private final Clock clock;
+
+  /** The keepers' date less the steady clock's time, if they overruled the last job's date. */
+  private @Nullable Long originMs;
+
+  Dates(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** The date of a committee that has just been reserved, if it is not this machine's. */
+  OptionalLong overruling(Committee committee, Charter.Body charter) {
+    long[] theirs =
+        committee.peers().stream()
+            .mapToInt(committee::seatOf)
+            .filter(seat -> seat >= 0)
+            .mapToLong(seat -> Tokens.issuedMs(committee.token(seat), charter))
+            .sorted()
+            .toArray();
+    long ownMs = clock.wallMs();
+    long agreedMs = Math.clamp(ownMs, theirs[(theirs.length - 1) / 2], theirs[theirs.length / 2]);
+    boolean isRight = agreedMs > ownMs - TOLERANCE_MS && agreedMs < ownMs + TOLERANCE_MS;
+    originMs = isRight ? null : agreedMs - clock.nowMs();
+    return isRight ? OptionalLong.empty() : OptionalLong.of(agreedMs);
+  }
+
+  long nowMs() {
+    return originMs == null ? clock.wallMs() : originMs + clock.nowMs();
+  }
+}
