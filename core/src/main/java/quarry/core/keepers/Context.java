@@ -62,8 +62,13 @@ record Context(Env env, Members members, BlobStore blobs, PayloadStore payloads,
 
   /** The peers that hold the list of a researcher's jobs. */
   List<PeerId> listHolders(OwnerId researcher) {
+    return closestToList(researcher, survivors());
+  }
+
+  /** Those, and then the peers that take the list's lines while they are away. */
+  List<PeerId> closestToList(OwnerId researcher, int count) {
     return peers(
-        members.closest(Hasher.of("list 1").add(researcher.key()).hash(), survivors(), _ -> true));
+        members.closest(Hasher.of("list 1").add(researcher.key()).hash(), count, _ -> true));
   }
 
   /** Whom to ask for bytes: one peer first, and the rest in a new order each time. */

@@ -26,7 +26,8 @@ final class ListInquiry {
   private final OwnerId researcher;
   private final KeepersMessage.ListAsk ask;
   private final List<PeerId> silent;
-  private final int holders;
+  private final List<PeerId> holders;
+  private final List<PeerId> standIns = new ArrayList<>();
   private final Map<ByteString, JobListing> listings = new LinkedHashMap<>();
 
   ListInquiry(Context context, Call call, long number, OwnerId researcher, ListPart part) {
@@ -39,18 +40,18 @@ final class ListInquiry {
             .setOwnerKey(researcher.bytes())
             .setPart(part)
             .build();
-    silent = new ArrayList<>(context.listHolders(researcher));
-    holders = silent.size();
+    holders = context.listHolders(researcher);
+    silent = new ArrayList<>(holders);
   }
 
   void begin() {
-    askSilent();
-    call.after(RESEND_MS, this::askSilent);
+    ask(silent);
+    call.after(RESEND_MS, this::askAgain);
     call.after(2 * RESEND_MS, this::answer);
   }
 
   void receive(PeerId from, KeepersMessage.ListTell tell) {
-    if (!silent.contains(from)) {
+    if (!silent.contains(from) && !standIns.remove(from)) {
       return;
     }
     ListParts.requireSplits(tell.getSplits());
@@ -77,12 +78,20 @@ final class ListInquiry {
     }
   }
 
-  private void askSilent() {
-    silent.forEach(peer -> context.send(peer, KeepersMessage.newBuilder().setListAsk(ask)));
+  /** Those that answer may have been away, and only the silent and the next peers have the news. */
+  private void askAgain() {
+    standIns.addAll(context.closestToList(researcher, 2 * holders.size()));
+    standIns.removeAll(holders);
+    ask(silent);
+    ask(standIns);
+  }
+
+  private void ask(List<PeerId> peers) {
+    peers.forEach(peer -> context.send(peer, KeepersMessage.newBuilder().setListAsk(ask)));
   }
 
   private void answer() {
-    if (holders - silent.size() <= context.charter().getLyingKeepers()) {
+    if (holders.size() - silent.size() <= context.charter().getLyingKeepers()) {
       call.busy(Busy.Cause.TOO_FEW_PEERS, "too few of the peers that hold your list answer");
       return;
     }

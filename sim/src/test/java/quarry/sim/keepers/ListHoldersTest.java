@@ -1,0 +1,73 @@
+package quarry.sim.keepers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import quarry.core.keepers.Chain;
+import quarry.model.Hash;
+import quarry.sim.world.Machine;
+import quarry.sim.world.SimNetwork;
+
+/** The holders of a list that answer need not be those that took its newest line. */
+class ListHoldersTest {
+  private final Bench bench = new Bench(1, 14).start();
+
+  @Test
+  void aNameMeansItsNewestJobThoughTwoHoldersWakeAsTheOthersFallAsleep() {
+    save(bench.stations.getFirst());
+    List<Machine> holders = holders();
+    assertThat(holders).hasSize(4);
+    Station gateway =
+        bench.stations.stream()
+            .filter(it -> !holders.contains(it.machine))
+            .findFirst()
+            .orElseThrow();
+    List<Machine> early = holders.subList(0, 2);
+    early.forEach(it -> it.pause(Machine.SleepClock.LEAPS));
+    bench.world.runFor(20_000);
+    Chain newest = save(gateway);
+    bench.world.runFor(5_000);
+
+    // The repair of their lists is slower than the question.
+    bench
+        .world
+        .network()
+        .filter((_, to, it) -> !early.contains(to) || !it.getKeepers().hasListing());
+    early.forEach(Machine::resume);
+    bench.world.runFor(5_000);
+    holders.subList(2, 4).forEach(it -> it.pause(Machine.SleepClock.LEAPS));
+
+    assertThat(meant(gateway)).isEqualTo(newest.id());
+  }
+
+  private List<Machine> holders() {
+    List<Machine> asked = new ArrayList<>();
+    SimNetwork.Undo watching =
+        bench
+            .world
+            .network()
+            .filter((_, to, it) -> {
+              if (it.getKeepers().hasListAsk() && !asked.contains(to)) {
+                asked.add(to);
+              }
+              return true;
+            });
+    // A gateway's question to itself crosses no network.
+    bench.stations.subList(0, 2).forEach(this::meant);
+    watching.undo();
+    return asked;
+  }
+
+  private Chain save(Station gateway) {
+    Bench.Attempt attempt =
+        bench.submit(bench.laptop.client(List.of(gateway)), bench.draft().setName("run"));
+    return bench.ticketOf(attempt);
+  }
+
+  private Hash meant(Station gateway) {
+    return Bench.got(
+        bench.await(done -> bench.laptop.client(List.of(gateway)).resolve("run", done), 10_000));
+  }
+}
