@@ -1,4 +1,4 @@
-# After an upgrade, a retry with the same Idempotency-Key got 409
+# After an upgrade, a retry with the same Idempotency-Key got 409 (partly open)
 
 **How it showed.** The same request was said to belong to another job, and the manual's remedy made a second job.
 
@@ -6,8 +6,10 @@
 
 **Cause.** The stored submission was compared with a fresh one, which has the new runtime version.
 
-**Fix.** The comparison leaves out what the request does not decide.
+**Fix.** The comparison leaves out what the request does not decide. The root's bytes differ too, if an argument equals one of the job's string literals or is a small `BigInteger`. So between releases the title stands for the root, if it shows every component as a number or a plain word.
 
-**Test.** `ApiTest.aKeyOutlastsTheReleaseThatSignedItsJob`.
+**Test.** `ApiTest.aKeyOutlastsTheReleaseThatSignedItsJob`, `alsoIfItsRootIsNowEncodedDifferently` and `aTitleThatOtherArgumentsMayShareIsNotTakenForThem`.
 
-**Cost.** None. If the new release encodes the root differently, or a new JDK compiles other bytes, the reply is still 409, with the first job's ID. The old file has no hash of the request, and a title does not show a list's items, so ignoring the root could give another job's answer.
+**Cost.** A title shows no types. A key that is wrongly reused across an upgrade, for a root that differs only as `5` and `5L` do in an `Object` component, gets the first job.
+
+**Still open.** If such a root holds a list or a longer text, or a new JDK compiles other bytes, the reply is 409 with the first job's ID, and says that it may be the same job. The old file has no hash of the request, and only the old runtime can read its root, so ignoring that could give another job's answer. `andAlsoIfThatRootHoldsAList` is expected to fail.

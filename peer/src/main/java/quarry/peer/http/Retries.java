@@ -27,6 +27,7 @@ import quarry.peer.client.Json;
 import quarry.peer.client.Ticket;
 import quarry.peer.keys.MessageFile;
 import quarry.peer.keys.PrivateFiles;
+import quarry.runtime.codec.Names;
 import quarry.wire.JobRecord;
 import quarry.wire.Submission;
 
@@ -152,13 +153,22 @@ public final class Retries {
       if (draft.body().getLineage().isEmpty()) {
         body.clearLineage();
       }
-      // The same request may meet a later release.
+      // The same request may meet a later release, which may encode the root in other bytes.
+      boolean isUpgraded = body.getRuntimeVersion() != draft.body().getRuntimeVersion();
       body.setRuntimeVersion(draft.body().getRuntimeVersion());
-      Ticket ticket = new Ticket(record, draft.chunks());
-      if (!body.build().equals(draft.body())) {
-        throw reused(ticket.id());
+      if (isUpgraded && Names.showsAll(body.getTitle())) {
+        body.setRoot(draft.body().getRoot());
       }
-      return ticket;
+      Ticket ticket = new Ticket(record, draft.chunks());
+      if (body.build().equals(draft.body())) {
+        return ticket;
+      }
+      if (isUpgraded && body.getTitle().equals(draft.body().getTitle())) {
+        String why =
+            "this Idempotency-Key belongs to a job of another release, which may be this one";
+        throw new Problem(Problem.Kind.KEY_REUSED, why).with("id", ticket.id().hex());
+      }
+      throw reused(ticket.id());
     }
 
     /** Call it between {@link GridClient#sign} and sending. */

@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.client.JobStatus;
 import quarry.core.facts.Conviction;
@@ -358,11 +359,55 @@ class ApiTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "what was stored does not tell another encoding from other arguments",
-      withExceptions = Problem.class)
   void alsoIfItsRootIsNowEncodedDifferently() throws Exception {
     retryAfterAnUpgrade(old -> old.getRootBuilder().setBody(ByteString.copyFromUtf8("older")));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "what was stored does not tell another encoding from other items in a list",
+      withExceptions = Problem.class)
+  void andAlsoIfThatRootHoldsAList() throws Exception {
+    retryWithAnotherRoot("Job[words=[...]]", 25002);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Job[words=[...]]",
+        "Job[words=[2 elements]]",
+        "Job[order=...]",
+        "Job[text=aaa...",
+        "Job[text=?]",
+        "Job[text=null]",
+        "Job[f=a lambda of Job]",
+        "Job[a=x, b=y, b=z]"
+      })
+  void aTitleThatOtherArgumentsMayShareIsNotTakenForThem(String title) {
+    assertThatThrownBy(() -> retryWithAnotherRoot(title, 25002))
+        .isInstanceOf(Problem.class)
+        .hasMessageContaining("may be this one");
+  }
+
+  @Test
+  void norIsAnyTitleWithinOneRelease() {
+    assertThatThrownBy(() -> retryWithAnotherRoot("Job[n=5]", JobPackage.RUNTIME_VERSION))
+        .hasMessageContaining("belongs to another job");
+  }
+
+  private static void retryWithAnotherRoot(String title, int storedRuntime) throws Exception {
+    var body =
+        Submission.Body.newBuilder().setTitle(title).setRuntimeVersion(JobPackage.RUNTIME_VERSION);
+    Draft draft = new Draft(body.build(), Map.of());
+    body.setRuntimeVersion(storedRuntime)
+        .getRootBuilder()
+        .setBody(ByteString.copyFromUtf8("older"));
+    JobRecord.Builder old = JobRecord.newBuilder();
+    old.getSubmissionBuilder().setBody(body);
+    try (Retries.Claim claim = new Retries(folder.resolve("titled")).claim(title)) {
+      claim.keep(new Ticket(old.build(), Map.of()), new JobOptions(null, null, null, null, null));
+      assertThat(claim.earlier(draft)).extracting(Ticket::record).isEqualTo(old.build());
+    }
   }
 
   @Test

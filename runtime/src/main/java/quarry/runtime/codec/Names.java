@@ -3,8 +3,13 @@ package quarry.runtime.codec;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.JobRecord;
 import quarry.runtime.sandbox.Shape;
@@ -13,6 +18,8 @@ import quarry.runtime.sandbox.Shape;
 public final class Names {
   private static final int MAX_CHARS = 120;
   private static final int MAX_NUMBER_BITS = 400;
+  private static final Pattern RECORD = Pattern.compile("\\w+\\[(.*)]");
+  private static final Pattern PLAIN_COMPONENT = Pattern.compile("(\\w+)=([\\w.+-]*)");
 
   private Names() {}
 
@@ -21,6 +28,18 @@ public final class Names {
     StringBuilder text = new StringBuilder();
     append(value, text);
     return clip(text.toString(), MAX_CHARS);
+  }
+
+  /** Whether that text of a record shows all its components, each a number or a plain word. */
+  public static boolean showsAll(String text) {
+    Matcher record = RECORD.matcher(text);
+    if (!record.matches() || text.contains("...")) {
+      return false;
+    }
+    Set<String> names = new HashSet<>();
+    return Arrays.stream(record.group(1).split(", ", -1))
+        .map(PLAIN_COMPONENT::matcher)
+        .allMatch(it -> it.matches() && names.add(it.group(1)) && !it.group(2).equals("null"));
   }
 
   /** Protobuf would replace half of a surrogate pair, so none is left. */
