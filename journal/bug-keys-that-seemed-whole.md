@@ -13,3 +13,5 @@
 **Equal collections of two classes.** The tester also had a miss tell `List.of`, which throws when it is asked about null, from `Arrays.asList`. No task sees the other's key, so `KeyKinds` closes the two ways by which a class shows. Once a task's key has held a collection, its misses may not ask for a collection's class, and it may not catch from them a failed cast or an exception of the kinds that collections throw, unless that arose in the author's own code. This also fails a miss that asks so about a list of its own. The cases are in `keys.java.txt`, from `KeyIsAskedAboutNull` on. A library that asks for a class is trusted to give the same either way.
 
 **Later, found by reading and then shown.** A collection's class showed through any interface that only one of the job's collections implements, and through its iterator's class (`KeyIsAskedFor*`, `KeysIteratorIsAskedForItsClass`). A field that `equals` leaves out was read unseen by a `compareTo` or a static comparator that the JDK called for the miss (`*ReadsWhatEqualsLeavesOut`). Both now fail at the line.
+
+**Later, found by a tester (a model).** An `equals` with `==` on doubles took 0.0 and -0.0 for one key, and `name + "-" + number` took ("OH", -2) and ("OH-", 2) for one, as did null and "null". A task now fails if it stores such a key with -0.0, or makes a text from "null" or from a string that ends in its separating dash (`KeyTakesBothZerosForOne`, `TextEndsInItsSeparatorBeforeASign`, `TextIsThatOfNull`). It fails even if the other key never comes.

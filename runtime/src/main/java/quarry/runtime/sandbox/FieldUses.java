@@ -187,8 +187,34 @@ final class FieldUses {
   /** An array that is written before it is read, and of whose elements each use can be watched. */
   boolean isBuffer() {
     return field.type().isArray()
-        && all.getFirst().kind() == Kind.STORE
+        && firstUse().kind() == Kind.STORE
         && all.stream().filter(Use::direct).allMatch(FieldUses::canBeWatched);
+  }
+
+  /** That is the store in {@code sum[i] = i == 0 ? 0 : sum[i - 1]}, which may need no read. */
+  private Use firstUse() {
+    Site first = all.getFirst().site();
+    List<Use> reads =
+        all.stream()
+            .takeWhile(use -> use.kind() == Kind.LOOKUP && use.site().method() == first.method())
+            .toList();
+    Use next = all.get(Math.min(reads.size(), all.size() - 1));
+    if (reads.isEmpty()
+        || next.site().method() != first.method()
+        || !(next.site().instruction() instanceof ArrayStoreInstruction)) {
+      return all.getFirst();
+    }
+    DataFlow values = first.method().values();
+    int store = next.site().at();
+    boolean hasABaseCase =
+        values.operandsOf(store).getFirst().stream()
+            .allMatch(array ->
+                array >= 0
+                    && array < first.at()
+                    && reads.stream()
+                        .allMatch(
+                            read -> values.flow.reachable(array, read.site().at()).get(store)));
+    return hasABaseCase ? next : all.getFirst();
   }
 
   private static boolean canBeWatched(Use use) {
@@ -207,7 +233,7 @@ final class FieldUses {
             .collect(partitioningBy(use -> use.kind().writes(), mapping(Use::site, toList())));
     return new Undoing(
             walk, sites.getOrDefault(true, List.of()), sites.getOrDefault(false, List.of()))
-        .valueThatUndoes(all.getFirst().site());
+        .valueThatUndoes(firstUse().site());
   }
 
   /** The method of the lambda that is the call's last operand, if that is made right there. */
@@ -309,8 +335,10 @@ final class FieldUses {
         follow(
             new Value(each, DataFlow.parameter(each.slotOfOperand(each.operandCount() - 1)), -1));
       }
-      // A builder hands itself back, and a clone of an array is another array.
-      if (mayChange(call.typeSymbol().returnType()) && !call.name().equalsString("clone")) {
+      // A builder hands itself back. A clone of an array and a pattern's matcher are new objects.
+      if (mayChange(call.typeSymbol().returnType())
+          && !call.name().equalsString("clone")
+          && !call.owner().name().equalsString("java/util/regex/Pattern")) {
         follow(
             new Value(
                 site.method(), site.at(), call.name().equalsString("append") ? dimensions : -1));
@@ -336,9 +364,16 @@ final class FieldUses {
       case "clear0", "setSeed1" -> Kind.RESET;
       case "reset0" -> call.owner().asInternalName().contains("/nio/") ? Kind.UPDATE : Kind.RESET;
       case "set1" -> call.owner().asInternalName().contains("/atomic/") ? Kind.RESET : Kind.UPDATE;
+      case "add1" -> makesASum(call) ? Kind.READ : Kind.UPDATE;
       case "setLength1" -> isZero(site, 1) ? Kind.RESET : Kind.UPDATE;
       default -> UPDATES.matcher(call.name().stringValue()).matches() ? Kind.UPDATE : Kind.READ;
     };
+  }
+
+  /** As a matrix's or a fraction's {@code add} does. */
+  private static boolean makesASum(InvokeInstruction call) {
+    return call.owner().asInternalName().startsWith(COMMONS_MATH)
+        && !call.typeSymbol().returnType().isPrimitive();
   }
 
   static Kind kindOfArgument(InvokeInstruction call, Checker.Call jdk, int operand) {

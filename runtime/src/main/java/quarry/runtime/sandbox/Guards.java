@@ -3,6 +3,7 @@ package quarry.runtime.sandbox;
 import static java.lang.StackWalker.Option.RETAIN_CLASS_REFERENCE;
 
 import java.lang.StackWalker.StackFrame;
+import java.lang.reflect.Array;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.StepStopped.Reason;
@@ -69,6 +70,12 @@ public final class Guards {
       arrays *= Math.max(0, lengths[i]);
     }
     Meter.allocate((long) bytes);
+  }
+
+  /** It pays for the widest kind of element. */
+  public static Object newInstance(Class<?> element, int[] lengths) {
+    newArrays(lengths, element.isPrimitive() ? Long.BYTES : Costs.REFERENCE_BYTES);
+    return Array.newInstance(element, lengths);
   }
 
   public static void writing(int[] array) {

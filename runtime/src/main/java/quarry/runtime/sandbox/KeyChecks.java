@@ -39,6 +39,11 @@ public final class KeyChecks {
     check(text == null || text.endsWith("]") || !text.contains(separator), place);
   }
 
+  /** A null has the text "null" too, and a dash at the end may be the next number's sign. */
+  public static void unmistakable(String text, boolean precedesADash, String place) {
+    check(text == null || !(text.equals("null") || (precedesADash && text.endsWith("-"))), place);
+  }
+
   private static boolean fits(long value, long bits) {
     return bits >= Long.SIZE || value == value << -bits >> -bits;
   }

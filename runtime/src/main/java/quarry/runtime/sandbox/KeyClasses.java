@@ -52,6 +52,9 @@ final class KeyClasses {
   /** The classes with a {@code compareTo} that is not proved to compare every field. */
   final Set<String> coarselySorted = new HashSet<>();
 
+  /** Those whose {@code equals} or {@code compareTo} takes 0.0 and -0.0 for one number. */
+  final Set<String> mergingZeros = new HashSet<>();
+
   private final Map<JobClass, List<JobClass.Field>> leftOut = new HashMap<>();
 
   /**
@@ -79,6 +82,9 @@ final class KeyClasses {
           ownText.add(type.displayName());
         }
       }
+      if (!reach.classes.isTrusted(type.name) && mergesZeros(type, reach)) {
+        mergingZeros.add(type.displayName());
+      }
       if (!leftOut(type, COMPARE_TO, reach).isEmpty()) {
         coarselySorted.add(type.displayName());
       }
@@ -97,6 +103,15 @@ final class KeyClasses {
         looseWhere(field ->
             tasks.accessesOf(field).stream()
                 .anyMatch(site -> !site.method().name.matches("<init>|equals|hashCode"))));
+  }
+
+  /** The proof of what a method compares looks no further than its own code. */
+  private static boolean mergesZeros(JobClass type, Reach reach) {
+    return reach.classes.ancestry(type).own().stream()
+        .flatMap(own -> own.methods.values().stream())
+        .filter(method -> method.name.matches("equals|compareTo") && reach.isReached(method))
+        .flatMap(method -> method.code().stream())
+        .anyMatch(it -> it instanceof Instruction test && test.opcode().name().matches("[FD]CMP."));
   }
 
   private static boolean isHeir(JobClass type, Reach reach) {

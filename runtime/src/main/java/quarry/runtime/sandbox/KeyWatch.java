@@ -107,7 +107,9 @@ public final class KeyWatch {
    */
   List<Object> take(@Nullable Object key, @Nullable Object value, Snapshot remembered, int table) {
     List<Object> loose = new ArrayList<>();
-    if (!isFixed(key) || !statics.keyClasses.loose.isEmpty()) {
+    if (!isFixed(key)
+        || !statics.keyClasses.loose.isEmpty()
+        || !statics.keyClasses.mergingZeros.isEmpty()) {
       statics.keyClasses.forEachPart(key, true, part -> mustCountWhole(part, table, loose));
     }
     if (!isFixed(key)) {
@@ -151,11 +153,18 @@ public final class KeyWatch {
       blame(
           table,
           " may take two keys for one though their sorted elements differ: use a list as the key");
+    } else if (statics.keyClasses.mergingZeros.contains(type)
+        && JobFields.fieldValues(part).stream().anyMatch(KeyWatch::isMinusZero)) {
+      blame(table, " takes -0.0 and 0.0 for one key: use Double.compare in the key's comparison");
     } else if (field != null) {
       blameForEquals(table, field);
     } else if (statics.keyClasses.loose.containsKey(type)) {
       loose.add(part);
     }
+  }
+
+  private static boolean isMinusZero(@Nullable Object value) {
+    return Double.valueOf(-0.0).equals(value) || Float.valueOf(-0.0f).equals(value);
   }
 
   private void blameForEquals(int table, String field) {

@@ -81,6 +81,9 @@ final class MemoKey {
 
   final Map<Site, Check> checks = new HashMap<>();
 
+  /** Those that the proof does not wait for, since they fail only the rare text that misleads. */
+  final Map<Site, Check> textChecks = new HashMap<>();
+
   /** The origins of what the key shows the contents of, without holding it. */
   final Set<Integer> copied = new TreeSet<>();
 
@@ -407,6 +410,7 @@ final class MemoKey {
       return List.of();
     }
     checks.putAll(inner.checks);
+    textChecks.putAll(inner.textChecks);
     types.addAll(inner.types);
     keeping.addAll(inner.keeping);
     List<Set<Integer>> kept = new ArrayList<>();
@@ -481,6 +485,23 @@ final class MemoKey {
         }
         if (open >= 0 && !type.equals(CD_boolean) && !(type.equals(CD_char) && oneText)) {
           return false;
+        }
+        if (type.equals(CD_String)) {
+          boolean precedesADash =
+              concatenation.code().stream()
+                  .skip(at + 2)
+                  .limit(1)
+                  .anyMatch(it ->
+                      it instanceof ConstantInstruction next
+                          && next.constantValue() instanceof String text
+                          && text.matches("-+"));
+          textChecks.put(
+              new Site(concatenation, at + 1),
+              (code, _, place) ->
+                  Support.call(
+                      code.dup().loadConstant(precedesADash ? 1 : 0).ldc(place),
+                      KeyChecks.class,
+                      "unmistakable"));
         }
         open = type.equals(CD_boolean) ? -1 : type.equals(CD_char) ? open : at;
       } else if (element instanceof ConstantInstruction literal

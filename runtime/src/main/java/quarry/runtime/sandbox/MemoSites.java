@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import quarry.runtime.sandbox.FieldUses.Kind;
 import quarry.runtime.sandbox.FieldUses.Use;
 
@@ -33,6 +34,7 @@ final class MemoSites {
 
   private final Reach reach;
   private final Map<Site, MemoKey.Check> keyChecks = new HashMap<>();
+  private final Map<Site, MemoKey.Check> textChecks = new HashMap<>();
   private final Map<Site, Store> stores = new HashMap<>();
 
   /** The tables on whose miss an instruction works. */
@@ -96,6 +98,7 @@ final class MemoSites {
   /** {@code writes} are the stores whose values must stay as the miss leaves them. */
   void add(int table, boolean isOfObject, Memo memo, List<Use> writes) {
     keyChecks.putAll(memo.key.checks);
+    textChecks.putAll(memo.key.textChecks);
     List<Use> own = writes.stream().filter(use -> memo.isInMiss(use.site())).toList();
     own.forEach(use -> stores.put(use.site(), new Store(table, use.kind(), isOfObject)));
     memo.work().filter(this::mustBeWatched).forEach(site -> add(working, site, table));
@@ -165,10 +168,9 @@ final class MemoSites {
     if (grownReads.contains(site)) {
       Support.call(code.dup2(), GrowingLists.class, "reading");
     }
-    MemoKey.Check check = keyChecks.get(site);
-    if (check != null) {
-      check.writeBefore(code, freeSlot, place.get());
-    }
+    Stream.of(keyChecks, textChecks)
+        .flatMap(checks -> Stream.ofNullable(checks.get(site)))
+        .forEach(check -> check.writeBefore(code, freeSlot, place.get()));
     sources.writeBefore(site, code, freeSlot);
     callWithEntry(lookups, site, code, freeSlot, "looksUp");
     callWithEntry(opening, site, code, freeSlot, "opens");

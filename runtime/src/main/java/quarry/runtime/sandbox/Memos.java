@@ -4,6 +4,7 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -211,7 +212,7 @@ final class Memos {
     };
   }
 
-  private static boolean fits(Use use, List<Memo> memos, boolean isVariable) {
+  private boolean fits(Use use, List<Memo> memos, boolean isVariable) {
     Site site = use.site();
     if (memos.getFirst().fillsOnce) {
       return !use.kind().writes() || memos.getFirst().isInMiss(site);
@@ -253,18 +254,32 @@ final class Memos {
   }
 
   /** Outside the loop that lengthens it, the list's size shows what other tasks asked for. */
-  private static boolean fitsGrowing(Use use, Memo memo) {
+  private boolean fitsGrowing(Use use, Memo memo) {
     Site site = use.site();
+    if (site.method() != memo.method) {
+      return use.called().matches("get(First|Last)?|size|contains|iterator")
+          && runsOnlyInMiss(site.method(), memo, new HashSet<>());
+    }
     DataFlow values = site.method().values();
-    return site.method() == memo.method
-        && (memo.isInMiss(site)
-            || use.kind() == Kind.LOOKUP
-            || site.at() == memo.length
-            || (use.called().equals("size")
-                && values.usersOf(site.at()).stream()
-                    .allMatch(user ->
-                        values.instruction(user.at()) instanceof BranchInstruction
-                            && memo.decidesOnMiss(user.at()))));
+    return memo.isInMiss(site)
+        || use.kind() == Kind.LOOKUP
+        || site.at() == memo.length
+        || (use.called().equals("size")
+            && values.usersOf(site.at()).stream()
+                .allMatch(user ->
+                    values.instruction(user.at()) instanceof BranchInstruction
+                        && memo.decidesOnMiss(user.at())));
+  }
+
+  /** As a test for primes that only the loop of a list of primes calls. */
+  private boolean runsOnlyInMiss(JobClass.Method helper, Memo memo, Set<JobClass.Method> seen) {
+    return !seen.add(helper)
+        || (helper != memo.method
+            && helper.is(AccessFlag.STATIC)
+            && !tasks.callersOf(helper).isEmpty()
+            && tasks.callersOf(helper).stream()
+                .allMatch(
+                    call -> memo.isInMiss(call) || runsOnlyInMiss(call.method(), memo, seen)));
   }
 
   /** Whether a hit, which skips the work, neither misses nor hides a change to another field. */

@@ -1,0 +1,30 @@
+package quarry.runtime.sandbox;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Programs that neither have their plain value nor fail at a line. */
+class KnownDifferencesTest {
+  @TempDir Path folder;
+
+  @Test
+  @ExpectedToFail(value = "a tree arrives balanced anew", withExceptions = AssertionError.class)
+  void aTreeWithAToleranceTravels() throws IOException {
+    String source =
+        """
+        import java.util.*; import java.util.stream.*; import quarry.api.*;
+        public record Job() implements Task<String> {
+          public Step<String> run() {
+            var all = new TreeSet<Double>((x, y) -> Math.abs(x - y) < 0.6 ? 0 : Double.compare(x, y));
+            for (int i = 0; i < 20; i++) all.add((double) i);
+            return Step.done(0).then(_ -> Step.done("" + IntStream.range(0, 19).mapToObj(i -> all.floor(i + 0.5)).toList()));
+          }
+        }
+        """;
+    var _ = PlainJava.complaintAbout(Files.writeString(folder.resolve("Job.java"), source), "Job");
+  }
+}
