@@ -19,6 +19,7 @@ import quarry.peer.disk.SqliteDisk;
 import quarry.peer.disk.Stamps;
 import quarry.peer.http.Access;
 import quarry.peer.http.Retries;
+import quarry.peer.http.WebServer;
 import quarry.peer.keys.PrivateFiles;
 import quarry.peer.keys.Profile;
 import quarry.peer.volunteer.Controls;
@@ -48,6 +49,7 @@ public final class DataFolder {
           Controls.REFUSED_FILE_NAME,
           START_FAILURE_NAME,
           FolderLock.FILE_NAME,
+          WebServer.LOCK_FILE_NAME,
           Access.URL_FILE_NAME,
           Access.TOKEN_FILE_NAME,
           KnownPeers.FILE_NAME);

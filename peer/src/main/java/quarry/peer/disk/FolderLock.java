@@ -31,7 +31,11 @@ public final class FolderLock implements AutoCloseable {
 
   /** Null if a peer is running there. */
   static @Nullable FolderLock tryAcquire(Path folder) throws IOException {
-    Path file = folder.toRealPath().resolve(FILE_NAME);
+    return tryAcquire(folder, FILE_NAME);
+  }
+
+  private static @Nullable FolderLock tryAcquire(Path folder, String name) throws IOException {
+    Path file = folder.toRealPath().resolve(name);
     if (!HELD_HERE.add(file)) {
       return null;
     }
@@ -66,14 +70,19 @@ public final class FolderLock implements AutoCloseable {
 
   /** Waits a moment for the lock, since {@link #isHeld} takes it for an instant. */
   public static FolderLock acquire(Path folder) throws IOException {
+    return acquire(folder, FILE_NAME, "a peer is already running in " + folder);
+  }
+
+  /** The same for another use of the folder, which has a lock file of its own. */
+  public static FolderLock acquire(Path folder, String name, String refusal) throws IOException {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-      FolderLock lock = tryAcquire(folder);
+      FolderLock lock = tryAcquire(folder, name);
       if (lock != null) {
         return lock;
       }
       LockSupport.parkNanos(RETRY_NANOS);
     }
-    throw new IOException("a peer is already running in " + folder);
+    throw new IOException(refusal);
   }
 
   @Override

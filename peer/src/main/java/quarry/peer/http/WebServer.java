@@ -2,6 +2,7 @@ package quarry.peer.http;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.function.Function;
 import quarry.core.Peer;
 import quarry.core.members.Members;
 import quarry.peer.Daemon;
+import quarry.peer.disk.FolderLock;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Profile;
 
@@ -17,6 +19,9 @@ import quarry.peer.keys.Profile;
 public final class WebServer implements AutoCloseable {
   /** A free port, so that any number of peers can share a machine. */
   public static final Address LOOPBACK = new Address("127.0.0.1", 0);
+
+  /** A profile has one folder for uploads, one set of keys and one token, so it has one server. */
+  public static final String LOCK_FILE_NAME = "http.lock";
 
   private static final int MAX_CONNECTIONS = 512;
 
@@ -38,6 +43,8 @@ public final class WebServer implements AutoCloseable {
   private final JobRoutes jobs;
   private final Thread watcher;
   private final List<Route> routes = new ArrayList<>();
+  private final FolderLock lock;
+  private boolean closed;
 
   /**
    * Serves for a member, whose keys sign the jobs and whose folder gets the {@link Access} files.
@@ -46,12 +53,36 @@ public final class WebServer implements AutoCloseable {
    */
   public static WebServer start(Daemon daemon, Profile member, Address listen, Path cache)
       throws IOException {
-    return new WebServer(daemon, member, listen, cache, peer -> peer.membership().members());
+    return start(daemon, member, listen, cache, peer -> peer.membership().members());
   }
 
-  WebServer(
+  static WebServer start(
       Daemon daemon, Profile member, Address listen, Path cache, Function<Peer, Members> members)
       throws IOException {
+    FolderLock lock =
+        FolderLock.acquire(
+            member.folder(),
+            LOCK_FILE_NAME,
+            "another peer already serves HTTP for "
+                + member.folder()
+                + "; stop it, or add --no-http");
+    try {
+      return new WebServer(daemon, member, listen, cache, members, lock);
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  private WebServer(
+      Daemon daemon,
+      Profile member,
+      Address listen,
+      Path cache,
+      Function<Peer, Members> members,
+      FolderLock lock)
+      throws IOException {
+    this.lock = lock;
     try {
       server = HttpServer.create(listen.resolve(), MAX_CONNECTIONS);
     } catch (IOException e) {
@@ -89,12 +120,21 @@ public final class WebServer implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
     server.stop(0);
     watcher.interrupt();
     jobs.close();
     // If these stay, as after a crash, they name a token that opens nothing.
     folder.resolve(Access.URL_FILE_NAME).toFile().delete();
     folder.resolve(Access.TOKEN_FILE_NAME).toFile().delete();
+    try {
+      lock.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

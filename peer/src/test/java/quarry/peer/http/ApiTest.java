@@ -322,6 +322,20 @@ class ApiTest {
   }
 
   @Test
+  void aProfileHasOneServerAtATime() throws IOException {
+    Profile member = grid.cooperative.join("twice");
+    WebServer first = serveFor(member);
+    assertThatThrownBy(() -> serveFor(member).close()).hasMessageContaining("already serves HTTP");
+    assertThat(Access.read(member.folder())).isEqualTo(first.access());
+
+    first.close();
+    try (WebServer second = serveFor(member)) {
+      first.close();
+      assertThat(Access.read(member.folder())).isEqualTo(second.access());
+    }
+  }
+
+  @Test
   void aNameMayLookLikeAnId() throws IOException {
     String name = "ab".repeat(32);
     String id = api.save(job("Fib", name, 3));

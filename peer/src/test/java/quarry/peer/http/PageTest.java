@@ -58,7 +58,7 @@ class PageTest {
     Daemon daemon = grid.daemons.getFirst();
     everyone = Crowd.of(30_000);
     crowd = everyone;
-    server = new WebServer(daemon, daemon.profile(), WebServer.LOOPBACK, grid.cache, _ -> crowd);
+    server = WebServer.start(daemon, daemon.profile(), WebServer.LOOPBACK, grid.cache, _ -> crowd);
     api = new Caller(server);
     ChromeOptions options =
         new ChromeOptions()
