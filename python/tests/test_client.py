@@ -14,6 +14,7 @@ import tempfile
 import threading
 import time
 import unittest
+import weakref
 import zipfile
 from concurrent import futures
 from decimal import Decimal
@@ -74,6 +75,24 @@ class ClientTest(unittest.TestCase):
         peer.call_once.return_value = {"state": "done", "value": 7, "convicted": ["eve"]}
         with self.assertWarnsRegex(RuntimeWarning, "eve alone"):
             self.assertEqual(value_of(quarry.Job(peer, "ab")), 7)
+
+    def test_a_dropped_handle_is_watched_only_if_it_has_a_callback(self):
+        ended, called = threading.Event(), threading.Event()
+
+        def call_once(*_):
+            time.sleep(0.01)
+            return {"state": "done" if ended.is_set() else "running", "value": 7}
+
+        self.addCleanup(ended.set)
+        peer = mock.Mock(call_once=call_once)
+        quarry.Job(peer, "kept").add_done_callback(lambda _: called.set())
+        dropped = [weakref.ref(quarry.Job(peer, "dropped")) for _ in range(100)]
+        deadline = time.monotonic() + 30
+        while any(handle() for handle in dropped) and time.monotonic() < deadline:
+            time.sleep(0.01)
+        self.assertEqual([handle for handle in dropped if handle()], [])
+        ended.set()
+        self.assertTrue(called.wait(PATIENCE_S))
 
     def test_more_jobs_than_watchers_all_complete(self):
         jobs = [self.client.submit(FIB, n % 3) for n in range(40)]

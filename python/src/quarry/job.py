@@ -5,6 +5,8 @@ import sys
 import threading
 import time
 import warnings
+import weakref
+from collections.abc import Callable
 from concurrent.futures import Future, InvalidStateError
 from functools import partial
 from typing import Any
@@ -17,6 +19,21 @@ _WATCH_S = 2
 _PAUSE_AFTER_SILENCE_S = 1
 
 
+class _Turns:
+    """A handle's place among the watched. It ends once the handle is dropped with no callback."""
+
+    def __init__(self, job: "Job") -> None:
+        self._job = weakref.ref(job)
+        self.kept: Job | None = None
+
+    def __call__(self) -> bool:
+        job = self._job()
+        if job is not None and not job._watch():
+            return False
+        self.kept = None
+        return True
+
+
 class Job(Future[Any]):
     """A saved job. `concurrent.futures.wait` and `as_completed` take it like any future."""
 
@@ -27,7 +44,7 @@ class Job(Future[Any]):
         self._cancel_announced = False
         self._convicted: list[str] = []
         super().__init__()
-        self._watchers.add(self._watch)
+        self._watch_anew()
 
     def __repr__(self) -> str:
         return f"<Job {self.id[:12]} {'ended' if self.done() else 'running'}>"
@@ -59,6 +76,11 @@ class Job(Future[Any]):
                     stacklevel=2,
                 )
 
+    def add_done_callback(self, fn: Callable[[Future[Any]], object]) -> None:
+        super().add_done_callback(fn)
+        if not self.done():
+            self._turns.kept = self
+
     def running(self) -> bool:
         return not self.done()
 
@@ -81,12 +103,16 @@ class Job(Future[Any]):
                 # These are the parent's, and it calls them.
                 self._waiters = []
                 self._done_callbacks: list[Any] = []
-                watchers.add(self._watch)
+                self._watch_anew()
         return self._own_condition
 
     @_condition.setter
     def _condition(self, condition: threading.Condition) -> None:
         self._own_condition = condition
+
+    def _watch_anew(self) -> None:
+        self._turns = _Turns(self)
+        self._watchers.add(self._turns)
 
     def _watch(self) -> bool:
         """A saved job outlasts any silence, and so does this."""
