@@ -80,7 +80,7 @@ final class Claims {
     List<Surplus> surplus =
         workload.surplus().stream()
             .filter(spare -> shares.isCounted(spare.demand().researcher()))
-            .sorted(Comparator.comparingDouble(spare -> shares.gridCores(spare.demand())))
+            .sorted(Comparator.comparing(Surplus::demand, shares.poorestFirst()))
             .toList();
     List<Demand> running = workload.running();
     surplus.stream()

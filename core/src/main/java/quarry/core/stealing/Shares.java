@@ -1,6 +1,8 @@
 package quarry.core.stealing;
 
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -175,6 +177,12 @@ final class Shares {
    */
   double gridCores(Demand demand) {
     return gridCores(demand.researcher(), demand.turn());
+  }
+
+  /** For one sort. It reads each figure once, since the census may go stale meanwhile. */
+  Comparator<Demand> poorestFirst() {
+    IdentityHashMap<Demand, Double> cores = new IdentityHashMap<>();
+    return Comparator.comparingDouble(demand -> cores.computeIfAbsent(demand, this::gridCores));
   }
 
   double gridCores(OwnerId researcher, long turn) {

@@ -1,6 +1,5 @@
 package quarry.core.stealing;
 
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -181,9 +180,7 @@ final class Victim {
         workload.surplus().stream()
             .map(Surplus::demand)
             .filter(wanted)
-            .sorted(
-                Comparator.<Demand>comparingDouble(demand -> shares.gridCores(demand))
-                    .thenComparing(Demand.IN_TURN))
+            .sorted(shares.poorestFirst().thenComparing(Demand.IN_TURN))
             .toList();
     Demand lent = lendFirst(thief, demands, false);
     return lent == null && orBackup ? lendFirst(thief, demands, true) : lent;
