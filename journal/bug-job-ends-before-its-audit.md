@@ -40,3 +40,15 @@ Only the conviction could come sooner, and neither way was built. Announcing eac
 Lies that no audit draws pass as before: `CaughtCheatTest.aMachineThatSpoilsSomeDozenSlowTasksIsCaught` is still expected to fail. The promise of a right result allows for f liars, and here f is 0.
 
 **What failed.** Leaving the tiniest items out of the run of luck made more short jobs wrong (10 of 400). Letting them add to it but never end it cost 1.068 times the work, against a limit of 1.06.
+
+**Two more attempts**, on 12 simulated peers, were both dropped. The honest job has 48 leaves of 10 s.
+
+| Witnesses | A machine goes bad: wrong, of 100 jobs | A cheat changes auditors: wrong, and of those convicted late, of 300 | Honest job: seconds, work over sequential |
+|---|---|---|---|
+| as they are | 2 | 83 and 12 | 48, 1.03 |
+| hide their audits, and hold every verdict for as long as one would take | 2 | 68 and 0 | 60, 1.04 |
+| audit a quarter | 0 | 5 and 4 | 69, 1.38 |
+| audit half | 0 | 0 and 0 | 95, 1.71 |
+
+Hidden audits would pass the test, but only because its cheat goes by what a witness says. The wrong results stay, and the wait rests on the time that the cheat claims for its item, so it can shorten that too.
+More audits make a wrong result rarer, at nearly the price of f = 1, but never impossible: if any item can be accepted with no second run, a cheat who lies in just that one wins with that chance.
