@@ -16,4 +16,4 @@ As in 0.2.0, nothing reserves a core for the true task: a search to its left may
 
 **Rejected.** Letting the cycle's solver put a long search off and go on to the next input. A host's table could then hold a value that a checker, which goes from left to right, never reaches.
 
-A second tester's ring of three tasks, each with a search of 2^40 leaves before the true one, waited for those searches in 7 tries of 13 on four peers. On 0.2.0 it did in 1 of 14. That was not traced.
+A second tester's ring of three tasks, each with a search of 2^40 leaves before the true one, waited for those searches in 7 tries of 13 on four peers. On 0.2.0 it did in 1 of 14. That was not traced, and [a cure was tried](bug-any-waits-for-long-searches.md).
