@@ -12,4 +12,4 @@ and that holder's graph was of round 1 where another's was of round 22.
 **Test.** `FactStoreTest`, and that seed.
 
 **Cost.** That of the earlier fix, in more cases: if two holders cut a task differently, the deeper cut wins, now also against the named holder's copy at the homes. A member who writes such a graph to the homes can so cost a recovery all the finished work in that ledger, but never a right answer.
-What a live holder hands over still outranks both.
+What a live holder hands over still outranks both. [A test of such a member](bug-rival-cut-hides-finished-work.md) came later.

@@ -131,7 +131,7 @@ public final class FactStore {
       task.factBytes = recount(task, task.factBytes, Weight.of(fact.fact()));
       task.fact = fact;
       task.cut = null;
-      task.rank = rank;
+      task.rank = Math.max(task.rank, rank);
     }
   }
 

@@ -73,6 +73,16 @@ class FactStoreTest {
     assertThat(store.take(first.taskId())).extracting(it -> it.fact()).isSameAs(first);
   }
 
+  @Test
+  void aGraphThatGoesOnFromTheNamedHoldersDoesNotOpenItsPlaceToAnotherCut() {
+    Certified named = spawning(Script.task("a", 1), Script.task("b", 1));
+    Certified further = spawning(Script.task("b", 1));
+    store.add(named, 6);
+    store.add(further, 4);
+    store.add(spawning(Script.task("c", 1)), 4);
+    assertThat(store.take(named.taskId())).extracting(it -> it.fact()).isSameAs(further);
+  }
+
   private Certified spawning(Task... tasks) {
     Fact.Builder fact = Fact.newBuilder();
     for (Task task : tasks) {
