@@ -16,10 +16,8 @@ behind it than there are slots, and the quick lane takes none while the member h
 **Cost.** In a busy grid, an honest check slows to its host's ration after its first minute. Two steps of three minutes took 1,524 s beside a huge job, against 1,026 s. With steps of ten minutes it was 4,794 s against 4,436 s.
 
 **What failed.** A tester found that such a step was charged again at its end, which on two members held all jobs up for 400 s in place of 150 s (`aLongCheckIsPaidForOnce`).
-The figures above are from before that was mended. On so small a grid, a host's checks still wait out its ration while cores idle, and a test of that is expected to fail.
+The figures above are from before that was mended.
 
-**What is left.** A paused check keeps its memory. So one of a job that declares much keeps other such jobs off that peer until its asker is revoked, as an endless step of that member's own job would.
-`EndlessChecksTest.aJobThatNeedsMuchMemoryRunsBesideChecksThatDo` is expected to fail. Only dropping the check frees its memory, and a checker cannot tell it from an honest one.
-Dropping it just when another job waits would not do: a peer with no room asks for no such task, so it seldom knows of one.
+**Mended later.** Such a check [kept its memory](bug-checks-keep-their-memory.md), and on two members [checks waited while cores idled](bug-checks-wait-while-cores-idle.md).
 
 **Rejected.** Dropping a check at a fixed age or by chance: an honest long cycle would never be certified, or only after many tries.

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.cores.Account;
@@ -80,6 +81,8 @@ public final class Checker {
   private final Certifier certifier;
   private final Rations rations;
   private final Overruns overruns;
+  private final Overstays overstays;
+  private final Leftovers leftovers;
   private final Backlog<Batch> backlog;
   private final Listener listener;
   private final Consumer<Job> forsaken;
@@ -109,6 +112,8 @@ public final class Checker {
     backlog = new Backlog<>(slots, batches.values());
     rations = new Rations(env.clock(), certifier.standing.members(), slots);
     overruns = new Overruns(env.clock(), scheduler, rations);
+    overstays = new Overstays(env, scheduler);
+    leftovers = new Leftovers(env, scheduler, rations);
   }
 
   public void receive(Identity from, CheckMessage message) {
@@ -142,10 +147,20 @@ public final class Checker {
     accept(host, new Key(host.peer(), env.random().nextLong(), auditor), request);
   }
 
-  boolean hasRoomFor(Identity from, int collusion, long bytes) {
+  boolean hasRoomFor(Identity from, Job job, long bytes) {
+    return hasRoomFor(from, job.collusion(), bytes)
+        && overstays.delayMs(from.owner(), job) == 0
+        && (rations.delayMs(from.owner()) == 0 || env.workers().hasRoom(job));
+  }
+
+  private boolean hasRoomFor(Identity from, int collusion, long bytes) {
     return env.trust().reliesOn(from)
-        && rations.delayMs(from.owner()) == 0
+        && (rations.delayMs(from.owner()) == 0 || hasLeftoversFor(from.owner(), 0))
         && backlog.hasRoomFor(from.owner(), collusion, bytes);
+  }
+
+  private boolean hasLeftoversFor(OwnerId owner, long micros) {
+    return leftovers.areFor(owner, micros, () -> turnsOf(owner));
   }
 
   private void bid(Identity from, Key key, CheckMessage.Ask ask) {
@@ -183,7 +198,7 @@ public final class Checker {
     long bytes = Weight.of(request);
     if (job == null
         || !job.reliesOn(from, env.trust())
-        || !hasRoomFor(from, job.collusion(), bytes)
+        || !hasRoomFor(from, job, bytes)
         || (!key.isAudit() && backlog.isLong(from.owner(), job.collusion()))) {
       reply(key, CheckMessage.newBuilder().setRefuse(true));
       key.over(false);
@@ -202,6 +217,7 @@ public final class Checker {
     }
     // Its signatures are verified on the peer's own thread, whatever becomes of it.
     rations.charge(from.owner(), bytes / BYTES_PER_MICRO);
+    leftovers.requested(from.owner(), bytes);
     Batch batch = new Batch(key, from, job, request, bytes);
     if (waitMs > Timings.CHECK_SLACK_MS / 2) {
       reply(key, CheckMessage.newBuilder().setWaitMs((int) waitMs));
@@ -216,11 +232,18 @@ public final class Checker {
 
   /** How many of the steps that the owner has asked for have begun and not ended. */
   private long stepsOf(OwnerId owner) {
+    return evaluationsOf(owner).filter(Evaluation::isRunning).count();
+  }
+
+  /** The same, with those that are queued. */
+  private long turnsOf(OwnerId owner) {
+    return evaluationsOf(owner).filter(it -> it.turn != null).count();
+  }
+
+  private Stream<Evaluation> evaluationsOf(OwnerId owner) {
     return batches.values().stream()
         .filter(batch -> batch.owner.equals(owner))
-        .flatMap(batch -> batch.evaluations.stream())
-        .filter(Evaluation::isRunning)
-        .count();
+        .flatMap(batch -> batch.evaluations.stream());
   }
 
   /** Takes the owner's steps out of the queue, if they must wait. */
@@ -257,6 +280,7 @@ public final class Checker {
     final List<Facts.Claim> claims = new ArrayList<>();
     final List<Evaluation> evaluations = new ArrayList<>();
     final Map<Evaluation, Optional<Fact>> found = new HashMap<>();
+    final Map<Evaluation, Clock.Timer> held = new LinkedHashMap<>(0);
     final Account account;
     final long bytes;
 
@@ -274,7 +298,10 @@ public final class Checker {
 
     int agreed;
     int askedInVain;
+    int evictions;
     boolean hasCalledPanel;
+    boolean hasUsedLeftovers;
+    boolean hasLostLeftovers;
     Clock.Timer asking = () -> {};
 
     Batch(Key key, Identity from, Job job, CheckMessage.Request request, long bytes) {
@@ -349,12 +376,21 @@ public final class Checker {
       }
       for (Evaluation evaluation : evaluations) {
         if (evaluation.turn != null) {
+          leftovers.review(owner, evaluation.turn);
           prepaidMicros += overruns.review(owner, evaluation.turn);
+          overstays.review(
+              owner, job, evaluation.turn, evictions, micros -> evicted(evaluation, micros));
         }
       }
       if (overruns.has(owner)) {
         ration(owner);
       }
+    }
+
+    private void evicted(Evaluation evaluation, long micros) {
+      evictions++;
+      evaluation.queue();
+      ran(micros);
     }
 
     void begin(boolean hasCode) {
@@ -372,15 +408,37 @@ public final class Checker {
 
     @Override
     public void queue(Evaluation evaluation, List<Payload> payloads, long micros) {
-      long delayMs = delayMs();
-      if (isOpen() && delayMs > 0) {
-        env.clock()
-            .after(Math.min(delayMs, Timings.TICK_MS), () -> queue(evaluation, payloads, micros));
-      } else if (isOpen()) {
-        evaluation.turn =
-            scheduler.queue(
-                new Turn(account, Turn.Kind.CHECK, order, micros, payloads, evaluation));
+      Optional.ofNullable(held.remove(evaluation)).ifPresent(Clock.Timer::cancel);
+      if (!isOpen()) {
+        return;
       }
+      long delayMs = delayMs();
+      if (delayMs > 0 && !mayUseLeftovers(micros)) {
+        held.put(
+            evaluation, env.clock().after(Math.min(delayMs, Timings.TICK_MS), evaluation::queue));
+        return;
+      }
+      Turn turn = new Turn(account, Turn.Kind.CHECK, order, micros, payloads, evaluation);
+      if (delayMs > 0) {
+        hasUsedLeftovers = true;
+        leftovers.confine(
+            job,
+            turn,
+            () -> {
+              hasLostLeftovers = true;
+              evaluation.queue();
+            });
+      }
+      evaluation.turn = scheduler.queue(turn);
+    }
+
+    /** A step that was queued with no room for it would evict the one before. */
+    private boolean mayUseLeftovers(long micros) {
+      return !hasLostLeftovers
+          && hasLeftoversFor(owner, micros)
+          && env.workers().hasRoom(job)
+          && turnsOf(owner) < env.workers().stepsThatFit(job)
+          && overstays.delayMs(owner, job) == 0;
     }
 
     @Override
@@ -395,7 +453,9 @@ public final class Checker {
     private void charge(long stepMicros) {
       long paidMicros = Math.min(prepaidMicros, stepMicros);
       prepaidMicros -= paidMicros;
-      rations.charge(owner, stepMicros - paidMicros);
+      // A step also pays for the slots that its memory has kept from the job's other steps.
+      long roomMicros = stepMicros * slots.count() / env.workers().stepsThatFit(job);
+      rations.charge(owner, Math.max(stepMicros, roomMicros) - paidMicros);
     }
 
     /** Its host would wait out the ration, since it hears that this peer is still at it. */
@@ -426,6 +486,8 @@ public final class Checker {
       if (found.size() == evaluations.size()) {
         vote(evaluations.stream().map(each -> found.getOrDefault(each, Optional.empty())).toList());
         close();
+      } else if (hasUsedLeftovers) {
+        held.keySet().stream().findFirst().ifPresent(Evaluation::queue);
       }
     }
 
@@ -439,12 +501,16 @@ public final class Checker {
     }
 
     long delayMs() {
+      return Math.max(overstays.delayMs(owner, job), delayForCoresMs());
+    }
+
+    private long delayForCoresMs() {
       if (overruns.has(owner)) {
         // Its slot may count as free, and the owner's next steps would pile up behind it.
         return Math.max(
             rations.delayMs(owner), stepsOf(owner) < slots.count() ? 0 : Timings.TICK_MS);
       }
-      return usedMicros == 0 || usedMicros - longestMicros > GRACE_MICROS
+      return usedMicros == 0 || hasUsedLeftovers || usedMicros - longestMicros > GRACE_MICROS
           ? rations.delayMs(owner)
           : 0;
     }

@@ -36,14 +36,13 @@ final class Rations {
 
   void charge(OwnerId owner, long micros) {
     long nowMs = clock.nowMs();
-    int parts = Math.clamp(members.size() / 4, 1, MAX_PARTS);
     // However many owners ask for all that they can get, some time is left for other work.
     long rivals =
         paidOffMs.entrySet().stream()
             .filter(it -> !it.getKey().equals(owner) && it.getValue() > nowMs + BURST_MS / 2)
             .count();
     long costMs =
-        (long) ((double) micros * Math.max(parts, rivals + 1 + SPARE_PARTS))
+        (long) ((double) micros * Math.max(parts(), rivals + 1 + SPARE_PARTS))
             / 1000
             / Math.max(1, slots.count());
     long untilMs = Math.max(nowMs, paidOffMs.getOrDefault(owner, nowMs)) + costMs;
@@ -62,5 +61,13 @@ final class Rations {
   long delayMs(OwnerId owner) {
     long nowMs = clock.nowMs();
     return Math.max(0, paidOffMs.getOrDefault(owner, nowMs) - nowMs - BURST_MS);
+  }
+
+  boolean isGridSmall() {
+    return parts() == 1;
+  }
+
+  private int parts() {
+    return Math.clamp(members.size() / 4, 1, MAX_PARTS);
   }
 }

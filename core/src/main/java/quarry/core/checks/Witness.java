@@ -76,7 +76,7 @@ public final class Witness {
     if (job == null
         || !job.reliesOn(from, env.trust())
         || waiting.getOrDefault(from.owner(), 0) >= Backlog.MAX_BATCHES_PER_OWNER
-        || !checker.hasRoomFor(from, 0, 0)) {
+        || !checker.hasRoomFor(from, job, 0)) {
       reply(from, message.getInquiry(), CheckMessage.newBuilder().setRefuse(true));
       return;
     }
@@ -240,7 +240,7 @@ public final class Witness {
     void answer(boolean hasCode) {
       waiting.computeIfPresent(host.owner(), (_, left) -> left == 1 ? null : left - 1);
       CheckMessage.Request shown = takeRequest();
-      if (shown != null && hasCode && checker.hasRoomFor(host, 0, bytes)) {
+      if (shown != null && hasCode && checker.hasRoomFor(host, job, bytes)) {
         countersign(host, inquiry, job, shown);
       } else {
         reply(host, inquiry, CheckMessage.newBuilder().setRefuse(true));

@@ -15,6 +15,7 @@ public final class Account {
   private final Leads leads = new Leads();
   int users;
   int fetching;
+  long longestStepMs;
   LongSupplier graphBytes = () -> 0;
   long crampedUntilMs = Long.MIN_VALUE;
   private final long sinceMs;

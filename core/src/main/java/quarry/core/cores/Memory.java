@@ -90,6 +90,17 @@ final class Memory {
     }
   }
 
+  /** A step that has to give up its memory now, if any. */
+  @Nullable Turn toEvict(Collection<Account> accounts, Function<Account, @Nullable Turn> next) {
+    Turn step = slots.evictable();
+    return step != null
+            && accounts.stream()
+                .anyMatch(
+                    it -> !it.queue.isEmpty() && next.apply(it) != null && !workers.hasRoom(it.job))
+        ? step
+        : null;
+  }
+
   void started(Account account) {
     if (isKeptFor(account)) {
       awaited = null;
@@ -126,7 +137,7 @@ final class Memory {
   }
 
   private boolean wantsMore(Account account) {
-    return admits(account) && !isCramped(account);
+    return (admits(account) || slots.evictable() != null) && !isCramped(account);
   }
 
   void closed(Account account) {
@@ -147,7 +158,13 @@ final class Memory {
     return jobs;
   }
 
+  /**
+   * A peer that did not ask for tasks would never learn that they need an evictable step's room.
+   */
   int freeMib() {
+    if (slots.evictable() != null) {
+      return workers.heapMib();
+    }
     return awaited == null ? Math.min(workers.freeMib(), workers.heapMib()) : 0;
   }
 }

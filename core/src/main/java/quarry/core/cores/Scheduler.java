@@ -3,6 +3,8 @@ package quarry.core.cores;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -147,6 +149,14 @@ public final class Scheduler {
     turn.spare = spare;
   }
 
+  /**
+   * Has a running step cancelled once another lacks memory, and then says how long it ran. Null
+   * ends that.
+   */
+  public void setEvictable(Turn turn, @Nullable LongConsumer evictedAfterMicros) {
+    turn.evicted = evictedAfterMicros;
+  }
+
   public void cancel(Turn turn) {
     turn.account.queue.remove(turn);
     if (turn.step != null) {
@@ -157,6 +167,7 @@ public final class Scheduler {
 
   /** Starts all that can start. Every event ends with this, mostly in cold caches: hence loops. */
   public void fill() {
+    evict();
     for (Turn next = next(); next != null; next = next()) {
       next.account.queue.remove(next);
       if (lacksPayloads(next)) {
@@ -170,6 +181,14 @@ public final class Scheduler {
       }
     }
     slots.takeTurns();
+  }
+
+  private void evict() {
+    for (Turn step; (step = memory.toEvict(accounts.values(), this::firstOf)) != null; ) {
+      long micros = 1000 * step.ranMs(env.clock().nowMs());
+      cancel(step);
+      Objects.requireNonNull(step.evicted).accept(micros);
+    }
   }
 
   private @Nullable Turn next() {
@@ -207,7 +226,7 @@ public final class Scheduler {
               || (slots.fitsExpress(turn.expectedMicros) && turn.errand.mayRunBeside())
               || ((hasSlot
                       || (turn.kind == Turn.Kind.CHECK && slots.yieldsToCheck(turn.expectedMicros)))
-                  && turn.errand.mayDisplace());
+                  && (turn.spare || turn.errand.mayDisplace()));
       // Or one idle core would draw all of a job's tasks, and their payloads, to this peer.
       boolean mayFetch = account.fetching < slots.count() && !memory.isCramped(account);
       if (hasCore && (mayFetch || !lacksPayloads(turn))) {
@@ -284,6 +303,10 @@ public final class Scheduler {
 
   private void stepped(Turn turn, StepOrder order, StepReport report) {
     turn.account.leads().stepped(order, report);
+    if (turn.kind != Turn.Kind.CHECK) {
+      turn.account.longestStepMs =
+          Math.max(turn.account.longestStepMs, report.getCpuMicros() / 1000);
+    }
     List<Payload> made = Facts.payloads(report.getOutcome(), report.getGraph());
     // Until those who need them have said so.
     Payloads.Hold hold = payloads.hold(turn.account.job, made);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import quarry.core.identity.OwnerId;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Timings;
@@ -187,6 +188,16 @@ public final class Slots {
   /** How many of its steps hold a part of the heap that counts. */
   long takingRoom() {
     return steps.stream().filter(step -> workers.takesRoom(step.account.job)).count();
+  }
+
+  /** One of the steps that keep their memory only until another needs it. */
+  @Nullable Turn evictable() {
+    for (Turn step : steps) {
+      if (step.evicted != null) {
+        return step;
+      }
+    }
+    return null;
   }
 
   /** A resting step keeps its memory, so it goes on to its end while another waits for that. */

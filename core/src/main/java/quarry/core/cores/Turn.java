@@ -3,6 +3,7 @@ package quarry.core.cores;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Timings;
@@ -81,6 +82,9 @@ public final class Turn {
   /** It needs no slot, and runs only while one is left over. */
   boolean spare;
 
+  /** If set, it is cancelled when another step needs memory, and this hears how long it ran. */
+  @Nullable LongConsumer evicted;
+
   boolean paused;
   private boolean hurried;
   private long startedMs;
@@ -118,6 +122,11 @@ public final class Turn {
   /** For how long it has had a core. */
   public long ranMs(long nowMs) {
     return ranBeforeMs + (paused || step == null ? 0 : nowMs - resumedMs);
+  }
+
+  /** Of the steps that this peer has ended as their host. */
+  public long longestOfItsJobMs() {
+    return account.longestStepMs;
   }
 
   /** Has a running step cut as soon as that frees a task. */

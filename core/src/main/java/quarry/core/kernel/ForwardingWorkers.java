@@ -36,6 +36,11 @@ public abstract class ForwardingWorkers implements Workers {
   }
 
   @Override
+  public int stepsThatFit(Job job) {
+    return behind.stepsThatFit(job);
+  }
+
+  @Override
   public int freeMib() {
     return behind.freeMib();
   }

@@ -29,6 +29,11 @@ public interface Workers {
     return false;
   }
 
+  /** How many of the job's steps the memory would hold side by side. At least 1. */
+  default int stepsThatFit(Job job) {
+    return Integer.MAX_VALUE;
+  }
+
   /** The most that a job may declare, if its step is to fit beside those that are running. */
   default int freeMib() {
     return Integer.MAX_VALUE;

@@ -52,6 +52,11 @@ final class Appetites {
     return needMiB(job) <= leftMiB(usedMiB);
   }
 
+  /** At least 1. */
+  int stepsThatFit(Job job) {
+    return isLarge(job) ? Math.max(1, leftMiB(0) / Math.max(1, needMiB(job))) : Integer.MAX_VALUE;
+  }
+
   /**
    * What a job may declare and still run, in the shared worker or beside steps that need so much.
    */

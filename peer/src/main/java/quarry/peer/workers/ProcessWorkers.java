@@ -161,6 +161,11 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   }
 
   @Override
+  public int stepsThatFit(Job job) {
+    return appetites.stepsThatFit(job);
+  }
+
+  @Override
   public int freeMib() {
     return annex.freeMib();
   }

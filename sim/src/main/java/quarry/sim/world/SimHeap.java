@@ -48,7 +48,15 @@ public final class SimHeap {
   /** The most that a job may need, to start beside steps of these. */
   int freeMib(List<Job> running) {
     int usedMib = running.stream().mapToInt(this::needMib).sum();
-    return usedMib == 0 ? Integer.MAX_VALUE : Math.max(smallMib(), mib - mib / 8 - usedMib);
+    return usedMib == 0 ? Integer.MAX_VALUE : Math.max(smallMib(), usableMib() - usedMib);
+  }
+
+  int stepsThatFit(Job job) {
+    return needMib(job) == 0 ? Integer.MAX_VALUE : Math.max(1, usableMib() / needMib(job));
+  }
+
+  private int usableMib() {
+    return mib - mib / 8;
   }
 
   private int smallMib() {

@@ -56,6 +56,11 @@ final class SimWorkers implements Workers {
   }
 
   @Override
+  public int stepsThatFit(Job job) {
+    return machine.heap().stepsThatFit(job);
+  }
+
+  @Override
   public int freeMib() {
     return machine.heap().freeMib(runs.stream().map(run -> run.job).toList());
   }

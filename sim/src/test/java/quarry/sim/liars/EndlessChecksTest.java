@@ -8,9 +8,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.Peer;
 import quarry.core.facts.Facts;
+import quarry.core.identity.Identity;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.WorkMessages;
@@ -28,6 +28,7 @@ import quarry.wire.CheckItem;
 import quarry.wire.CheckMessage;
 import quarry.wire.LieProof;
 import quarry.wire.Specimen;
+import quarry.wire.WorkMessage;
 
 /** One member asks every peer for checks of a step of half an hour. All times are simulated. */
 class EndlessChecksTest {
@@ -89,9 +90,6 @@ class EndlessChecksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a check that gives way keeps its memory",
-      withExceptions = AssertionError.class)
   void aJobThatNeedsMuchMemoryRunsBesideChecksThatDo() {
     Grid grid = grid(1);
     flood(grid, grid.newResearcher(0).needing(1500), false);
@@ -99,6 +97,42 @@ class EndlessChecksTest {
     grid.newResearcher(1).needing(1500).submit(JobSpec.of(Shape.BINARY, 64, 500), 1);
 
     assertThat(grid.finish(900_000)).as("a job of 32 s of CPU ends").isTrue();
+  }
+
+  /** Each is withdrawn before it could be evicted, and one of many slots is within the ration. */
+  @ParameterizedTest
+  @CsvSource({"16, 8, 1500", "5, 4, 900"})
+  void soItDoesBesideAStreamOfThem(int peers, int slots, int mib) {
+    Grid grid = grid(peers, slots);
+    stream(grid, check(grid, grid.newResearcher(0).needing(mib), 1, STEP_MS, false, 50));
+
+    grid.newResearcher(1).needing(1800).submit(JobSpec.of(Shape.BINARY, 32 * peers, 500), 1);
+
+    assertThat(grid.finish(900_000)).as("32 s for each peer").isTrue();
+  }
+
+  @Test
+  void anHonestCheckThatHasToGiveUpItsMemoryEndsAllTheSame() {
+    Grid grid = grid(8, 4);
+    Order order =
+        grid.newResearcher(0).needing(1500).submit(JobSpec.of(Shape.BINARY, 1, 900_000), 1);
+    grid.world().runFor(1_000_000);
+    grid.newResearcher(1).needing(1500).submit(JobSpec.of(Shape.BINARY, 1 << 20, 20_000), 1);
+
+    assertThat(grid.world().runUntil(order::isClosed, 7_200_000)).isTrue();
+    assertThat(grid.world().log().count("checks_evicted")).isPositive();
+  }
+
+  /** The job takes 125 s alone. In a grid this small the ration is four fifths. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "4, true"})
+  void whatTheyGetOfIdleCoresInASmallGridStopsNoOtherJob(int slots, boolean claimsLittle) {
+    Grid grid = grid(5, slots);
+    stream(grid, check(grid, grid.newResearcher(0), 1, STEP_MS, claimsLittle, 50));
+
+    grid.newResearcher(1).submit(JobSpec.of(Shape.BINARY, 500 * slots, 500), 1);
+
+    assertThat(grid.finish(5 * 125_000)).isTrue();
   }
 
   @Test
@@ -132,11 +166,16 @@ class EndlessChecksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a host's checks wait out its ration, though cores idle",
-      withExceptions = AssertionError.class)
   void tinyJobsOnTwoMembersWaitForNoLongerThanTheLongChecksRun() {
     assertThat(waitOfTinyJobsBesideLongSteps()).isLessThan(2 * 130_000);
+  }
+
+  @Test
+  void aJobOnTwoMembersEndsWithItsLastCheck() {
+    Grid grid = new Grid(1, new Fleet(2, 2, 1, 1, 1)).start();
+    grid.newResearcher(0).submit(JobSpec.of(Shape.WIDE, 2, 30_000), 1);
+
+    assertThat(grid.finish(65_000)).as("a step and a check for each").isTrue();
   }
 
   /** In all, of one after another with a pause between. */
@@ -156,9 +195,13 @@ class EndlessChecksTest {
     return waitedMs;
   }
 
-  /** Its workers treat a check's fuel as real ones do in a job with shared tasks. */
   private static Grid grid(int slots) {
-    Grid grid = new Grid(1, new Fleet(PEERS, 4, slots, slots, 1));
+    return grid(PEERS, slots);
+  }
+
+  /** Its workers treat a check's fuel as real ones do in a job with shared tasks. */
+  private static Grid grid(int peers, int slots) {
+    Grid grid = new Grid(1, new Fleet(peers, 4, slots, slots, 1));
     for (Host host : grid.hosts()) {
       host.machine()
           .wrap(env -> {
@@ -182,7 +225,7 @@ class EndlessChecksTest {
   }
 
   private static CheckMessage.Request lieOnce(Grid grid) {
-    CheckMessage.Builder check = check(grid, grid.newResearcher(0), 0, true, 1);
+    CheckMessage.Builder check = check(grid, grid.newResearcher(0), 0, STEP_MS, true, 1);
     List<Host> hosts = grid.hosts();
     WorkMessages.send(hosts.getLast().machine().env(), hosts.getFirst().machine().id(), check);
     return check.getRequest();
@@ -190,7 +233,7 @@ class EndlessChecksTest {
 
   private static Host flood(Grid grid, Researcher author, boolean claimsLittle) {
     Host liar = grid.hosts().getLast();
-    CheckMessage.Builder check = check(grid, author, 1, claimsLittle, 50);
+    CheckMessage.Builder check = check(grid, author, 1, STEP_MS, claimsLittle, 50);
     grid.hosts().forEach(it -> WorkMessages.send(liar.machine().env(), it.machine().id(), check));
     grid.world().runFor(10_000);
     assertThat(grid.hosts())
@@ -198,9 +241,24 @@ class EndlessChecksTest {
     return liar;
   }
 
+  /** The liar asks again every 20 s, and withdraws each request after 280 s. */
+  private static void stream(Grid grid, CheckMessage.Builder check) {
+    Identity liar = grid.hosts().getLast().machine().identity();
+    for (int round = 0; round < 50; round++) {
+      var withdrawal = CheckMessage.newBuilder().setInquiry(round - 14).setWithdraw(true);
+      for (var word : List.of(check.clone().setInquiry(round), withdrawal)) {
+        WorkMessage message = WorkMessage.newBuilder().setCheck(word).build();
+        for (Host host : grid.hosts().subList(0, grid.hosts().size() - 1)) {
+          grid.world().after(round * 20_000L, () -> host.peer().work().receive(liar, message));
+        }
+      }
+    }
+    grid.world().runFor(10_000);
+  }
+
   /** The liar gives no cores, and names a job that no keeper knows, so it never ends. */
   private static CheckMessage.Builder check(
-      Grid grid, Researcher author, int collusion, boolean claimsLittle, int items) {
+      Grid grid, Researcher author, int collusion, int stepMs, boolean claimsLittle, int items) {
     Host liar = grid.hosts().getLast();
     liar.markDishonest();
     liar.peer().work().setSlots(0);
@@ -208,7 +266,7 @@ class EndlessChecksTest {
         .network()
         .filter((from, _, message) ->
             !(from.equals(liar.machine()) && message.getWork().getCheck().hasWithdraw()));
-    Order own = author.submit(JobSpec.of(Shape.BINARY, 1, STEP_MS), collusion);
+    Order own = author.submit(JobSpec.of(Shape.BINARY, 1, stepMs), collusion);
     grid.world().runFor(3_000);
     own.cancel();
     grid.world().runFor(10_000);
