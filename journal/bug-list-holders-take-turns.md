@@ -1,4 +1,4 @@
-# A name meant an older job as the holders of a list took turns to sleep
+# A name meant an older job as the holders of a list took turns to sleep (partly open)
 
 **How it showed.** Two of a list's four holders slept while a job was saved, and woke as the other two fell asleep. For a second or two its name gave the older job's value.
 
@@ -10,4 +10,6 @@
 
 **Test.** `ListHoldersTest`.
 
-**Cost.** Four more questions while a holder is silent. Nobody stands in for a holder that is away for only a few seconds, so two pairs that take such short turns can still hide a line until repair comes.
+**Cost.** Four more questions while a holder is silent.
+
+**Still open.** Nobody stands in for a holder that is away for only a few seconds, so two pairs that take such short turns can still hide a line until repair comes. `alsoIfTheySleptOnlyWhileItWasSaved` is expected to fail.

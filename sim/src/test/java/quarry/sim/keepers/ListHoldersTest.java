@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.keepers.Chain;
 import quarry.model.Hash;
 import quarry.sim.world.Machine;
@@ -16,6 +17,18 @@ class ListHoldersTest {
 
   @Test
   void aNameMeansItsNewestJobThoughTwoHoldersWakeAsTheOthersFallAsleep() {
+    takeTurns(20_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nobody stands in for a holder that is still listed",
+      withExceptions = AssertionError.class)
+  void alsoIfTheySleptOnlyWhileItWasSaved() {
+    takeTurns(0);
+  }
+
+  private void takeTurns(long asleepMs) {
     save(bench.stations.getFirst());
     List<Machine> holders = holders();
     assertThat(holders).hasSize(4);
@@ -25,16 +38,16 @@ class ListHoldersTest {
             .findFirst()
             .orElseThrow();
     List<Machine> early = holders.subList(0, 2);
-    early.forEach(it -> it.pause(Machine.SleepClock.LEAPS));
-    bench.world.runFor(20_000);
-    Chain newest = save(gateway);
-    bench.world.runFor(5_000);
-
     // The repair of their lists is slower than the question.
     bench
         .world
         .network()
         .filter((_, to, it) -> !early.contains(to) || !it.getKeepers().hasListing());
+    early.forEach(it -> it.pause(Machine.SleepClock.LEAPS));
+    bench.world.runFor(asleepMs);
+    Chain newest = save(gateway);
+    bench.world.runFor(asleepMs / 4);
+
     early.forEach(Machine::resume);
     bench.world.runFor(5_000);
     holders.subList(2, 4).forEach(it -> it.pause(Machine.SleepClock.LEAPS));
