@@ -13,3 +13,5 @@
 **Cost.** A right memo now fails at the line if its hit may throw, or if its miss goes on in a way that is equal only by arithmetic, such as `return n * 2` after a branch where a hit works that out too. Flags that are stored as codes are now proved, where they passed by chance.
 
 **What failed.** The first version refused memos that mark an entry to find cycles, and hits with an `assert`. `Marks` now checks as the task runs that no value equals such a mark.
+A second model tester showed that it also refused a value that is written twice, as in `put(k, min(x, y)); return min(x, y)`, and took 25 s to give up on many branches. And it passed a hit that
+changes its result, two calls of `poll` as one value, and two misses that differ only in a jump. All are mended, and are cases of the same test.

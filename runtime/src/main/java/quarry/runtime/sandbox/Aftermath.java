@@ -9,6 +9,7 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
+import java.lang.constant.ConstantDescs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -20,7 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.Terms.Sort;
@@ -31,7 +34,7 @@ import quarry.runtime.sandbox.Terms.Sort;
  * one place with the same values. A way that stores nothing is taken again by every later call.
  */
 final class Aftermath {
-  private static final int MAX_STEPS = 200_000;
+  private static final int MAX_STEPS = 50_000;
 
   /** The place of a return, whose frame is only the result. */
   private static final int RETURNED = -1;
@@ -41,14 +44,16 @@ final class Aftermath {
   private final Flow flow;
   private final WayValues made;
   private final Terms terms;
-  private final Reach reach;
   private final int test;
   private final int locals;
   private final String entry;
   private final boolean missJumps;
   private final BitSet afterHit;
   private final BitSet afterMiss;
-  private final boolean hitBranches;
+
+  /** The branches that ask what another asks too. */
+  private final Set<Integer> repeated;
+
   private final Way start;
   private final int condition;
 
@@ -66,7 +71,6 @@ final class Aftermath {
   /** {@code entries} are as for {@link WayValues}. */
   Aftermath(Memo memo, Map<Integer, String> entries, Reach reach) {
     this.memo = memo;
-    this.reach = reach;
     values = memo.method.values();
     flow = values.flow;
     made = new WayValues(memo.test(), reach, entries);
@@ -78,14 +82,27 @@ final class Aftermath {
     missJumps = flow.successors(test).getFirst() == start.at;
     afterMiss = flow.reachable(start.at, test);
     afterHit = flow.reachable(flow.successors(test).get(missJumps ? 1 : 0), test);
-    hitBranches =
-        afterHit.stream().anyMatch(at -> !afterMiss.get(at) && flow.successors(at).size() > 1);
+    repeated = repeatedBranches();
     List<Integer> tested = new ArrayList<>();
     for (Set<Integer> operand : values.operandsOf(test)) {
       tested.add(made.madeEarlier(operand, "tested " + tested.size(), start));
     }
     condition = made.make(test, tested, start);
     firstMade = terms.count();
+  }
+
+  private Set<Integer> repeatedBranches() {
+    var formulas = new Formulas(values, Set.of());
+    return IntStream.concat(memo.miss.stream(), afterHit.stream().filter(at -> !afterMiss.get(at)))
+        .filter(at -> flow.successors(at).size() == 2)
+        .boxed()
+        .collect(
+            Collectors.groupingBy(at -> values.operandsOf(at).stream().map(formulas::of).toList()))
+        .values()
+        .stream()
+        .filter(alike -> alike.size() > 1)
+        .flatMap(List::stream)
+        .collect(Collectors.toSet());
   }
 
   boolean isAlike() {
@@ -116,7 +133,8 @@ final class Aftermath {
     }
     Way hit = start.goingOnAt(flow.successors(test).get(missJumps ? 1 : 0));
     hit.replaceValues(value -> terms.replace(value, stored, _ -> false));
-    hit.memory = miss.memory;
+    hit.memory = miss.settled;
+    hit.settled = miss.settled;
     hit.facts.putAll(miss.facts);
     return missesAgain || follow(hit, false, end -> endsLike(end, miss));
   }
@@ -135,15 +153,17 @@ final class Aftermath {
   private boolean follow(Way first, boolean isMiss, Predicate<Way> isGood) {
     Deque<Way> open = new ArrayDeque<>(List.of(first));
     Set<List<?>> seen = new HashSet<>();
+    int firstOwn = isMiss ? firstMade : terms.count();
     while (!open.isEmpty()) {
       Way way = open.pop();
-      if (++steps > MAX_STEPS || (!isMiss && way.at != RETURNED && throwsOnHit(way.at))) {
+      if (++steps > MAX_STEPS || (!isMiss && showsAHit(way))) {
         return false;
       } else if (way.at == RETURNED || hasLeft(way.at, isMiss ? afterHit : afterMiss)) {
         if (!isGood.test(way)) {
           return false;
         }
-      } else if (!isMiss || !isJoin(way.at) || seen.add(forgetting(way).state())) {
+      } else if (!(isMiss ? isJoin(way.at) : flow.isHead(way.at) && !afterMiss.get(way.at))
+          || seen.add(forgetting(way, term -> term >= firstOwn && isMade(term)).state())) {
         open.addAll(isMiss ? caught(way) : List.of());
         open.addAll(step(way.goingOnAt(way.at), isMiss));
       }
@@ -163,18 +183,30 @@ final class Aftermath {
                 || flow.isGoto(at)));
   }
 
-  private boolean throwsOnHit(int at) {
-    return !afterMiss.get(at)
-        && (values.instruction(at).opcode() == Opcode.ATHROW
-            || (made.acts(at) && callsAThrow(values.instruction(at), new HashSet<>())));
+  /**
+   * Whether the hit's next instruction does what no value shows: it throws, or changes its result.
+   */
+  private boolean showsAHit(Way hit) {
+    int at = hit.at;
+    if (at == RETURNED || afterMiss.get(at) || made.isEntry(at)) {
+      return false;
+    }
+    boolean unboxesNull =
+        values.instruction(at) instanceof InvokeInstruction call
+            && call.typeSymbol().parameterCount() == 0
+            && call.opcode() != Opcode.INVOKESTATIC
+            && hit.frame.getLast() == terms.constant(ConstantDescs.NULL);
+    return unboxesNull
+        || made.acts.mayObject(at)
+        || (made.acts.isForItsEffect(at) && made.acts.takesAnObject(at, this::isMadeByTheHit));
   }
 
-  private boolean callsAThrow(Instruction instruction, Set<JobClass.Method> entered) {
-    return instruction.opcode() == Opcode.ATHROW
-        || (reach.checker.check(instruction) instanceof Checker.OwnCall(JobClass.Method callee)
-            && entered.add(callee)
-            && callee.code().stream()
-                .anyMatch(it -> it instanceof Instruction inner && callsAThrow(inner, entered)));
+  private boolean isMadeByTheHit(int origin) {
+    return origin >= 0
+        && afterHit.get(origin)
+        && !afterMiss.get(origin)
+        && !made.isEntry(origin)
+        && values.instruction(origin).opcode() != Opcode.GETSTATIC;
   }
 
   private List<Way> step(Way way, boolean isMiss) {
@@ -203,8 +235,8 @@ final class Aftermath {
         && (result[0] >= firstMade || made.isEntry(at))) {
       taken.forEach(operand -> way.used.addAll(terms.oldsIn(operand)));
     }
-    if (isMiss && made.acts(at)) {
-      way.memory = terms.of("after " + at, List.of(way.memory), Sort.OTHER);
+    if (result[0] >= 0) {
+      made.affect(at, result[0], way, isMiss);
     }
     List<Integer> next = flow.successors(at);
     if (instruction instanceof ReturnInstruction) {
@@ -255,8 +287,9 @@ final class Aftermath {
         && terms.is(flag, Sort.FLAG)) {
       side.replaceValues(value -> value == flag ? terms.flag(!outcome) : value);
     }
-    // Only these can decide a hit's branch, and each other fact would double the ways.
-    if (way.hasStored && hitBranches) {
+    // Only these can decide another branch, and each other fact would double the ways.
+    if (repeated.contains(way.at)
+        || (way.hasStored && terms.contains(tested, way.entries.getOrDefault(entry, -1)))) {
       side.facts.put(tested, outcome);
     }
     return side;
@@ -265,12 +298,16 @@ final class Aftermath {
   /** The ways into the miss's own handlers, if the next instruction throws. */
   private List<Way> caught(Way way) {
     Instruction next = values.instruction(way.at);
+    boolean takesTheValue =
+        way.frame.size() > locals && way.frame.getLast().equals(way.entries.get(entry));
     boolean mayThrow =
         next instanceof InvokeInstruction call
-            ? !Conversions.isBox(call.owner().asSymbol()) || call.typeSymbol().parameterCount() > 0
-            : next.opcode().name().matches("ATHROW|[IL](DIV|REM)|.ALOAD");
+            ? !Conversions.isBox(call.owner().asSymbol()) || !takesTheValue
+            : next.opcode().name().matches("ATHROW|[IL](DIV|REM)|.A(LOAD|STORE)|.*ARRAY.*|...FIELD")
+                || (next.opcode() == Opcode.CHECKCAST && !takesTheValue);
     List<Way> ways = new ArrayList<>();
-    for (Object element : mayThrow && !made.isEntry(way.at) ? flow.code : List.of()) {
+    for (Object element :
+        mayThrow && flow.hasHandlers() && !made.isEntry(way.at) ? flow.code : List.of()) {
       if (element instanceof ExceptionCatch clause
           && memo.miss.get(flow.indexOf(clause.tryStart()))
           && flow.indexOf(clause.tryStart()) <= way.at
@@ -293,8 +330,8 @@ final class Aftermath {
     return flow.jumpersTo(at).size() + (flow.successors(before).contains(at) ? 1 : 0) > 1;
   }
 
-  /** Keeps of what the miss has made only which values are equal, so that the ways are few. */
-  private Way forgetting(Way way) {
+  /** Keeps of what the way has made only which values are equal, so that the ways are few. */
+  private Way forgetting(Way way, IntPredicate isOwn) {
     for (int slot = 0; slot < locals; slot++) {
       if (!isLive(slot, way.at)) {
         way.frame.set(slot, terms.flag(false));
@@ -302,7 +339,7 @@ final class Aftermath {
     }
     Map<Integer, Integer> names = new HashMap<>();
     way.replaceValues(value ->
-        isMade(value)
+        isOwn.test(value)
             ? names.computeIfAbsent(
                 value,
                 _ -> {
@@ -312,7 +349,7 @@ final class Aftermath {
             : value);
     Map<Integer, Boolean> facts = Map.copyOf(way.facts);
     way.facts.clear();
-    facts.forEach((fact, holds) -> way.facts.put(terms.replace(fact, names, this::isMade), holds));
+    facts.forEach((fact, holds) -> way.facts.put(terms.replace(fact, names, isOwn), holds));
     way.facts.remove(-1);
     return way;
   }

@@ -474,7 +474,7 @@ final class Memo {
       found.forEach(lookup -> entries.put(lookup, own));
       Set<String> written =
           miss.stream()
-              .filter(at -> entries.containsKey(at) && WayValues.writes(values.instruction(at)))
+              .filter(at -> entries.containsKey(at) && Acts.stores(values.instruction(at)))
               .mapToObj(entries::get)
               .collect(Collectors.toSet());
       entries.values().removeIf(table -> !table.equals(own) && !written.contains(table));
@@ -496,7 +496,7 @@ final class Memo {
     boolean mayBeEntry =
         !(site.instruction() instanceof InvokeInstruction call)
             || (call.opcode() != Opcode.INVOKESTATIC
-                && (WayValues.writes(call)
+                && (Acts.stores(call)
                     || call.name().stringValue().matches("get|getOrDefault|containsKey")));
     return mayBeEntry
             && hasKey()

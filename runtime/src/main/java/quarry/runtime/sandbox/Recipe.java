@@ -1,6 +1,7 @@
 package quarry.runtime.sandbox;
 
 import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.IncrementInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -11,6 +12,7 @@ import java.lang.classfile.instruction.SwitchCase;
 import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -56,7 +58,7 @@ final class Recipe {
     recipe.addTest();
     recipe.addMiss();
     // What is not the key itself is known only by how the key is made from it.
-    if (!recipe.given.isEmpty()) {
+    if (!recipe.given.isEmpty() && !memo.grows()) {
       Set<Integer> used = Set.copyOf(recipe.given);
       recipe.given.clear();
       keys.forEach(recipe::addMaking);
@@ -75,12 +77,15 @@ final class Recipe {
     boolean missJumps = values.flow.successors(test).getFirst() == memo.start().at();
     boolean holds = missJumps == WayValues.jumpsIf(opcode);
     boolean asksForKey =
-        operands.getFirst().stream()
-            .allMatch(at ->
-                at >= 0
-                    && values.instruction(at) instanceof InvokeInstruction call
-                    && call.name().equalsString("containsKey"));
-    if (memo.store.kind() != FieldUses.Kind.FILL) {
+        operands.stream()
+            .flatMap(Set::stream)
+            .filter(at -> at >= 0)
+            .map(values::instruction)
+            .anyMatch(it ->
+                it.opcode() == Opcode.ACONST_NULL
+                    || (it instanceof InvokeInstruction call
+                        && call.name().equalsString("containsKey")));
+    if (memo.store.kind() != FieldUses.Kind.FILL && !memo.grows()) {
       steps.add(List.of(WayValues.relationOf(opcode), holds));
       if (!asksForKey && !opcode.endsWith("NULL")) {
         operands.forEach(this::addInput);
@@ -105,6 +110,27 @@ final class Recipe {
             }
             return variables.computeIfAbsent(slot, _ -> variables.size());
           });
+      addJumps(values.flow, at, memo.miss);
+    }
+  }
+
+  /** A target is named by how many of those instructions precede it. */
+  private void addJumps(Flow flow, int at, BitSet among) {
+    if (flow.isGoto(at) || flow.successors(at).size() > 1) {
+      flow.successors(at)
+          .forEach(to -> steps.add(among.get(to) ? among.get(0, to).cardinality() : -1));
+    }
+  }
+
+  private void addBody(JobClass.Method body, Set<JobClass.Method> entered) {
+    Flow flow = new Flow(body.code());
+    BitSet all = new BitSet();
+    for (int at = flow.first(); at < flow.code.size(); at = flow.following(at)) {
+      all.set(at);
+    }
+    for (int at : all.stream().toArray()) {
+      add(flow.code.get(at), entered, slot -> slot);
+      addJumps(flow, at, all);
     }
   }
 
@@ -148,10 +174,7 @@ final class Recipe {
       case Instruction call
           when reach.checker.check(call) instanceof Checker.OwnCall(JobClass.Method callee)
               && callee.name.matches("(lambda|desugared)\\$.*") ->
-          bodiesOf(callee)
-              .filter(entered::add)
-              .toList()
-              .forEach(body -> body.code().forEach(each -> add(each, entered, slot -> slot)));
+          bodiesOf(callee).filter(entered::add).toList().forEach(body -> addBody(body, entered));
       case Instruction other -> steps.add(describe(other));
       default -> {}
     }

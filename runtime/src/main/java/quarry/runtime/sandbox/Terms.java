@@ -104,6 +104,15 @@ final class Terms {
         : null;
   }
 
+  /** Whether the one is a part of the other, at most three deep. */
+  boolean contains(int whole, int part) {
+    List<Integer> level = List.of(whole);
+    for (int depth = 0; depth < 3 && !level.contains(part); depth++) {
+      level = level.stream().flatMap(it -> terms.get(it).parts.stream()).toList();
+    }
+    return level.contains(part) && !is(part, Sort.CONSTANT);
+  }
+
   Object valueOf(int constant) {
     return terms.get(constant).what;
   }

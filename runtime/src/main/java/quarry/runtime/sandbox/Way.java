@@ -24,6 +24,9 @@ final class Way {
   /** Stands for all other memory, and changes with each write to that. */
   int memory;
 
+  /** The memory as a later hit finds it: without the calls that only work the result out. */
+  int settled;
+
   /** The conditions whose outcome is known. */
   final Map<Integer, Boolean> facts = new HashMap<>();
 
@@ -38,6 +41,7 @@ final class Way {
     copy.frame.addAll(frame);
     copy.entries.putAll(entries);
     copy.memory = memory;
+    copy.settled = settled;
     copy.facts.putAll(facts);
     copy.used.addAll(used);
     copy.hasStored = hasStored;
@@ -48,10 +52,11 @@ final class Way {
     frame.replaceAll(change::applyAsInt);
     entries.replaceAll((_, value) -> change.applyAsInt(value));
     memory = change.applyAsInt(memory);
+    settled = change.applyAsInt(settled);
   }
 
   /** Two ways with equal states go on alike. It must not change afterwards. */
   List<?> state() {
-    return List.of(at, frame, entries, memory, facts, used, hasStored);
+    return List.of(at, frame, entries, memory, settled, facts, used, hasStored);
   }
 }

@@ -4,7 +4,6 @@ import static java.lang.constant.ConstantDescs.CD_boolean;
 
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
-import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.ConvertInstruction;
@@ -26,6 +25,7 @@ import quarry.runtime.sandbox.Terms.Sort;
 /** Says what each instruction makes on a {@link Way}, and what the way begins with. */
 final class WayValues {
   final Terms terms = new Terms();
+  final Acts acts;
 
   private final JobClass.Method method;
   private final int test;
@@ -41,6 +41,7 @@ final class WayValues {
     this.reach = reach;
     this.entries = entries;
     values = method.values();
+    acts = new Acts(method, reach);
   }
 
   /** A way from that instruction, which a branch leads to. */
@@ -48,6 +49,7 @@ final class WayValues {
     var way = new Way();
     way.at = at;
     way.memory = terms.unknown("memory", Sort.OTHER);
+    way.settled = way.memory;
     entries.values().forEach(name -> way.entries.put(name, terms.unknown(name, Sort.OLD)));
     for (Set<Integer> origins : values.frameAt(at)) {
       int slot = way.frame.size();
@@ -97,21 +99,16 @@ final class WayValues {
     return entries.containsKey(at);
   }
 
-  /** Whether an instruction on an entry writes it. */
-  static boolean writes(Instruction instruction) {
-    return instruction instanceof InvokeInstruction call
-        ? call.name().stringValue().matches("put|putIfAbsent|set|add")
-        : instruction instanceof ArrayStoreInstruction
-            || instruction.opcode().name().startsWith("PUT");
-  }
-
-  /** Whether the instruction is there for what it does, and not for what it gives. */
-  boolean acts(int at) {
-    Instruction instruction = values.instruction(at);
-    return !isEntry(at)
-        && (instruction instanceof InvokeInstruction call
-            ? values.usersOf(at).isEmpty() && !call.name().equalsString("<init>")
-            : writes(instruction));
+  /** Notes what the instruction, which has made that term, may have done to other memory. */
+  void affect(int at, int term, Way way, boolean isMiss) {
+    if (isEntry(at)) {
+      way.settled = Acts.stores(values.instruction(at)) ? way.memory : way.settled;
+    } else if (acts.isForItsEffect(at)) {
+      way.memory = isMiss ? terms.of("after " + at, List.of(way.memory), Sort.OTHER) : way.memory;
+      way.settled = way.memory;
+    } else if (acts.mayChangeAnOperand(at)) {
+      way.memory = terms.of("after", List.of(term), Sort.OTHER);
+    }
   }
 
   /** For a branch, it is the condition that {@link #jumpsIf} speaks of. */
@@ -130,20 +127,29 @@ final class WayValues {
     Sort sort = method.typeOf(at).equals(CD_boolean) ? Sort.FLAG : Sort.OTHER;
     if (instruction instanceof OperatorInstruction
         || instruction instanceof ConvertInstruction
-        || instruction instanceof IncrementInstruction) {
+        || instruction instanceof IncrementInstruction
+        || what.matches("java/lang/(Strict)?Math .*")) {
       return terms.of(what, operands, sort);
     }
     List<Integer> parts = new ArrayList<>(operands);
     parts.add(way.memory);
-    if (instruction instanceof InvokeInstruction call && call.name().equalsString("<init>")) {
-      int blank = parts.removeFirst();
+    boolean constructs =
+        instruction instanceof InvokeInstruction call && call.name().equalsString("<init>");
+    if (constructs || acts.listsOut(at)) {
+      int blank = constructs ? parts.removeFirst() : parts.getFirst();
       int whole = terms.created(what, parts, at);
       way.replaceValues(it -> it == blank ? whole : it);
       return whole;
     }
-    return instruction.opcode().name().contains("NEW")
-        ? terms.created(what, parts, at)
-        : terms.of(what, parts, sort);
+    boolean mayBeNew =
+        instruction instanceof InvokeInstruction
+            ? MemoKey.mayChange(method, at, reach.classes) && !Writes.onlyReads(nameOf(instruction))
+            : instruction.opcode().name().contains("NEW");
+    return mayBeNew ? terms.created(what, parts, at) : terms.of(what, parts, sort);
+  }
+
+  private static String nameOf(Instruction instruction) {
+    return instruction instanceof InvokeInstruction call ? call.name().stringValue() : "";
   }
 
   /** The value of its condition at which the branch jumps. */
@@ -169,8 +175,10 @@ final class WayValues {
 
   private int access(Instruction instruction, String entry, List<Integer> operands, Way way) {
     int held = way.entries.getOrDefault(entry, -1);
-    String called = instruction instanceof InvokeInstruction call ? call.name().stringValue() : "";
-    if (writes(instruction)) {
+    String called = nameOf(instruction);
+    if (called.equals("putIfAbsent") && !terms.is(held, Sort.OLD)) {
+      return held;
+    } else if (Acts.stores(instruction)) {
       boolean setsABit = !called.isEmpty() && operands.size() == 2;
       way.entries.put(entry, setsABit ? terms.flag(true) : operands.getLast());
       way.hasStored = true;

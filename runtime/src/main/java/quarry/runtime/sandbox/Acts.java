@@ -1,0 +1,91 @@
+package quarry.runtime.sandbox;
+
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ArrayStoreInstruction;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+
+/** What the instructions of a memo's method do, apart from giving a value. */
+final class Acts {
+  private final JobClass.Method method;
+  private final DataFlow values;
+  private final Reach reach;
+
+  Acts(JobClass.Method method, Reach reach) {
+    this.method = method;
+    this.reach = reach;
+    values = method.values();
+  }
+
+  /** Whether it stores to a field, an array or a table. */
+  static boolean stores(Instruction instruction) {
+    return instruction instanceof InvokeInstruction call
+        ? call.name().stringValue().matches("put|putIfAbsent|set|add")
+        : instruction instanceof ArrayStoreInstruction
+            || instruction.opcode().name().startsWith("PUT");
+  }
+
+  /** Whether it is there for what it does, and not for what it gives. */
+  boolean isForItsEffect(int at) {
+    Instruction instruction = values.instruction(at);
+    return instruction instanceof InvokeInstruction call
+        ? values.usersOf(at).isEmpty()
+            && !call.name().equalsString("<init>")
+            && !Conversions.isBox(call.owner().asSymbol())
+        : stores(instruction) && !listsOut(at);
+  }
+
+  /** Whether it gives a new array one of the elements that are listed in braces. */
+  boolean listsOut(int at) {
+    return values.instruction(at) instanceof ArrayStoreInstruction
+        && values.operandsOf(at).getFirst().stream()
+            .allMatch(array ->
+                array >= 0
+                    && values.instruction(array).opcode().name().endsWith("NEWARRAY")
+                    && values.instruction(values.flow.following(array)).opcode() == Opcode.DUP
+                    && values.usersOf(array).stream()
+                        .filter(user -> user.at() <= at)
+                        .allMatch(user ->
+                            user.index() == 0
+                                && values.instruction(user.at()) instanceof ArrayStoreInstruction));
+  }
+
+  /** Whether it is a call that may change what it is given, as {@code queue.poll()} does. */
+  boolean mayChangeAnOperand(int at) {
+    return values.instruction(at) instanceof InvokeInstruction call
+        && !call.name().equalsString("<init>")
+        && takesAnObject(at, _ -> true)
+        && !(reach.checker.check(call) instanceof Checker.Call
+            ? Writes.onlyReads(call.name().stringValue())
+            : WriteFree.holds(method.code(), at, reach));
+  }
+
+  /** Whether it takes an object that may change, from one of those origins. */
+  boolean takesAnObject(int at, IntPredicate origins) {
+    return values.operandsOf(at).stream()
+        .flatMap(Set::stream)
+        .anyMatch(
+            origin -> origins.test(origin) && MemoKey.mayChange(method, origin, reach.classes));
+  }
+
+  /** Whether it throws, or calls a check of the job's own that may. */
+  boolean mayObject(int at) {
+    List<DataFlow.Operand> users = values.usersOf(at);
+    return users.stream()
+            .allMatch(user -> values.instruction(user.at()) instanceof BranchInstruction)
+        && leadsToAThrow(values.instruction(at), new HashSet<>());
+  }
+
+  private boolean leadsToAThrow(Instruction instruction, Set<JobClass.Method> entered) {
+    return instruction.opcode() == Opcode.ATHROW
+        || (reach.checker.check(instruction) instanceof Checker.OwnCall(JobClass.Method callee)
+            && entered.add(callee)
+            && callee.code().stream()
+                .anyMatch(it -> it instanceof Instruction inner && leadsToAThrow(inner, entered)));
+  }
+}
