@@ -159,6 +159,22 @@ class KnownRefusalsTest {
     assertThat(PlainJava.complaintAbout(folder, "Job")).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail(value = "a value might be below 0 too", withExceptions = AssertionError.class)
+  void aMemoTakesAnyNegativeEntryForItsMark() throws IOException {
+    assertRuns(
+        """
+        static final int[] MEMO = new int[20];
+        static int fib(int n) {
+          if (MEMO[n] > 0) return MEMO[n];
+          if (MEMO[n] < 0) throw new IllegalStateException("a cycle");
+          MEMO[n] = -1;
+          return MEMO[n] = n < 2 ? 1 : fib(n - 1) + fib(n - 2);
+        }
+        static Step<?> go() { return Step.done(0).then(_ -> Step.done(fib(9))); }
+        """);
+  }
+
   private void addFastutil() throws IOException, URISyntaxException {
     var library = IntArrayList.class.getProtectionDomain().getCodeSource().getLocation().toURI();
     Files.copy(Path.of(library), folder.resolve("fastutil.jar"));
