@@ -14,4 +14,4 @@
 
 **What failed.** On paper: one code for all such objects makes their tables quadratic, and a code from the memo's key needs the key's own code at each miss.
 
-**Not covered.** A job that caches such a code in another object, and then asks for that object's, still gets it.
+**Not covered.** A job that caches such a code in another object, and then asks for that object's, still gets it. `KnownDifferencesTest` is expected to fail on that. To count the caching as asking would fail every job that interns its nodes and caches their keys' codes.

@@ -27,4 +27,25 @@ class KnownDifferencesTest {
         """;
     var _ = PlainJava.complaintAbout(Files.writeString(folder.resolve("Job.java"), source), "Job");
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "a cached hash code does not say where it came from",
+      withExceptions = AssertionError.class)
+  void aCachedIdentityHashOfAMemosObjectIsAskedFor() throws IOException {
+    String source =
+        """
+        import java.util.*; import quarry.api.*;
+        public record Job() implements Task<Integer> {
+          static final Map<Integer, Object> NODES = new HashMap<>();
+          static Object node(int n) { return NODES.computeIfAbsent(n, _ -> new Object()); }
+          static final class Key { final int hash; Key(Object node) { hash = node.hashCode(); } public int hashCode() { return hash; } }
+          record Part(int i) implements Task<Integer> {
+            public Step<Integer> run() { node(i); return Step.done(new Key(node(0)).hashCode()); }
+          }
+          public Step<Integer> run() { return Step.all(2, Part::new).then(all -> Step.done(new HashSet<>(all).size())); }
+        }
+        """;
+    var _ = PlainJava.complaintAbout(Files.writeString(folder.resolve("Job.java"), source), "Job");
+  }
 }
