@@ -11,3 +11,5 @@
 **Test.** `MendedRunTest.aMendGivesTheAnswerOrIsRefused`.
 
 **Cost.** A task that holds one of two equal static arrays or sentinels, or an edited one, cannot be replayed with `--with`.
+
+**Later.** A mend that added `indexOf` or `==` on a checked task's value, or `==` on a memo's object, printed -1 or false. The failed job had passed a copy on, since it could not tell. Such a mend is now refused if the failed job has a checked task or a memo, and the task holds an object of a class that only the mended code may compare (`NewIndexOfACheckedValue`, `NewTestOf*`).

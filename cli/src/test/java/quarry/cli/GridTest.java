@@ -183,6 +183,26 @@ class GridTest {
   }
 
   @Test
+  void aMendedSearchSaysWhatItsValueIs() throws IOException {
+    String source =
+        """
+        import java.util.*; import quarry.api.*;
+        public record Race(int[] padding) implements Task<Integer>, Minimax<Integer> {
+          public Race() { this(new int[50_000]); }
+          public List<Integer> moves(Integer left) { return left == 0 ? List.of() : List.of(left - 1); }
+          public int score(Integer left) { return -padding.length / left; }
+          public Step<Integer> run() { return Step.score(this, 3); }
+        }
+        """;
+    Path job = Files.writeString(scratch.resolve("Race.java"), source);
+    String id = asResearcher("submit", job, "--json").expect(Exit.FAILED).text("id");
+    Files.writeString(job, source.replace(" / left", ""));
+    Shell mended = asResearcher("replay", id, "--with", job).expect(Exit.OK);
+    assertThat(mended.out()).isEqualTo("-50000\n");
+    assertThat(mended.err()).contains("the score of the position at which the search failed, in 0");
+  }
+
+  @Test
   void anInputTravelsAndAResultAtCollusionZeroIsAudited() throws IOException {
     Path input = Files.writeString(scratch.resolve("in.txt"), "x".repeat(1_500_000) + "the end");
     Path value = scratch.resolve("value.json");

@@ -277,6 +277,11 @@ public final class Codec {
     return type;
   }
 
+  /** Whether one of the job's classes is of that type. */
+  boolean hasAny(Class<?> type) {
+    return classes.stream().anyMatch(type::isAssignableFrom);
+  }
+
   Class<?> classAt(int index) {
     Malformed.unless(index < classes.size(), "a value names a class that the job does not have");
     return classes.get(index);

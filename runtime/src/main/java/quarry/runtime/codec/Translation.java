@@ -15,11 +15,13 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quarry.api.CheckedTask;
 import quarry.model.Malformed;
 import quarry.runtime.sandbox.Counterparts;
 import quarry.runtime.sandbox.Handover;
 import quarry.runtime.sandbox.JobFields;
 import quarry.runtime.sandbox.LambdaSite;
+import quarry.runtime.sandbox.Shape;
 
 /**
  * Carries a task or a value over to an edited version of its job. The bytes number classes, fields
@@ -124,6 +126,39 @@ public record Translation(Version from, Version to) {
         "it now uses a static field that only the root read, and the failed job did not keep the identity of what that holds");
   }
 
+  /** A checked task or a memo passes a copy on, but only in a job that cannot tell. */
+  private void mustAskNoNewIdentity(@Nullable Object value) {
+    if (!from.codec.handover.hasMemos() && !from.codec.hasAny(CheckedTask.class)) {
+      return;
+    }
+    Reading.allIn(Collections.singletonList(value)).stream()
+        .filter(it -> !Codec.hasNoIdentity(it) && to.codec.constants.numberOf(it) < 0)
+        .map(Object::getClass)
+        .distinct()
+        .filter(type -> !Shape.isLambda(type))
+        .forEach(type ->
+            Malformed.unless(
+                !isNewlyCompared(type),
+                "it now compares objects of the class %s by identity, which the failed job did not keep if they came from a checked task or a memo"
+                    .formatted(type.getTypeName())));
+  }
+
+  /** With another such object, or with a constant. */
+  private boolean isNewlyCompared(Class<?> type) {
+    Handover now = to.codec.handover;
+    Handover before = from.codec.handover;
+    return (now.placeThatTellsApart(type) != null
+            && before.placeThatTellsApart(oldClassOf(type)) == null)
+        || (now.lookalikes.placeThatCompares(type) != null
+            && before.lookalikes.placeThatCompares(oldClassOf(type)) == null);
+  }
+
+  private Class<?> oldClassOf(Class<?> type) {
+    return Objects.equals(type.getClassLoader(), to.codec.classAt(0).getClassLoader())
+        ? from.codec.classNamed(type.getTypeName())
+        : type;
+  }
+
   /** By a comparison, or by a write to one of the two. */
   private boolean isToldFromACopy(Object object) {
     Handover handover = to.codec.handover;
@@ -182,6 +217,7 @@ public record Translation(Version from, Version to) {
     @Nullable Object readAll() {
       Object value = readWhole();
       mustHoldNoCopyOfAConstant(value);
+      mustAskNoNewIdentity(value);
       baggage.originals.add(value);
       return value;
     }
