@@ -24,6 +24,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import quarry.model.Hash;
+import quarry.peer.client.GridClient;
+import quarry.peer.client.KnownPeers;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Profile;
@@ -188,6 +191,39 @@ class FoldersTest {
     assertThat(quarry("peers", "--profile", up("grid").resolve("researcher")).out())
         .contains("owner-0")
         .doesNotContain("owner-1");
+  }
+
+  @Test
+  void theOnlyKeeperOfAJobIsRevokedOnlyByForce() throws IOException {
+    Path grid = up("grid");
+    Path researcher = grid.resolve("researcher");
+    Path cooperative = grid.resolve("cooperative");
+    String id =
+        quarry(
+                "submit",
+                example("Fib"),
+                "--profile",
+                researcher,
+                "--detach",
+                "--memory=3g",
+                "--json",
+                "--",
+                9)
+            .expect(Exit.OK)
+            .text("id");
+    String keeper;
+    Profile profile = Profile.open(researcher);
+    try (GridClient client = new GridClient(profile, KnownPeers.gateways(profile))) {
+      keeper = client.status(Hash.fromHex(id)).chain().committee().keepers().getFirst().ownerName();
+    }
+    assertThat(
+            quarry("revoke", keeper, "--dir", cooperative, "--profile", researcher)
+                .expect(Exit.BUSY)
+                .err())
+        .contains("--force");
+    assertThat(Cooperative.open(cooperative).charter().getBody().getRevokedList()).isEmpty();
+    quarry("revoke", keeper, "--force", "--dir", cooperative, "--profile", researcher)
+        .expect(Exit.OK);
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import quarry.cli.Exit;
 import quarry.cli.GridOptions;
@@ -24,6 +25,7 @@ import quarry.wire.Charter;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientReply.Arrears;
 import quarry.wire.ClientRequest;
+import quarry.wire.PeerListing;
 
 /** Changes the grid's charter. The operator's folder may be a copy that has missed some changes. */
 record Amendments(Cooperative cooperative, GridOptions grid, Output output) {
@@ -84,9 +86,19 @@ record Amendments(Cooperative cooperative, GridOptions grid, Output output) {
     return new ArrearsPoll(this::keepers, this::arrearsOf);
   }
 
+  /** Whether those online peers say that a job or result cannot do without them. */
+  boolean anyIsNeeded(Predicate<PeerListing> meant) throws IOException {
+    List<Keeper> peers = online().stream().filter(meant).map(ArrearsPoll::keeperOf).toList();
+    return arrearsOf(peers).values().stream().anyMatch(it -> it.getSole() != 0);
+  }
+
   private List<Keeper> keepers() throws IOException {
+    return ArrearsPoll.keepersAmong(grid.gateways(output), online());
+  }
+
+  private List<PeerListing> online() throws IOException {
     try (GridClient client = grid.connect(output)) {
-      return ArrearsPoll.keepersAmong(grid.gateways(output), client.peers());
+      return client.peers();
     } catch (GridException.NoAnswer e) {
       throw new Problem(Exit.NO_ANSWER, "nothing was changed: " + e.getMessage());
     }

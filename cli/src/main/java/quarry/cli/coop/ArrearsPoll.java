@@ -62,13 +62,17 @@ final class ArrearsPoll implements RevocationTurn.Grid {
             .filter(it -> it.getSteady() || fewAreSteady)
             .sorted(Comparator.comparingInt(it -> it.getAlwaysOn() ? 0 : it.getSteady() ? 1 : 2))
             .limit(MAX_ASKED)
-            .map(it -> new Keeper(contactOf(it), PeerId.from(it.getPeerKey())))
+            .map(ArrearsPoll::keeperOf)
             .toList();
     Stream<Keeper> others =
         known.stream()
             .filter(contact -> likely.stream().noneMatch(it -> contact.equals(it.contact())))
             .map(contact -> new Keeper(contact, null));
     return Stream.concat(likely.stream(), others).toList();
+  }
+
+  static Keeper keeperOf(PeerListing peer) {
+    return new Keeper(contactOf(peer), PeerId.from(peer.getPeerKey()));
   }
 
   private static @Nullable Contact contactOf(PeerListing peer) {

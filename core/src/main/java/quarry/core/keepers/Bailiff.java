@@ -2,6 +2,7 @@ package quarry.core.keepers;
 
 import java.util.HashMap;
 import java.util.Map;
+import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Trust;
 import quarry.model.Malformed;
@@ -11,8 +12,8 @@ import quarry.wire.ClientRequest;
 import quarry.wire.KeepersMessage;
 
 /**
- * Tells an operator what a peer has yet to make up for after a revocation: this one, or another
- * that the operator cannot dial.
+ * Tells an operator what a peer has yet to make up for after a revocation, and what its own would
+ * lose. That is this peer, or another that the operator cannot dial.
  */
 final class Bailiff {
   private static final long PATIENCE_MS = 5_000;
@@ -73,6 +74,25 @@ final class Bailiff {
                 committee.keepers().stream()
                     .anyMatch(it -> trust.isRevoked(it) && committee.seatOf(it.peer()) >= 0))
             .count();
-    return ClientReply.Arrears.newBuilder().setSeats(seats).setCopies(repair.backlog()).build();
+    long bare =
+        custody.tenures().stream()
+            .filter(tenure -> tenure.hasStarted() && needsThisPeer(tenure.chain().committee()))
+            .count();
+    return ClientReply.Arrears.newBuilder()
+        .setSeats(seats)
+        .setCopies(repair.backlog())
+        .setSole(bare + repair.lastCopies())
+        .build();
+  }
+
+  private boolean needsThisPeer(Committee committee) {
+    long others =
+        committee.keepers().stream()
+            .filter(it -> !context.env().trust().isRevoked(it))
+            .map(Identity::peer)
+            .filter(it -> !it.equals(context.self()) && committee.seatOf(it) >= 0)
+            .filter(context.members()::isAlive)
+            .count();
+    return others < committee.shape().quorum();
   }
 }

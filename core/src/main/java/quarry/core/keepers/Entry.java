@@ -64,6 +64,9 @@ final class Entry {
   long retryMs = Long.MIN_VALUE;
   int retries;
 
+  /** No other peer has the result, and none will take it or a revocation is not made up for. */
+  boolean isLastCopy;
+
   /** Those who have told this peer, as it left, that they have dropped a later record. */
   Set<PeerId> superseders = Set.of();
 

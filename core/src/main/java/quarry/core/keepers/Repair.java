@@ -109,6 +109,13 @@ final class Repair {
     return isSwept ? stale.size() : store.entries().size();
   }
 
+  /** How many results this peer alone has, as of their last visits. */
+  long lastCopies() {
+    return store.entries().values().stream()
+        .filter(entry -> entry.isLastCopy && !store.hasOutlivedRetention(entry))
+        .count();
+  }
+
   private boolean isAmended() {
     return serial != context.charter().getSerial()
         || revokedKeys != context.env().trust().revokedKeys();
@@ -208,7 +215,9 @@ final class Repair {
     if (holding != Holding.WHOLE) {
       unsettled.add(entry.id);
       if (entry.hasEnded() && holding != Holding.SAVING) {
-        noteTargets(entry, Placement.of(context, entry, holding).unconfirmed(), List.of());
+        Placement placement = Placement.of(context, entry, holding);
+        noteTargets(entry, placement.unconfirmed(), List.of());
+        noteIfLast(entry, placement);
       }
       if (!custody.isSaving(entry) && mayRetry(entry)) {
         complete(entry, holding, offers);
@@ -233,6 +242,7 @@ final class Repair {
     }
     List<PeerId> listers = unconfirmedListers(entry, serves);
     noteTargets(entry, placement.unconfirmed(), listers);
+    noteIfLast(entry, placement);
     if (placement.unconfirmed().isEmpty() && listers.isEmpty()) {
       entry.retries = 0;
       int enough = entry.hasEnded() ? entry.copies : context.survivors();
@@ -249,6 +259,16 @@ final class Repair {
       offer(offers, placement.unconfirmed(), exchange.recordItem(entry));
       offer(offers, listers, Exchange.listingItem(entry));
     }
+  }
+
+  /** A result that has just come is unconfirmed too, but that is no cause for alarm. */
+  private void noteIfLast(Entry entry, Placement placement) {
+    entry.isLastCopy =
+        entry.hasEnded()
+            && entry.durable
+            && placement.confirmed().isEmpty()
+            && (placement.awaited(entry).isEmpty()
+                || (stale.contains(entry.id) && !isCharterNew()));
   }
 
   /** Tries again for what this copy lacks. The others hear of a failure, and stop counting it. */

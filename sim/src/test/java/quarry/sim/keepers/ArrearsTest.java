@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.client.Answer;
 import quarry.core.keepers.Chain;
 import quarry.sim.world.SimNetwork;
@@ -25,11 +28,7 @@ class ArrearsTest {
     bench.world.runFor(30_000);
     assertThat(arrears()).containsOnly(ClientReply.Arrears.getDefaultInstance());
 
-    Station revoked = bench.keepersOf(running).getFirst();
-    Charter charter =
-        bench.world.cooperative().amend(body -> body.addRevoked(revoked.machine.id().bytes()));
-    revoked.machine.powerOff();
-    bench.up().forEach(station -> station.machine.env().trust().update(charter));
+    revoke(bench.keepersOf(running).getFirst());
 
     assertThat(arrears())
         .filteredOn(it -> it.getSeats() == 1)
@@ -101,6 +100,67 @@ class ArrearsTest {
     assertThat(Bench.got(arrearsAt(holder, gateway)).getSeats()).isOne();
     holder.machine.powerOff();
     assertThat(arrearsAt(holder, gateway)).isInstanceOf(Answer.Unknown.class);
+  }
+
+  @ParameterizedTest(name = "the spare members are {0}")
+  @ValueSource(strings = {"full", "asleep"})
+  void theLastHolderOfAResultSaysSoUntilAnotherHasACopy(String trouble) {
+    Chain job = bench.save();
+    List<Station> spares = bench.strangersTo(job);
+    List<Station> keepers = bench.keepersOf(job);
+    boolean full = trouble.equals("full");
+    spares.forEach(it -> it.machine.disk().setFull(full));
+    spares.stream().filter(_ -> !full).forEach(it -> it.machine.powerOff());
+    bench.finish(job.id());
+    for (int ms = 0; ms < 20_000; ms += 100) {
+      bench.world.runFor(100);
+      assertThat(arrears()).allMatch(it -> it.getSole() == 0);
+    }
+    assertThat(soleAfterRevoking(keepers.subList(0, 6))).isZero();
+    assertThat(soleAfterRevoking(keepers.subList(6, 7))).isOne();
+
+    spares.forEach(it -> it.machine.disk().setFull(false));
+    spares.stream().filter(_ -> !full).forEach(it -> it.machine.restart());
+    bench.world.runFor(120_000);
+    assertThat(arrears()).containsOnly(ClientReply.Arrears.getDefaultInstance());
+  }
+
+  @Test
+  void andWhileItsCopiesDoNotArrive() {
+    Chain job = bench.save();
+    bench.finish(job.id());
+    bench.world.runFor(30_000);
+    bench.world.network().filter((_, _, message) -> !message.getKeepers().hasCopy());
+    bench.keepersOf(job).subList(0, 7).forEach(this::revoke);
+    bench.world.runFor(30_000);
+    assertThat(arrears()).filteredOn(it -> it.getSole() == 1).hasSize(1);
+  }
+
+  @Test
+  void soDoesEachKeeperOfABareQuorum() {
+    Chain job = bench.save();
+    List<Station> keepers = bench.keepersOf(job);
+    bench.strangersTo(job).forEach(it -> it.machine.disk().setFull(true));
+    assertThat(soleAfterRevoking(keepers.subList(0, 2))).isZero();
+    assertThat(soleAfterRevoking(keepers.subList(2, 3))).isEqualTo(5);
+  }
+
+  /** Summed over the peers, as soon as no revocation would wait any more. */
+  private long soleAfterRevoking(List<Station> members) {
+    for (Station revoked : members) {
+      revoke(revoked);
+      BooleanSupplier settled =
+          () -> arrears().stream().allMatch(it -> it.getSeats() + it.getCopies() == 0);
+      assertThat(bench.world.runUntil(settled, 120_000)).isTrue();
+    }
+    return arrears().stream().mapToLong(ClientReply.Arrears::getSole).sum();
+  }
+
+  private void revoke(Station revoked) {
+    Charter charter =
+        bench.world.cooperative().amend(body -> body.addRevoked(revoked.machine.id().bytes()));
+    revoked.machine.powerOff();
+    bench.up().forEach(station -> station.machine.env().trust().update(charter));
   }
 
   private Answer<ClientReply.Arrears> arrearsAt(Station peer, Station gateway) {

@@ -1,0 +1,17 @@
+# `revoke` took the last copy of a result when nobody had room for it
+
+**How it showed.** Eight members held a result, and the four others had too little room. A loop revoked all eight with no wait and no warning, and the result was lost. Four revocations stranded a running job.
+
+**Found by** an independent tester (a model), on real processes.
+
+**Cause.** A revocation waited only for copies and hand-overs that were under way. "Nobody can take it" looked like "it has moved".
+
+**Fix.** After its wait, `revoke` asks the member's own peers whether they have the last copy of a result, or a seat that a quorum needs. If so it refuses, as `leave` does, unless it is given `--force`.
+That holds for a first revocation too, and from any copy of the folder.
+
+**Tests.** `FoldersTest.theOnlyKeeperOfAJobIsRevokedOnlyByForce`, and three in `ArrearsTest`.
+
+**Cost.** A member can claim to be needed, and then takes `--force`. One that is listed and silent delays its revocation by 14 s, and is then revoked. With one or two members, whoever keeps anything takes `--force`.
+Revocations can still bring a result down to one copy, and a job to a bare quorum.
+
+**What failed.** Waiting whenever a seat has no heir was not tried: on a grid with no spare member, every second revocation would take ten minutes.
