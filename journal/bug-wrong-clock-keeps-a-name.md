@@ -6,8 +6,10 @@
 
 **Cause.** A name means the job with the latest date, and the date was the submitter's own.
 
-**Fix.** Each keeper's signed offer already tells its date. If their median is more than 15 s from the submitter's clock, the job gets that date (`Dates`). Refusing the job would have stopped a machine with a wrong clock from submitting at all.
+**Fix.** Each keeper's signed offer already tells its date. If the median of theirs and the submitter's is more than 15 s from the submitter's clock, the job gets that date (`Dates`). Refusing the job would have stopped a machine with a wrong clock from submitting at all.
 
 **Test.** `WrongClockTest`.
 
 **Cost.** Jobs of one name that come within 15 s from machines whose clocks differ can still be in the wrong order. A job gets a wrong date if most of its keepers have one. One that an earlier release dated ahead keeps its name.
+
+**What failed.** At first the submitter had no vote. A second model tester showed that on two members one keeper's wrong clock then took a name from newer jobs.

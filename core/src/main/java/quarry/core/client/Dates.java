@@ -1,6 +1,7 @@
 package quarry.core.client;
 
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.keepers.Committee;
 import quarry.core.keepers.Tokens;
@@ -9,7 +10,7 @@ import quarry.wire.Charter;
 
 /**
  * Dates new jobs. A name means the job with the latest date, so this machine's clock is overruled
- * if most of a job's first keepers say that it is ahead, or that it is behind.
+ * if a job's first keepers outvote it: by saying that it is ahead, or that it is behind.
  */
 final class Dates {
   /** More than it takes to find keepers. */
@@ -26,15 +27,14 @@ final class Dates {
 
   /** The date of a committee that has just been reserved, if it is not this machine's. */
   OptionalLong overruling(Committee committee, Charter.Body charter) {
-    long[] theirs =
+    LongStream theirs =
         committee.peers().stream()
             .mapToInt(committee::seatOf)
             .filter(seat -> seat >= 0)
-            .mapToLong(seat -> Tokens.issuedMs(committee.token(seat), charter))
-            .sorted()
-            .toArray();
+            .mapToLong(seat -> Tokens.issuedMs(committee.token(seat), charter));
     long ownMs = clock.wallMs();
-    long agreedMs = Math.clamp(ownMs, theirs[(theirs.length - 1) / 2], theirs[theirs.length / 2]);
+    long[] all = LongStream.concat(theirs, LongStream.of(ownMs)).sorted().toArray();
+    long agreedMs = Math.clamp(ownMs, all[(all.length - 1) / 2], all[all.length / 2]);
     boolean isRight = agreedMs > ownMs - TOLERANCE_MS && agreedMs < ownMs + TOLERANCE_MS;
     originMs = isRight ? null : agreedMs - clock.nowMs();
     return isRight ? OptionalLong.empty() : OptionalLong.of(agreedMs);

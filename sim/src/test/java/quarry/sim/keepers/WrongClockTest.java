@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.client.Submitted;
 import quarry.core.keepers.Chain;
@@ -32,6 +33,15 @@ class WrongClockTest {
     bench.stations.subList(0, 4).forEach(it -> it.machine.shiftWallClock(2 * HOUR_MS));
     long nowMs = bench.laptop.machine.env().clock().wallMs();
     assertThat(save().job().body().getCreatedMs()).isEqualTo(nowMs);
+  }
+
+  @ParameterizedTest(name = "{1} of {0}")
+  @CsvSource({"2, 2", "3, 2"})
+  void norCanKeepersWhoTieWithTheSubmitter(int members, int wrong) {
+    Bench small = new Bench(1, members).start();
+    small.stations.subList(0, wrong).forEach(it -> it.machine.shiftWallClock(2 * HOUR_MS));
+    long nowMs = small.laptop.machine.env().clock().wallMs();
+    assertThat(small.save().job().body().getCreatedMs()).isEqualTo(nowMs);
   }
 
   @Test
