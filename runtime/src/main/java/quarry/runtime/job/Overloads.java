@@ -26,7 +26,7 @@ final class Overloads {
           Float.class,
           Character.class);
 
-  /** The same for a word with a point. Any other type comes after these. */
+  /** The same for a word with a point or an exponent. Any other type comes after these. */
   private static final List<Class<?>> FOR_REAL =
       List.of(Double.class, BigDecimal.class, Float.class);
 
@@ -52,11 +52,18 @@ final class Overloads {
   private static int distance(Constructor<?> constructor, List<String> words) {
     int distance = 0;
     for (int i = 0; i < words.size(); i++) {
-      List<Class<?>> order = words.get(i).contains(".") ? FOR_REAL : FOR_WHOLE;
+      List<Class<?>> order = orderFor(words.get(i));
       int rank = order.indexOf(kindOf(constructor, i));
-      distance += rank < 0 ? order.size() : rank;
+      distance += rank < 0 ? FOR_WHOLE.size() : rank;
     }
     return distance;
+  }
+
+  private static List<Class<?>> orderFor(String word) {
+    if (word.contains(".") || (word.matches("(?s).*\\d[eE].*") && !word.matches("(?s).*0[xX].*"))) {
+      return FOR_REAL;
+    }
+    return word.strip().matches("(?s).*[lL]") ? FOR_WHOLE.subList(1, FOR_WHOLE.size()) : FOR_WHOLE;
   }
 
   private static boolean takesSeveral(Constructor<?> constructor, int parameter) {

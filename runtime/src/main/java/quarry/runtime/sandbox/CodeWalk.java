@@ -42,6 +42,10 @@ final class CodeWalk {
       Pattern.compile(
           "java/util/.*(Tree|Sorted|Navigable|Priority|Comparator|[sS]ort|\\.(min|max|binarySearch|compare)).*");
 
+  private static final Pattern OF_NUMBERS =
+      Pattern.compile(
+          "java/util/(Arrays\\.\\w+\\(\\[[BCSIJFD].*|stream/(Int|Long|Double)Stream\\..*)");
+
   /** The first use of each class, in order. */
   final Map<JobClass, Touch> touched = new LinkedHashMap<>();
 
@@ -194,7 +198,9 @@ final class CodeWalk {
     makesTexts |=
         call.name().stringValue().matches("append|valueOf|toString|deepToString|format(ted)?")
             && call.type().stringValue().matches(".*Ljava/lang/Object;\\).*|\\(\\).*");
-    compares |= COMPARING.matcher(call.owner().asInternalName() + "." + call.name()).matches();
+    String name = call.owner().asInternalName() + "." + call.name();
+    compares |=
+        COMPARING.matcher(name).matches() && !OF_NUMBERS.matcher(name + call.type()).matches();
     List<JobClass.Method> targets = callees.possible(call);
     for (JobClass.Method target : targets) {
       touch(call.opcode() == Opcode.INVOKESTATIC ? target.owner : null, site, certain);

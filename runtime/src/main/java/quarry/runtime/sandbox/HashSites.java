@@ -18,9 +18,44 @@ final class HashSites {
       Support.call(code, IdentityHashes.class, "asking");
       itself.run();
       Support.call(code, IdentityHashes.class, "asked");
+    } else if (mayPrintAnObject(site, plan.reach)) {
+      Support.call(code.iconst_1(), IdentityHashes.class, "printing");
+      itself.run();
+      Support.call(code.iconst_0(), IdentityHashes.class, "printing");
     } else {
       itself.run();
     }
+  }
+
+  private static boolean mayPrintAnObject(Site site, Reach reach) {
+    JobClass.Method method = site.method();
+    return site.instruction() instanceof InvokeInstruction call
+        && (prints(call) || makesAText(call))
+        && reach.classes.isAuthors(method.owner.name)
+        && !method.name.equals("<clinit>")
+        && method.code().stream().anyMatch(it -> it instanceof InvokeInstruction any && prints(any))
+        && isOnlyPrinted(site.at(), method.values());
+  }
+
+  private static boolean isOnlyPrinted(int at, DataFlow values) {
+    return values.instruction(at) instanceof InvokeInstruction call
+        && (prints(call)
+            || (makesAText(call)
+                && values.usersOf(at).stream()
+                    .allMatch(user -> user.at() > at && isOnlyPrinted(user.at(), values))));
+  }
+
+  private static boolean prints(InvokeInstruction call) {
+    return call.owner().name().equalsString("java/io/PrintStream");
+  }
+
+  /** A concatenation, or one of the JDK's calls that shows an object. */
+  private static boolean makesAText(InvokeInstruction call) {
+    String name = call.name().stringValue();
+    return call.type().stringValue().endsWith(")Ljava/lang/String;")
+        && (name.startsWith(Desugar.HELPER)
+            || (call.owner().asInternalName().matches("java/(lang/String|util/Arrays)")
+                && name.matches("valueOf|format(ted)?|toString|deepToString")));
   }
 
   private static boolean asks(Site site, Reach reach) {

@@ -3,8 +3,8 @@ package quarry.runtime.sandbox;
 /**
  * Gives objects their identity hash codes, which each task counts up anew. So an object that plain
  * Java has once and tasks have a copy each, such as a memo's, has another code in each task. That
- * does a hash table no harm, but a task fails if it asks for the code or prints it. {@link
- * HashSites} writes the calls.
+ * does a hash table no harm, but a task fails if it asks for the code or its text, other than to
+ * print that. {@link HashSites} writes the calls.
  *
  * <p>An object keeps a number: its code, or 0 until it has one, with the sign set if tasks may have
  * copies of it.
@@ -22,7 +22,10 @@ public final class IdentityHashes {
   /** For rewritten code: the code is needed, and the number is not positive. Gives the new one. */
   public static int needed(int number) {
     Meter meter = Meter.current();
-    if (number < 0 && meter.hashesAskedFor > 0 && !Statics.own(meter).isBlamed()) {
+    if (number < 0
+        && meter.hashesAskedFor > 0
+        && !meter.isPrinting
+        && !Statics.own(meter).isBlamed()) {
       Statics.own(meter)
           .blame(
               Guards.here()
@@ -39,7 +42,15 @@ public final class IdentityHashes {
     Meter.current().hashesAskedFor++;
   }
 
-  /** The same: it has got it. After a throw, all of the task's later codes count as asked for. */
+  /** For rewritten code: precedes and follows a call whose text is only printed. */
+  public static void printing(boolean begins) {
+    Meter.current().isPrinting = begins;
+  }
+
+  /**
+   * For rewritten code, and for texts: it has got the code. After a throw, all of the task's later
+   * codes count as asked for.
+   */
   public static void asked() {
     Meter.current().hashesAskedFor--;
   }

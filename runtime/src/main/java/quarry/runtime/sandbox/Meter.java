@@ -84,6 +84,9 @@ public final class Meter {
   /** How many calls that ask for a hash code are running. See {@link IdentityHashes}. */
   int hashesAskedFor;
 
+  /** Whether a text is being made that is only printed. */
+  boolean isPrinting;
+
   private final Hook hook;
   private final Consumer<String> printed;
   private @Nullable PrintStream out;
@@ -136,6 +139,7 @@ public final class Meter {
     depthLeft = MAX_CALL_DEPTH;
     hashesGiven = 0;
     hashesAskedFor = 0;
+    isPrinting = false;
     laterFuel = 0;
     inEquals = false;
     own = null;
@@ -273,6 +277,7 @@ public final class Meter {
       remember(thrown);
     }
     throwIfStopped();
+    isPrinting = false;
     int unwound = Math.max(0, depthLeftHere - depthLeft);
     depthLeft = depthLeftHere;
     tick(CATCH_FUEL * (1 + unwound));

@@ -90,7 +90,15 @@ class JobPackageTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"5, 32.0", "5.0, 5.0", "5000000000, -1.0", "five, 4.0"})
+  @CsvSource({
+    "5, 32.0",
+    "5.0, 5.0",
+    "1e1, 10.0",
+    "0x1e, 1073741824.0",
+    "5L, -1.0",
+    "5000000000, -1.0",
+    "five, 4.0"
+  })
   void aNumberPicksTheConstructorThatItsLiteralWould(String word, double x) throws Exception {
     String job =
         """

@@ -48,4 +48,20 @@ class KnownDifferencesTest {
         """;
     var _ = PlainJava.complaintAbout(Files.writeString(folder.resolve("Job.java"), source), "Job");
   }
+
+  @Test
+  @ExpectedToFail(value = "a box's class is not followed", withExceptions = AssertionError.class)
+  void aMissStoresANumberInAnotherBoxThanItReturns() throws IOException {
+    String source =
+        """
+        import java.util.*; import quarry.api.*;
+        public record Job() implements Task<String> {
+          static final Map<Integer, Object> MEMO = new HashMap<>();
+          static Object letter(int n) { Object known = MEMO.get(n); if (known != null) return known; char c = (char) ('a' + n); MEMO.put(n, (int) c); return c; }
+          record Part(int i) implements Task<String> { public Step<String> run() { return Step.done("" + letter(0)); } }
+          public Step<String> run() { return Step.all(2, Part::new).then(all -> Step.done("" + all)); }
+        }
+        """;
+    var _ = PlainJava.complaintAbout(Files.writeString(folder.resolve("Job.java"), source), "Job");
+  }
 }
