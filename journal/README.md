@@ -55,6 +55,10 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [Python changed some arguments silently](bug-python-text-arguments.md)
 - [`replay --with` lost identities and orders](bug-replay-loses-identity-and-order.md)
 - [A job at f = 0 ended with a false value while the audit that exposed it still ran](bug-job-ends-before-its-audit.md)
+- [With two HTTP servers for one profile, a job could run another's code](bug-two-servers-for-one-profile.md)
+- [`replay --with` gave wrong answers for constants and for an own collection's fields](bug-replay-takes-a-copy-for-a-constant.md)
+- [One submission from a clock that was ahead kept its name for good](bug-wrong-clock-keeps-a-name.md)
+- [A name meant an older job as the holders of a list took turns to sleep (partly open)](bug-list-holders-take-turns.md)
 
 ### Plain Java
 
@@ -97,6 +101,16 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A cleared hash table of a library's showed how far it had grown](bug-cleared-table-shows-its-capacity.md)
 - [A memo's key was taken to keep what it had lost](bug-keys-that-seemed-whole.md)
 - [An `==` in `compareTo` was taken for a short cut, though it decided](bug-short-cut-that-decides.md)
+- [A static table of things seen passed for a memo](bug-seen-tables-passed-for-memos.md)
+- [Two methods, rows or objects filled one memo table differently](bug-one-table-two-meanings.md)
+- [A job caught an exception that only its empty memo threw](bug-caught-memo-exception.md)
+- [A memo's object had another hash code in each task](bug-identity-hash-of-a-memos-object.md)
+- [A helper package was trusted like a library](bug-other-packages-were-trusted.md)
+- [A constant that the root's constructor passed on arrived as a copy](bug-roots-constructor-hands-on-a-copy.md)
+- [A lone root read a stale view of a static list](bug-lone-root-reads-a-stale-view.md)
+- [A search's cost of -0.0 came back as 0.0](bug-sign-of-a-zero-cost.md)
+- [Textbook uses of static fields, and Commons Math's field matrices, failed](bug-textbook-statics-refused.md)
+- [A tree whose comparator has a tolerance answers otherwise once it has travelled (open)](bug-tree-with-a-tolerance.md)
 
 ### Lost jobs and results
 
@@ -130,6 +144,11 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A sleeper lost its seat, and a keeper that was gone kept its own](bug-wrong-seat-vacated.md)
 - [A power cut could make a sound folder look restored](bug-power-cut-looks-like-a-restore.md)
 - [A peer that could not vote still took seats](bug-seats-without-votes.md)
+- [Members who left at once could count on each other](bug-leavers-trust-stale-words.md)
+- [`revoke` took the last copy of a result when nobody had room for it](bug-revoke-takes-the-last-copy.md)
+- [`revoke` took a holder's silence for "all has moved"](bug-silent-holder-counts-as-settled.md)
+- [A slow or full heir kept a large job short of keepers](bug-slow-heir-holds-a-seat-open.md)
+- [On two members, `leave` was refused beside an idle peer](bug-lone-holder-cannot-leave.md)
 
 ### Security and crashes
 
@@ -146,6 +165,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A forged task ended the worker](bug-short-hash-ends-the-worker.md)
 - [A sweep of jobs with large roots ended the peer that took them over HTTP](bug-large-roots-end-the-peer.md)
 - [A revocation was undone by a copy of the operator's folder](bug-rival-charters.md)
+- [`rotate` from a copy of the folder readmitted a revoked member](bug-rotation-forgets-a-rival.md)
 
 ### Jobs that a liar held up
 
@@ -165,6 +185,8 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [One request for endless checks stopped other people's jobs](bug-endless-checks.md)
 - [A long false item that claimed to be quick was run by the whole grid](bug-long-lie-claims-to-be-quick.md)
 - [A witness that called every date too old held its hosts for ever](bug-witness-keeps-a-host-asking.md)
+- [One member's endless checks kept the memory that other jobs needed](bug-checks-keep-their-memory.md)
+- [A member can hide finished work from a recovery with another cut (open)](bug-rival-cut-hides-finished-work.md)
 
 ### Searches that did not end
 
@@ -182,6 +204,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [The second walk of an endless probe could fill the heap](bug-retrace-fills-the-heap.md)
 - [A long search in a cycle hid a true task after it](bug-long-search-in-a-cycle-hides-siblings.md)
 - [Games below shared tasks began each step with an empty table](bug-inlined-games-start-cold.md)
+- [An `any` waits for long searches to the left of a true task (open)](bug-any-waits-for-long-searches.md)
 
 ### Other jobs and calls that did not end, or were late
 
@@ -216,15 +239,21 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A large result could not be read over a slow link](bug-slow-link-cannot-read-a-result.md)
 - [A job with a large input was never saved over a slow uplink](bug-slow-uplink-never-saves-a-job.md)
 - [A peer on a slow link flooded it, and gave up its fetches](bug-slow-link-floods-a-peers-fetch.md)
+- [On two members, long checks held other jobs up while cores idled](bug-checks-wait-while-cores-idle.md)
+- [Frozen relays held jobs up for half a minute](bug-frozen-relays.md)
+- [A stall of 9 to 12 s in mid-upload ended a submission](bug-stall-in-mid-upload.md)
+- [Python went on watching handles that were dropped](bug-python-watches-dropped-handles.md)
 
 ### Other broken promises
 
+- [The release archive lacked the Python package](bug-archive-lacks-the-python-package.md)
 - [A saved job was told "busy"](bug-busy-but-saved.md)
 - [Python cut callbacks off at exit, and `verify` refused keys that collide](bug-callbacks-cut-off-and-colliding-keys.md)
 - [A cancel did not stop an audit](bug-cancel-does-not-stop-an-audit.md)
 - [The Java client could not do without its first contacts](bug-clients-learn-no-peers.md)
 - [A volunteer who gave one core had two busy for minutes](bug-core-limit-is-passed.md)
 - [Nothing could mend a damaged charter](bug-damaged-charter-cannot-be-mended.md)
+- [0.2.0's export of a retired job no longer verified](bug-earlier-export-of-a-retired-job.md)
 - [A project as an editor saves it was busy for ever, or a bug in Quarry](bug-editors-projects.md)
 - [A failed `service install` forgot the service's options](bug-failed-install-forgets-options.md)
 - [Status and profiles showed false figures](bug-false-figures.md)
@@ -235,17 +264,22 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A full list of jobs took no new ones](bug-full-list-hides-new-jobs.md)
 - [A client waited on the same few silent gateways](bug-gateways-behind-firewalls.md)
 - [A half-saved job keeps its keepers from leaving (open)](bug-half-saved-job-blocks-leave.md)
+- [A new job's input took a folder past `disk_mb`](bug-inputs-pass-the-disk-limit.md)
 - [`status` said that no keeper answered while most did](bug-keepers-said-not-to-answer.md)
-- [After an upgrade, a retry with the same Idempotency-Key got 409](bug-key-reused-after-upgrade.md)
+- [After an upgrade, a retry with the same Idempotency-Key got 409 (partly open)](bug-key-reused-after-upgrade.md)
 - [`submit` refused a root task that `run` accepted](bug-large-root-refused.md)
 - [The Java client threw on the status of a job with a large value](bug-large-value-in-status.md)
 - [`leave` hung if the peer was just starting](bug-leave-at-a-start-hangs.md)
 - [`quarry limits` erased comments and did not know "none"](bug-limits-file.md)
+- [One silent gateway left a researcher's list to a liar](bug-list-rests-on-one-gateway.md)
 - [A local grid did not start after a revocation, and its copy joined it](bug-local-grid-with-a-revoked-peer.md)
 - [A name of 64 hex digits found no job](bug-name-like-an-id.md)
 - [After a blackout, a stale ledger could still send a job back by several rounds](bug-named-holder-outranks-progress.md)
+- [A researcher who is revoked and invited again has an empty list (partly open)](bug-new-invitation-loses-the-list.md)
 - [An offline peer logged every dial](bug-offline-peer-floods-its-log.md)
+- [An old copy of the operator's folder gave out a revoked key](bug-old-copy-gives-a-revoked-key.md)
 - [Release 0.2.0 opened data that it could not read](bug-old-release-opens-new-data.md)
+- [One thread's mistake failed the other calls of a shared Java client](bug-one-thread-fails-a-shared-client.md)
 - [Two taps cancelled a job, and the page showed false things](bug-page-cancels-by-accident.md)
 - [A full disk made a valid job "refused", and bad jobs gave 500](bug-passing-trouble-refused.md)
 - [An ended job's profile differed between peers](bug-profiles-differ.md)
@@ -257,7 +291,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A restored folder that was then rotated cannot renew later members](bug-renewal-after-restore-and-rotation.md)
 - [Following the upgrade steps took away the right to submit](bug-renewal-drops-terms.md)
 - [Replacing all first contacts split the grid for half an hour](bug-replaced-contacts-split-the-grid.md)
-- [`replay --with` cannot run a failure inside a search (open)](bug-replay-of-a-search.md)
+- [`replay --with` could not run a failure inside a search](bug-replay-of-a-search.md)
 - [A retired or revoked job was called certified](bug-retired-job-called-certified.md)
 - [A keyed retry of a resumption was refused though its job was saved](bug-retried-resumption-refused.md)
 - [submit said "refused" of a saved job if its ticket did not fit the disk](bug-saved-but-refused.md)
@@ -267,6 +301,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A few holders on slow links held up a fast peer's fetch](bug-slow-holders-hold-up-a-fast-peer.md)
 - [`status` called a live job stranded while large values crossed slow links](bug-slow-links-look-stranded.md)
 - [Four small faults of the clients](bug-small-faults-of-the-clients.md)
+- [A peer with many jobs threw while it sorted them](bug-sort-by-a-moving-clock.md)
 - [A frozen gateway made a waiting client leak threads](bug-threads-wait-for-a-frozen-gateway.md)
 - [A crash forgot ten minutes of traffic](bug-traffic-forgotten-in-a-crash.md)
 - [A failed fetch was called a result that does not repeat](bug-unfetched-checks.md)
