@@ -2,7 +2,6 @@ package quarry.core.stealing;
 
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.identity.OwnerId;
 import quarry.core.kernel.Clock;
 import quarry.core.stealing.Workload.Surplus;
+import quarry.model.Hash;
 import quarry.wire.StealingMessage.Usage;
 
 /**
@@ -181,8 +181,9 @@ final class Shares {
 
   /** For one sort. It reads each figure once, since the census may go stale meanwhile. */
   Comparator<Demand> poorestFirst() {
-    IdentityHashMap<Demand, Double> cores = new IdentityHashMap<>();
-    return Comparator.comparingDouble(demand -> cores.computeIfAbsent(demand, this::gridCores));
+    Map<Hash, Double> cores = new HashMap<>();
+    return Comparator.comparingDouble(
+        demand -> cores.computeIfAbsent(demand.job().id(), _ -> gridCores(demand)));
   }
 
   double gridCores(OwnerId researcher, long turn) {
