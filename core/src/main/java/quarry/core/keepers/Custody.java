@@ -18,6 +18,7 @@ import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Clock;
+import quarry.core.kernel.Rounds;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.Busy;
@@ -36,6 +37,7 @@ final class Custody implements Tenure.Holder {
   private static final int MAX_ABANDONED = 16_384;
   private static final int MAX_GREETED_JOBS = 256;
   private static final int MAX_GREETINGS = 64;
+  private static final int ASKS_PER_TICK = 256;
 
   /** What a keeper knows of its own past in a committee. */
   private enum Past {
@@ -78,6 +80,7 @@ final class Custody implements Tenure.Holder {
   /** The first keepers that have saved a job which this peer has yet to. */
   private final Lru<Hash, Lru<PeerId, Boolean>> greetings = new Lru<>(MAX_GREETED_JOBS);
 
+  private final Rounds<Tenure> rounds = new Rounds<>(ASKS_PER_TICK);
   private boolean ticking;
 
   /** Tells {@code changed} of each job about which there is something new to say. */
@@ -454,25 +457,27 @@ final class Custody implements Tenure.Holder {
   }
 
   private void tick() {
-    for (Tenure tenure : tenures()) {
-      Entry entry = store.find(tenure.chain().id());
-      if (entry != null && tenure.isSuperseded() && store.hasOutlivedRetention(entry)) {
-        // Until then, peers still hold the signed decision, and only that counts.
-        context.env().monitor().event("keepers_superseded", entry.id.toString());
-        forget(entry, entry.rank + 2);
-      } else if (entry != null && tenure.isDoomed() && !maySaveAnew(tenure.chain())) {
-        abandon(entry);
-      } else if (entry != null && entry.onTrial && tenure.hasWaitedInVain()) {
-        forget(entry);
-      } else {
-        tenure.tick();
-      }
-    }
+    rounds.beat(tenures.values(), this::tick);
     RightOfWay.enforce(tenures(), vault);
     ticking = !tenures.isEmpty();
     if (ticking) {
       tickLater();
     }
+  }
+
+  private int tick(Tenure tenure) {
+    Hash id = tenure.chain().id();
+    Entry entry = tenure.equals(tenures.get(id)) ? store.find(id) : null;
+    if (entry != null && tenure.isSuperseded() && store.hasOutlivedRetention(entry)) {
+      // Until then, peers still hold the signed decision, and only that counts.
+      context.env().monitor().event("keepers_superseded", entry.id.toString());
+      forget(entry, entry.rank + 2);
+    } else if (entry != null && tenure.isDoomed() && !maySaveAnew(tenure.chain())) {
+      abandon(entry);
+    } else if (entry != null && entry.onTrial && tenure.hasWaitedInVain()) {
+      forget(entry);
+    }
+    return tenure.tick();
   }
 
   private void tickLater() {

@@ -31,7 +31,8 @@ final class FindInquiry extends Inquiry {
     this.request = request;
   }
 
-  void begin() {
+  void begin(boolean inCrowd) {
+    isPatient = inCrowd && request.getWaitMs() > 0 && !request.hasCancellation();
     long waitMs = Math.clamp(request.getWaitMs(), 0, MAX_WAIT_MS);
     call.after(
         waitMs,

@@ -27,6 +27,7 @@ import quarry.wire.PeerListing;
 final class Gateway {
   private static final int MAX_CALLS = 8_192;
   private static final int MAX_CALLS_PER_OWNER = 1_024;
+  private static final int CROWD_OF_CALLS = 64;
   private static final int MAX_CHUNKS_PER_SAVE = 512;
   private static final String OWN_DISK_FULL = "the disk of the peer that was asked is full";
 
@@ -231,7 +232,7 @@ final class Gateway {
     FindInquiry inquiry =
         new FindInquiry(context, call, request, entry != null ? entry.chain : followed.get(id));
     register(inquiry);
-    inquiry.begin();
+    inquiry.begin(calls > CROWD_OF_CALLS);
   }
 
   private void settleAccount(Hash id, ClientReply reply, Call call) {

@@ -53,6 +53,9 @@ abstract class Inquiry {
   @Nullable Chain chain;
   Refusal refusal = Refusal.getDefaultInstance();
 
+  /** Whether it asks only twice, and then to renew watches. In a crowd, repeats delay answers. */
+  boolean isPatient;
+
   private final Set<PeerId> pulled = new HashSet<>();
   private final Set<Integer> seatsHeard = new HashSet<>();
   private int rounds;
@@ -98,7 +101,9 @@ abstract class Inquiry {
     if (rounds % ROUNDS_PER_WATCH != 0) {
       targets.removeIf(this::isWatching);
     }
-    targets.forEach(peer -> ask(peer, false));
+    if (!isPatient || rounds == 1 || rounds % ROUNDS_PER_WATCH == 0) {
+      targets.forEach(peer -> ask(peer, false));
+    }
     rounds++;
     call.after(ROUND_MS, this::round);
   }

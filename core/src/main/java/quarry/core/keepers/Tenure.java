@@ -12,6 +12,7 @@ import quarry.core.cache.Lru;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.model.Hash;
+import quarry.model.Hasher;
 import quarry.model.Malformed;
 import quarry.wire.Decision;
 import quarry.wire.KeepersMessage;
@@ -62,6 +63,7 @@ final class Tenure {
   private final ViewTimer viewTimer = new ViewTimer();
 
   private final long[] challenges;
+  private final @Nullable Hash[] verified;
   private final BitSet holding = new BitSet();
   private final BitSet lacking = new BitSet();
   private final BitSet movedOn = new BitSet();
@@ -117,6 +119,7 @@ final class Tenure {
     CatchUp catchUp = fresh ? null : new CatchUp(question, context.env().random().nextLong() | 1);
     agreement = new Agreement(question, self, context.env().signer(), motions, stored, catchUp);
     challenges = new long[question.size()];
+    verified = new Hash[question.size()];
     holding.set(self, stored != null);
     lacking.set(self, stored == null);
     resumed = !fresh || chain.epoch() > 0;
@@ -286,7 +289,7 @@ final class Tenure {
 
   void receive(Identity from, Stand stand) {
     int seat = seatOf(from.peer());
-    question.verify(seat, stand);
+    verify(seat, stand);
     Malformed.unless(stand.getWantedCount() <= MAX_WANTED, "a keeper wants too many motions");
     stand.getWantedList().forEach(motion -> sendMotion(seat, motion));
     boolean abandoned = stand.getStatus() == Stand.Status.ABANDONED;
@@ -324,9 +327,19 @@ final class Tenure {
     advance();
   }
 
-  void tick() {
+  /** Most stands are repeats, and a crowd of jobs has more signatures than a peer remembers. */
+  private void verify(int seat, Stand stand) {
+    Hash said = Hasher.of("stand").add(stand.toBuilder().clearPleaseReply().build()).hash();
+    if (!said.equals(verified[seat])) {
+      question.verify(seat, stand);
+      verified[seat] = said;
+    }
+  }
+
+  /** Returns how many keepers it asks. */
+  int tick() {
     if (stopped) {
-      return;
+      return 0;
     }
     ticks++;
     crampedTicks = isCramped() ? crampedTicks + 1 : 0;
@@ -337,7 +350,8 @@ final class Tenure {
         started
             ? pending || !deferred.isEmpty() || anteroom.waitingBytes() > 0
             : ticks < EAGER_TICKS || ticks % EAGER_TICKS == 0;
-    asking.or(attendance.tick(hurried));
+    BitSet due = attendance.tick(hurried);
+    asking.or(due);
     if (started) {
       // Not at the start itself, where the write would delay a short job.
       agreement.noteQuorum();
@@ -358,6 +372,7 @@ final class Tenure {
       }
     }
     advance();
+    return due.cardinality();
   }
 
   private void parkIfCramped() {

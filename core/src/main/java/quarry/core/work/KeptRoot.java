@@ -76,6 +76,7 @@ final class KeptRoot implements Lent, Offering {
   private int vacantTicks;
   private int falseLeads;
   private int ticks;
+  private int told;
   private final Arrivals arrivals;
 
   KeptRoot(
@@ -196,7 +197,16 @@ final class KeptRoot implements Lent, Offering {
     }
   }
 
-  void tick() {
+  /** Returns how many messages it has sent to other keepers. */
+  int tick() {
+    int before = told;
+    if (!closed) {
+      review();
+    }
+    return told - before;
+  }
+
+  private void review() {
     account.attained(progress().getCpuMicros());
     if (payloads != null || env.clock().nowMs() < retryAtMs) {
       return;
@@ -495,6 +505,7 @@ final class KeptRoot implements Lent, Offering {
 
   private void tell(PeerId keeper, ByteString holder) {
     var message = LoanMessage.Root.newBuilder().setJobId(job().id().bytes()).setHolder(holder);
+    told++;
     WorkMessages.send(env, keeper, LoanMessage.newBuilder().setRoot(message));
   }
 }

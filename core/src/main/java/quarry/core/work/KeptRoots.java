@@ -9,12 +9,16 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
+import quarry.core.kernel.Rounds;
 import quarry.model.Hash;
 import quarry.wire.Fact;
 import quarry.wire.Progress;
 
 /** The roots of the jobs of which this peer is a keeper. */
 final class KeptRoots implements Roots {
+  private static final int MESSAGES_PER_TICK = 256;
+
+  private final Rounds<KeptRoot> rounds = new Rounds<>(MESSAGES_PER_TICK);
   private final Map<Hash, KeptRoot> roots = new LinkedHashMap<>();
   private final Function<Job, KeptRoot> newRoot;
   private final Runnable wake;
@@ -31,6 +35,10 @@ final class KeptRoots implements Roots {
 
   @Nullable KeptRoot of(Hash jobId) {
     return roots.get(jobId);
+  }
+
+  void tick() {
+    rounds.beat(roots.values(), KeptRoot::tick);
   }
 
   @Override

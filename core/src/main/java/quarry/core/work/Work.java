@@ -1,6 +1,8 @@
 package quarry.core.work;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -47,6 +49,8 @@ import quarry.wire.WorkMessage;
  * message, a timer or a step's report, changes state and then ends in {@link #settle}.
  */
 public final class Work {
+  private static final int ENDS_ASKED_AT_ONCE = 32;
+
   private final Env env;
   private final Scheduler scheduler;
   private final LieProofs lies;
@@ -61,6 +65,7 @@ public final class Work {
   private final Handover handover;
   private final KeptRoots roots;
   private final Offers offers;
+  private final Map<Hash, Job> maybeEnded = new LinkedHashMap<>();
   private @Nullable Finder finder;
   private Ends ends = (_, _) -> {};
   private long awakeAtMs;
@@ -243,7 +248,8 @@ public final class Work {
       settling = false;
     }
     // A peer with nothing in hand has no timer.
-    if (!ticking && !(holdings.shares().isEmpty() && lender.isIdle() && roots.all().isEmpty())) {
+    boolean isIdle = holdings.shares().isEmpty() && lender.isIdle() && roots.all().isEmpty();
+    if (!ticking && !(isIdle && maybeEnded.isEmpty())) {
       ticking = true;
       awakeAtMs = env.clock().wallMs();
       env.clock().after(env.clock().period(Timings.TICK_MS), this::tick);
@@ -257,9 +263,16 @@ public final class Work {
       awakeAtMs = env.clock().wallMs();
       Stream.concat(
               holdings.shares().stream().map(it -> it.job), roots.all().stream().map(KeptRoot::job))
-          .distinct()
-          .toList()
-          .forEach(this::stopIfEnded);
+          .forEach(job -> maybeEnded.putIfAbsent(job.id(), job));
+      askAfterEnds();
+    }
+  }
+
+  /** A few at a time: a busy peer also seems to have slept, and must not get busier for it. */
+  private void askAfterEnds() {
+    for (Job job : maybeEnded.values().stream().limit(ENDS_ASKED_AT_ONCE).toList()) {
+      maybeEnded.remove(job.id());
+      stopIfEnded(job);
     }
   }
 
@@ -293,6 +306,7 @@ public final class Work {
   }
 
   private void tick() {
+    askAfterEnds();
     noticeSleep();
     ticking = false;
     for (Share share : List.copyOf(holdings.shares())) {
@@ -309,7 +323,7 @@ public final class Work {
     }
     FactStore.trim(holdings.shares().stream().map(share -> share.site.store()).toList());
     lender.tick();
-    List.copyOf(roots.all()).forEach(KeptRoot::tick);
+    roots.tick();
   }
 
   private boolean isInTheWay(Share share) {
