@@ -14,7 +14,7 @@
 
 **What failed.** The first version refused memos that mark an entry to find cycles, and hits with an `assert`. `Marks` now checks as the task runs that no value equals such a mark.
 A second model tester showed that it also refused a value that is written twice, as in `put(k, min(x, y)); return min(x, y)`, and took 25 s to give up on many branches. And it passed a hit that
-changes its result, two calls of `poll` as one value, and two misses that differ only in a jump. All are mended, and are cases of the same test.
+changes its result, two calls of `poll` as one value, and two misses that differ only in a jump. Its second pass found a hit with `printf` and a miss with ten flags refused, and two textbook forms that an earlier fix had refused. All are mended, and are cases of the same test.
 
 **What stays open.** A mark that is sought by `< 0`, or is a double or an object, is refused (`KnownRefusalsTest`). A hit still passes if it throws inside the JDK, as when it unboxes a null that a call gave,
 or if it gives a box of another class than the miss (`KnownDifferencesTest`).

@@ -6,7 +6,6 @@ import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 
@@ -31,7 +30,7 @@ final class Acts {
   }
 
   /** Whether it is there for what it does, and not for what it gives. */
-  boolean isForItsEffect(int at) {
+  private boolean isForItsEffect(int at) {
     Instruction instruction = values.instruction(at);
     return instruction instanceof InvokeInstruction call
         ? values.usersOf(at).isEmpty()
@@ -61,8 +60,33 @@ final class Acts {
         && !call.name().equalsString("<init>")
         && takesAnObject(at, _ -> true)
         && !(reach.checker.check(call) instanceof Checker.Call
-            ? Writes.onlyReads(call.name().stringValue())
+            ? onlyReads(call)
             : WriteFree.holds(method.code(), at, reach));
+  }
+
+  static boolean onlyReads(InvokeInstruction call) {
+    String name = Formulas.describe(call);
+    return name.matches("java/util/Collections (max|min|empty).*")
+        || (Writes.onlyReads(call.name().stringValue()) && !name.startsWith("java/util/function/"));
+  }
+
+  /** Whether it may change something, and gives nothing that a result is made of. */
+  boolean mainlyChanges(int at) {
+    return isForItsEffect(at) || (onlyDecides(at) && mayChangeAnOperand(at));
+  }
+
+  private boolean onlyDecides(int at) {
+    return values.usersOf(at).stream()
+        .allMatch(user -> values.instruction(user.at()) instanceof BranchInstruction);
+  }
+
+  /**
+   * Whether the object is of any other use than for that call, which the array of a {@code printf}
+   * is not.
+   */
+  boolean outlives(int origin, int call) {
+    return values.usersOf(origin).stream()
+        .anyMatch(user -> user.at() != call && !listsOut(user.at()));
   }
 
   /** Whether it takes an object that may change, from one of those origins. */
@@ -75,10 +99,7 @@ final class Acts {
 
   /** Whether it throws, or calls a check of the job's own that may. */
   boolean mayObject(int at) {
-    List<DataFlow.Operand> users = values.usersOf(at);
-    return users.stream()
-            .allMatch(user -> values.instruction(user.at()) instanceof BranchInstruction)
-        && leadsToAThrow(values.instruction(at), new HashSet<>());
+    return onlyDecides(at) && leadsToAThrow(values.instruction(at), new HashSet<>());
   }
 
   private boolean leadsToAThrow(Instruction instruction, Set<JobClass.Method> entered) {

@@ -35,6 +35,7 @@ import quarry.runtime.sandbox.Terms.Sort;
  */
 final class Aftermath {
   private static final int MAX_STEPS = 50_000;
+  private static final int MAX_EXACT_ARRIVALS = 32;
 
   /** The place of a return, whose frame is only the result. */
   private static final int RETURNED = -1;
@@ -66,6 +67,7 @@ final class Aftermath {
   /** What the ways leave in the entry, if another miss may find that. */
   private final Set<Integer> left = new HashSet<>();
 
+  private final Map<Integer, Integer> arrivals = new HashMap<>();
   private int steps;
 
   /** {@code entries} are as for {@link WayValues}. */
@@ -124,6 +126,9 @@ final class Aftermath {
       left.add(miss.entries.getOrDefault(entry, -1));
     }
     liveSlots(miss).forEach(slot -> miss.used.addAll(terms.oldsIn(miss.frame.get(slot))));
+    if (missesAgain && miss.used.equals(Set.of(entry))) {
+      return returnsAtOnceLike(finding(stored, start.at, miss), miss);
+    }
     if (!hits
         && miss.used.stream()
             .anyMatch(name ->
@@ -131,12 +136,31 @@ final class Aftermath {
                     || !terms.is(miss.entries.getOrDefault(name, 0), Sort.CONSTANT))) {
       return false;
     }
-    Way hit = start.goingOnAt(flow.successors(test).get(missJumps ? 1 : 0));
-    hit.replaceValues(value -> terms.replace(value, stored, _ -> false));
-    hit.memory = miss.settled;
-    hit.settled = miss.settled;
-    hit.facts.putAll(miss.facts);
+    Way hit = finding(stored, flow.successors(test).get(missJumps ? 1 : 0), miss);
     return missesAgain || follow(hit, false, end -> endsLike(end, miss));
+  }
+
+  /** A later call, which finds what that miss has stored. */
+  private Way finding(Map<Integer, Integer> stored, int at, Way miss) {
+    Way later = start.goingOnAt(at);
+    later.replaceValues(value -> terms.replace(value, stored, _ -> false));
+    later.memory = miss.settled;
+    later.settled = miss.settled;
+    later.facts.putAll(miss.facts);
+    return later;
+  }
+
+  /** A second test may find the hit, as in {@code if (memo[n] == LOSS) return false}. */
+  private boolean returnsAtOnceLike(Way later, Way miss) {
+    if (later.at == RETURNED) {
+      return !later.hasStored && endsLike(later, miss);
+    }
+    int at = later.at;
+    List<Way> next = step(later, false);
+    return next.size() == 1
+        && (next.getFirst().at > at || next.getFirst().at == RETURNED)
+        && !made.acts.mainlyChanges(at)
+        && returnsAtOnceLike(next.getFirst(), miss);
   }
 
   private boolean endsLike(Way hit, Way miss) {
@@ -198,7 +222,8 @@ final class Aftermath {
             && hit.frame.getLast() == terms.constant(ConstantDescs.NULL);
     return unboxesNull
         || made.acts.mayObject(at)
-        || (made.acts.isForItsEffect(at) && made.acts.takesAnObject(at, this::isMadeByTheHit));
+        || (made.acts.mainlyChanges(at)
+            && made.acts.takesAnObject(at, it -> isMadeByTheHit(it) && made.acts.outlives(it, at)));
   }
 
   private boolean isMadeByTheHit(int origin) {
@@ -337,6 +362,9 @@ final class Aftermath {
         way.frame.set(slot, terms.flag(false));
       }
     }
+    if (arrivals.merge(way.at, 1, Integer::sum) > MAX_EXACT_ARRIVALS && !afterHit.get(way.at)) {
+      forgetConstants(way);
+    }
     Map<Integer, Integer> names = new HashMap<>();
     way.replaceValues(value ->
         isOwn.test(value)
@@ -352,6 +380,22 @@ final class Aftermath {
     facts.forEach((fact, holds) -> way.facts.put(terms.replace(fact, names, isOwn), holds));
     way.facts.remove(-1);
     return way;
+  }
+
+  /** Each flag and each fact doubles the ways. */
+  private void forgetConstants(Way way) {
+    way.facts.keySet().removeIf(fact -> fact != condition);
+    for (int slot = 0; slot < locals; slot++) {
+      int value = way.frame.get(slot);
+      boolean isFlag = value == terms.flag(true) || value == terms.flag(false);
+      if (terms.is(value, Sort.CONSTANT) && isLive(slot, way.at) && !isLiveAfterwards(slot)) {
+        way.frame.set(slot, terms.unknown("constant " + slot, isFlag ? Sort.FLAG : Sort.OTHER));
+      }
+    }
+  }
+
+  private boolean isLiveAfterwards(int slot) {
+    return isLive(slot, flow.successors(test).get(missJumps ? 1 : 0));
   }
 
   private boolean isMade(int term) {

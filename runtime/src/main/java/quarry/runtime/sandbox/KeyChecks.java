@@ -41,7 +41,9 @@ public final class KeyChecks {
 
   /** A null has the text "null" too, and a dash at the end may be the next number's sign. */
   public static void unmistakable(String text, boolean precedesADash, String place) {
-    check(text == null || !(text.equals("null") || (precedesADash && text.endsWith("-"))), place);
+    check(
+        text == null || !(text.equals("null") || (precedesADash && text.endsWith("-"))),
+        place + ", with a text that is \"null\" or ends in its separator,");
   }
 
   private static boolean fits(long value, long bits) {

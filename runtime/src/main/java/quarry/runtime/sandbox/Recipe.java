@@ -2,11 +2,13 @@ package quarry.runtime.sandbox;
 
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.IncrementInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.LookupSwitchInstruction;
+import java.lang.classfile.instruction.OperatorInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.classfile.instruction.SwitchCase;
 import java.lang.classfile.instruction.TableSwitchInstruction;
@@ -100,6 +102,13 @@ final class Recipe {
     }
     int start = memo.start().at();
     for (int at : memo.miss.stream().toArray()) {
+      int second = values.flow.following(at);
+      if (makesAPart(second) || makesAPart(values.flow.following(second))) {
+        continue;
+      } else if (partMadeAt(at) >= 0) {
+        steps.add("key " + partMadeAt(at));
+        continue;
+      }
       add(
           values.instruction(at),
           new HashSet<>(),
@@ -112,6 +121,42 @@ final class Recipe {
           });
       addJumps(values.flow, at, memo.miss);
     }
+  }
+
+  /** The part of the key that the instruction loads, or works out as in {@code n - 1}; or -1. */
+  private int partMadeAt(int at) {
+    if (values.instruction(at) instanceof LoadInstruction load && isSteady(at)) {
+      return partOf(values.frameAt(memo.start().at()).get(load.slot()));
+    }
+    return makesAPart(at) ? partOf(Set.of(at)) : -1;
+  }
+
+  /** Whether it gives a part of the key from the two instructions before it. */
+  private boolean makesAPart(int at) {
+    Flow flow = values.flow;
+    return memo.miss.get(at)
+        && values.instruction(at) instanceof OperatorInstruction
+        && values.operandsOf(at).size() == 2
+        && isSteady(flow.preceding(at))
+        && isSteady(flow.preceding(flow.preceding(at)))
+        && flow.jumpersTo(at).isEmpty()
+        && flow.jumpersTo(flow.preceding(at)).isEmpty()
+        && partOf(Set.of(at)) >= 0;
+  }
+
+  /** Whether it pushes a constant, or a variable that the miss leaves alone. */
+  private boolean isSteady(int at) {
+    return values.instruction(at) instanceof LoadInstruction load
+        ? memo.miss.stream()
+            .mapToObj(values::instruction)
+            .noneMatch(it ->
+                (it instanceof StoreInstruction store && store.slot() == load.slot())
+                    || (it instanceof IncrementInstruction step && step.slot() == load.slot()))
+        : values.instruction(at) instanceof ConstantInstruction;
+  }
+
+  private int partOf(Set<Integer> origins) {
+    return keys.stream().map(formulas::of).toList().indexOf(formulas.of(origins));
   }
 
   /** A target is named by how many of those instructions precede it. */
@@ -135,7 +180,7 @@ final class Recipe {
   }
 
   private void addInput(Set<Integer> origins) {
-    int part = keys.stream().map(formulas::of).toList().indexOf(formulas.of(origins));
+    int part = partOf(origins);
     if (part >= 0) {
       steps.add("key " + part);
     } else {

@@ -103,7 +103,7 @@ final class WayValues {
   void affect(int at, int term, Way way, boolean isMiss) {
     if (isEntry(at)) {
       way.settled = Acts.stores(values.instruction(at)) ? way.memory : way.settled;
-    } else if (acts.isForItsEffect(at)) {
+    } else if (acts.mainlyChanges(at)) {
       way.memory = isMiss ? terms.of("after " + at, List.of(way.memory), Sort.OTHER) : way.memory;
       way.settled = way.memory;
     } else if (acts.mayChangeAnOperand(at)) {
@@ -142,8 +142,8 @@ final class WayValues {
       return whole;
     }
     boolean mayBeNew =
-        instruction instanceof InvokeInstruction
-            ? MemoKey.mayChange(method, at, reach.classes) && !Writes.onlyReads(nameOf(instruction))
+        instruction instanceof InvokeInstruction call
+            ? MemoKey.mayChange(method, at, reach.classes) && !Acts.onlyReads(call)
             : instruction.opcode().name().contains("NEW");
     return mayBeNew ? terms.created(what, parts, at) : terms.of(what, parts, sort);
   }
