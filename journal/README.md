@@ -145,6 +145,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A power cut could make a sound folder look restored](bug-power-cut-looks-like-a-restore.md)
 - [A peer that could not vote still took seats](bug-seats-without-votes.md)
 - [Members who left at once could count on each other](bug-leavers-trust-stale-words.md)
+- [A crowd of unfinished jobs kept its keepers too busy to end any](bug-crowd-of-jobs.md)
 - [`revoke` took the last copy of a result when nobody had room for it](bug-revoke-takes-the-last-copy.md)
 - [`revoke` took a holder's silence for "all has moved"](bug-silent-holder-counts-as-settled.md)
 - [A slow or full heir kept a large job short of keepers](bug-slow-heir-holds-a-seat-open.md)
@@ -291,6 +292,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A restored folder that was then rotated cannot renew later members](bug-renewal-after-restore-and-rotation.md)
 - [Following the upgrade steps took away the right to submit](bug-renewal-drops-terms.md)
 - [Replacing all first contacts split the grid for half an hour](bug-replaced-contacts-split-the-grid.md)
+- [`replay --with` crashed if the task held an `Arrays.asList`](bug-replay-crashes-on-an-arrays-list.md)
 - [`replay --with` could not run a failure inside a search](bug-replay-of-a-search.md)
 - [A retired or revoked job was called certified](bug-retired-job-called-certified.md)
 - [A keyed retry of a resumption was refused though its job was saved](bug-retried-resumption-refused.md)

@@ -11,3 +11,5 @@
 **Test.** `MendedRunTest`, from `SentinelThatOnlyTheRootRead` to `ReorderedFieldsOfAnOwnComparator`.
 
 **Cost.** Copies are judged by their class, so some mends are refused that would have been right. So is any renaming of such a field.
+
+**What failed.** A second model tester showed that `==` against a constant array still passed. It now counts (`ArraySentinelThatOnlyTheRootRead` and the next two cases).

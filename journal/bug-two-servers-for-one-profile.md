@@ -11,3 +11,5 @@
 **Test.** `ApiTest.aProfileHasOneServerAtATime`.
 
 **Cost.** The second peer needs `--no-http`. A profile has one more file, `http.lock`.
+
+**What failed.** A second model tester showed that `grid up` then deleted the token of the peer that had the lock. It now takes the lock first (`FoldersTest`).

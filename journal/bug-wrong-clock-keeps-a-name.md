@@ -10,6 +10,7 @@
 
 **Test.** `WrongClockTest`.
 
-**Cost.** Jobs of one name that come within 15 s from machines whose clocks differ can still be in the wrong order. A job gets a wrong date if most of its keepers have one. One that an earlier release dated ahead keeps its name.
+**Cost.** Jobs of one name that come within 30 s from machines whose clocks differ can still be in the wrong order. A job gets a wrong date if most of its keepers have one. One that an earlier release dated ahead keeps its name.
 
 **What failed.** At first the submitter had no vote. A second model tester showed that on two members one keeper's wrong clock then took a name from newer jobs.
+And a clock just 15 s ahead put its own jobs out of order, so the error that is kept now fades out between 15 and 60 s.

@@ -27,6 +27,9 @@ import org.junit.jupiter.api.io.TempDir;
 import quarry.model.Hash;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.KnownPeers;
+import quarry.peer.disk.FolderLock;
+import quarry.peer.http.Access;
+import quarry.peer.http.WebServer;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Profile;
@@ -269,6 +272,18 @@ class FoldersTest {
     assertThat(quarry("limits", "cores=1", "traffic_mb_per_day=none", "--profile", profile).out())
         .containsPattern("traffic_mb_per_day +none");
     assertThat(file).hasContent("# mine\ncores = 1 # quiet\ntraffic_mb_per_day = none\n");
+  }
+
+  @Test
+  void aGridLeavesTheTokenOfTheResearchersOwnPeerAlone() throws IOException {
+    Path grid = up("grid");
+    quarry("grid", "down", "--dir", grid).expect(Exit.OK);
+    Path profile = grid.resolve("researcher");
+    Path token = Files.writeString(profile.resolve(Access.TOKEN_FILE_NAME), "mine");
+    try (var _ = FolderLock.acquire(profile, WebServer.LOCK_FILE_NAME, "held")) {
+      assertThat(quarry("grid", "up", "--peers", 2, "--dir", grid).err()).contains("--no-http");
+    }
+    assertThat(token).hasContent("mine");
   }
 
   private Path up(String name) {

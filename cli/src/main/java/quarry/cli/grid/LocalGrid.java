@@ -16,6 +16,7 @@ import quarry.core.identity.Identity;
 import quarry.peer.client.GridException;
 import quarry.peer.disk.FolderLock;
 import quarry.peer.http.Access;
+import quarry.peer.http.WebServer;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
@@ -248,7 +249,11 @@ public final class LocalGrid {
         // So that scripts and commands see the same jobs.
         args.add("--http-for=" + researcher());
       }
-      Files.deleteIfExists(httpFolder(index).resolve(Access.TOKEN_FILE_NAME));
+      Path served = httpFolder(index);
+      String refusal = "another peer serves HTTP for " + served + "; restart it with --no-http";
+      try (var _ = FolderLock.acquire(served, WebServer.LOCK_FILE_NAME, refusal)) {
+        Files.deleteIfExists(served.resolve(Access.TOKEN_FILE_NAME));
+      }
       Process process = JavaProcess.forPeer(Quarry.class, args, log(index)).start();
       peers.set(index, new Entry(process.pid(), peer.address(), data.toString(), peer.slots()));
       save();

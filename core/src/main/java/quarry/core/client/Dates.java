@@ -16,6 +16,9 @@ final class Dates {
   /** More than it takes to find keepers. */
   private static final long TOLERANCE_MS = 15_000;
 
+  /** Past the tolerance, so many more seconds of error take one second off what is kept of it. */
+  private static final long FADE = 3;
+
   private final Clock clock;
 
   /** The keepers' date less the steady clock's time, if they overruled the last job's date. */
@@ -35,9 +38,15 @@ final class Dates {
     long ownMs = clock.wallMs();
     long[] all = LongStream.concat(theirs, LongStream.of(ownMs)).sorted().toArray();
     long agreedMs = Math.clamp(ownMs, all[(all.length - 1) / 2], all[all.length / 2]);
-    boolean isRight = agreedMs > ownMs - TOLERANCE_MS && agreedMs < ownMs + TOLERANCE_MS;
-    originMs = isRight ? null : agreedMs - clock.nowMs();
-    return isRight ? OptionalLong.empty() : OptionalLong.of(agreedMs);
+    long errorMs = Math.abs(ownMs - agreedMs);
+    if (errorMs < TOLERANCE_MS) {
+      originMs = null;
+      return OptionalLong.empty();
+    }
+    // With a jump, a clock near the tolerance would put its own jobs out of order.
+    long keptMs = Math.max(0, TOLERANCE_MS - (errorMs - TOLERANCE_MS) / FADE);
+    originMs = agreedMs - clock.nowMs();
+    return OptionalLong.of(agreedMs + Long.signum(ownMs - agreedMs) * keptMs);
   }
 
   long nowMs() {

@@ -47,7 +47,8 @@ final class Presorted {
   /** Whether a tree or heap of that kind could have come to hold the parts by adding them. */
   @SuppressWarnings("unchecked")
   static boolean isInOrder(Kind kind, List<@Nullable Object> parts) {
-    if (kind.header() == 0 || kind == Kind.ENUM_SET || kind == Kind.ENUM_MAP) {
+    if (kind.header() == 0
+        || Set.of(Kind.ENUM_SET, Kind.ENUM_MAP, Kind.TYPED_LIST).contains(kind)) {
       return true;
     }
     Comparator<Object> order =

@@ -164,6 +164,7 @@ public record Translation(Version from, Version to) {
     Handover handover = to.codec.handover;
     return to.codec.comparesObjects
         || handover.placeThatTellsApart(object.getClass()) != null
+        || handover.lookalikes.placeThatCompares(object.getClass()) != null
         || (Watch.canChange(object)
             && (handover.changesStatics || handover.mayBeWrittenIfGiven(object)));
   }

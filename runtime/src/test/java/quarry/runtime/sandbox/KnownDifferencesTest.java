@@ -64,4 +64,24 @@ class KnownDifferencesTest {
         """;
     var _ = PlainJava.complaintAbout(Files.writeString(folder.resolve("Job.java"), source), "Job");
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "the JDK's throws are not followed",
+      withExceptions = AssertionError.class)
+  void onlyAHitHasTheJdkCheckItsValue() throws IOException {
+    String source =
+        """
+        import java.util.*; import quarry.api.*;
+        public record Job() implements Task<String> {
+          static final int[] MEMO = new int[20];
+          static int times(int n) { if (MEMO[n] != 0) { Objects.checkIndex(MEMO[n], 50); return MEMO[n]; } return MEMO[n] = n * 7; }
+          record Part(int i) implements Task<Integer> {
+            public Step<Integer> run() { try { return Step.done(times(9)); } catch (RuntimeException e) { return Step.done(-1); } }
+          }
+          public Step<String> run() { return Step.all(2, Part::new).then(all -> Step.done("" + all)); }
+        }
+        """;
+    var _ = PlainJava.complaintAbout(Files.writeString(folder.resolve("Job.java"), source), "Job");
+  }
 }

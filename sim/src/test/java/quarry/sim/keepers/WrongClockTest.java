@@ -45,6 +45,15 @@ class WrongClockTest {
   }
 
   @Test
+  void aClockThatDriftsThroughTheToleranceKeepsItsOwnJobsInOrder() {
+    for (int aheadMs = 0; aheadMs < 70_000; aheadMs += 1_000) {
+      assertThat(save().id()).as("%d ms ahead", aheadMs).isEqualTo(meant());
+      bench.laptop.machine.shiftWallClock(1_000);
+      bench.world.runFor(1_000);
+    }
+  }
+
+  @Test
   void aJobThatWasJustSignedIsNotCalledTooOld() {
     bench.laptop.machine.shiftWallClock(40 * 24 * HOUR_MS);
     Station gateway = bench.stations.getFirst();
