@@ -65,3 +65,15 @@ Three more models each wrote ordinary programs first, and then programs aimed at
 | | aimed | 120 | 38 | 50 (4) | 32 |
 
 So three ordinary batches have come out clean, and no aimed one has. A model that then aimed at the fixes for the last batch found four more silent differences, and five regressions. It kept no count of its programs.
+
+Two more models did the same. The second aimed at the fixes for the first, and its counts span their versions.
+
+| Commit | Batch | Programs | Same value | Failed at a line or refused | Silent differences |
+|---|---|---|---|---|---|
+| 00019a0a | ordinary | 164 | 140 | 22 | 2: a cost of -0.0, and `== Map.of()`, which Java leaves open |
+| | aimed | 224 | 48 | 124 | 52, most from [tables of things seen](bug-seen-tables-passed-for-memos.md) |
+| 6184dc8e to 0977fe80 | ordinary | 234 | 154 | 80, of which 21 ran at 00019a0a | **0** |
+| | aimed | 145 | 23 | 114 | 8 |
+| | generated | 4,600 | 2,309 | 2,291 | **0**, against 116 at 00019a0a |
+
+The fixes of the last two batches' finds were run against those programs, and not against a fresh batch.
