@@ -177,6 +177,29 @@ One or two runs shared a lane of eight cores, at times with a build, while other
 The 31 runs after 83e6b5ae saved 4,366 jobs and made 58,661 calls, with no wrong value or lost job. Each time the judge noticed all 20 planted violations.
 The two jobs of one key each kept their own end, though the judge, which goes by name, also reported a changed end.
 
+## After the closing fixes
+
+A fifth model, which wrote none of the product, made these runs, each with a fresh seed, on the newest commit at its start.
+Two runs shared 7 to 11 cores, at times with a build, while other work ran on the machine.
+
+| Commit | Options | Saved | Calls | Violations |
+|---|---|---|---|---|
+| 0977fe80 | `--seed 954985181 --peers 5 --no-load emptied_cancel restored_cancel` | 8 | 160 | None |
+| 0977fe80 | `--seed 33096586 long_idle needle wake clocks wrong_date full_restart bridge star sieve large lids setback` | 243 | 3,192 | None |
+| 0977fe80 | `--seed 791791599 --no-load new_contacts` | 13 | 180 | None |
+| c7eeab2e | `--seed 312386064 --peers 9 --no-load emptied_cancel restored_cancel last_five` | 13 | 224 | None |
+| 732bc3a6 | `--seed 556092770 --laptops --mix data calm strike roam one_way blackout farewell stranded night` | 341 | 4,533 | **A step thread of one peer was awake 3 s after a cancel.** Probably the check's mistake: see below |
+| 732bc3a6 | `--seed 799671942 --peers 8 --no-load true_bounds long_shared graphs bulk widest deepest` | 29 | 284 | None |
+| 51a5c763 | `--seed 870956819 --peers 8 --no-load no_room cramped rot full_disks queued_retry amnesia` | 14 | 176 | None |
+| 51a5c763 | `--seed 563277218 --peers 7 --slots 2 --mix tricky --cancels 0.3 strike split old_disks damage blackout` | 162 | 2,078 | None |
+| 1e7c1bf8 | `--seed 826964797 --peers 70 --no-load forgetful faded_cancel roomless` | 18 | 449 | None |
+
+These 9 runs saved 841 jobs and made 11,276 calls. Each time the judge noticed all 20 planted violations.
+
+A worker reads its peer's messages on a step thread. One comes 20 s after each job, and in the `--laptops` run one was due in the second that was watched.
+The rule for a cancel took a single sample of such a thread for work. That run kept no samples, so this cause is not proven.
+A separate run at 732bc3a6 (seed 4242, 119 jobs, no violation) cancelled that job 14 times. Every peer stopped within 0.1 s, and later wakes took at most 0.35 ms.
+
 ## What it found
 
 | Fault | State at its last run |
@@ -204,6 +227,7 @@ No time limit was raised.
 | `new_contacts` | Added, since `desertion` replaces all first contacts only by chance |
 | `second_leave` | Added for [a tester's find](bug-second-leave-loses-a-result.md) that the check had missed |
 | `clocks`, `wrong_date` | Each retries a key from before the jumps. Under load the keys may be pruned before the jump, so this is sure only with `--no-load` |
+| The cancel after each wait for work | A peer counts as working if it has five samples, or over 5 ms of CPU time, in the same second as before. A lone sample had counted, but only if no earlier one hid it. With no cancel, the new rule names all 8 peers of 8 (seed 4243) |
 
 ## Not shown
 
