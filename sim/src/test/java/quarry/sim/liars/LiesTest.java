@@ -56,14 +56,20 @@ class LiesTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void aBlocOfOneMoreWins(int collusion) {
-    assertThat(Liars.largerBloc(new Settings(PEERS, 1, collusion)).number("wrong")).isPositive();
+    assertThat(largerBloc(1, collusion).number("wrong")).isPositive();
     // A bloc that is caught before it has had a loan wins nothing, which is rare.
     assertThat(
             LongStream.rangeClosed(2, 6)
-                .mapToObj(seed -> Liars.largerBloc(new Settings(PEERS, seed, collusion)))
+                .mapToObj(seed -> largerBloc(seed, collusion))
                 .filter(report -> report.number("wrong") > 0)
                 .limit(3))
         .hasSize(3);
+  }
+
+  private static Report largerBloc(long seed, int collusion) {
+    Report report = Liars.largerBloc(new Settings(PEERS, seed, collusion));
+    assertThat(report.number("honest_peers_shunned")).as("seed %d", seed).isZero();
+    return report;
   }
 
   @Test
