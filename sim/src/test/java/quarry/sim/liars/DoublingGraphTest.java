@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import quarry.core.facts.Facts;
+import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.WorkMessages;
@@ -27,7 +28,8 @@ import quarry.wire.Message;
 import quarry.wire.Vertex;
 
 /**
- * At f = 0 a cheat can certify any graph. Each vertex of this one lists the one before it twice.
+ * A cheat can hint at any graph, and at f = 0 certify it. Each vertex of this one lists the one
+ * before it twice.
  */
 class DoublingGraphTest {
   private static final int DOUBLINGS = 30;
@@ -74,6 +76,44 @@ class DoublingGraphTest {
     assertThat(grid.report("doublings").violations()).isEmpty();
   }
 
+  @Test
+  void aSuccessorDoesNotOpenItAsAHint() {
+    liar.markDishonest();
+    liar.machine()
+        .wrap(env -> env.withNetwork((to, truth) -> env.network().send(to, keep(env, to, truth))));
+    grid.start();
+    for (int job = 0; job < 12 && lies == 0; job++) {
+      grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 4096, 20).withSalt(job), 1);
+      assertThat(grid.finish(600_000)).isTrue();
+    }
+
+    assertThat(lies).isPositive();
+    assertThat(grid.report("doublings").violations()).isEmpty();
+  }
+
+  /** Asked to hand a task over, the liar says that it keeps the parts, and then hints at them. */
+  private Message keep(Env env, PeerId to, Message truth) {
+    if (to.equals(env.self().peer())) {
+      return truth;
+    } else if (truth.getWork().getHome().getFound().getFromHolder()) {
+      Message.Builder lie = truth.toBuilder();
+      var ledger = lie.getWorkBuilder().getHomeBuilder().getFoundBuilder().getLedgersBuilder(0);
+      ledger.getEntriesBuilderList().stream()
+          .filter(entry -> entry.hasHolder())
+          .forEach(entry -> entry.setHolder(env.self().peer().bytes()));
+      return lie.build();
+    }
+    for (LoanMessage.Report.Entry entry : truth.getWork().getLoan().getReport().getEntriesList()) {
+      if (entry.getStage() == LoanMessage.Stage.NOT_HELD) {
+        lies++;
+        var result = LoanMessage.Result.newBuilder().setTicket(entry.getTicket());
+        result.getHintBuilder().setGraph(doublings());
+        WorkMessages.send(env, to, LoanMessage.newBuilder().setResult(result));
+      }
+    }
+    return truth;
+  }
+
   /** The lender's own vote stands for that of a witness, who signs whatever hash it is shown. */
   private void answer(Job job, Host lender, Message message) {
     LoanMessage loan = message.getWork().getLoan();
@@ -114,14 +154,17 @@ class DoublingGraphTest {
   }
 
   private static Fact.Builder doublings(Hash taskId) {
+    return Fact.newBuilder().setTaskId(taskId.bytes()).setGraph(doublings());
+  }
+
+  private static Graph.Builder doublings() {
     // It names a payload of one byte, which nobody reads.
     byte[] value = ByteBuffer.allocate(38).put((byte) 0xFF).put((byte) 1).putInt(1).array();
-    Fact.Builder fact = Fact.newBuilder().setTaskId(taskId.bytes());
-    Graph.Builder graph = fact.getGraphBuilder();
+    Graph.Builder graph = Graph.newBuilder();
     graph.addVerticesBuilder().getOutcomeBuilder().setValue(ByteString.copyFrom(value));
     for (int v = 0; v < DOUBLINGS; v++) {
       graph.addVerticesBuilder().setKind(Vertex.Kind.ALL).addInputs(v).addInputs(v);
     }
-    return fact;
+    return graph;
   }
 }
