@@ -8,9 +8,9 @@
 
 **Fix.** A hinted graph is opened only if it is a tree of at most 1 MiB, and a hinted value is used only up to 64 KiB (`Hints`). The rest wait for their certificates. At f = 0 the joins of certified graphs may copy only a few times what was received (`CopyRoom`). Past that a holder runs the step itself, and a checker gives no vote.
 
-**Test.** `HintsTest`, `DoublingGraphTest`, and the lie `SWOLLEN_REPORTS` in `LiesTest`. On real processes, the first reproduction's hint now ends no peer.
+**Test.** `HintsTest`, `DoublingGraphTest`, in which one case tells the first reproduction's lie in the simulator, and the lie `SWOLLEN_REPORTS` in `LiesTest`. On real processes, the first reproduction's hint now ends no peer.
 
-That reproduction is not in the project, since its liar can only lie if a backup happens to take one of its tasks over. It once failed at 00019a0a because none did in its one job.
+That reproduction is not in the project, since its liar can only lie if a backup happens to take one of its tasks over. It once failed at 00019a0a with no lie told, most likely because none did in its one job: that run did not log take-overs.
 A copy that ran twelve such jobs in turn saw a take-over in eight of them, and sent 12 hints. All twelve jobs ended, and every peer lived.
 
 **Cost.** Work on a large value starts one check later. At f = 0, a recovered graph that uses its values more than eight times over, and for over 64 MiB, is computed again.

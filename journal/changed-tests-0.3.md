@@ -88,3 +88,36 @@ The new tests of the `peer` module that use sockets, files or unseeded chance ra
 
 Another model read that review's own repairs, and found two a little weaker: `FoldersTest` no longer saw `--timeout` try again, and a Python test had replaced the deadline that it is named for.
 Both were mended as it advised, and not read again.
+
+## Since 27d2326d
+
+A further model, which wrote none of them, read every test, resource and scenario that lost lines after 27d2326d, commit by commit, and eleven older files that the reviews above do not name.
+No limit, workload or seed was eased. "Ran" means that it was also run, and passed.
+
+| Test | What changed | Verdict | Evidence |
+|---|---|---|---|
+| `Liars` (older) | A shunned honest member is a violation, where it threw | **Weaker** for `LiesTest.aBlocOfOneMoreWins`, which reads only wrong answers. **Restored** | Ran |
+| `FoldersTest`; Python's test of patience | The two mends above | As strict as the first forms | Ran. `--timeout` must try again, and the real deadline is used |
+| `RevocationTurnTest`'s unknown holder | Moved to `ArrearsPollTest`, where the other peers answer | Right: their silence had passed for "settled", which was [the bug](bug-silent-holder-counts-as-settled.md) | Ran. The counts of questions are still exact |
+| `MendedRunTest`, `mends.java.txt` | A search is mended, where it was refused | Stricter: the value is demanded | Ran |
+| `ApiTest`, `EndlessChecksTest` | Three expected failures must now pass | Stricter; bodies and limits are the same | Read; ran `EndlessChecksTest` |
+| `ListHoldersTest` (new) | Takes the length of the sleep; repair is cut off earlier | As strict | Ran |
+| The promise check's cancel | Five samples, or over 5 ms of CPU time | Accepted | Read. It now passes up to four samples with at most 5 ms after three idle seconds, and catches late bursts that it had missed |
+| `ArrearsTest`, `BequestTest`, `Station`, `PageTest`, `JobPackageTest` | Moved helpers, a signature, more rows | As strict | Read |
+| `OperatingTest`, `Searching`, `OrdinaryJavaTest`, `Scenarios`, `StormTest`, `WaitReasonsTest` (older) | A judge, more liars, cases and seeds | Stricter | Read. The old seeds draw as before, except in `Searching` |
+| `SqliteDiskTest`, `ChainTest`, `CountTest`, `SourcesTest` (older) | Version numbers, moved helpers | As strict | Read |
+
+**Do the stand-ins hold the three reproductions on real processes?** Each fix was undone in a copy.
+
+| Reproduction | With its fix undone | Now |
+|---|---|---|
+| `HintedGraphTest` | **No stand-in failed**: not `HintsTest`, `DoublingGraphTest` or the swollen reports. A hinted graph is opened only after a take-over | `DoublingGraphTest.aSuccessorDoesNotOpenItAsAHint` tells the same lie, and runs out of heap without the fix |
+| `OneFalseHintTest` | `UnreadableHintTest` fails on one seed of two, once the backstop is undone too. The other took 450 s of its hour | It also demands the reproduction's 150 s, and takes 5. The reproduction ran unchanged |
+| `LargeGraphTest` | `TaskGraphTest` fails, and `LargeGraphsTest` does not | Held at the level of one graph. The reproduction ran unchanged |
+
+The log of [the twelve jobs](bug-hint-ends-a-peer.md) shows eight with a take-over, hints in just those, and 12 hints in all. The log of the run that missed its lie was not seen.
+
+**Can the new tests fail by chance?** Those in the simulator use no real clock, by reading. On four crowded cores none of the others failed: `FrozenRelaysTest` and `GatewayLinkTest` ran 60 times,
+the new cases of `FoldersTest` 24 or 40 times, three of `ApiTest` 8 times, and those of `GridTest` and Python 5 times.
+One race was found by reading. A local grid takes a killed peer for gone before the system has freed its locks, and starting the grid again waited only 200 ms for the lock on HTTP.
+With four busy loops for each core, that gap was 22 to 128 ms in 36 kills.
