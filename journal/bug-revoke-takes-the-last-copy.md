@@ -15,3 +15,5 @@ That holds for a first revocation too, and from any copy of the folder.
 Revocations can still bring a result down to one copy, and a job to a bare quorum.
 
 **What failed.** Waiting whenever a seat has no heir was not tried: on a grid with no spare member, every second revocation would take ten minutes.
+A second model tester lost a result by following the refusal's advice: the retry passed while the newcomer was still copying. A copy now counts as the last until another is confirmed (`ArrearsTest.andWhileALaterCopyIsOnItsWay`).
+It also showed that a refusal counted as a revocation, and held the next one up for ten minutes (`RevocationTurnTest.oneThatWasRefusedHoldsUpNoOther`).

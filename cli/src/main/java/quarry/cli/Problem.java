@@ -31,7 +31,7 @@ public final class Problem extends RuntimeException {
     return this;
   }
 
-  int status() {
+  public int status() {
     return status;
   }
 

@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.function.Consumer;
+import quarry.cli.Exit;
+import quarry.cli.Problem;
 import quarry.wire.Charter;
 
 /**
@@ -42,11 +44,17 @@ record RevocationTurn(Path folder, Grid grid, InstantSource clock, Consumer<Stri
         ByteBuffer lastMs = ByteBuffer.allocate(Long.BYTES);
         turn.read(lastMs, 0);
         awaitHandOvers(Math.min(lastMs.getLong(0), clock.millis()));
+        boolean isRefused = false;
         try {
           return revocation.make();
+        } catch (Problem problem) {
+          isRefused = problem.status() != Exit.NO_ANSWER;
+          throw problem;
         } finally {
-          // One that fails may have reached the grid all the same.
-          turn.write(lastMs.clear().putLong(0, clock.millis()), 0);
+          // One that fails otherwise may have reached the grid all the same.
+          if (!isRefused) {
+            turn.write(lastMs.clear().putLong(0, clock.millis()), 0);
+          }
         }
       }
     }

@@ -1,6 +1,7 @@
 package quarry.cli.coop;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,6 +11,8 @@ import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quarry.cli.Exit;
+import quarry.cli.Problem;
 import quarry.wire.Charter;
 
 /** Each look at the grid takes 20 made-up seconds. */
@@ -42,6 +45,17 @@ class RevocationTurnTest {
     now = now.plus(RevocationTurn.LONGEST_WAIT);
     assertThat(looksBeforeRevoking(_ -> 1)).isOne();
     assertThat(notes).singleElement().asString().contains("Warning");
+  }
+
+  @Test
+  void oneThatWasRefusedHoldsUpNoOther() throws Exception {
+    var turn = new RevocationTurn(folder, () -> false, () -> now, notes::add);
+    Amendments.Change refused =
+        () -> {
+          throw new Problem(Exit.BUSY, "nobody was revoked");
+        };
+    assertThatThrownBy(() -> turn.take(refused)).isInstanceOf(Problem.class);
+    assertThat(looksBeforeRevoking(_ -> 1)).isZero();
   }
 
   private int looksBeforeRevoking(IntUnaryOperator seatsAtLook) throws Exception {

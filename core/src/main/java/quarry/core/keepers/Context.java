@@ -22,7 +22,13 @@ import quarry.wire.KeepersMessage;
 import quarry.wire.Message;
 
 /** What the parts of a keeper share, and where things belong in the grid. */
-record Context(Env env, Members members, BlobStore blobs, PayloadStore payloads, Roots roots) {
+record Context(
+    Env env,
+    WatchedDisk disk,
+    Members members,
+    BlobStore blobs,
+    PayloadStore payloads,
+    Roots roots) {
   /** How many of the peers closest to a job are tried, when closer ones have no room. */
   static final int REACH = 64;
 
@@ -51,8 +57,11 @@ record Context(Env env, Members members, BlobStore blobs, PayloadStore payloads,
     return env.signer().sign(digest).getBytes();
   }
 
+  /** A keeper whose disk hangs misses its roll calls, so that the others stop waiting for it. */
   void send(PeerId to, KeepersMessage.Builder message) {
-    env.network().send(to, Message.newBuilder().setKeepers(message).build());
+    if (!message.hasStand() || !disk.isHung()) {
+      env.network().send(to, Message.newBuilder().setKeepers(message).build());
+    }
   }
 
   /** The peers that should keep jobs at this place, the best first. */

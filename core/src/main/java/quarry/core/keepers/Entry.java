@@ -64,8 +64,11 @@ final class Entry {
   long retryMs = Long.MIN_VALUE;
   int retries;
 
-  /** No other peer has the result, and none will take it or a revocation is not made up for. */
+  /** No other peer has the result, and not just because it is new. */
   boolean isLastCopy;
+
+  /** Whether another peer has confirmed the result since this one started. */
+  boolean wasCopied;
 
   /** Those who have told this peer, as it left, that they have dropped a later record. */
   Set<PeerId> superseders = Set.of();

@@ -70,7 +70,8 @@ public final class Keepers {
       PayloadStore payloads,
       Roots roots,
       Limits limits) {
-    context = new Context(env, members, blobs, payloads, roots);
+    var disk = new WatchedDisk(env);
+    context = new Context(env.withDisk(disk), disk, members, blobs, payloads, roots);
     Tokens tokens = new Tokens(context);
     store = new Store(context, tokens);
     index = new Index(context);

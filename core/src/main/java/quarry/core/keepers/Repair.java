@@ -263,11 +263,14 @@ final class Repair {
 
   /** A result that has just come is unconfirmed too, but that is no cause for alarm. */
   private void noteIfLast(Entry entry, Placement placement) {
+    entry.wasCopied |= entry.hasEnded() && !placement.confirmed().isEmpty();
     entry.isLastCopy =
         entry.hasEnded()
             && entry.durable
             && placement.confirmed().isEmpty()
-            && (placement.awaited(entry).isEmpty()
+            && (entry.isLastCopy
+                || entry.wasCopied
+                || placement.awaited(entry).isEmpty()
                 || (stale.contains(entry.id) && !isCharterNew()));
   }
 

@@ -28,6 +28,10 @@ public record Env(
     return new Env(signer, trust, other, network, disk, payloadDisk, workers, random, monitor);
   }
 
+  public Env withDisk(Disk other) {
+    return new Env(signer, trust, clock, network, other, payloadDisk, workers, random, monitor);
+  }
+
   public Env withWorkers(Workers other) {
     return new Env(signer, trust, clock, network, disk, payloadDisk, other, random, monitor);
   }

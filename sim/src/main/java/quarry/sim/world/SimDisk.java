@@ -39,6 +39,7 @@ public final class SimDisk implements Disk {
   private final SimPayloads payloads;
   private boolean full;
   private boolean stampless;
+  private boolean hung;
   private long lineage;
 
   SimDisk(Machine machine, RandomGenerator random) {
@@ -101,6 +102,11 @@ public final class SimDisk implements Disk {
     return lineage;
   }
 
+  /** No write returns meanwhile. */
+  public void setHung(boolean hung) {
+    this.hung = hung;
+  }
+
   /** While it is full, only writes that just delete succeed. */
   public void setFull(boolean full) {
     this.full = full;
@@ -153,6 +159,10 @@ public final class SimDisk implements Disk {
   }
 
   private void sync(int count) {
+    if (hung) {
+      machine.process().afterUs(MAX_SYNC_US, () -> sync(count));
+      return;
+    }
     SimProcess writer = machine.process();
     for (int i = 0; i < count; i++) {
       Write write = unsynced.remove();

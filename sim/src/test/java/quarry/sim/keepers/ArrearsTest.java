@@ -136,6 +136,25 @@ class ArrearsTest {
     assertThat(arrears()).filteredOn(it -> it.getSole() == 1).hasSize(1);
   }
 
+  @ParameterizedTest(name = "the others were {0}")
+  @ValueSource(strings = {"revoked", "lost"})
+  void andWhileALaterCopyIsOnItsWay(String fate) {
+    Chain job = bench.save();
+    List<Station> spares = bench.strangersTo(job);
+    spares.forEach(it -> it.machine.powerOff());
+    bench.finish(job.id());
+    bench.world.runFor(30_000);
+    bench.world.network().filter((_, _, message) -> !message.getKeepers().hasCopy());
+    List<Station> gone = bench.keepersOf(job).subList(0, 7);
+    gone.forEach(fate.equals("revoked") ? this::revoke : it -> it.machine.powerOff());
+    bench.world.runFor(120_000);
+    spares.forEach(it -> it.machine.restart());
+    for (int seconds = 0; seconds < 60; seconds++) {
+      bench.world.runFor(1_000);
+      assertThat(arrears()).filteredOn(it -> it.getSole() == 1).hasSize(1);
+    }
+  }
+
   @Test
   void soDoesEachKeeperOfABareQuorum() {
     Chain job = bench.save();

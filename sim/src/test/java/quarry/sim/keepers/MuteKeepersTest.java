@@ -47,6 +47,32 @@ class MuteKeepersTest {
     bench.assertAnswer(job.id());
   }
 
+  @Test
+  void thoseWhoseDisksHangLoseTheirSeatsAndHoldUpNoHandOver() {
+    Bench bench = new Bench(1, 12).start();
+    Chain job = bench.save();
+    bench.world.runFor(10_000);
+    List<Station> keepers = bench.keepersOf(job);
+    keepers.subList(0, 2).forEach(it -> it.machine.disk().setHung(true));
+    for (Station lost : keepers.subList(2, 4)) {
+      lost.machine.powerOff();
+      bench.world.runFor(90_000);
+    }
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
+  @Test
+  void aJobEndsOnceAllItsKeepersDisksGoOnAgain() {
+    Bench bench = new Bench(1, 8).start();
+    Chain job = bench.save();
+    bench.stations.forEach(it -> it.machine.disk().setHung(true));
+    bench.finish(job.id());
+    bench.world.runFor(300_000);
+    bench.stations.forEach(it -> it.machine.disk().setHung(false));
+    bench.assertAnswer(job.id());
+  }
+
   private static void mute(List<Station> stations, boolean mute) {
     stations.forEach(it -> it.machine.disk().setStampless(mute));
   }
