@@ -193,8 +193,13 @@ Two runs shared 7 to 11 cores, at times with a build, while other work ran on th
 | 51a5c763 | `--seed 870956819 --peers 8 --no-load no_room cramped rot full_disks queued_retry amnesia` | 14 | 176 | None |
 | 51a5c763 | `--seed 563277218 --peers 7 --slots 2 --mix tricky --cancels 0.3 strike split old_disks damage blackout` | 162 | 2,078 | None |
 | 1e7c1bf8 | `--seed 826964797 --peers 70 --no-load forgetful faded_cancel roomless` | 18 | 449 | None |
+| eecd0ec5 | `--seed 183840366 --peers 8 --no-load evictions cached_inputs overfill slow_links` | 33 | 601 | None |
+| eecd0ec5 | `--seed 309614309 --peers 5 --slots 3 --heap 512 --no-load snoop overflow glutton rivals heavy comb` | 31 | 324 | None |
+| 3fa2797b | `--seed 249463182` | 600 | 9,179 | None |
+| 3fa2797b | `--seed 116792568 --peers 18 --no-load exodus desertion slow_desertion` | 21 | 219 | None |
+| 3fa2797b | `--seed 277770465 --no-load revoke_busy revoke_researcher renewal locked crowded` | 391 | 3,273 | None |
 
-These 9 runs saved 841 jobs and made 11,276 calls. Each time the judge noticed all 20 planted violations.
+These 14 runs saved 1,917 jobs and made 24,872 calls. Each time the judge noticed all 20 planted violations.
 
 A worker reads its peer's messages on a step thread. One comes 20 s after each job, and in the `--laptops` run one was due in the second that was watched.
 The rule for a cancel took a single sample of such a thread for work. That run kept no samples, so this cause is not proven.
