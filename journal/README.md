@@ -145,6 +145,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A power cut could make a sound folder look restored](bug-power-cut-looks-like-a-restore.md)
 - [A peer that could not vote still took seats](bug-seats-without-votes.md)
 - [Members who left at once could count on each other](bug-leavers-trust-stale-words.md)
+- [Two losses, a restored folder and a restart stranded jobs](bug-two-losses-a-backup-and-a-restart.md)
 - [Two keepers whose disks hung stopped every hand-over](bug-hung-disks-stop-hand-overs.md)
 - [A crowd of unfinished jobs kept its keepers too busy to end any](bug-crowd-of-jobs.md)
 - [`revoke` took the last copy of a result when nobody had room for it](bug-revoke-takes-the-last-copy.md)

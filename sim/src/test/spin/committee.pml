@@ -199,11 +199,11 @@ inline hear(j) {
   advance(found);
   lock[i] = (lock[j] > lock[i] -> lock[j] : lock[i]);
   found = view[j] + closed[j] > (mode[i] == ASKING -> view[i] : horizon[i]);
-  /* To one that is only behind, a current answer is worth no more than a stored one. */
+  /* To one that is only behind, a current answer is worth more only beside a partial one. */
   worth = (refilledAt[j] > 0 -> (loss[i] == BLANK -> PRESENT : PARTIAL)
       : (loss[j] == BLANK -> PRESENT
       : (loss[j] == RESTORED -> PARTIAL
-      : (mode[j] == VOTING && loss[i] -> CURRENT : STORED))));
+      : (mode[j] == VOTING && (loss[i] || (LYING > 0 && BACKUPS + EMPTY_DISKS > 0)) -> CURRENT : STORED))));
   ANSWERED(j) = (worth > ANSWERED(j) -> worth : ANSWERED(j));
   LEFT(j) = (found && worth > LEFT(j) -> worth : LEFT(j))
 }
@@ -221,6 +221,7 @@ inline count(mustHaveLeft) {
     for (k : 0 .. HONEST - 1) { tally[worth] = tally[worth] + ((mustHaveLeft -> LEFT(k) : ANSWERED(k)) >= worth) }
   }
   found = (tally[CURRENT] >= ANSWERS || tally[STORED] >= ANSWERS + EXTRA
+      || (LYING > 0 && !loss[i] && tally[CURRENT] >= ANSWERS - 1 && tally[PARTIAL] >= ANSWERS)
       || (tally[PRESENT] == OTHERS && (loss[i] == RESTORED || tally[PARTIAL] >= ANSWERS)))
 }
 

@@ -12,7 +12,8 @@ import quarry.wire.Stand;
  *
  * <p>Enough are so many that one of them remembers whatever a quorum with this keeper did, although
  * b + 1 keepers lie or have an old disk without knowing it. Those that know of their loss count
- * only once every keeper has answered, when waiting can bring nothing more.
+ * only once every keeper has answered, when waiting can bring nothing more. If b > 0, one of them
+ * also counts beside keepers that have all caught up, and is then one of the b + 1.
  */
 final class CatchUp {
   private static final int UNHEARD = -2;
@@ -34,6 +35,7 @@ final class CatchUp {
   private final long challenge;
   private final int others;
   private final int needed;
+  private final boolean withstandsALiar;
   private final Map<Source, Integer> closedThrough = new HashMap<>();
   private int horizon = UNHEARD;
 
@@ -41,6 +43,7 @@ final class CatchUp {
     this.challenge = challenge;
     others = question.committee().voters() - 1;
     needed = question.committee().answersNeeded();
+    withstandsALiar = question.committee().shape().lying() > 0;
   }
 
   long challenge() {
@@ -87,6 +90,10 @@ final class CatchUp {
     int stored = own == Stand.Status.BEHIND ? needed : needed + 1;
     return count(Worth.CURRENT, leastView) >= needed
         || count(Worth.STORED, leastView) >= stored
+        || (own == Stand.Status.BEHIND
+            && withstandsALiar
+            && count(Worth.CURRENT, leastView) >= needed - 1
+            && count(Worth.PARTIAL, leastView) >= needed)
         || (count(Worth.PRESENT, leastView) == others
             && (own == Stand.Status.RESTORED || count(Worth.PARTIAL, leastView) >= needed));
   }

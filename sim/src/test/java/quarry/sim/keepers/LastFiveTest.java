@@ -308,6 +308,20 @@ class LastFiveTest {
     loseKeepersInABlackout(bench, job, 1);
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void eightMembersOutliveTwoLossesABackupAndARestart(int seed) {
+    Bench bench = new Bench(seed, 8).start();
+    Chain job = bench.save();
+    bench.world.runFor(2_000);
+    List<Machine> keepers = bench.keepersOf(job).stream().map(it -> it.machine).toList();
+    keepers.subList(0, 4).forEach(Machine::crash);
+    keepers.get(2).disk().restoreFiles(keepers.get(2).disk().snapshot());
+    keepers.subList(2, 4).forEach(Machine::restart);
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
   /** The three cannot tell this from one backup, beside two who are cut off and know of an end. */
   @Test
   @ExpectedToFail("with five members, two lost keepers leave too few to catch up from")
