@@ -198,12 +198,15 @@ Two runs shared 7 to 11 cores, at times with a build, while other work ran on th
 | 3fa2797b | `--seed 249463182` | 600 | 9,179 | None |
 | 3fa2797b | `--seed 116792568 --peers 18 --no-load exodus desertion slow_desertion` | 21 | 219 | None |
 | 3fa2797b | `--seed 277770465 --no-load revoke_busy revoke_researcher renewal locked crowded` | 391 | 3,273 | None |
+| 25abf029 | `--seed 12104565 --mix searches flapping stale_address flood revoke stranded` | 428 | 3,969 | **A step thread of the revoked member was awake in one sample.** Probably the check's mistake too |
 
-These 14 runs saved 1,917 jobs and made 24,872 calls. Each time the judge noticed all 20 planted violations.
+These 15 runs saved 2,345 jobs and made 28,841 calls. Each time the judge noticed all 20 planted violations.
 
 A worker reads its peer's messages on a step thread. One comes 20 s after each job, and in the `--laptops` run one was due in the second that was watched.
 The rule for a cancel took a single sample of such a thread for work. That run kept no samples, so this cause is not proven.
 A separate run at 732bc3a6 (seed 4242, 119 jobs, no violation) cancelled that job 14 times. Every peer stopped within 0.1 s, and later wakes took at most 0.35 ms.
+In `revoke` such a message was due too. A step gives four or five samples, and all 12 peers had refused the member's links three seconds before.
+`--seed 4244 calm revoke` tried both new rules at 25abf029, with 26 jobs and no violation.
 
 ## What it found
 
@@ -233,6 +236,7 @@ No time limit was raised.
 | `second_leave` | Added for [a tester's find](bug-second-leave-loses-a-result.md) that the check had missed |
 | `clocks`, `wrong_date` | Each retries a key from before the jumps. Under load the keys may be pruned before the jump, so this is sure only with `--no-load` |
 | The cancel after each wait for work | A peer counts as working if it has five samples, or over 5 ms of CPU time, in the same second as before. A lone sample had counted, but only if no earlier one hid it. With no cancel, the new rule names all 8 peers of 8 (seed 4243) |
+| `revoke` | Likewise, and the CPU time that the revoked peer books to researchers must not change. Before the revocation the rule must name that peer. `wake` still counts a lone sample |
 
 ## Not shown
 

@@ -2,6 +2,7 @@
 
 import signal
 import time
+from collections.abc import Callable
 
 from audit.promises.machines import Peer, Watch, wait_for
 from audit.promises.run import Run
@@ -29,26 +30,26 @@ def probe_idle(run: Run, label: str, ms: int = 400) -> None:
         run.write("idle", label=label, name=job.name, waits=waits, began=t0)
         run.cancel(job)
         if wait_for(lambda: job.end, 15):
-            late = still_working(run, peers)
+            time.sleep(3)
+            late = working_during(run, peers, lambda: time.sleep(1))
             run.expect("P30", f"a cancel frees the cores in 3 s, {label}", not late, late)
 
 
-def still_working(run: Run, peers: list[Peer]) -> list[str]:
-    """The peers whose steps run, or keep waiting for a core, in the fourth second from now.
+def working_during(run: Run, peers: list[Peer], action: Callable[[], object]) -> list[str]:
+    """The peers whose steps run, or keep waiting for a core, during the action.
 
     One sample proves nothing: a step thread also wakes, for 0.1 ms, to read a message of its peer.
     """
+    before = {peer: peer.step_cpu_ms() for peer in peers}
     watch = Watch(peers, run.now)
-    time.sleep(3)
-    t0, before = run.now(), {peer: peer.step_cpu_ms() for peer in peers}
-    time.sleep(1)
-    watch.over, late = True, []
+    action()
+    watch.over, working = True, []
     for peer in peers:
-        samples = sum(t > t0 for t in watch.busy[peer.name])
+        samples = len(watch.busy[peer.name])
         cpu_ms = sum(ms - before[peer].get(thread, 0) for thread, ms in peer.step_cpu_ms().items())
         if samples >= 5 or cpu_ms > 5:
-            late.append(f"{peer.name}: {samples} samples, {cpu_ms:.1f} ms")
-    return late
+            working.append(f"{peer.name}: {samples} samples, {cpu_ms:.1f} ms")
+    return working
 
 
 def calm(run: Run) -> None:

@@ -2,9 +2,10 @@
 
 import time
 
-from audit.promises.machines import CONTACTS, Peer, Watch, each, wait_for
+from audit.promises.machines import CONTACTS, Peer, each, wait_for
 from audit.promises.run import Run
 from audit.promises.scenarios.crashes import kill_all, leave, replace
+from audit.promises.scenarios.finding import working_during
 from audit.promises.scenarios.keepers import APART_S, lose_pairs, waiting_job
 
 SPREAD_S = 3  # For a new charter to reach a small grid.
@@ -24,24 +25,25 @@ def revoke(run: Run) -> None:
     """A member is revoked in a quiet grid, and must get none of the work that follows."""
     victim = outsider(run)
 
-    def steps_at_victim() -> list[float]:
-        watch = Watch([victim], run.now)
+    def run_a_job() -> None:
         job = run.job("wide", 100, 200)
         run.submit(job)
         wait_for(lambda: job.end, 30)
-        watch.over = True
-        return watch.busy[victim.name]
+
+    def booked() -> object:
+        return victim.get("/v1/machine")[1]["cpu_s_by_researcher"]
 
     with run.quiet():
         time.sleep(3)
-        before = steps_at_victim()
+        before = working_during(run, [victim], run_a_job)
         time.sleep(5)
         said = run.operate("revoke", victim.name)
         run.fault("revoke", [victim])
         time.sleep(SPREAD_S)
-        after = steps_at_victim()
-        met = before and said[0] == 0 and not after
-        run.expect("P48", "a revoked member gets no work", met, (len(before), said, len(after)))
+        books = booked()
+        after = working_during(run, [victim], run_a_job)
+        met = before and said[0] == 0 and not after and booked() == books
+        run.expect("P48", "a revoked member gets no work", met, (before, said, after, books))
     victim.kill()
 
 
