@@ -91,8 +91,8 @@ Both were mended as it advised, and not read again.
 
 ## Since 27d2326d
 
-A further model, which wrote none of them, read every test, resource and scenario that lost lines after 27d2326d, commit by commit, and eleven older files that the reviews above do not name.
-No limit, workload or seed was eased. "Ran" means that it was also run, and passed.
+A further model, which wrote none of them, read every test, resource and scenario that lost lines after 27d2326d, commit by commit up to 59249e1a, and eleven older files that the reviews above do not name.
+No time limit, workload or seed was eased. "Ran" means that it was also run, and passed.
 
 | Test | What changed | Verdict | Evidence |
 |---|---|---|---|
@@ -103,6 +103,8 @@ No limit, workload or seed was eased. "Ran" means that it was also run, and pass
 | `ApiTest`, `EndlessChecksTest` | Three expected failures must now pass | Stricter; bodies and limits are the same | Read; ran `EndlessChecksTest` |
 | `ListHoldersTest` (new) | Takes the length of the sleep; repair is cut off earlier | As strict | Ran |
 | The promise check's cancel | Five samples, or over 5 ms of CPU time | Accepted | Read. It now passes up to four samples with at most 5 ms after three idle seconds, and catches late bursts that it had missed |
+| The promise check's `revoke` | The same rule, for any sample; booked CPU time must not change | Accepted; looser only below 5 ms | Read. One of its steps takes 200 ms |
+| `committee.pml`, `model-check` | Follow [a wider rule for catching up](bug-two-losses-a-backup-and-a-restart.md) | No old search went. **The protocol withstands less**: an image, a liar and a restore together must now break it | Read. That is still all that 0.2.0 promised |
 | `ArrearsTest`, `BequestTest`, `Station`, `PageTest`, `JobPackageTest` | Moved helpers, a signature, more rows | As strict | Read |
 | `OperatingTest`, `Searching`, `OrdinaryJavaTest`, `Scenarios`, `StormTest`, `WaitReasonsTest` (older) | A judge, more liars, cases and seeds | Stricter | Read. The old seeds draw as before, except in `Searching` |
 | `SqliteDiskTest`, `ChainTest`, `CountTest`, `SourcesTest` (older) | Version numbers, moved helpers | As strict | Read |
