@@ -91,7 +91,7 @@ Both were mended as it advised, and not read again.
 
 ## Since 27d2326d
 
-A further model, which wrote none of them, read every test, resource and scenario that lost lines after 27d2326d, commit by commit up to 59249e1a, and eleven older files that the reviews above do not name.
+A further model, which wrote none of them, read every test, resource and scenario that lost lines after 27d2326d, commit by commit up to 6ce860bd, and eleven older files that the reviews above do not name.
 No time limit, workload or seed was eased. "Ran" means that it was also run, and passed.
 
 | Test | What changed | Verdict | Evidence |
