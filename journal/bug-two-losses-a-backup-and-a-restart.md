@@ -9,6 +9,8 @@
 **Fix.** If b > 0, a restarted keeper also catches up from one answer fewer, all from keepers that have caught up, and one from a keeper that knows of its loss. Those five meet every quorum in two keepers, so in one that has caught up.
 The restarted keeper has forgotten nothing unless its drive is an image, and then that one remembers unless it lies.
 
-**Test.** `LastFiveTest.eightMembersOutliveTwoLossesABackupAndARestart`, and `restored` in `scripts/model-check`. The lab's test is unchanged. The search of an image and a backup with no liar did not finish in 170 s, so the count above is the argument for it.
+**Test.** `LastFiveTest.eightMembersOutliveTwoLossesABackupAndARestart` and the next test, and `restored` in `scripts/model-check`. The lab's test is unchanged. The search of an image and a backup with no liar did not finish in 170 s, so the count above is the argument for it.
 
 **Cost.** A drive's image, a lying keeper and a restored or emptied disk together, in a split, can now give a cancelled job a second end. Spin shows that run. Any two of them cannot, which is what the release before promised.
+
+**What failed.** At first only a restored keeper counted, and 1 of 18 runs under load still lost a job. To a job that is newer than the backup, that keeper is empty. The simulator then stranded 23 of 720 jobs, and now none.

@@ -199,7 +199,7 @@ inline hear(j) {
   advance(found);
   lock[i] = (lock[j] > lock[i] -> lock[j] : lock[i]);
   found = view[j] + closed[j] > (mode[i] == ASKING -> view[i] : horizon[i]);
-  /* To one that is only behind, a current answer is worth more only beside a partial one. */
+  /* To one that is only behind, a current answer is worth more only beside a lesser one. */
   worth = (refilledAt[j] > 0 -> (loss[i] == BLANK -> PRESENT : PARTIAL)
       : (loss[j] == BLANK -> PRESENT
       : (loss[j] == RESTORED -> PARTIAL
@@ -221,7 +221,7 @@ inline count(mustHaveLeft) {
     for (k : 0 .. HONEST - 1) { tally[worth] = tally[worth] + ((mustHaveLeft -> LEFT(k) : ANSWERED(k)) >= worth) }
   }
   found = (tally[CURRENT] >= ANSWERS || tally[STORED] >= ANSWERS + EXTRA
-      || (LYING > 0 && !loss[i] && tally[CURRENT] >= ANSWERS - 1 && tally[PARTIAL] >= ANSWERS)
+      || (LYING > 0 && !loss[i] && tally[CURRENT] >= ANSWERS - 1 && tally[PRESENT] >= ANSWERS)
       || (tally[PRESENT] == OTHERS && (loss[i] == RESTORED || tally[PARTIAL] >= ANSWERS)))
 }
 

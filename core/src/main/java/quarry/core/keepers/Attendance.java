@@ -144,7 +144,7 @@ final class Attendance {
         || !isListed(seat);
   }
 
-  private boolean isListed(int seat) {
+  boolean isListed(int seat) {
     return context.members().isAlive(keeper(seat).peer());
   }
 

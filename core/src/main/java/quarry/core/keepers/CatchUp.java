@@ -93,7 +93,7 @@ final class CatchUp {
         || (own == Stand.Status.BEHIND
             && withstandsALiar
             && count(Worth.CURRENT, leastView) >= needed - 1
-            && count(Worth.PARTIAL, leastView) >= needed)
+            && count(Worth.PRESENT, leastView) >= needed)
         || (count(Worth.PRESENT, leastView) == others
             && (own == Stand.Status.RESTORED || count(Worth.PARTIAL, leastView) >= needed));
   }

@@ -336,7 +336,7 @@ final class Tenure {
     }
   }
 
-  /** Returns how many keepers it asks. */
+  /** Returns how many live keepers it asks. The dead send no answers to wait for. */
   int tick() {
     if (stopped) {
       return 0;
@@ -372,7 +372,7 @@ final class Tenure {
       }
     }
     advance();
-    return due.cardinality();
+    return (int) due.stream().filter(attendance::isListed).count();
   }
 
   private void parkIfCramped() {

@@ -18,7 +18,7 @@ public final class FolderLock implements AutoCloseable {
   /** On POSIX, closing any channel to a file drops all of the process's locks on it. */
   private static final Set<Path> HELD_HERE = ConcurrentHashMap.newKeySet();
 
-  private static final int ATTEMPTS = 10;
+  private static final int ATTEMPTS = 100;
   private static final long RETRY_NANOS = 20_000_000;
 
   private final Path file;
@@ -68,7 +68,10 @@ public final class FolderLock implements AutoCloseable {
     }
   }
 
-  /** Waits a moment for the lock, since {@link #isHeld} takes it for an instant. */
+  /**
+   * Waits a moment for the lock, since {@link #isHeld} takes it for an instant, and a killed peer
+   * has it for a little longer than it seems to live.
+   */
   public static FolderLock acquire(Path folder) throws IOException {
     return acquire(folder, FILE_NAME, "a peer is already running in " + folder);
   }

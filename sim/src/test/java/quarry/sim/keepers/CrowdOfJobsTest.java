@@ -58,6 +58,21 @@ class CrowdOfJobsTest {
   }
 
   @Test
+  void questionsToTheDeadDoNotPutOffTheVacatingOfASeat() {
+    Bench bench = new Bench(1, 5, new Limits(FULL, FULL)).start();
+    List<Chain> jobs = Stream.generate(bench::save).limit(480).toList();
+    bench.world.runFor(8_000);
+    bench.stations.subList(3, 5).forEach(station -> station.machine.powerOff());
+    bench.world.runFor(27_000);
+    Station restarted = bench.stations.getFirst();
+    restarted.machine.crash();
+    restarted.boot();
+    jobs.forEach(job -> bench.finish(job.id()));
+    bench.world.runFor(60_000);
+    assertThat(bench.up()).allMatch(station -> station.keepers.seats().isEmpty());
+  }
+
+  @Test
   void keepersAskWhoHoldsTheRootsAtABoundedRate() {
     Grid grid = pausedGrid();
     int asked = sent(grid.world(), 2_000, it -> it.getWork().getLoan().hasRoot());

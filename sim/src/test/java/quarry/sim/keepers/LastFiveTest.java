@@ -2,8 +2,13 @@ package quarry.sim.keepers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -320,6 +325,37 @@ class LastFiveTest {
     keepers.subList(2, 4).forEach(Machine::restart);
     bench.finish(job.id());
     bench.assertAnswer(job.id());
+  }
+
+  /** The backup is older than some of the jobs, and machines take a while to start. */
+  @Test
+  void twelveMembersOutliveThoseFaultsInTheCourseOfSeconds() {
+    for (int seed = 1; seed <= 20; seed++) {
+      Bench bench = new Bench(seed, 12).start();
+      var random = new SplittableRandom(seed);
+      List<Machine> all = bench.stations.stream().map(it -> it.machine).toList();
+      List<Chain> jobs = new ArrayList<>(Stream.generate(bench::save).limit(6).toList());
+      bench.world.runFor(random.nextInt(1_000));
+      SimDisk.Snapshot backup = all.get(8).disk().snapshot();
+      jobs.addAll(Stream.generate(bench::save).limit(6).toList());
+      all.get(0).powerOff();
+      bench.world.runFor(500);
+      all.get(8).crash();
+      all.get(8).disk().restoreFiles(backup);
+      SortedMap<Integer, Runnable> faults = new TreeMap<>();
+      faults.put(1_200, all.get(10)::crash);
+      faults.put(2_200, all.get(3)::powerOff);
+      faults.put(1 + 10 * random.nextInt(600), all.get(8)::restart);
+      faults.put(1_902 + 10 * random.nextInt(600), all.get(10)::restart);
+      int nowMs = 0;
+      for (var fault : faults.entrySet()) {
+        bench.world.runFor(fault.getKey() - nowMs);
+        nowMs = fault.getKey();
+        fault.getValue().run();
+      }
+      jobs.forEach(job -> bench.finish(job.id()));
+      jobs.forEach(job -> bench.assertAnswer(job.id()));
+    }
   }
 
   /** The three cannot tell this from one backup, beside two who are cut off and know of an end. */
