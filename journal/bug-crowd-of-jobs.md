@@ -18,6 +18,6 @@
 **Cost.** A keeper with more than about 36 jobs that need attention at once takes them in turn. Its timeouts, and a later keeper's turn to lend a root, then grow with their number.
 
 **What failed.** Questions to dead keepers used up the budget too. A second model tester lost two of five members with 480 jobs, and a restart 25 s later stranded them all, since no seat had been vacated yet.
-Only questions to live keepers now count (`questionsToTheDeadDoNotPutOffTheVacatingOfASeat`).
+Only questions to live keepers now count (`questionsToTheDeadDoNotPutOffTheVacatingOfASeat`). That case and the first then passed on real peers.
 
 **Left as it is.** Each event of the work core still walks all of a peer's jobs. That makes a crowd slow, about 20 to 40 tiny jobs a second in these runs, but it does not feed itself.

@@ -13,4 +13,4 @@ The restarted keeper has forgotten nothing unless its drive is an image, and the
 
 **Cost.** A drive's image, a lying keeper and a restored or emptied disk together, in a split, can now give a cancelled job a second end. Spin shows that run. Any two of them cannot, which is what the release before promised.
 
-**What failed.** At first only a restored keeper counted, and 1 of 18 runs under load still lost a job. To a job that is newer than the backup, that keeper is empty. The simulator then stranded 23 of 720 jobs, and now none.
+**What failed.** At first only a restored keeper counted, and 1 of 18 runs under load still lost a job. To a job that is newer than the backup, that keeper is empty. The simulator then stranded 23 of 720 jobs, and now none. The lab's script then passed 21 of 21 runs under load.
