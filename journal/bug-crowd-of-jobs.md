@@ -19,5 +19,6 @@
 
 **What failed.** Questions to dead keepers used up the budget too. A second model tester lost two of five members with 480 jobs, and a restart 25 s later stranded them all, since no seat had been vacated yet.
 Only questions to live keepers now count (`questionsToTheDeadDoNotPutOffTheVacatingOfASeat`). That case and the first then passed on real peers.
+The price is that one restart among six peers with 1,200 or 1,440 jobs sets off hand-overs again, which keep all cores busy for about 40 s, where it was 20 s.
 
 **Left as it is.** Each event of the work core still walks all of a peer's jobs. That makes a crowd slow, about 20 to 40 tiny jobs a second in these runs, but it does not feed itself.

@@ -123,3 +123,5 @@ The log of [the twelve jobs](bug-hint-ends-a-peer.md) shows eight with a take-ov
 the new cases of `FoldersTest` 24 or 40 times, three of `ApiTest` 8 times, and those of `GridTest` and Python 5 times.
 One race was found by reading. A local grid takes a killed peer for gone before the system has freed its locks, and starting the grid again waited only 200 ms for the lock on HTTP.
 With four busy loops for each core, that gap was 22 to 128 ms in 36 kills.
+
+Another model read the last two repairs (a7dbfd01 and 3fa2797b). They only add demands.
