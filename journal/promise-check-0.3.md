@@ -179,8 +179,8 @@ The two jobs of one key each kept their own end, though the judge, which goes by
 
 ## After the closing fixes
 
-A fifth model, which wrote none of the product, made these runs, each with a fresh seed, on the newest commit at its start.
-Two runs shared 7 to 11 cores, at times with a build, while other work ran on the machine.
+A fifth model, which wrote none of the product, made these runs, each with a fresh seed, on the newest code at its start.
+Two to four runs shared 7 to 14 cores, at times with a build, while other work ran on the machine.
 
 | Commit | Options | Saved | Calls | Violations |
 |---|---|---|---|---|
@@ -199,8 +199,16 @@ Two runs shared 7 to 11 cores, at times with a build, while other work ran on th
 | 3fa2797b | `--seed 116792568 --peers 18 --no-load exodus desertion slow_desertion` | 21 | 219 | None |
 | 3fa2797b | `--seed 277770465 --no-load revoke_busy revoke_researcher renewal locked crowded` | 391 | 3,273 | None |
 | 25abf029 | `--seed 12104565 --mix searches flapping stale_address flood revoke stranded` | 428 | 3,969 | **A step thread of the revoked member was awake in one sample.** Probably the check's mistake too |
+| 25abf029 | `--seed 143762811 --peers 8 --no-load second_leave` | 12 | 111 | None |
+| f97c55a3 | `--seed 260997334 --peers 14 --liars 2 strike split three_way lossy workers blackout` | 240 | 4,974 | None |
+| e3bf1a4a | `--seed 906346982 --peers 5 --no-load emptied_cancel restored_cancel` | 8 | 149 | None |
+| e3bf1a4a | `--seed 886072947 --peers 13 --liars 1 --cancels 0.3 strike old_disks split flapping damage blackout shutdown attrition` | 489 | 7,436 | None |
+| e3bf1a4a | `--seed 123747108 --peers 9 --no-load emptied_cancel restored_cancel last_five` | 13 | 231 | None |
+| e3bf1a4a | `--seed 236607591 --no-load revoke_busy revoke_researcher renewal locked crowded` | 391 | 3,283 | None |
+| e3bf1a4a | `--seed 694409704 --no-load slow_leave leave_and_crash` | 17 | 147 | None |
+| e3bf1a4a | `--seed 580590485 --peers 10 --liars 1 --no-load stubborn` | 88 | 798 | None |
 
-These 15 runs saved 2,345 jobs and made 28,841 calls. Each time the judge noticed all 20 planted violations.
+These 23 runs saved 3,603 jobs and made 45,970 calls. Each time the judge noticed all 20 planted violations.
 
 A worker reads its peer's messages on a step thread. One comes 20 s after each job, and in the `--laptops` run one was due in the second that was watched.
 The rule for a cancel took a single sample of such a thread for work. That run kept no samples, so this cause is not proven.
