@@ -1,11 +1,15 @@
-# Two locals that are made alike pass for one (open)
+# Two locals that were made alike passed for one
 
-**How it showed.** A memo whose key leaves out one of two flags, swapped numbers or `poll` results silently gives another value than plain Java. So does a growing list's helper that another class's initialiser calls, and a hit that changes its result through a part or a chain of calls. A right memo that writes `Optional.empty()` or `new R(n)` twice fails at the line: keep the value in a variable.
+**How it showed.** A memo whose key left out one of two flags, one of two swapped numbers or one of two `poll` results silently gave another value than plain Java. So did a growing list's helper that another class's initialiser calls, and a hit that changes its result through a part or a chain of calls. A right memo that writes `Optional.empty()` twice failed at the line.
 
 **Found by** an independent tester (a model).
 
-**Cause, by reading.** `Formulas` numbers a merged value by its set of origins, and two calls by their operands. `Memos.runsOnlyInMiss` sees only callers in tasks. `Acts.outlives` takes any object with one user for a temporary.
+**Cause.** `Formulas` numbered a merged value by its set of origins, and two calls by their operands. `Memos` looked only for callers in tasks. `Acts` took any object with one user for a temporary, and `Optional.empty()` for a new object.
 
-**Fix.** None. An attempt named each merged value by its place and slot, counted callers in initialisers, and exempted only listed-out arrays. It compiled, but the tests and the comparison on ordinary programs did not finish in time, so it was left out.
+**Fix.** `Merges` names a merged value by its place and slot. Two `c ? a : b` are one value only if their tests and arms are. The JDK's calls such as `poll` are each their own value. Callers in initialisers count, and only a listed-out array is a temporary.
 
-**Test.** Three cases of `KnownDifferencesTest` are expected to fail. The refusal has no test.
+**Test.** `hits.java.txt`, from `BoolText` on.
+
+**Cost.** One more pass over each method. A right memo that sets two variables by two like `if`s, and has only one in its key, may fail at the line.
+
+**What stays open.** Two like calls of the job's own method that has effects still count as one value. A right memo that stores `new R(n)` and returns another `new R(n)` fails at the line.

@@ -66,7 +66,7 @@ final class Acts {
 
   static boolean onlyReads(InvokeInstruction call) {
     String name = Formulas.describe(call);
-    return name.matches("java/util/Collections (max|min|empty).*")
+    return name.matches("java/util/(Collections (max|min|empty)|Optional\\w* empty).*")
         || (Writes.onlyReads(call.name().stringValue()) && !name.startsWith("java/util/function/"));
   }
 
@@ -81,12 +81,13 @@ final class Acts {
   }
 
   /**
-   * Whether the object is of any other use than for that call, which the array of a {@code printf}
-   * is not.
+   * Whether the object may be of any other use than for that call, which the array of a {@code
+   * printf} is not.
    */
   boolean outlives(int origin, int call) {
-    return values.usersOf(origin).stream()
-        .anyMatch(user -> user.at() != call && !listsOut(user.at()));
+    return !values.instruction(origin).opcode().name().endsWith("NEWARRAY")
+        || values.usersOf(origin).stream()
+            .anyMatch(user -> user.at() != call && !listsOut(user.at()));
   }
 
   /** Whether it takes an object that may change, from one of those origins. */

@@ -24,6 +24,7 @@ final class DataFlow {
   private static final int MAX_WORK = 50_000_000;
 
   final Flow flow;
+  final Merges merges = new Merges();
 
   private final JobClass.Method method;
   private final Effects<Set<Integer>> effects;
@@ -36,6 +37,9 @@ final class DataFlow {
 
   private final SortedSet<Integer> changed = new TreeSet<>();
   private int work;
+
+  /** Whether all origins are known, so that a last pass only names the merged values. */
+  private boolean isNaming;
 
   DataFlow(JobClass.Method method) {
     this(method, true);
@@ -64,6 +68,14 @@ final class DataFlow {
     while (!changed.isEmpty()) {
       run(changed.removeFirst());
     }
+    isNaming = true;
+    work = 0;
+    operands.clear();
+    var starts = new TreeMap<>(frames);
+    starts.forEach(merges::name);
+    merge(flow.first(), entry);
+    starts.keySet().forEach(this::run);
+    merges.settle();
     operands.forEach((at, all) -> {
       for (int i = 0; i < all.size(); i++) {
         for (int origin : all.get(i)) {
@@ -97,6 +109,11 @@ final class DataFlow {
     return frames.getOrDefault(target, List.of());
   }
 
+  /** Whether that slot of a frame lies past the local variables. */
+  boolean isOnStack(int slot) {
+    return slot >= method.operands().firstFreeSlot();
+  }
+
   private void run(int start) {
     List<Set<Integer>> frame = new ArrayList<>(frames.getOrDefault(start, List.of()));
     for (int at = start; at < flow.code.size(); ) {
@@ -126,6 +143,8 @@ final class DataFlow {
     if (known == null) {
       frames.put(at, new ArrayList<>(frame));
       changed.add(at);
+    } else if (isNaming) {
+      merges.bring(known, frame);
     } else if (widen(known, frame)) {
       changed.add(at);
     }

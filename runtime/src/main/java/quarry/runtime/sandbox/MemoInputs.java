@@ -64,7 +64,7 @@ final class MemoInputs {
     // The function of computeIfAbsent is all of its region, and is chosen outside.
     boolean isChosenOutside = (operand.at() == test ? origins : outside).size() > 1;
     return key.determines(origins)
-        || key.determines(outside)
+        || key.determinesAsOne(values.merges.entering(origins, region))
         || (outside.stream().allMatch(origin -> followsFromKey(origin, operand))
             && (!isChosenOutside || isChosenByKey(origins, operand.at())));
   }

@@ -129,6 +129,11 @@ final class MemoKey {
     return determined.contains(formulas.of(origins));
   }
 
+  /** Whether these are all one value, which it determines. */
+  boolean determinesAsOne(List<Set<Integer>> each) {
+    return each.stream().map(formulas::of).distinct().count() == 1 && determines(each.getFirst());
+  }
+
   /** Takes in a key that the instruction at {@code at} looks up or returns. */
   void addKey(Set<Integer> origins, int at) {
     usedAt = at;

@@ -258,7 +258,8 @@ final class Memos {
     Site site = use.site();
     if (site.method() != memo.method) {
       return use.called().matches("get(First|Last)?|size|contains|iterator")
-          && runsOnlyInMiss(site.method(), memo, new HashSet<>());
+          && runsOnlyInMiss(site.method(), memo, new HashSet<>())
+          && !runsInAnotherInitialiser(site.method(), memo, new HashSet<>());
     }
     DataFlow values = site.method().values();
     return memo.isInMiss(site)
@@ -280,6 +281,29 @@ final class Memos {
             && tasks.callersOf(helper).stream()
                 .allMatch(
                     call -> memo.isInMiss(call) || runsOnlyInMiss(call.method(), memo, seen)));
+  }
+
+  /** Such an initialiser would see the list as long as the tasks before it have made it. */
+  private boolean runsInAnotherInitialiser(
+      JobClass.Method helper, Memo memo, Set<JobClass.Method> seen) {
+    if (helper.name.equals("<clinit>")) {
+      return uses.values().stream()
+          .noneMatch(of -> of.field.owner() == helper.owner && of.all.contains(memo.store));
+    }
+    return helper != memo.method
+        && seen.add(helper)
+        && reach.present().stream()
+            .flatMap(type -> type.methods.values().stream())
+            .filter(caller -> reach.isReached(caller) && calls(caller, helper))
+            .anyMatch(caller -> runsInAnotherInitialiser(caller, memo, seen));
+  }
+
+  private boolean calls(JobClass.Method caller, JobClass.Method callee) {
+    return caller.code().stream()
+        .anyMatch(it ->
+            it instanceof InvokeInstruction call
+                && call.name().equalsString(callee.name)
+                && callees.possible(call).contains(callee));
   }
 
   /** Whether a hit, which skips the work, neither misses nor hides a change to another field. */
