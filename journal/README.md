@@ -103,6 +103,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [An `==` in `compareTo` was taken for a short cut, though it decided](bug-short-cut-that-decides.md)
 - [A static table of things seen passed for a memo](bug-seen-tables-passed-for-memos.md)
 - [Two methods, rows or objects filled one memo table differently](bug-one-table-two-meanings.md)
+- [Two locals that were made alike passed for one](bug-locals-made-alike.md)
 - [A job caught an exception that only its empty memo threw](bug-caught-memo-exception.md)
 - [A memo's object had another hash code in each task](bug-identity-hash-of-a-memos-object.md)
 - [A helper package was trusted like a library](bug-other-packages-were-trusted.md)

@@ -6,8 +6,10 @@
 
 **Cause.** Such a keeper went on answering the roll call, so it was never lost. But it signed no receipt, and a hand-over waits for all but the absent.
 
-**Fix.** A keeper whose oldest write has not returned in 30 s sends no stands, and raises `disk_writes_failed`. The others then treat it as one that is cut off.
+**Fix.** A keeper whose oldest write has not returned in 15 s sends no stands, and raises `disk_writes_failed`. The others then treat it as one that is cut off.
 
 **Test.** `MuteKeepersTest.thoseWhoseDisksHangLoseTheirSeatsAndHoldUpNoHandOver`, and the next test for disks that go on again.
 
-**Cost.** A keeper on a disk that takes over 30 s for one write can lose its seats. One with nothing to write is noticed only when it is next needed, so that hand-over takes about 35 s longer.
+**Cost.** A keeper on a disk that takes over 15 s for one write can lose its seats. One with nothing to write is noticed only when it is next needed, so that hand-over takes about 20 s longer.
+
+**What failed.** With 30 s, the first reproduction still failed, since its second loss came before the first hand-over.

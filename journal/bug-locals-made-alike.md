@@ -8,8 +8,8 @@
 
 **Fix.** `Merges` names a merged value by its place and slot. Two `c ? a : b` are one value only if their tests and arms are. The JDK's calls such as `poll` are each their own value. Callers in initialisers count, and only a listed-out array is a temporary.
 
-**Test.** `hits.java.txt`, from `BoolText` on.
+**Test.** `hits.java.txt`, from `BoolText` on. Of 1,264 testers' programs, 27 no longer differ silently and none newly does. Two more fail at the line, and both were wrong memos that had the plain value by luck.
 
 **Cost.** One more pass over each method. A right memo that sets two variables by two like `if`s, and has only one in its key, may fail at the line.
 
-**What stays open.** Two like calls of the job's own method that has effects still count as one value. A right memo that stores `new R(n)` and returns another `new R(n)` fails at the line.
+**What stays open.** Two like calls of the job's own method that has effects still count as one value. A right memo that stores `new R(n)` and returns another `new R(n)` fails at the line. `KnownDifferencesTest` and `KnownRefusalsTest` show them.

@@ -75,5 +75,7 @@ Two more models did the same. The second aimed at the fixes for the first, and i
 | 6184dc8e to 0977fe80 | ordinary | 234 | 154 | 80, of which 21 ran at 00019a0a | **0** |
 | | aimed | 145 | 23 | 114 | 8 |
 | | generated | 4,600 | 2,309 | 2,291 | **0**, against 116 at 00019a0a |
+| 82df473d | ordinary | 67 | 52 | 15, of which 1 wrong one ran at 00019a0a | **0** |
+| | aimed | 146 | 21 | 95 | 30, most from [locals that are made alike](bug-locals-made-alike.md) |
 
-The fixes of the last two batches' finds were run against those programs, and not against a fresh batch.
+A third model wrote the last two. The fixes of their finds were run against all these programs, and not against a fresh batch.

@@ -11,8 +11,8 @@ import quarry.core.kernel.Env;
 
 /** Notices that a keeper's writes no longer return. Such a keeper can neither vote nor sign. */
 final class WatchedDisk implements Disk {
-  /** Longer than a slow disk takes for the largest input, which may be ahead of a vote. */
-  private static final long HUNG_AFTER_MS = 30_000;
+  /** A large input may be ahead of a vote, but two losses may come half a minute apart. */
+  private static final long HUNG_AFTER_MS = 15_000;
 
   private final Env env;
   private final SequencedSet<Long> unanswered = new LinkedHashSet<>();
@@ -30,7 +30,7 @@ final class WatchedDisk implements Disk {
   boolean isHung() {
     boolean isHung = !unanswered.isEmpty() && env.clock().nowMs() - sinceMs > HUNG_AFTER_MS;
     if (isHung && !hasWarned) {
-      env.monitor().event("disk_writes_failed", "a write has not returned in 30 s");
+      env.monitor().event("disk_writes_failed", "a write has not returned in 15 s");
     }
     hasWarned = isHung;
     return isHung;

@@ -86,45 +86,19 @@ class KnownDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "flags count as one value", withExceptions = AssertionError.class)
-  void aKeyLeavesOutOneOfTwoFlags() throws IOException {
+  @ExpectedToFail(
+      value = "two like calls count as one value",
+      withExceptions = AssertionError.class)
+  void aKeyHasOnlyOneOfTwoDrawsFromTheJobsOwnGenerator() throws IOException {
     String source =
         """
         import java.util.*; import quarry.api.*;
         public record Job() implements Task<String> {
-          static Map<String,Integer> m=new HashMap<>(); static int g(int k,int turn,int left){boolean mine=turn%2==0,last=left==0; String key=k+","+mine; Integer v=m.get(key); if(v!=null)return v; int r=last?k:mine?k+1:k-1; m.put(key,r); return r;} static long f(int n){return g(1,0,n%2);}
-          record Part(int i) implements Task<String> { public Step<String> run() { return Step.done("" + f(i)); } }
-          public Step<String> run() { return Step.all(4, k -> new Part(new int[] {5, 12, 7, 12}[k])).then(all -> Step.done("" + all)); }
-        }
-        """;
-    var _ = PlainJava.complaintAbout(Files.writeString(folder.resolve("Job.java"), source), "Job");
-  }
-
-  @Test
-  @ExpectedToFail(value = "that call is not seen", withExceptions = AssertionError.class)
-  void anInitialiserCallsAGrowingListsHelper() throws IOException {
-    String source =
-        """
-        import java.util.*; import quarry.api.*;
-        public record Job() implements Task<String> {
-          static List<Integer> P=new ArrayList<>(List.of(2,3)); static int last(){return P.getLast();} static class H{static final int L=last();} static int f(int n){while(P.size()<=n)P.add(last()+2); return P.get(n)+H.L;}
-          record Part(int i) implements Task<String> { public Step<String> run() { return Step.done("" + f(i)); } }
-          public Step<String> run() { return Step.all(4, k -> new Part(new int[] {5, 12, 7, 12}[k])).then(all -> Step.done("" + all)); }
-        }
-        """;
-    var _ = PlainJava.complaintAbout(Files.writeString(folder.resolve("Job.java"), source), "Job");
-  }
-
-  @Test
-  @ExpectedToFail(value = "it passes for a temporary", withExceptions = AssertionError.class)
-  void aHitChangesItsResultThroughAChain() throws IOException {
-    String source =
-        """
-        import java.util.*; import quarry.api.*;
-        public record Job() implements Task<String> {
-          static Map<Integer,String> m=new HashMap<>(); static StringBuilder f(int n){String c=m.get(n); if(c!=null){StringBuilder b=new StringBuilder(c); b.append(" cached").append("!"); return b;} c="v"+n; m.put(n,c); return new StringBuilder(c);}
-          record Part(int i) implements Task<String> { public Step<String> run() { return Step.done("" + f(i)); } }
-          public Step<String> run() { return Step.all(4, k -> new Part(new int[] {5, 12, 7, 12}[k])).then(all -> Step.done("" + all)); }
+          static final long[] MEMO = new long[20];
+          static final class Draws { int next = 2; final int step; Draws(int step) { this.step = step; } int draw() { next += step; return next - step; } }
+          static long pair(int step) { var draws = new Draws(step); int a = draws.draw(), b = draws.draw(); if (MEMO[a] == 0) MEMO[a] = a * 100 + b; return MEMO[a]; }
+          record Part(int i) implements Task<Long> { public Step<Long> run() { return Step.done(pair(i)); } }
+          public Step<String> run() { return Step.all(2, Part::new).then(all -> Step.done("" + all)); }
         }
         """;
     var _ = PlainJava.complaintAbout(Files.writeString(folder.resolve("Job.java"), source), "Job");

@@ -175,6 +175,20 @@ class KnownRefusalsTest {
         """);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the two objects might be told apart",
+      withExceptions = AssertionError.class)
+  void aMemoStoresOneRecordAndReturnsItsLike() throws IOException {
+    assertRuns(
+        """
+        record Size(int n) {}
+        static final Map<Integer, Size> MEMO = new HashMap<>();
+        static Size size(int n) { if (MEMO.containsKey(n)) return MEMO.get(n); MEMO.put(n, new Size(n)); return new Size(n); }
+        static Step<?> go() { return Step.done(0).then(_ -> Step.done(size(9))); }
+        """);
+  }
+
   private void addFastutil() throws IOException, URISyntaxException {
     var library = IntArrayList.class.getProtectionDomain().getCodeSource().getLocation().toURI();
     Files.copy(Path.of(library), folder.resolve("fastutil.jar"));

@@ -56,7 +56,7 @@ class MuteKeepersTest {
     keepers.subList(0, 2).forEach(it -> it.machine.disk().setHung(true));
     for (Station lost : keepers.subList(2, 4)) {
       lost.machine.powerOff();
-      bench.world.runFor(90_000);
+      bench.world.runFor(35_000);
     }
     bench.finish(job.id());
     bench.assertAnswer(job.id());
