@@ -195,26 +195,35 @@ Two to four runs shared 7 to 14 cores, at times with a build, while other work r
 | 1e7c1bf8 | `--seed 826964797 --peers 70 --no-load forgetful faded_cancel roomless` | 18 | 449 | None |
 | eecd0ec5 | `--seed 183840366 --peers 8 --no-load evictions cached_inputs overfill slow_links` | 33 | 601 | None |
 | eecd0ec5 | `--seed 309614309 --peers 5 --slots 3 --heap 512 --no-load snoop overflow glutton rivals heavy comb` | 31 | 324 | None |
-| 3fa2797b | `--seed 249463182` | 600 | 9,179 | None |
+| 3fa2797b | `--seed 249463182` | 600 | 9,179 | None. Two answers to Python took 10.3 and 11.3 s, within the judge's allowance |
 | 3fa2797b | `--seed 116792568 --peers 18 --no-load exodus desertion slow_desertion` | 21 | 219 | None |
 | 3fa2797b | `--seed 277770465 --no-load revoke_busy revoke_researcher renewal locked crowded` | 391 | 3,273 | None |
 | 25abf029 | `--seed 12104565 --mix searches flapping stale_address flood revoke stranded` | 428 | 3,969 | **A step thread of the revoked member was awake in one sample.** Probably the check's mistake too |
 | 25abf029 | `--seed 143762811 --peers 8 --no-load second_leave` | 12 | 111 | None |
-| f97c55a3 | `--seed 260997334 --peers 14 --liars 2 strike split three_way lossy workers blackout` | 240 | 4,974 | None |
+| f97c55a3 | `--seed 260997334 --peers 14 --liars 2 strike split three_way lossy workers blackout` | 240 | 4,974 | None. Some short jobs took up to 152 s, across killed workers and the blackout. One answer to Python took 17.7 s, within the judge's allowance |
 | e3bf1a4a | `--seed 906346982 --peers 5 --no-load emptied_cancel restored_cancel` | 8 | 149 | None |
 | e3bf1a4a | `--seed 886072947 --peers 13 --liars 1 --cancels 0.3 strike old_disks split flapping damage blackout shutdown attrition` | 489 | 7,436 | None |
 | e3bf1a4a | `--seed 123747108 --peers 9 --no-load emptied_cancel restored_cancel last_five` | 13 | 231 | None |
 | e3bf1a4a | `--seed 236607591 --no-load revoke_busy revoke_researcher renewal locked crowded` | 391 | 3,283 | None |
 | e3bf1a4a | `--seed 694409704 --no-load slow_leave leave_and_crash` | 17 | 147 | None |
+| e3bf1a4a | `--seed 39177002` | 557 | 8,623 | None. One answer to Python took 15.2 s, within the judge's allowance |
+| e3bf1a4a | `--seed 1004048926 --peers 8 --no-load second_leave` | 12 | 122 | None |
 | e3bf1a4a | `--seed 580590485 --peers 10 --liars 1 --no-load stubborn` | 88 | 798 | None |
+| e3bf1a4a | `--seed 247308862 --mix searches flapping stale_address flood revoke stranded` | 441 | 4,170 | None |
+| e3bf1a4a | `--seed 577747760 --peers 18 --no-load exodus desertion slow_desertion` | 21 | 229 | None |
+| e3bf1a4a | `--seed 266787789 --peers 7 --slots 2 --mix tricky --cancels 0.3 strike split old_disks damage blackout` | 180 | 2,309 | **One idempotency key made two jobs**, across a restored backup. The check's mistake: see below |
+| 808b3bb0 | `--seed 972244181 --peers 8 --no-load no_room cramped rot full_disks queued_retry amnesia` | 15 | 181 | None |
 
-These 23 runs saved 3,603 jobs and made 45,970 calls. Each time the judge noticed all 20 planted violations.
+These 29 runs saved 4,829 jobs and made 61,604 calls. Each time the judge noticed all 20 planted violations.
 
 A worker reads its peer's messages on a step thread. One comes 20 s after each job, and in the `--laptops` run one was due in the second that was watched.
 The rule for a cancel took a single sample of such a thread for work. That run kept no samples, so this cause is not proven.
 A separate run at 732bc3a6 (seed 4242, 119 jobs, no violation) cancelled that job 14 times. Every peer stopped within 0.1 s, and later wakes took at most 0.35 ms.
 In `revoke` such a message was due too. A step gives four or five samples, and all 12 peers had refused the member's links three seconds before.
 `--seed 4244 calm revoke` tried both new rules at 25abf029, with 26 jobs and no violation.
+
+The two jobs of one key came from a repeat that began 0.14 s before its peer was killed and restored from a backup, which was older than the key.
+P36 holds only at a peer with its disk. The check had tested that before each call, but not at its answer.
 
 ## What it found
 
@@ -245,6 +254,7 @@ No time limit was raised.
 | `clocks`, `wrong_date` | Each retries a key from before the jumps. Under load the keys may be pruned before the jump, so this is sure only with `--no-load` |
 | The cancel after each wait for work | A peer counts as working if it has five samples, or over 5 ms of CPU time, in the same second as before. A lone sample had counted, but only if no earlier one hid it. With no cancel, the new rule names all 8 peers of 8 (seed 4243) |
 | `revoke` | Likewise, and the CPU time that the revoked peer books to researchers must not change. Before the revocation the rule must name that peer. `wake` still counts a lone sample |
+| Two jobs of one key | An ID is not counted if a peer first gives it after its disk was replaced. With that mark added, the failing record passes, and fails again with a third ID |
 
 ## Not shown
 

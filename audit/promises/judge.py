@@ -64,6 +64,7 @@ def judge(record: list[Event]) -> list[tuple[str, str]]:
     ends: dict[str, set[str]] = collections.defaultdict(set)
     paths: dict[str, set[str]] = collections.defaultdict(set)
     ids: dict[str, set[str]] = collections.defaultdict(set)
+    anew: dict[str, set[str]] = collections.defaultdict(set)
     attempts: dict[str, list[Event]] = collections.defaultdict(list)
     for e in select(record, "submit", "read", "cancel"):
         what = f"{e['op']} of {e['name']} by {e['by']} at {e['t0']:.1f} s: {e['body']}"
@@ -78,6 +79,9 @@ def judge(record: list[Event]) -> list[tuple[str, str]]:
             continue
         attempts[e["name"]].append(e)
         if e["reply"] == "saved":
+            # A key holds only at a peer with its disk, which a fault can replace in mid-call.
+            if e.get("other_disk") and e["body"]["id"] not in ids[e["name"]]:
+                anew[e["name"]].add(e["body"]["id"])
             ids[e["name"]].add(e["body"]["id"])
         # The Python client repeats an unanswered request for ten seconds of its own.
         limit_s = ANSWER_S + (10 if e["by"].startswith("python") else 0)
@@ -96,7 +100,7 @@ def judge(record: list[Event]) -> list[tuple[str, str]]:
         if name in acks and any(e["reply"] in ("busy", "unsent") for e in tries):
             replies = [(e["by"], e["t0"], e["reply"]) for e in tries]
             found.append(("busy_but_saved", f"{name} got {replies}"))
-        if len(ids[name]) > 1:
+        if len(ids[name] - anew[name]) > 1:
             found.append(("doubled", f"{name} is {sorted(ids[name])}"))
         if tries[-1]["reply"] == "unknown" and name not in acks and not tries[-1]["excused"]:
             found.append(("unsettled", f"{name}, after {len(tries)} tries: {tries[-1]['body']}"))

@@ -291,6 +291,8 @@ class Run:
         end = end_of(fields["body"])
         if job.id and fields["body"].get("id", job.id) != job.id and op != "submit":
             fields["reply"] = "undocumented"
+        if op == "submit" and not self.has_its_key(job):
+            fields["other_disk"] = True
         self.write(op, t0=t0, t1=self.now(), name=job.name, by=by, end=end, **fields)
         job.id = job.id or fields["body"].get("id", "")
         job.end = job.end or end
