@@ -17,3 +17,4 @@ Revocations can still bring a result down to one copy, and a job to a bare quoru
 **What failed.** Waiting whenever a seat has no heir was not tried: on a grid with no spare member, every second revocation would take ten minutes.
 A second model tester lost a result by following the refusal's advice: the retry passed while the newcomer was still copying. A copy now counts as the last until another is confirmed (`ArrearsTest.andWhileALaterCopyIsOnItsWay`).
 It also showed that a refusal counted as a revocation, and held the next one up for ten minutes (`RevocationTurnTest.oneThatWasRefusedHoldsUpNoOther`).
+A third saw by reading that the daily asking of all holders then made a result seem the last copy for 2 s (`ArrearsTest.butNotWhileItAsksAgainAfterADay`).

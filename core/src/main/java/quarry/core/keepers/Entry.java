@@ -67,7 +67,7 @@ final class Entry {
   /** No other peer has the result, and not just because it is new. */
   boolean isLastCopy;
 
-  /** Whether another peer has confirmed the result since this one started. */
+  /** Whether another peer has confirmed the result since this one last asked them all. */
   boolean wasCopied;
 
   /** Those who have told this peer, as it left, that they have dropped a later record. */

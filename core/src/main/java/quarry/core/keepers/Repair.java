@@ -231,6 +231,7 @@ final class Repair {
     }
     if (nowMs >= entry.refreshMs) {
       entry.holders.clear();
+      entry.wasCopied = false;
       entry.listers.clear();
       long everyMs = entry.hasEnded() || serves ? REFRESH_MS : BYSTANDER_REFRESH_MS;
       entry.refreshMs = nowMs + everyMs / 2 + context.env().random().nextLong(everyMs);

@@ -156,6 +156,17 @@ class ArrearsTest {
   }
 
   @Test
+  void butNotWhileItAsksAgainAfterADay() {
+    Chain job = bench.save();
+    bench.finish(job.id());
+    bench.world.runFor(30_000);
+    for (int seconds = 0; seconds < 37 * 3_600; seconds++) {
+      bench.world.runFor(1_000);
+      assertThat(arrears()).allMatch(it -> it.getSole() == 0);
+    }
+  }
+
+  @Test
   void soDoesEachKeeperOfABareQuorum() {
     Chain job = bench.save();
     List<Station> keepers = bench.keepersOf(job);
