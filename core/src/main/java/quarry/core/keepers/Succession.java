@@ -35,6 +35,8 @@ final class Succession {
   /** How long the same keepers must be away before a hand-over does without their receipts. */
   private static final int TICKS_FOR_THE_ABSENT = 30;
 
+  private static final int TICKS_BETWEEN_DOUBTS = 4;
+
   private static final int NEVER = Integer.MAX_VALUE / TICKS_PER_TURN;
   private static final int MAX_SKIPPED = Context.REACH * 3 / 4;
   private static final long COPIED_BYTES_PER_TICK = 1 << 20;
@@ -260,6 +262,13 @@ final class Succession {
     proposingTicks++;
 
     for (PeerId guest : guests) {
+      // One that is slow to sign may have a disk that hangs, and the next roll call is far off.
+      if (proposingTicks > TICKS_FOR_THE_ABSENT
+          && proposingTicks % TICKS_BETWEEN_DOUBTS == 0
+          && committee.seatOf(guest) >= 0
+          && !accepted.containsKey(guest)) {
+        attendance.doubt(committee.seatOf(guest));
+      }
       if (!invited.contains(guest) || (repeat && !accepted.containsKey(guest))) {
         KeepersMessage.Invite.Builder invite =
             KeepersMessage.Invite.newBuilder().setJobId(chain.id().bytes());

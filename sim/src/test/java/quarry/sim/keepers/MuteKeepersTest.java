@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.client.Submitted;
 import quarry.core.keepers.Chain;
 
@@ -47,11 +49,12 @@ class MuteKeepersTest {
     bench.assertAnswer(job.id());
   }
 
-  @Test
-  void thoseWhoseDisksHangLoseTheirSeatsAndHoldUpNoHandOver() {
+  @ParameterizedTest(name = "from {0} s")
+  @ValueSource(ints = {10, 20, 30})
+  void thoseWhoseDisksHangLoseTheirSeatsAndHoldUpNoHandOver(int seconds) {
     Bench bench = new Bench(1, 12).start();
     Chain job = bench.save();
-    bench.world.runFor(10_000);
+    bench.world.runFor(seconds * 1_000L);
     List<Station> keepers = bench.keepersOf(job);
     keepers.subList(0, 2).forEach(it -> it.machine.disk().setHung(true));
     for (Station lost : keepers.subList(2, 4)) {
