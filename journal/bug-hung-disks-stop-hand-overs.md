@@ -13,4 +13,4 @@
 **Cost.** A keeper on a disk that takes over 15 s for one write can lose its seats. One with nothing to write is noticed only when it is next needed, so that hand-over takes about 20 s longer.
 
 **What failed.** With 30 s, the first reproduction still failed, since its second loss came before the first hand-over. It did with 15 s too, since the others noticed only at their next roll call.
-A hand-over that has lasted 15 s now asks after each keeper that has not signed.
+A hand-over that has lasted 15 s now asks after each keeper that has not signed, and the reproduction passes.
