@@ -212,9 +212,14 @@ Two to four runs shared 7 to 14 cores, at times with a build, while other work r
 | e3bf1a4a | `--seed 247308862 --mix searches flapping stale_address flood revoke stranded` | 441 | 4,170 | None |
 | e3bf1a4a | `--seed 577747760 --peers 18 --no-load exodus desertion slow_desertion` | 21 | 229 | None |
 | e3bf1a4a | `--seed 266787789 --peers 7 --slots 2 --mix tricky --cancels 0.3 strike split old_disks damage blackout` | 180 | 2,309 | **One idempotency key made two jobs**, across a restored backup. The check's mistake: see below |
-| 808b3bb0 | `--seed 972244181 --peers 8 --no-load no_room cramped rot full_disks queued_retry amnesia` | 15 | 181 | None |
+| e3bf1a4a | `--seed 263818867 --peers 14 --liars 2 strike split three_way lossy workers blackout` | 241 | 5,162 | None |
+| 808b3bb0 | `--seed 568311253` | 623 | 9,876 | **The same**, across a wiped disk. It began before the judge was changed |
+| 808b3bb0 | `--seed 972244181 --peers 8 --no-load no_room cramped rot full_disks queued_retry amnesia` | 15 | 181 | None. One answer to Python took 10.1 s, within the judge's allowance |
+| 34fe0526 | `--seed 1061992128 --peers 7 --slots 2 --mix tricky --cancels 0.3 strike split old_disks damage blackout` | 212 | 2,748 | None |
+| 34fe0526 | `--seed 145764543 --peers 8 --no-load true_bounds long_shared graphs bulk widest deepest` | 29 | 275 | None |
+| 34fe0526 | `--seed 363102058 --peers 5 --slots 3 --heap 512 --no-load snoop overflow glutton rivals heavy comb` | 31 | 345 | None |
 
-These 29 runs saved 4,829 jobs and made 61,604 calls. Each time the judge noticed all 20 planted violations.
+These 34 runs saved 5,965 jobs and made 80,010 calls. Each time the judge noticed all 20 planted violations.
 
 A worker reads its peer's messages on a step thread. One comes 20 s after each job, and in the `--laptops` run one was due in the second that was watched.
 The rule for a cancel took a single sample of such a thread for work. That run kept no samples, so this cause is not proven.
@@ -224,6 +229,9 @@ In `revoke` such a message was due too. A step gives four or five samples, and a
 
 The two jobs of one key came from a repeat that began 0.14 s before its peer was killed and restored from a backup, which was older than the key.
 P36 holds only at a peer with its disk. The check had tested that before each call, but not at its answer.
+In the second case the peer was wiped 2 s into a first submission, which Python repeated by itself. The caller saw one ID, and the list shows two jobs.
+
+All 20 lines ran, but no one commit had them all. Twelve ran on e3bf1a4a, and five on 808b3bb0 or 34fe0526, which have the same product. Two fixes to the keepers came after those.
 
 ## What it found
 
