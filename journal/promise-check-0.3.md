@@ -218,8 +218,9 @@ Two to four runs shared 7 to 14 cores, at times with a build, while other work r
 | 34fe0526 | `--seed 1061992128 --peers 7 --slots 2 --mix tricky --cancels 0.3 strike split old_disks damage blackout` | 212 | 2,748 | None |
 | 34fe0526 | `--seed 145764543 --peers 8 --no-load true_bounds long_shared graphs bulk widest deepest` | 29 | 275 | None |
 | 34fe0526 | `--seed 363102058 --peers 5 --slots 3 --heap 512 --no-load snoop overflow glutton rivals heavy comb` | 31 | 345 | None |
+| b30ac9a4 | `--seed 544636279 --no-load new_contacts` | 13 | 109 | None |
 
-These 34 runs saved 5,965 jobs and made 80,010 calls. Each time the judge noticed all 20 planted violations.
+These 35 runs saved 5,978 jobs and made 80,119 calls. Each time the judge noticed all 20 planted violations.
 
 A worker reads its peer's messages on a step thread. One comes 20 s after each job, and in the `--laptops` run one was due in the second that was watched.
 The rule for a cancel took a single sample of such a thread for work. That run kept no samples, so this cause is not proven.
@@ -232,6 +233,7 @@ P36 holds only at a peer with its disk. The check had tested that before each ca
 In the second case the peer was wiped 2 s into a first submission, which Python repeated by itself. The caller saw one ID, and the list shows two jobs.
 
 All 20 lines ran, but no one commit had them all. Twelve ran on e3bf1a4a, and five on 808b3bb0 or 34fe0526, which have the same product. Two fixes to the keepers came after those.
+`--seed 297006962 --peers 5 --no-load emptied_cancel restored_cancel` began on b30ac9a4, which has those two, and was stopped unjudged when time ran out.
 
 ## What it found
 
