@@ -125,3 +125,4 @@ One race was found by reading. A local grid takes a killed peer for gone before 
 With four busy loops for each core, that gap was 22 to 128 ms in 36 kills.
 
 Another model read the last two repairs (a7dbfd01 and 3fa2797b). They only add demands.
+It also read the judge's change for keys at a replaced disk (f6ec590b), which excuses only what P36 leaves out. The tests that were added after 6ce860bd had no second reader.
