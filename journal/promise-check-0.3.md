@@ -122,8 +122,8 @@ A developer (a model) then ran the two lines that were left, unchanged, at 81b58
 in 5,044 calls, and `--seed 29649` with `snoop` 31 in 357.
 
 In the simulator, `chaos-all` on 12 peers passed 3,000 fresh seeds from 3,000,000 at 1a7363d4, and 3,000 from 3,100,000 at 81b58466. They ran 26,240 jobs.
-It passed 3,000 more from 6,000,000 at e3bf1a4a, and 500 from 6,100,000 at b30ac9a4, which has the last change to a protocol.
 It passed 1,800 more from 4,000,000 at 27d2326d, and 1,200 from 4,100,000 at 9b4e1a41, with 13,237 jobs. Only the clients' roll call changed the simulated code between those two.
+It passed 3,000 more from 6,000,000 at e3bf1a4a, and 500 from 6,100,000 at b30ac9a4, which has the last change to a protocol.
 
 In the split, nine keepers left in turn, and all three first contacts were among them. They joined again with new keys and empty folders, and met only each other.
 For the five minutes until the run ended, neither half could read the other's jobs. [The bug's entry](bug-replaced-contacts-split-the-grid.md) has the cause and the fix.
