@@ -19,6 +19,16 @@ The ranges of the seconds and of the worst slowdown overlap. Which fix costs tha
 The 10% is not exact. Goodput counts the CPU time of the plain programs, which each run measures anew. In 0.2.0's first run the machine waited for its host's cores (22 s, against
 about 1 s at most in the others), and the plain programs were timed 16% slower than usual, which inflates the 0.444. Without that run, the means give a loss of 8%.
 
+`campus-baseline` was run the same way against e3bf1a4a, and shows no clear change. 0.2.0's first run again waited for its host's cores (29 s).
+
+| `campus-baseline`, every run in order | 0.2.0 (5bc5b4b) | e3bf1a4a |
+|---|---|---|
+| goodput | 0.404, 0.417, 0.410 | 0.417, 0.407, 0.407 |
+| seconds | 92, 86, 87 | 88, 88, 89 |
+| median slowdown | 6.1, 4.3, 4.0 | 3.9, 4.4, 4.4 |
+| worst slowdown | 12.6, 11.2, 12.5 | 8.7, 11.1, 16.9 |
+| lies told | 34, 34, 71 | 79, 70, 245 |
+
 ## Earlier series
 
 | Scenario | Commit | Goodput of 0.2.0 | Goodput of the commit | Seconds of 0.2.0 | Seconds of the commit |
@@ -32,5 +42,5 @@ about 1 s at most in the others), and the plain programs were timed 16% slower t
 `real` lost 3% at b6af9c1 and 5% at 27d2326d, where one run's worst slowdown was 34.4. `campus-baseline` showed no clear change. The 0.448 is inflated too: its plain programs were timed 7% slower.
 The steps from 3% to 5% to 10% do not show that later fixes cost more, nor rule it out: the median was 0.393, 0.392 and 0.391, while that of the unchanged 0.2.0 was 0.404, 0.414 and 0.435.
 
-`campus-baseline` was not run after b6af9c1, and commits after eecd0ec5 were not measured. Each bug's entry has its own cost: memo tables of collections, for one, take two to six times
+Later commits were not measured. Each bug's entry has its own cost: memo tables of collections, for one, take two to six times
 the CPU of 0.2.0. The other published figures were not measured again.
