@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +23,6 @@ final class Arrivals {
     private final int place;
     @Nullable Numbering writtenIn;
     int number;
-
-    /** It is part of a slot's value, and no other task can reach it. */
-    boolean isOwn;
 
     private Arrival(Object object, long label, int place) {
       this.object = object;
@@ -50,10 +46,6 @@ final class Arrivals {
     if (byObject != null) {
       byObject.put(object, arrival);
     }
-  }
-
-  Stream<Arrival> stream() {
-    return all.stream();
   }
 
   @Nullable Object withLabel(long label) {

@@ -2,31 +2,21 @@ package quarry.runtime.codec;
 
 import com.google.protobuf.ByteString;
 import java.lang.reflect.Modifier;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.math.RoundingMode;
-import java.util.Arrays;
-import java.util.Collection;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalDouble;
-import java.util.OptionalInt;
-import java.util.OptionalLong;
-import java.util.Queue;
-import java.util.SortedMap;
-import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
+import quarry.api.BestMove;
+import quarry.api.CheckedTask;
 import quarry.api.SharedTask;
+import quarry.api.Solution;
 import quarry.api.Task;
 import quarry.api.Witnessed;
 import quarry.model.Malformed;
 import quarry.model.Values;
 import quarry.runtime.sandbox.Handover;
-import quarry.runtime.sandbox.Identity;
 import quarry.runtime.sandbox.JobCode;
 import quarry.runtime.sandbox.JobRecord;
 
@@ -49,45 +39,21 @@ public final class Codec {
   private static final int MAX_ARRAY_DIMENSIONS = 32;
   private static final int MAX_CLASSES = 1 << 16;
 
-  /** Library classes that may be the element type of an array, beside those of the kinds. */
+  /** The API's classes that may be the element type of an array, and the JDK's enum. */
   private static final List<Class<?>> LIBRARY =
       List.of(
-          Object.class,
-          Number.class,
-          Comparable.class,
-          Record.class,
-          Boolean.class,
-          Byte.class,
-          Short.class,
-          Character.class,
-          Integer.class,
-          Long.class,
-          Float.class,
-          Double.class,
-          String.class,
-          BigInteger.class,
-          BigDecimal.class,
           RoundingMode.class,
-          Optional.class,
-          OptionalInt.class,
-          OptionalLong.class,
-          OptionalDouble.class,
-          Collection.class,
-          Queue.class,
-          Deque.class,
-          SortedSet.class,
-          SortedMap.class,
-          Map.Entry.class,
           Task.class,
           SharedTask.class,
-          Witnessed.class);
+          CheckedTask.class,
+          Witnessed.class,
+          Solution.class,
+          BestMove.class);
 
   public final boolean hasSharedTasks;
 
   /** Whether the job can tell two equal objects apart though neither can change. */
   public final boolean comparesObjects;
-
-  private final boolean watchesWhatLeaves;
 
   final Handover handover;
   final Constants constants;
@@ -105,8 +71,7 @@ public final class Codec {
     if (classes.size() > MAX_CLASSES) {
       throw TaskFailure.limit("a job has more than 65,536 classes and lambdas");
     }
-    List<Class<?>> kinds = Kind.ALL.stream().<Class<?>>map(kind -> kind.arrivesAs).toList();
-    for (List<Class<?>> group : List.of(classes, LIBRARY, kinds, Tag.PRIMITIVES)) {
+    for (List<Class<?>> group : List.of(classes, LIBRARY, Tag.PRIMITIVES)) {
       for (Class<?> type : group) {
         byName.put(type.getName(), type);
         Object[] all = type.getEnumConstants();
@@ -118,8 +83,7 @@ public final class Codec {
     hasSharedTasks = classes.stream().anyMatch(SharedTask.class::isAssignableFrom);
     handover = code.handover();
     comparesObjects = handover.comparesObjects();
-    watchesWhatLeaves = handover.watchesWhatLeaves();
-    constants = new Constants(code);
+    constants = new Constants(handover.frozenObjects());
     for (Class<?> type : classes) {
       if (type.isRecord()) {
         records.put(
@@ -136,21 +100,21 @@ public final class Codec {
 
   /** The same, with its large parts still apart. */
   public Parcel pack(@Nullable Object value, Style style) {
-    return new Baggage(this).pack(value, style);
+    return new TaskCodec(this).pack(value, style);
   }
 
   /** Throws {@link Malformed}. */
   public @Nullable Object decode(ByteString bytes, Style style) {
-    return new Decoder(this, style, Parcel.of(bytes), 0, new Baggage(this)).readWhole();
+    return new Decoder(this, style, Parcel.of(bytes), 0, new TaskCodec(this)).readWhole();
   }
 
   /** The same for bytes that a liar may have made, which must be the value's only encoding. */
   public @Nullable Object decodeUntrusted(ByteString bytes, Style style) {
-    Baggage baggage = new Baggage(this);
-    Object value = new Decoder(this, style, Parcel.of(bytes), 0, baggage).readUntrusted();
+    TaskCodec taskCodec = new TaskCodec(this);
+    Object value = new Decoder(this, style, Parcel.of(bytes), 0, taskCodec).readUntrusted();
     try {
       Malformed.unless(
-          baggage.pack(value, style).rope().bytes().equals(bytes), Reader.NOT_CANONICAL);
+          taskCodec.pack(value, style).rope().bytes().equals(bytes), Reader.NOT_CANONICAL);
     } catch (TaskFailure noEncodingAtAll) {
       throw new Malformed(Reader.NOT_CANONICAL);
     }
@@ -165,29 +129,9 @@ public final class Codec {
     return small.bytes(value, style, null);
   }
 
-  /** Whether a shared or checked task needs a {@link Loan}. */
+  /** Whether a shared task needs a {@link Loan}. */
   public boolean mayGiveBack(JobRecord task) {
     return typeOf(task).mayGiveBack;
-  }
-
-  /** Whether a copy of it is as good as itself, to {@code ==} too. */
-  public static boolean hasNoIdentity(@Nullable Object value) {
-    return Constants.isPlain(value) || (value instanceof Optional<?> some && some.isEmpty());
-  }
-
-  /** The encoded size of a boxed primitive, or else 0. */
-  @SuppressWarnings("IfChainToSwitch") // A type switch costs more than these compares.
-  static int boxBytes(Object value) {
-    if (value instanceof Long || value instanceof Double) {
-      return 9;
-    } else if (value instanceof Integer || value instanceof Float) {
-      return 5;
-    } else if (value instanceof Boolean) {
-      return 1;
-    } else if (value instanceof Short || value instanceof Character) {
-      return 3;
-    }
-    return value instanceof Byte ? 2 : 0;
   }
 
   /** False only for an array of primitives that code of this class cannot write to. */
@@ -196,34 +140,12 @@ public final class Codec {
     return type == null
         || object instanceof Object[]
         || !object.getClass().isArray()
-        || type.footprint.arraysWritten().contains(object.getClass());
-  }
-
-  /** See {@link Handover#leaves}. */
-  void leaves(Object object) {
-    if (watchesWhatLeaves && constants.numberOf(object) < 0) {
-      handover.leaves(object);
-    }
+        || type.arraysWritten.contains(object.getClass());
   }
 
   /** Whether the job could tell a copy of the object from the object itself. */
   boolean needsIdentity(Object object) {
-    return comparesObjects || mayChange(object) || equalsOnlyItself(object);
-  }
-
-  /** A read-only view changes with what it shows. */
-  static boolean mayChange(Object object) {
-    return !(object instanceof JobRecord || object instanceof String)
-        && (Watch.canChange(object) || Views.isView(object));
-  }
-
-  /** Any of the JDK's collections can tell such an object from a copy, with no {@code ==}. */
-  static boolean equalsOnlyItself(Object object) {
-    if (object instanceof JobRecord) {
-      return object.getClass().isSynthetic() && !(object instanceof Identity.Single);
-    }
-    Kind kind = object instanceof String ? null : Kind.of(object);
-    return kind != null && kind.equalsOnlyItself(object);
+    return comparesObjects || Traits.isWritable(object) || Traits.equalsOnlyItself(object);
   }
 
   @Nullable JobType holderOf(@Nullable Class<?> code) {
@@ -235,22 +157,8 @@ public final class Codec {
     return indexes.getOrDefault(type, -1);
   }
 
-  /** Whether it is one of the JDK's classes that travel. */
-  static boolean isLibrary(Class<?> type) {
-    return LIBRARY.contains(type) || Kind.ALL.stream().anyMatch(kind -> kind.arrivesAs == type);
-  }
-
   boolean owns(Class<?> type) {
     return indexes.containsKey(type);
-  }
-
-  /** Such as a map that evicts its eldest entry, which its copy would no longer do. */
-  boolean changesWhatItExtends(Class<?> type) {
-    boolean hasMethods = false;
-    for (; owns(type); type = type.getSuperclass()) {
-      hasMethods |= Arrays.stream(type.getDeclaredMethods()).anyMatch(m -> !m.isSynthetic());
-    }
-    return hasMethods && type != Object.class && !Modifier.isAbstract(type.getModifiers());
   }
 
   /** Whether {@link #classNamed} finds the class by its type name. */
@@ -259,7 +167,22 @@ public final class Codec {
     for (; type.isArray(); type = type.getComponentType()) {
       dimensions++;
     }
-    return dimensions < MAX_ARRAY_DIMENSIONS && byName.get(type.getName()) == type;
+    return dimensions < MAX_ARRAY_DIMENSIONS && find(type.getName()) == type;
+  }
+
+  /** Whether {@link #constant} finds the enum's constants. */
+  boolean knowsEnum(Class<?> type) {
+    return enums.containsKey(type);
+  }
+
+  /** One of the job's classes, or a public one of the JDK's. None is initialised by this. */
+  private @Nullable Class<?> find(String name) {
+    Class<?> type = byName.get(name);
+    if (type != null || !name.startsWith("java.")) {
+      return type;
+    }
+    type = Class.forName(Object.class.getModule(), name);
+    return type != null && Modifier.isPublic(type.getModifiers()) ? type : null;
   }
 
   Class<?> classNamed(String name) {
@@ -267,7 +190,7 @@ public final class Codec {
     while (name.startsWith("[]", end - 2)) {
       end -= 2;
     }
-    Class<?> type = byName.get(name.substring(0, end));
+    Class<?> type = find(name.substring(0, end));
     if (type == null || (name.length() - end) / 2 >= MAX_ARRAY_DIMENSIONS) {
       throw new Malformed("a value names a class that the job does not have");
     }
@@ -275,11 +198,6 @@ public final class Codec {
       type = type.arrayType();
     }
     return type;
-  }
-
-  /** Whether one of the job's classes is of that type. */
-  boolean hasAny(Class<?> type) {
-    return classes.stream().anyMatch(type::isAssignableFrom);
   }
 
   Class<?> classAt(int index) {

@@ -14,7 +14,6 @@ import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.api.CheckedTask;
 import quarry.api.SharedTask;
@@ -27,7 +26,7 @@ class Decoder extends Reader {
 
   private final Codec codec;
   private final Style style;
-  private final Baggage baggage;
+  private final TaskCodec taskCodec;
   final List<Object> built = new ArrayList<>();
 
   /** The innermost record and component, to tell the author where an object is. */
@@ -42,26 +41,14 @@ class Decoder extends Reader {
 
   private int watchedCount;
 
-  /** The innermost that is being read. */
-  private @Nullable SlotValue slot;
+  /** The label of the next object in the value after a {@link SlotMark}, while one is read. */
+  private long slotLabel = Labels.NONE;
 
-  /** The value after a {@link SlotMark}. */
-  private static final class SlotValue {
-    /** The objects that it has given labels, of which the run had no copy before. */
-    final List<Object> arrived = new ArrayList<>();
-
-    long nextLabel;
-
-    SlotValue(long firstLabel) {
-      nextLabel = firstLabel;
-    }
-  }
-
-  Decoder(Codec codec, Style style, Parcel parcel, int depth, Baggage baggage) {
+  Decoder(Codec codec, Style style, Parcel parcel, int depth, TaskCodec taskCodec) {
     super(parcel, depth);
     this.codec = codec;
     this.style = style == Style.CONTENTS ? Style.VALUE : style;
-    this.baggage = baggage;
+    this.taskCodec = taskCodec;
   }
 
   @Override
@@ -75,102 +62,55 @@ class Decoder extends Reader {
   }
 
   @Override
-  @Nullable Object watched(byte mark, @Nullable Object object) {
-    Malformed.unless(!isUntrusted, NOT_CANONICAL);
-    if (mark == Tag.REBUILT) {
-      baggage.watch.rebuilt(Objects.requireNonNull(object));
-      return watch(Tag.KEPT, object);
-    }
-    return mark == Tag.WATCHED && isKnownByContents
-        ? labelled(Labels.watched(watchedCount++), object)
-        : watch(mark, object);
-  }
-
-  private @Nullable Object watch(byte mark, @Nullable Object object) {
-    if (object != null) {
-      baggage.watch(mark, object, placeOf(object), holder, component);
-    }
-    return object;
+  @Nullable Object watched(@Nullable Object object) {
+    Malformed.unless(isKnownByContents && !isUntrusted, NOT_CANONICAL);
+    return labelled(Labels.watched(watchedCount++), object);
   }
 
   @Override
   @Nullable Object labelled(long label, @Nullable Object copy) {
     Malformed.unless(!isUntrusted || Labels.isLent(label), NOT_CANONICAL);
     Object first = firstCopy(label, Objects.requireNonNull(copy));
-    return first != null
-        ? first
-        : baggage.labels.isReleased(label) ? copy : watch(Tag.LABELLED, copy);
+    if (first == null && !taskCodec.labels.isReleased(label)) {
+      taskCodec.watch(copy, placeOf(copy), holder, component);
+    }
+    return first != null ? first : copy;
   }
 
   /** The copy with that label that came before the one just read, if any, takes its place. */
   private @Nullable Object firstCopy(long label, Object copy) {
-    Object lent = baggage.lentAs(label);
-    Object first = lent != null ? lent : baggage.labels.earlierCopy(label, copy);
-    if (first == null) {
-      if (Views.shownBy(copy) != null) {
-        baggage.families().noteFront(copy);
-      }
-      return null;
-    } else if (!baggage.isLive(first) && !baggage.isLive(copy)) {
-      baggage.mustBeAlike(first, copy, holder, component);
+    Object lent = taskCodec.lentAs(label);
+    Object first = lent != null ? lent : taskCodec.labels.earlierCopy(label, copy);
+    if (first != null) {
+      taskCodec.mustBeAlike(first, copy, holder, component);
+      built.set(built.size() - 1, first);
     }
-    baggage.dropped(copy);
-    built.set(built.size() - 1, first);
     return first;
   }
 
   @Override
-  @Nullable Object showing(long label, @Nullable String route, @Nullable Object copy) {
-    Malformed.unless(!isUntrusted && (route == null || Route.isWellFormed(route)), NOT_CANONICAL);
-    Object lent = baggage.lentAs(label);
-    Families.Shown outer = lent == null ? null : baggage.shownThrough(lent);
-    var shown =
-        outer == null
-            ? new Families.Shown(label, route)
-            : new Families.Shown(outer.label(), Route.then(outer.route(), route));
-    Object view = baggage.families().arrived(Objects.requireNonNull(copy), shown);
-    built.set(built.size() - 1, view);
-    return baggage.labels.isReleased(label) ? view : watch(Tag.WATCHED, view);
-  }
-
-  @Override
-  @Nullable Object slot(long label, int[] readers) {
+  @Nullable Object slot(long label) {
     Malformed.unless(style == Style.VALUE, WRONG_TYPE);
-    SlotValue outer = slot;
-    SlotValue own = new SlotValue(label);
-    slot = own;
+    long outer = slotLabel;
+    slotLabel = label;
     Object value = read();
-    slot = outer;
-    if (!own.arrived.isEmpty() && !baggage.labels.isReleased(label)) {
-      Predicate<Object> isUnshared = unshared(value, readers);
-      for (Object object : own.arrived) {
-        if (isUnshared.test(object)) {
-          Objects.requireNonNull(baggage.labels.arrivalOf(object)).isOwn = true;
-        } else {
-          baggage.watch(Tag.LABELLED, object, null, null, 0);
-        }
-      }
-    }
+    slotLabel = outer;
     return value;
-  }
-
-  Predicate<Object> unshared(@Nullable Object value, int[] readers) {
-    return SlotMark.unshared(value, readers, codec, baggage.originals);
   }
 
   /** In a slot's value, labels each object that has no label yet. */
   @Override
   @Nullable Object ended(byte tag, @Nullable Object value) {
-    if (slot == null || value == null || Tag.rank(tag) == 0 || tag == Tag.LABELLED) {
+    if (slotLabel == Labels.NONE || value == null || Tag.rank(tag) == 0 || tag == Tag.LABELLED) {
       return value;
     }
-    long label = slot.nextLabel++;
+    long label = slotLabel++;
     if (!codec.needsIdentity(value)) {
       return value;
     }
     Object first = firstCopy(label, value);
-    if (first == null) {
-      slot.arrived.add(value);
+    if (first == null && !taskCodec.labels.isReleased(label)) {
+      taskCodec.watch(value, placeOf(value), null, 0);
     }
     return first != null ? first : value;
   }
@@ -185,7 +125,7 @@ class Decoder extends Reader {
   @Nullable Object fromCrate(Bulk crate, Function<List<@Nullable Object>, @Nullable Object> build) {
     Malformed.unless(style == Style.TASK && !inCrate, NOT_CANONICAL);
     List<@Nullable Object> elements =
-        baggage
+        taskCodec
             .crates()
             .open(
                 crate,
@@ -196,25 +136,25 @@ class Decoder extends Reader {
                   return inner.readCrate();
                 });
     Object whole = Objects.requireNonNull(build.apply(new ArrayList<>(elements)));
-    baggage.crates().arrived(whole, elements, crate);
+    taskCodec.crates().arrived(whole, elements, crate);
     return whole;
   }
 
   /** A decoder for other bytes of the same task. */
   Decoder alike(Parcel parcel) {
-    return new Decoder(codec, style, parcel, 0, baggage);
+    return new Decoder(codec, style, parcel, 0, taskCodec);
   }
 
   @Override
   void last() {
     Malformed.unless(style == Style.TASK, WRONG_TYPE);
-    baggage.isLast = true;
+    taskCodec.isLast = true;
   }
 
   @Override
   void releasing(int[] numbers) {
     Malformed.unless(style == Style.TASK, WRONG_TYPE);
-    baggage.labels.releasing(numbers);
+    taskCodec.labels.releasing(numbers);
   }
 
   @Override
@@ -226,12 +166,10 @@ class Decoder extends Reader {
   @Override
   @Nullable Object compactConstant(int number) {
     Malformed.unless(style == Style.TASK, WRONG_TYPE);
-    if (baggage.problem != null && number >= codec.constants.size() && !inCrate) {
-      return baggage.problem.at(number - codec.constants.size());
+    if (taskCodec.problem != null && number >= codec.constants.size() && !inCrate) {
+      return taskCodec.problem.at(number - codec.constants.size());
     }
-    Object constant = codec.constants.at(number);
-    Malformed.unless(!inCrate || codec.constants.isShared(number), NOT_CANONICAL);
-    return constant;
+    return codec.constants.at(number);
   }
 
   @Override
@@ -244,21 +182,7 @@ class Decoder extends Reader {
   Object parts(Kind kind, List<@Nullable Object> parts) {
     try {
       Malformed.unless(!isUntrusted || Presorted.isInOrder(kind, parts), NOT_CANONICAL);
-      if (kind == Kind.TYPED_LIST) {
-        String name = (String) Objects.requireNonNull(parts.getFirst());
-        parts.set(0, array(name, List.of()));
-      }
-      if (kind == Kind.COMBINATOR && "Predicate.isEqual".equals(parts.getFirst())) {
-        codec.handover.mayCompare(parts.getLast(), "a Predicate.isEqual" + baggage.place());
-      }
-      if (kind != Kind.LINK) {
-        return kind.build(parts);
-      }
-      String route = (String) Objects.requireNonNull(parts.get(0));
-      Malformed.unless(Route.isWellFormed(route), NOT_CANONICAL);
-      // A range of a set, or an entry, may be all that the run has of it.
-      baggage.originals.add(parts.get(2));
-      return baggage.families().link(Objects.requireNonNull(parts.get(2)), route, parts.get(1));
+      return Parts.build(kind, parts);
     } catch (ArrayStoreException
         | ClassCastException
         | IllegalArgumentException
@@ -270,19 +194,13 @@ class Decoder extends Reader {
   }
 
   @Override
-  void standsIn(@Nullable Object copy, Kind kind, int[] questions) {
-    Malformed.unless(kind.isAlwaysNew(Objects.requireNonNull(copy)), NOT_CANONICAL);
-    codec.handover.standIns.add(copy, questions);
-  }
-
-  @Override
   Object bulk(Bulk bulk) {
-    return baggage.arrayOf(bulk);
+    return taskCodec.arrayOf(bulk);
   }
 
   @Override
   void copied(List<Object> rows, Bulk bulk) {
-    baggage.remember(rows, bulk);
+    taskCodec.remember(rows, bulk);
   }
 
   @Override

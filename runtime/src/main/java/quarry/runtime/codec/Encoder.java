@@ -6,11 +6,11 @@ import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,15 +25,14 @@ import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Witnessed;
 import quarry.runtime.codec.Arrivals.Arrival;
-import quarry.runtime.sandbox.JobObject;
+import quarry.runtime.sandbox.HashTables;
 import quarry.runtime.sandbox.JobRecord;
-import quarry.runtime.sandbox.Lookalikes;
 
 /** Writes one value. Whatever it accepts, the {@link Decoder} can build again. */
 final class Encoder {
   private final Codec codec;
   private final Style style;
-  private final Baggage baggage;
+  private final TaskCodec taskCodec;
 
   /** Null unless a run gives the value away beside others. */
   private final Holders.@Nullable Draft draft;
@@ -51,15 +50,6 @@ final class Encoder {
   /** It writes the parts of a lent object. That comes back as it went, so they are lent too. */
   private boolean inLent;
 
-  /** The routes of the views that were written as copies, by their originals. */
-  private @Nullable IdentityHashMap<Object, List<@Nullable String>> views;
-
-  /**
-   * The originals that an earlier attempt found to overlap with their views, or whose views overlap
-   * with each other. True if all the views can be built on the original; otherwise they are tied.
-   */
-  private Map<Object, Boolean> overlapping = Map.of();
-
   /** The innermost record and component, to tell the author where a bad value is. */
   private @Nullable JobType holder;
 
@@ -73,59 +63,19 @@ final class Encoder {
   /** An entry of a map or set, as positions in the output. */
   private record Entry(int start, int keyEnd, int end) {}
 
-  Encoder(Codec codec, Style style, Baggage baggage, Holders.@Nullable Draft draft) {
+  Encoder(Codec codec, Style style, TaskCodec taskCodec, Holders.@Nullable Draft draft) {
     this.draft = draft;
     this.codec = codec;
     this.style = style;
-    this.baggage = baggage;
+    this.taskCodec = taskCodec;
   }
 
   Parcel encode(@Nullable Object value) {
-    baggage.repeatedBytes = 0;
-    if (overlapping.isEmpty()) {
-      baggage.originals.packing(value);
-    }
+    taskCodec.repeatedBytes = 0;
     write(value, Object.class);
-    Map<Object, Boolean> found = overlaps();
-    if (!found.isEmpty()) {
-      Encoder again = new Encoder(codec, style, baggage, draft);
-      overlapping.forEach(found::putIfAbsent);
-      again.overlapping = found;
-      if (draft != null) {
-        draft.restart();
-      }
-      return again.encode(value);
-    }
     Parcel parcel = out.toParcel(value == null ? null : value.getClass());
     parcel.objects = changeable;
     return parcel;
-  }
-
-  /** What this attempt adds to {@link #overlapping}. */
-  private Map<Object, Boolean> overlaps() {
-    if (views == null) {
-      return Map.of();
-    }
-    IdentityHashMap<Object, Boolean> found = new IdentityHashMap<>();
-    views.forEach((original, routes) -> {
-      if (!isTied(original)
-          && (numberOf(original, baggage.labels.arrivalOf(original)) >= 0
-              || Route.overlap(routes))) {
-        found.put(original, !routes.contains(null));
-      }
-    });
-    return found;
-  }
-
-  private boolean isTied(Object original) {
-    return !overlapping.isEmpty() && !overlapping.getOrDefault(original, true);
-  }
-
-  /** Whether its views are built on it. Only the job knows what one of its own classes shows. */
-  private boolean carriesViews(Object original) {
-    return (!overlapping.isEmpty() && overlapping.getOrDefault(original, false))
-        || original instanceof JobRecord
-        || Kind.of(original) == Kind.OWN_COLLECTION;
   }
 
   private void write(@Nullable Object value, Class<?> declared) {
@@ -158,17 +108,15 @@ final class Encoder {
   }
 
   /** Writes a value that has an identity. */
-  @SuppressWarnings("ReferenceEquality")
   private void object(Object value, Class<?> declared) {
-    codec.leaves(value);
     if (style == Style.CONTENTS) {
       contents(value, declared);
       return;
     }
     int constant = codec.constants.numberOf(value);
-    Problem problem = style == Style.TASK ? baggage.problem : null;
+    Problem problem = style == Style.TASK ? taskCodec.problem : null;
     int inProblem = problem == null ? -1 : problem.numberOf(value);
-    if (inCrate && (inProblem >= 0 || !fitsInCrate(value, constant))) {
+    if (inCrate && (inProblem >= 0 || (constant < 0 && !fitsInCrate(value)))) {
       unfit = true;
       return;
     } else if ((constant >= 0 && style == Style.TASK) || inProblem >= 0) {
@@ -176,42 +124,24 @@ final class Encoder {
           .putInt(constant >= 0 ? constant : codec.constants.size() + inProblem);
       return;
     }
-    Arrival arrival = baggage.labels.arrivalOf(value);
+    Arrival arrival = taskCodec.labels.arrivalOf(value);
     int earlier = constant >= 0 ? -1 : numberOf(value, arrival);
     if (earlier >= 0) {
-      mustFit(value, declared);
       out.tag(Tag.EARLIER, 4).putInt(written.size() - 1 - earlier);
       return;
-    }
-    Object original = constant >= 0 ? value : originalOf(value);
-    String route = original == value ? null : Originals.routeOf(value, original);
-    boolean isLinked = route != null && carriesViews(original);
-    if (original != value && Bounds.disturbsItsOrder(value)) {
-      throw TaskFailure.mistake(
-          "a range of a sorted set or map"
-              + place()
-              + " cannot travel, since its comparator changes something at each call: pass on the"
-              + " whole, and make the view in the task that uses it");
-    } else if (original != value && !isLinked) {
-      views = views == null ? new IdentityHashMap<>() : views;
-      views.computeIfAbsent(original, _ -> new ArrayList<>()).add(route);
     }
     int lentBefore = lentCount();
     if (constant >= 0) {
       out.tag(Tag.NAMED_CONSTANT, 4).putInt(constant);
-    } else if (isLinked) {
-      label(value, value, null, baggage.labels.labelOf(arrival), null);
     } else if (!inCrate) {
-      mark(value, original, route, baggage.labels.labelOf(arrival));
+      mark(value, taskCodec.labels.labelOf(arrival));
     }
     boolean wasInLent = inLent;
     inLent |= lentCount() > lentBefore;
     int from = out.size();
     long wholeFrom = out.wholeSize();
-    if (isLinked) {
-      mustFit(value, declared);
+    if (constant >= 0 && needsFace(value)) {
       face(value);
-      parts(Kind.LINK, value, Arrays.asList(route, Route.argumentOf(value), original));
     } else {
       contents(value, declared);
     }
@@ -240,109 +170,31 @@ final class Encoder {
   }
 
   /** Decoding these runs none of the job's code, and gives the same to every task. */
-  private boolean fitsInCrate(Object value, int constant) {
+  private static boolean fitsInCrate(Object value) {
     return value instanceof String
         || value.getClass() == BigInteger.class
-        || (value instanceof JobRecord
-            && (constant < 0
-                ? !Codec.equalsOnlyItself(value)
-                : codec.constants.isShared(constant)));
+        || (value instanceof JobRecord && !Traits.equalsOnlyItself(value));
   }
 
-  private Object originalOf(Object value) {
-    try {
-      return value instanceof JobRecord || value instanceof String
-          ? value
-          : baggage.originals.of(value);
-    } catch (Originals.Entangled e) {
-      throw TaskFailure.mistake(
-          "a "
-              + stableName(value.getClass())
-              + place()
-              + " cannot travel, since it shows arrays or collections that others hold too: copy it"
-              + " into one of the JDK's collections");
-    }
-  }
-
-  /** Writes what says that others hold the object too, or the original that it is a view of. */
-  @SuppressWarnings("ReferenceEquality")
-  private void mark(Object value, Object original, @Nullable String route, long label) {
-    boolean mayChange = Codec.mayChange(value);
-    changeable += mayChange ? 1 : 0;
-    byte arrivedWith = baggage.watch.markOf(value, original);
-    byte lasting = arrivedWith == Tag.TIED || arrivedWith == Tag.KEPT ? arrivedWith : 0;
-    if (isTied(original) || (route == null && original != value && carriesViews(original))) {
-      lasting = Tag.TIED;
-    } else if (lasting == 0 && mayChange && staysBehind(value, original)) {
-      lasting = Tag.KEPT;
-    }
-    if (mayChange && codec.handover.isScratch(original) && !baggage.isRemembered(original)) {
-      throw TaskFailure.mistake(
-          "a task passes on an array or collection"
-              + place()
-              + " that a static field holds as scratch space, where later tasks would overwrite"
-              + " it: pass on a copy");
-    }
-    Families.Shown shown =
-        value instanceof JobRecord || value instanceof String
-            ? null
-            : baggage.shownBy(value, original);
-    if (label != Labels.NONE || shown != null || arrivedWith != Tag.WATCHED) {
-      label(value, shown == null ? original : value, route, label, shown);
-    } else if (lasting == 0 && style == Style.TASK) {
-      out.tag(Tag.WATCHED, 0);
-    }
-    if (lasting != 0) {
-      out.tag(lasting == Tag.KEPT && !outlastsTheTask(value, original) ? Tag.REBUILT : lasting, 0);
-    }
-  }
-
-  /**
-   * Writes the labels that the object arrived with, and lets the run give it one if it has none.
-   */
-  private void label(
-      Object value,
-      Object original,
-      @Nullable String route,
-      long label,
-      Families.@Nullable Shown shown) {
-    if (draft != null && draft.loan != null) {
-      boolean isLent =
-          label != Labels.NONE || shown != null || (inLent && codec.needsIdentity(value));
+  /** Writes the label that the object arrived with, or else lets the run give it one. */
+  private void mark(Object value, long label) {
+    boolean isWritable = Traits.isWritable(value);
+    changeable += isWritable ? 1 : 0;
+    boolean isLabelled = label != Labels.NONE;
+    if (draft == null) {
+      put(isLabelled ? Labels.mark(label) : ByteString.EMPTY);
+    } else if (draft.loan != null) {
+      boolean isLent = isLabelled || (inLent && codec.needsIdentity(value));
       put(isLent ? draft.loan.markOf(value) : ByteString.EMPTY);
-      return;
+    } else if (isWritable || draft.use != Holders.Use.UNLABELLED) {
+      // What a run hands out is itself never a value, and cannot be asked what it is.
+      boolean isCode = depth == 1 && style == Style.TASK && !codec.comparesObjects;
+      if (isLabelled) {
+        put(draft.mark(label));
+      } else if (!isCode && codec.needsIdentity(value)) {
+        put(taskCodec.holders.add(value, draft, out.size()));
+      }
     }
-    boolean isUnlabelled = draft != null && draft.use == Holders.Use.UNLABELLED;
-    if (isUnlabelled && !Codec.mayChange(value)) {
-      return;
-    }
-    // What a run hands out is itself never a value, and cannot be asked what it is.
-    boolean isCode = depth == 1 && style == Style.TASK && !codec.comparesObjects;
-    if (label == Labels.NONE
-        && draft != null
-        && !(isUnlabelled && shown != null)
-        && !isCode
-        && codec.needsIdentity(value)) {
-      put(baggage.holders.add(value, original, route, draft, out.size()));
-    }
-    if (label != Labels.NONE || shown != null) {
-      put(Labels.mark(label, shown, draft));
-    }
-  }
-
-  /** Whether a change to its copy would miss something that no task is given. */
-  private boolean staysBehind(Object value, Object original) {
-    return Originals.isFlattened(Views.bottom(value))
-        || Route.growsAtItsFront(value)
-        || outlastsTheTask(value, original);
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  private boolean outlastsTheTask(Object value, Object original) {
-    return baggage.watch.isLasting(value, original)
-        || baggage.isRemembered(original)
-        || (original != value && codec.constants.numberOf(original) >= 0)
-        || (Views.isLiveEntry(original) && baggage.isStaticEntry(original));
   }
 
   private void put(ByteString marks) {
@@ -386,70 +238,33 @@ final class Encoder {
           rows.add(value);
           rowElements += Array.getLength(value);
         } else if (value.getClass().isArray()) {
-          out.primitives(value, style == Style.CONTENTS ? null : baggage);
+          out.primitives(value, style == Style.CONTENTS ? null : taskCodec);
         } else if (style == Style.CONTENTS) {
           plainCollection(value, declared);
         } else {
-          parts(value, declared);
+          parts(value);
         }
       }
     }
   }
 
-  private void parts(Object value, Class<?> declared) {
-    Kind kind = Kind.of(value);
-    if (kind == null || codec.changesWhatItExtends(value.getClass())) {
-      throw cannotTravel(value.getClass());
-    }
-    mustFit(value, declared);
-    if (kind == Kind.OWN_COLLECTION) {
+  private void parts(Object value) {
+    Kind kind = Kinds.of(value);
+    if (kind == null || (kind == Kind.VIEW && !canBeMadeAgain(value))) {
+      throw cannotTravel(stableName(value), Hints.insteadOf(value));
+    } else if (style == Style.VALUE && needsFace(value)) {
+      out.tag(Tag.FACED, 0);
       face(value);
-    } else if (kind == Kind.TYPED_LIST && !codec.knows(Views.bottom(value).getClass())) {
-      kind = Kind.FIXED_SIZE_LIST;
+      written.skip();
     }
-    int[] questions = codec.handover.standIns.questionsAbout(value);
-    if (questions == null && (Originals.isFlattened(value) || Views.isView(value))) {
-      questions = questionsThatTell(value, kind);
-    }
-    if (questions != null && questions.length > 0 && kind.isAlwaysNew(value)) {
-      ByteBuffer room = out.tag(Tag.STAND_IN, 4 + 4 * questions.length).putInt(questions.length);
-      Arrays.stream(questions).forEach(room::putInt);
-    }
-    parts(kind, value, kind.parts(value));
+    parts(kind, value, Parts.of(kind, value));
   }
 
-  /**
-   * A view or a job's own collection goes as one of that kind, which no task may see. Gives the
-   * questions that a task must not ask of it, and fails if any other could tell.
-   */
-  private int[] questionsThatTell(Object value, Kind kind) {
-    if (style == Style.VALUE && draft == null && baggage.givesTheResult()) {
-      return new int[0];
-    }
-    Lookalikes lookalikes = codec.handover.lookalikes;
-    String override = lookalikes.overrideIn(value.getClass());
-    Object copy = override == null && lookalikes.asksForClasses() ? copyOf(value, kind) : value;
-    String place =
-        lookalikes.placeThatTells(value.getClass(), copy.getClass(), kind.isAlwaysNew(copy));
-    if (override != null || place != null) {
-      throw TaskFailure.mistake(
-          "a "
-              + stableName(value.getClass())
-              + place()
-              + " can travel only as a copy of its elements, "
-              + (override != null
-                  ? "without its own method " + override
-                  : "in another class, which " + place + " may ask for")
-              + (value instanceof JobObject
-                  ? ": give its fields types that travel, or copy it into one of the JDK's collections"
-                  : ": copy it yourself, or make the view in the task that uses it"));
-    }
-    return lookalikes.questionsThatTell(value.getClass(), copy.getClass());
-  }
-
-  /** An object of the class that it arrives as. */
-  private static Object copyOf(Object value, Kind kind) {
-    return kind == Kind.TYPED_LIST ? Arrays.asList() : kind.build(kind.parts(value));
+  private static boolean canBeMadeAgain(Object view) {
+    Object shown = Views.shownBy(view);
+    return shown == null
+        || Kinds.of(view) != Kind.VIEW
+        || (Views.callOf(view) != null && canBeMadeAgain(shown));
   }
 
   @SuppressWarnings("EnumOrdinal") // Kinds are only ever added at the end.
@@ -458,18 +273,30 @@ final class Encoder {
     elements(value, parts, Object.class);
   }
 
-  /** In a value, writes what a reader without the job shows for the object. */
+  /** Whether it is a collection or map whose parts are not its elements. */
+  private static boolean needsFace(Object value) {
+    Kind kind = Kinds.of(value);
+    return (value instanceof Collection || value instanceof Map)
+        && !(value instanceof JobRecord)
+        && (kind == null || kind == Kind.VIEW || kind == Kind.OWN_COLLECTION);
+  }
+
+  /** Writes the plain list or map that a reader without the job shows for the object. */
   private void face(Object value) {
-    if (style == Style.VALUE) {
-      Kind kind = Kind.faceOf(value);
-      out.tag(Tag.FACED, 0);
-      parts(kind, value, kind.parts(value));
-      written.skip();
-    }
+    List<@Nullable Object> parts = new ArrayList<>();
+    Parts.addElements(value, parts);
+    parts.replaceAll(part ->
+        part instanceof Map.Entry<?, ?> live
+                && !(part instanceof JobRecord)
+                && Kinds.of(live) == null
+            ? new AbstractMap.SimpleImmutableEntry<>(live)
+            : part);
+    parts(value instanceof Map ? Kind.LINKED_MAP : Kind.ARRAY_LIST, value, parts);
   }
 
   private void elements(Object whole, List<@Nullable Object> parts, Class<?> declared) {
-    Bulk crate = mayCrate(parts.size()) ? baggage.crateOf(whole, parts, () -> crated(parts)) : null;
+    Bulk crate =
+        mayCrate(parts.size()) ? taskCodec.crateOf(whole, parts, () -> crated(parts)) : null;
     if (crate != null) {
       out.crate(crate);
       return;
@@ -487,7 +314,7 @@ final class Encoder {
 
   /** Null if something in them can change. */
   private byte @Nullable [] crated(List<@Nullable Object> parts) {
-    Encoder inner = new Encoder(codec, style, baggage, null);
+    Encoder inner = new Encoder(codec, style, taskCodec, null);
     inner.inCrate = true;
     inner.out.room(4).putInt(parts.size());
     for (int i = 0; i < parts.size() && !inner.unfit; i++) {
@@ -508,7 +335,7 @@ final class Encoder {
       default ->
           throw TaskFailure.mistake(
               "a check cannot vouch for a "
-                  + stableName(value.getClass())
+                  + stableName(value)
                   + place()
                   + ": give a List, or a Set or Map whose order does not matter");
     }
@@ -542,7 +369,7 @@ final class Encoder {
   @SuppressWarnings("EnumOrdinal") // Every peer has the same classes, and ordinals sort well.
   private void constant(Enum<?> constant) {
     Class<?> type = constant.getDeclaringClass();
-    if (!codec.knows(type)) {
+    if (!codec.knowsEnum(type)) {
       throw cannotTravel(type);
     }
     if (style == Style.TASK && codec.owns(type)) {
@@ -582,7 +409,7 @@ final class Encoder {
     long length = rowElements;
     if (length > 0) {
       out.leaveOut(
-          at, length * Tag.width(element), () -> baggage.bulkOf(own, element, (int) length));
+          at, length * Tag.width(element), () -> taskCodec.bulkOf(own, element, (int) length));
       out.room(0).putInt(at - 4, (int) length);
     }
   }
@@ -627,33 +454,20 @@ final class Encoder {
     return Arrays.compareUnsigned(bytes, a.start, a.keyEnd, bytes, b.start, b.keyEnd);
   }
 
-  /** A view, or a job's collection that cannot go whole, arrives as another class. */
-  private void mustFit(Object value, Class<?> declared) {
-    Kind kind = declared == Object.class || value instanceof JobRecord ? null : Kind.of(value);
-    if (kind != null
-        && !kind.isOwn()
-        && kind != Kind.WRAPPER
-        && kind != Kind.COMBINATOR
-        && !declared.isAssignableFrom(kind.arrivesAs)) {
-      throw TaskFailure.mistake(
-          "a collection declared as "
-              + declared.getName()
-              + place()
-              + " cannot travel: declare it as a List, Set or Map");
-    }
+  private TaskFailure cannotTravel(Class<?> type) {
+    return cannotTravel(stableName(type), Hints.WHAT_TRAVELS);
   }
 
-  private TaskFailure cannotTravel(Class<?> type) {
-    return TaskFailure.mistake(
-        "a "
-            + stableName(type)
-            + place()
-            + " cannot travel between machines: use records, lambdas, enums, arrays, the JDK's collections,"
-            + " optionals, strings and numbers");
+  private TaskFailure cannotTravel(String name, String hint) {
+    return TaskFailure.mistake("a " + name + place() + " cannot travel between machines: " + hint);
+  }
+
+  private String stableName(Object value) {
+    return stableName(HashTables.getClass(value));
   }
 
   private String place() {
-    return holder == null ? baggage.place() : Names.ofComponent(holder, component);
+    return holder == null ? taskCodec.place() : Names.ofComponent(holder, component);
   }
 
   /** The JDK's hidden and private classes have names that differ between machines. */

@@ -3,7 +3,6 @@ package quarry.runtime.codec;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  * Labels labelled}. The first parcel that holds one is packed before that is known, so it gets its
  * marks when the run ends.
  */
-@SuppressWarnings("ReferenceEquality")
 public final class Holders {
   /** A continuation, and the tasks that it waits for. */
   public static final class Scope {
@@ -41,42 +39,25 @@ public final class Holders {
     /** If it has one, that marks its objects, and the run does not count as giving them away. */
     @Nullable Loan loan;
 
-    private int lentBefore;
-
     /** If it is set, it gets each object as the encoding counts it. */
     @Nullable List<Object> written;
 
-    /** The objects that were first written in it. */
-    private final List<Held> firsts = new ArrayList<>();
-
-    /** For a continuation, until its first object: the code, and then what it cannot read. */
-    private @Nullable Object waiter;
-
-    private Set<Object> hidden = Set.of();
-
-    Draft(Use use, @Nullable Object waiter) {
+    Draft(Use use) {
       this.use = use;
-      this.waiter = waiter;
     }
 
     Draft(Loan loan) {
-      this(Use.UNLABELLED, null);
+      this(Use.UNLABELLED);
       this.loan = loan;
-      lentBefore = loan.objects.size();
     }
 
-    /** It is written again from its start. */
-    void restart() {
-      if (loan != null) {
-        loan.objects.subList(lentBefore, loan.objects.size()).clear();
-      }
-      if (written != null) {
-        written.clear();
-      }
-      firsts.forEach(held -> held.place = null);
-      firsts.clear();
+    /** What precedes an object with that label. */
+    ByteString mark(long label) {
+      return use == Use.UNLABELLED ? WATCHED : Labels.mark(label);
     }
   }
+
+  private static final ByteString WATCHED = ByteString.copyFrom(new byte[] {Tag.WATCHED});
 
   /** Who gets a parcel. */
   public enum Use {
@@ -88,16 +69,12 @@ public final class Holders {
     UNLABELLED
   }
 
-  /** Where an object is written. The copy of a view has an original, and may have a route. */
-  private record Place(Draft draft, int at, @Nullable Held original, @Nullable String route) {}
-
-  /** An object that the run gives away, whole or through a view. */
+  /** An object that the run gives away. */
   private static final class Held {
+    /** Where it was first written. */
     final Draft firstHolder;
 
-    /** Where it was first written, if it was. */
-    @Nullable Place place;
-
+    final int at;
     boolean shared;
 
     /** The innermost that takes in all holders, or null for the whole run. */
@@ -105,13 +82,13 @@ public final class Holders {
 
     int number = -1;
 
-    Held(Draft firstHolder, @Nullable Scope scope) {
+    Held(Draft firstHolder, int at, @Nullable Scope scope) {
+      this.at = at;
       this.firstHolder = firstHolder;
       this.scope = scope;
     }
   }
 
-  private final Codec codec;
   private final List<Held> all = new ArrayList<>();
   private Numbering index = new Numbering();
   private @Nullable Scope scope;
@@ -120,9 +97,7 @@ public final class Holders {
   private int slots;
   private boolean anyLeft;
 
-  Holders(Codec codec) {
-    this.codec = codec;
-  }
+  Holders() {}
 
   /** For a run whose tasks have that depth. */
   void begin(int childDepth) {
@@ -166,65 +141,34 @@ public final class Holders {
     return all.size();
   }
 
-  /**
-   * Notes that the draft holds the object there, and through it that original. Gives the marks that
-   * are known already.
-   */
-  ByteString add(Object object, Object original, @Nullable String route, Draft draft, int at) {
-    if (draft.waiter != null) {
-      draft.hidden = Reading.hiddenFrom(draft.waiter, codec);
-      draft.waiter = null;
-    }
-    if (!draft.hidden.isEmpty() && draft.hidden.contains(object)) {
-      return ByteString.EMPTY;
-    }
-    Held held = hold(object, draft);
-    Place place = new Place(draft, at, original == object ? null : hold(original, draft), route);
-    if (held.place != null) {
-      return marksOf(held, place);
-    }
-    held.place = place;
-    draft.firsts.add(held);
-    return ByteString.EMPTY;
-  }
-
-  private Held hold(Object object, Draft draft) {
+  /** Notes that the draft holds the object there. Gives its mark, if that is known already. */
+  ByteString add(Object object, Draft draft, int at) {
     int known = index.find(object);
     if (known < 0) {
       index.add(object);
-      all.add(new Held(draft, scope));
+      all.add(new Held(draft, at, scope));
+      all.getLast().shared = draft.use == Use.REPEATED;
+      return ByteString.EMPTY;
     }
-    Held held = known < 0 ? all.getLast() : all.get(known);
-    held.shared |= held.firstHolder != draft || draft.use == Use.REPEATED;
-    widenScope(held);
-    return held;
+    Held held = all.get(known);
+    share(held);
+    return draft.mark(labelOf(held));
   }
 
   /** Whether the run has given the object away, which is then read here too. */
   boolean shareIfHeld(Object object) {
     int known = index.find(object);
     if (known >= 0) {
-      all.get(known).shared = true;
-      widenScope(all.get(known));
+      share(all.get(known));
     }
     return known >= 0;
   }
 
-  private static void widenScope(Held held) {
+  private static void share(Held held) {
+    held.shared = true;
     while (held.scope != null && held.scope.ended) {
       held.scope = held.scope.outer;
     }
-  }
-
-  private ByteString marksOf(Held held, Place place) {
-    Held original = place.original;
-    var shown =
-        original != null && original.shared
-            ? new Families.Shown(labelOf(original), place.route)
-            : null;
-    return held.shared || shown != null
-        ? Labels.mark(held.shared ? labelOf(held) : Labels.NONE, shown, place.draft)
-        : ByteString.EMPTY;
   }
 
   private long labelOf(Held held) {
@@ -255,17 +199,12 @@ public final class Holders {
   public long finish() {
     List<Draft> changed = new ArrayList<>();
     for (Held held : all) {
-      Place place = held.place;
-      ByteString marks = place == null ? ByteString.EMPTY : marksOf(held, place);
-      if (place != null && !marks.isEmpty()) {
-        if (place.draft.marks.isEmpty()) {
-          changed.add(place.draft);
+      if (held.shared) {
+        Draft draft = held.firstHolder;
+        if (draft.marks.isEmpty()) {
+          changed.add(draft);
         }
-        place.draft.marks.add(new Parcel.Insertion(place.at, marks));
-      }
-    }
-    for (Held held : all) {
-      if (held.number >= 0) {
+        draft.marks.add(new Parcel.Insertion(held.at, draft.mark(labelOf(held))));
         releaseAfter(held.scope, held.number);
       }
     }

@@ -3,6 +3,7 @@ package quarry.runtime.codec;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import quarry.api.CheckedTask;
 import quarry.api.SharedTask;
 import quarry.runtime.sandbox.Handover;
@@ -20,10 +21,12 @@ final class JobType {
   /** It is a lambda that captures something. */
   final boolean equalsOnlyItself;
 
-  final Handover.Footprint footprint;
+  /** The classes of primitive array that its code may write to. */
+  final Set<Class<?>> arraysWritten;
+
   final String line;
 
-  /** For a shared or checked task: see {@link Returns}. */
+  /** For a shared task: see {@link Returns}. */
   final boolean mayGiveBack;
 
   /** The components whose size depends on their value. An enum's does only when it is named. */
@@ -35,10 +38,11 @@ final class JobType {
 
   JobType(Class<?> type, int index, boolean hasConstants, Handover handover) {
     this.hasConstants = hasConstants;
-    footprint = handover.footprintOf(type);
+    arraysWritten = handover.arraysWrittenBy(type);
     line = handover.lineOf(type);
     mayGiveBack =
-        (SharedTask.class.isAssignableFrom(type) || CheckedTask.class.isAssignableFrom(type))
+        SharedTask.class.isAssignableFrom(type)
+            && !CheckedTask.class.isAssignableFrom(type)
             && Returns.mayGiveBack(type, handover.comparesObjects());
     this.type = type;
     this.index = index;
@@ -67,11 +71,6 @@ final class JobType {
     fixedBytesInValue = 1 + Output.textBytes(descriptor) + primitiveBytes;
     fixedBytesInTask =
         3 + primitiveBytes + Codec.COMPACT_ENUM_BYTES * (references.size() - others.size());
-  }
-
-  /** As in a footprint. */
-  String fieldId(int component) {
-    return type.getName() + "." + components.get(component).getName();
   }
 
   int[] varying(Style style) {

@@ -2,14 +2,10 @@ package quarry.runtime.codec;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,25 +59,10 @@ final class Labels {
     return of(depth, 0) | (long) slot << NUMBER_BITS;
   }
 
-  /** What precedes an object with that label, or a view of what is shown, or both. */
-  static ByteString mark(
-      long label, Families.@Nullable Shown shown, Holders.@Nullable Draft draft) {
-    String route = shown == null ? null : shown.route();
-    ByteBuffer bytes =
-        ByteBuffer.allocate(2 * (1 + Long.BYTES) + (route == null ? 0 : route.length() + 1));
-    if (draft != null && draft.use == Holders.Use.UNLABELLED) {
-      return ByteString.copyFrom(bytes.put(Tag.WATCHED).flip());
-    }
-    if (label != NONE) {
-      bytes.put(Tag.LABELLED).putLong(label);
-    }
-    if (shown != null) {
-      bytes.put(route == null ? Tag.SHOWING : Tag.ROUTED).putLong(shown.label());
-    }
-    if (route != null) {
-      bytes.put(route.getBytes(StandardCharsets.US_ASCII)).put((byte) 0);
-    }
-    return ByteString.copyFrom(bytes.flip());
+  /** What precedes an object with that label. */
+  static ByteString mark(long label) {
+    return ByteString.copyFrom(
+        ByteBuffer.allocate(1 + Long.BYTES).put(Tag.LABELLED).putLong(label).flip());
   }
 
   /** What precedes a continuation that releases these. */
@@ -106,52 +87,25 @@ final class Labels {
     return arrived == null;
   }
 
-  Stream<Arrivals.Arrival> arrivals() {
-    return arrived == null ? Stream.empty() : arrived.values().stream().flatMap(Arrivals::stream);
-  }
-
-  /** The object with that label, if this run has it. */
-  @Nullable Object withLabel(long label) {
-    return arrived == null
-        ? null
-        : arrived.values().stream()
-            .map(ofClass -> ofClass.withLabel(label))
-            .filter(Objects::nonNull)
-            .findFirst()
-            .orElse(null);
-  }
-
   Arrivals.@Nullable Arrival arrivalOf(Object object) {
-    Arrivals ofClass = arrived == null ? null : arrived.get(groupOf(object));
+    Arrivals ofClass = arrived == null ? null : arrived.get(object.getClass());
     return ofClass == null ? null : ofClass.of(object);
   }
 
   /** The label that stays on it. */
   long labelOf(Arrivals.@Nullable Arrival arrival) {
-    return arrival == null || arrival.isOwn || isReleased(arrival.label) ? NONE : arrival.label;
+    return arrival == null || isReleased(arrival.label) ? NONE : arrival.label;
   }
 
   /** A copy has arrived. Gives the one that came before it, if any. */
   @Nullable Object earlierCopy(long label, Object copy) {
     arrived = arrived == null ? new LinkedHashMap<>() : arrived;
-    Arrivals ofClass = arrived.computeIfAbsent(groupOf(copy), _ -> new Arrivals());
+    Arrivals ofClass = arrived.computeIfAbsent(copy.getClass(), _ -> new Arrivals());
     Object first = ofClass.withLabel(label);
     if (first == null) {
       ofClass.add(copy, label);
     }
     return first;
-  }
-
-  /** A real view and a copy of it are of two classes. */
-  static Class<?> groupOf(Object object) {
-    Class<?> type = object.getClass();
-    return !type.isArray()
-            && !(object instanceof Record)
-            && (object instanceof Collection
-                || object instanceof Map
-                || object instanceof Map.Entry)
-        ? Collection.class
-        : type;
   }
 
   boolean isReleased(long label) {

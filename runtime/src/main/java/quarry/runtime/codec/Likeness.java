@@ -90,15 +90,15 @@ record Likeness(boolean byIdentity) {
           return false;
         }
       } else if (seen.add(new Pair(a, b))) {
-        addParts(a, these);
-        addParts(b, those);
+        Reachable.addParts(a, these);
+        Reachable.addParts(b, those);
       }
     }
     return these.size() == those.size();
   }
 
   /** It is the same for all that are alike, and may differ between machines. */
-  static int hash(@Nullable Object object) {
+  private static int hash(@Nullable Object object) {
     return hash(object, HASHED_LEVELS);
   }
 
@@ -112,7 +112,7 @@ record Likeness(boolean byIdentity) {
     }
     List<@Nullable Object> parts = new ArrayList<>();
     if (levels > 0) {
-      addParts(object, parts);
+      Reachable.addParts(object, parts);
     }
     int hash = 1;
     for (Object part : parts) {
@@ -121,26 +121,12 @@ record Likeness(boolean byIdentity) {
     return hash;
   }
 
-  private static void addParts(Object object, List<@Nullable Object> parts) {
-    Kind kind = object instanceof Record ? null : Kind.of(object);
-    if (kind == null) {
-      Reading.addParts(object, parts);
-    } else {
-      parts.addAll(kind.parts(object));
-    }
-  }
-
   private static boolean isOfOneKind(Object a, Object b) {
-    return a.getClass() == b.getClass() || (isReadOnlyList(a) && isReadOnlyList(b));
-  }
-
-  private static boolean isReadOnlyList(Object object) {
-    Kind kind = Kind.of(object);
-    return kind != null && kind.isReadOnlyList();
+    return a.getClass() == b.getClass() && Kinds.of(a) == Kinds.of(b);
   }
 
   private static boolean isAtom(Object object) {
-    return Codec.boxBytes(object) > 0
+    return Traits.boxBytes(object) > 0
         || object instanceof String
         || object.getClass() == BigInteger.class
         || object.getClass() == BigDecimal.class
@@ -154,7 +140,7 @@ record Likeness(boolean byIdentity) {
         isAtom(object)
             || object instanceof Record
             || object instanceof Optional
-            || (!(object instanceof Enum) && Kind.of(object) != null);
-    return travels && !Codec.mayChange(object) && !Codec.equalsOnlyItself(object);
+            || (!(object instanceof Enum) && Kinds.of(object) != null);
+    return travels && !Traits.isWritable(object) && !Traits.equalsOnlyItself(object);
   }
 }

@@ -117,7 +117,7 @@ public final class Names {
       return "[" + Array.getLength(value) + " elements]";
     }
     boolean small =
-        Codec.boxBytes(value) > 0
+        Traits.boxBytes(value) > 0
             || (type == BigInteger.class && ((BigInteger) value).bitLength() < MAX_NUMBER_BITS)
             || (type == BigDecimal.class
                 && ((BigDecimal) value).unscaledValue().bitLength() < MAX_NUMBER_BITS);

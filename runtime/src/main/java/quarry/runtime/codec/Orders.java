@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a comparator apart. One that the JDK made becomes its factory's name and arguments. */
@@ -49,6 +50,13 @@ final class Orders {
     return order.equals(Comparator.naturalOrder())
         ? "naturalOrder"
         : order.equals(Collections.reverseOrder()) ? "reverseOrder" : "ignoringCase";
+  }
+
+  /** Whether it is one of the JDK's few that have no parts. */
+  static boolean isSingleton(Comparator<?> order) {
+    return Stream.of(
+            Comparator.naturalOrder(), Collections.reverseOrder(), String.CASE_INSENSITIVE_ORDER)
+        .anyMatch(it -> it.getClass() == order.getClass());
   }
 
   static boolean equalsOnlyItself(Object order) {

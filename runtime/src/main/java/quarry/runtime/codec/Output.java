@@ -98,7 +98,7 @@ final class Output {
   }
 
   /** With {@code bulks}, the elements of a large array are left out. */
-  void primitives(Object array, @Nullable Baggage bulks) {
+  void primitives(Object array, @Nullable TaskCodec bulks) {
     long bytes = Bulk.bytesOf(array);
     tag(Tag.PRIMITIVE_ARRAY, 5)
         .put((byte) Tag.PRIMITIVES.indexOf(array.getClass().getComponentType()))

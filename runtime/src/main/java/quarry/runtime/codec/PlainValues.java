@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import quarry.api.BestMove;
+import quarry.api.Solution;
 import quarry.model.Malformed;
 import quarry.model.Values;
 
@@ -72,6 +74,27 @@ public final class PlainValues extends Reader {
     return value;
   }
 
+  /** Skips the marks that only the results of releases up to 0.3.0 hold. */
+  @Override
+  @Nullable Object other(byte tag) {
+    switch (tag) {
+      case Tag.STORED_TIED, Tag.STORED_KEPT, Tag.STORED_REBUILT -> {}
+      case Tag.STORED_SHOWING -> label();
+      case Tag.STORED_ROUTED -> {
+        label();
+        text();
+      }
+      case Tag.STORED_STAND_IN -> {
+        numbers();
+        return readParts();
+      }
+      default -> {
+        return super.other(tag);
+      }
+    }
+    return marked(tag);
+  }
+
   @Override
   @Nullable Object earlier(int distance) {
     Malformed.unless(distance >= 0 && distance < built.size(), NO_SUCH_OBJECT);
@@ -86,12 +109,12 @@ public final class PlainValues extends Reader {
 
   @Override
   @Nullable Object faced() {
-    readHalf();
+    readParts();
     Built face = built.getLast();
     long repeatedBefore = repeatedBytes;
     boolean wasHidden = isHidden;
     isHidden = true;
-    readHalf();
+    readParts();
     isHidden = wasHidden;
     repeatedBytes = repeatedBefore;
     height = face.height;
@@ -111,20 +134,21 @@ public final class PlainValues extends Reader {
 
   @Override
   @Nullable Object parts(Kind kind, List<@Nullable Object> parts) {
-    Malformed.unless(parts.size() >= kind.header(), "a value is cut short");
-    List<@Nullable Object> rest = parts.subList(kind.header(), parts.size());
+    Malformed.unless(parts.size() >= kind.header, "a value is cut short");
+    List<@Nullable Object> rest = parts.subList(kind.header, parts.size());
     if (kind == Kind.WRAPPER) {
       Malformed.unless(!rest.isEmpty(), "a value is cut short");
       return rest.getLast();
     } else if (kind == Kind.BITS) {
       return SetBits.of(rest);
-    } else if (kind.isMap()) {
+    } else if (kind.layout == Kind.Layout.PAIRS) {
       Malformed.unless(rest.size() % 2 == 0, "a value is cut short");
       return map(kind == Kind.HASH_MAP ? inOrder(rest, 2) : rest);
     } else if (kind == Kind.HASH_SET) {
       return inOrder(rest, 1);
-    } else if (kind.arrivesAs.isRecord()) {
-      RecordComponent[] components = kind.arrivesAs.getRecordComponents();
+    } else if (kind == Kind.SOLUTION || kind == Kind.BEST_MOVE) {
+      RecordComponent[] components =
+          (kind == Kind.SOLUTION ? Solution.class : BestMove.class).getRecordComponents();
       Malformed.unless(rest.size() == components.length, "a value is cut short");
       Map<String, @Nullable Object> fields = new LinkedHashMap<>();
       for (int i = 0; i < components.length; i++) {
@@ -132,7 +156,7 @@ public final class PlainValues extends Reader {
       }
       return fields;
     }
-    return !kind.isCollection() && rest.size() == 1 ? rest.getFirst() : rest;
+    return kind.layout == Kind.Layout.FIELDS && rest.size() == 1 ? rest.getFirst() : rest;
   }
 
   /** A hash table has no order of its own, so numbers and strings are shown in theirs. */

@@ -32,14 +32,12 @@ final class Presorted {
     return new PriorityQueue<>(new Run<>(order, elements));
   }
 
-  /** The parts are keys and values in turn, or else only keys. */
-  static TreeMap<Object, Object> map(Comparator<Object> order, List<Object> parts, boolean pairs) {
+  /** The parts are keys and values in turn. */
+  static TreeMap<Object, Object> map(Comparator<Object> order, List<Object> parts) {
     List<Map.Entry<Object, Object>> entries =
-        IntStream.range(0, pairs ? Math.ceilDiv(parts.size(), 2) : parts.size())
-            .<Map.Entry<Object, Object>>mapToObj(i ->
-                pairs
-                    ? new AbstractMap.SimpleEntry<>(parts.get(2 * i), parts.get(2 * i + 1))
-                    : new AbstractMap.SimpleEntry<>(parts.get(i), null))
+        IntStream.range(0, Math.ceilDiv(parts.size(), 2))
+            .<Map.Entry<Object, Object>>mapToObj(
+                i -> new AbstractMap.SimpleEntry<>(parts.get(2 * i), parts.get(2 * i + 1)))
             .toList();
     return new TreeMap<>(new Entries(order, new Run<>(null, entries)));
   }
@@ -47,15 +45,14 @@ final class Presorted {
   /** Whether a tree or heap of that kind could have come to hold the parts by adding them. */
   @SuppressWarnings("unchecked")
   static boolean isInOrder(Kind kind, List<@Nullable Object> parts) {
-    if (kind.header() == 0
-        || Set.of(Kind.ENUM_SET, Kind.ENUM_MAP, Kind.TYPED_LIST).contains(kind)) {
+    if (kind != Kind.HEAP && kind != Kind.TREE_SET && kind != Kind.TREE_MAP) {
       return true;
     }
     Comparator<Object> order =
         Objects.requireNonNullElse(
-            Bounds.comparatorOf(parts.getFirst()), (a, b) -> ((Comparable<Object>) a).compareTo(b));
-    List<Object> rest = parts.subList(1, parts.size());
-    int each = kind.isMap() ? 2 : 1;
+            (Comparator<Object>) parts.getFirst(), (a, b) -> ((Comparable<Object>) a).compareTo(b));
+    List<Object> rest = parts.subList(kind.header, parts.size());
+    int each = kind.partsPerElement();
     return IntStream.range(1, rest.size() / each)
         .allMatch(i ->
             kind == Kind.HEAP

@@ -7,7 +7,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
 import quarry.runtime.sandbox.JobRecord;
@@ -67,24 +66,6 @@ public final class Problem {
     return object;
   }
 
-  /** Throws {@link TaskFailure} if the job could tell a part of the node from a memo's object. */
-  public void leavesVisit(@Nullable Object node, Codec codec) {
-    if (!codec.handover.mayHaveRemembered()) {
-      return;
-    }
-    Set<Object> all = Reading.allIn(Collections.singletonList(node));
-    Predicate<Object> isRemembered =
-        part ->
-            Watch.canChange(part)
-                && codec.handover.outlastsTheTask(part)
-                && codec.constants.numberOf(part) < 0
-                && numberOf(part) < 0;
-    if (all.stream().anyMatch(isRemembered)) {
-      Twins.failIfComparable(all.stream().filter(isRemembered), codec.handover);
-      Twins.failIfWritable(all, isRemembered, value, codec.handover);
-    }
-  }
-
   /** Whether the node itself is one of its objects. */
   public boolean has(@Nullable Object node) {
     return hasSmallParts && node != null && numberOf(node) >= 0;
@@ -93,7 +74,7 @@ public final class Problem {
   /** Whether one of the {@link SmallTrees} holds any of its objects. */
   public boolean isIn(@Nullable Object tree) {
     return hasSmallParts
-        && !Constants.isPlain(tree)
+        && !Traits.isScalar(tree)
         && (has(tree)
             || (tree instanceof Optional<?> optional && isIn(optional.orElse(null)))
             || (tree instanceof JobRecord record

@@ -7,7 +7,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.sandbox.JobFields;
+import quarry.runtime.sandbox.HashTables;
 
 /** Finds all that could change in a search's problem, which many calls share. */
 final class ReadOnly {
@@ -20,11 +20,14 @@ final class ReadOnly {
     seen.add(problem);
     while (!open.isEmpty()) {
       Object object = open.pop();
-      if (!object.getClass().isArray() && Watch.canChange(object)) {
+      if (!object.getClass().isArray() && Traits.isWritable(object)) {
         mustBeFixed(object, problem, codec);
       }
       for (Object part : partsOf(object)) {
-        if (part != null && !Constants.isPlain(part) && seen.add(part)) {
+        if (part != null
+            && !Traits.isScalar(part)
+            && !codec.constants.contains(part)
+            && seen.add(part)) {
           open.push(part);
         }
       }
@@ -34,25 +37,28 @@ final class ReadOnly {
 
   /** One of the JDK's collections cannot be changed through a wrapper. A job's own may do that. */
   private static List<@Nullable Object> partsOf(Object object) {
-    Object shown = Kind.of(object) == Kind.WRAPPER ? Views.bottom(object) : object;
-    Kind kind = Kind.of(shown);
+    Object shown = Kinds.of(object) == Kind.WRAPPER ? Views.bottom(object) : object;
+    Kind kind = Kinds.of(shown);
     List<@Nullable Object> parts = new ArrayList<>();
-    if (Kind.of(object) == Kind.WRAPPER && kind != null && kind.isOwn()) {
+    if (Kinds.of(object) == Kind.WRAPPER && kind != null && kind.isOwn()) {
       parts.add(shown);
     } else {
-      Reading.addParts(shown, parts);
+      Reachable.addParts(shown, parts);
     }
     return parts;
   }
 
   private static void mustBeFixed(Object object, Object problem, Codec codec) {
-    Kind kind = Kind.of(object);
-    boolean isOwn = kind != null && kind.isOwn();
-    if (isOwn && !codec.handover.changesFieldsOf(object.getClass())) {
-      JobFields.settleHash(object);
+    Kind kind = Kinds.of(object);
+    if (kind == Kind.VIEW) {
+      // What it shows is looked at next.
       return;
     }
-    Class<?> type = isOwn || kind == null ? object.getClass() : kind.arrivesAs;
+    boolean isOwn = kind != null && kind.isOwn();
+    if (isOwn && !codec.handover.changesFieldsOf(object.getClass())) {
+      return;
+    }
+    Class<?> type = kind == Kind.ARRAY_VIEW ? List.class : HashTables.getClass(object);
     throw TaskFailure.mistake(
         Names.of(problem)
             + " holds a "

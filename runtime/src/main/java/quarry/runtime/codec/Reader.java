@@ -80,16 +80,13 @@ abstract class Reader {
 
   abstract @Nullable Object namedConstant(int number, @Nullable Object contents);
 
-  @Nullable Object watched(byte mark, @Nullable Object object) {
+  @Nullable Object watched(@Nullable Object object) {
     return object;
   }
 
   Object bulk(Bulk bulk) {
     return bulk.array;
   }
-
-  /** The object that was just read has the mark {@link Tag#STAND_IN}. */
-  void standsIn(@Nullable Object copy, Kind kind, int[] questions) {}
 
   /** The rows of a table were copied from that bulk. */
   void copied(List<Object> rows, Bulk bulk) {}
@@ -98,12 +95,8 @@ abstract class Reader {
     return object;
   }
 
-  @Nullable Object showing(long label, @Nullable String route, @Nullable Object view) {
-    return view;
-  }
-
   /** Reads the value itself, with {@link #read}. */
-  @Nullable Object slot(long label, int[] readers) {
+  @Nullable Object slot(long label) {
     throw new Malformed(NOT_CANONICAL);
   }
 
@@ -173,16 +166,16 @@ abstract class Reader {
 
   private @Nullable Object readSlot() {
     in.position(in.position() + Integer.BYTES + 1);
-    return slot(label(), numbers());
+    return slot(label());
   }
 
-  private long label() {
+  final long label() {
     long label = in.getLong();
     Malformed.unless(label >= 0, NOT_CANONICAL);
     return label;
   }
 
-  private int[] numbers() {
+  final int[] numbers() {
     int[] numbers = new int[count(in.getInt(), Integer.BYTES)];
     Arrays.setAll(numbers, _ -> in.getInt());
     return numbers;
@@ -190,17 +183,17 @@ abstract class Reader {
 
   /** Reads both halves of {@link Tag#FACED}, and gives one. */
   @Nullable Object faced() {
-    readHalf();
-    return readHalf();
+    readParts();
+    return readParts();
   }
 
-  final @Nullable Object readHalf() {
+  final @Nullable Object readParts() {
     Malformed.unless(nextTag() == Tag.PARTS, NOT_CANONICAL);
     return read(in.get());
   }
 
   /** What follows that mark. */
-  private @Nullable Object marked(byte mark) {
+  final @Nullable Object marked(byte mark) {
     Malformed.unless(Tag.rank(nextTag()) > Tag.rank(mark), NOT_CANONICAL);
     return read(in.get());
   }
@@ -261,18 +254,8 @@ abstract class Reader {
         yield fromElements(elements -> parts(Kind.ALL.get(kind), elements));
       }
       case Tag.FACED -> faced();
-      case Tag.STAND_IN -> {
-        int[] questions = numbers();
-        Malformed.unless(nextTag() == Tag.PARTS && in.remaining() > 1, NOT_CANONICAL);
-        int kind = in.get(in.position() + 1);
-        Object copy = read(in.get());
-        standsIn(copy, Kind.ALL.get(kind), questions);
-        yield copy;
-      }
-      case Tag.WATCHED, Tag.TIED, Tag.KEPT, Tag.REBUILT -> watched(tag, marked(tag));
+      case Tag.WATCHED -> watched(marked(tag));
       case Tag.LABELLED -> labelled(label(), marked(tag));
-      case Tag.SHOWING -> showing(label(), null, marked(tag));
-      case Tag.ROUTED -> showing(label(), text(), marked(tag));
       case Tag.RELEASING -> {
         Malformed.unless(in.position() == (in.get(0) == Tag.LAST ? 2 : 1), NOT_CANONICAL);
         releasing(numbers());
@@ -287,11 +270,16 @@ abstract class Reader {
       case Tag.COMPACT_CONSTANT -> compactConstant(in.getInt());
       case Tag.NAMED_CONSTANT -> {
         int number = in.getInt();
-        Malformed.unless(Tag.rank(nextTag()) > Tag.rank(Tag.TIED), NOT_CANONICAL);
+        Malformed.unless(Tag.rank(nextTag()) == Tag.rank(Tag.PARTS), NOT_CANONICAL);
         yield namedConstant(number, read(in.get()));
       }
-      default -> throw new Malformed("a value has an unknown tag");
+      default -> other(tag);
     };
+  }
+
+  /** Reads what starts with a tag that no encoder writes. */
+  @Nullable Object other(byte tag) {
+    throw new Malformed("a value has an unknown tag");
   }
 
   private byte nextTag() {
@@ -358,7 +346,7 @@ abstract class Reader {
     return elements;
   }
 
-  private String text() {
+  final String text() {
     StringBuilder text = new StringBuilder();
     for (int lead; (lead = in.get() & 0xFF) != 0; ) {
       int length = lead < 0x80 ? 1 : (lead >> 5) == 6 ? 2 : (lead >> 4) == 14 ? 3 : 0;

@@ -10,10 +10,9 @@ import java.math.BigInteger;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
-import quarry.api.CheckedTask;
 import quarry.api.SharedTask;
 
-/** Tells from a shared or checked task's declared types whether it needs a {@link Loan}. */
+/** Tells from a shared task's declared types whether it needs a {@link Loan}. */
 final class Returns {
   private static final Set<Class<?>> BOXES =
       Set.of(
@@ -40,11 +39,10 @@ final class Returns {
 
   /** Whether the task's value may hold one of the task's objects that is not as good as a copy. */
   static boolean mayGiveBack(Class<?> task, boolean comparesObjects) {
-    Class<?> generic =
-        CheckedTask.class.isAssignableFrom(task) ? CheckedTask.class : SharedTask.class;
     try {
       Set<Class<?>> given = new Returns(task, comparesObjects).held;
-      Set<Class<?>> gives = new Returns(Conformance.valueType(task, generic), comparesObjects).held;
+      Set<Class<?>> gives =
+          new Returns(Conformance.valueType(task, SharedTask.class), comparesObjects).held;
       return given.stream()
           .anyMatch(one ->
               gives.stream()

@@ -23,10 +23,9 @@ final class SmallTrees {
     if (value == null) {
       return 1;
     } else if (value instanceof JobRecord record) {
-      codec.leaves(record);
       return recordBytes(record, style, seen);
     }
-    int bytes = Codec.boxBytes(value);
+    int bytes = Traits.boxBytes(value);
     return bytes > 0 ? bytes : otherBytes(value, style, seen);
   }
 
@@ -56,7 +55,6 @@ final class SmallTrees {
   }
 
   private int otherBytes(Object value, Style style, @Nullable Numbering seen) {
-    codec.leaves(value);
     if (value instanceof Enum<?> constant && codec.owns(constant.getDeclaringClass())) {
       return style == Style.TASK
           ? Codec.COMPACT_ENUM_BYTES

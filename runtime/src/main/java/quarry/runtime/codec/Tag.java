@@ -81,14 +81,8 @@ final class Tag {
   /** Precedes an object in a task that other tasks hold too. See {@link Watch}. */
   static final byte WATCHED = 31;
 
-  /** Precedes a view that could not be built on what it shows, and that too. */
-  static final byte TIED = 32;
-
   /** Like {@link #WATCHED}, with eight bytes that say which object it is. See {@link Labels}. */
   static final byte LABELLED = 33;
-
-  /** Precedes a view: eight bytes of the label of what it shows. */
-  static final byte SHOWING = 34;
 
   /** Precedes a continuation: a count, and the numbers of the labels that it releases. */
   static final byte RELEASING = 35;
@@ -102,12 +96,9 @@ final class Tag {
   /** In a table, an array of so many of its next elements. */
   static final byte ROW = 37;
 
-  /** Like {@link #SHOWING}, and then a text: the view's {@link Route}. */
-  static final byte ROUTED = 38;
-
   /**
-   * The first of a {@link #LIST} of two, which stands for its second: eight bytes of a label, a
-   * count, and so many readers. See {@link SlotMark}.
+   * The first of a {@link #LIST} of two, which stands for its second: eight bytes of a label. See
+   * {@link SlotMark}.
    */
   static final byte SLOT = 39;
 
@@ -117,23 +108,22 @@ final class Tag {
    */
   static final byte FACED = 40;
 
-  /**
-   * Precedes a copy whose original stays behind: a memo's value, a view of a constant, or a job's
-   * own collection.
-   */
-  static final byte KEPT = 41;
-
   /** Precedes a task or a continuation whose value is the job's. */
   static final byte LAST = 42;
 
-  /**
-   * Precedes the {@link #PARTS} of a copy of another class than its original: a count, and the
-   * numbers of the job's casts and tests that would show it.
-   */
-  static final byte STAND_IN = 43;
+  // Only the results of releases up to 0.3.0 hold these marks, and only PlainValues reads them.
+  static final byte STORED_TIED = 32;
+  static final byte STORED_KEPT = 41;
+  static final byte STORED_REBUILT = 44;
 
-  /** Like {@link #KEPT}, for a copy of something that no static field or memo table holds. */
-  static final byte REBUILT = 44;
+  /** A label follows. */
+  static final byte STORED_SHOWING = 34;
+
+  /** A label and a text follow. */
+  static final byte STORED_ROUTED = 38;
+
+  /** A count and so many numbers follow. */
+  static final byte STORED_STAND_IN = 43;
 
   static final List<Class<?>> PRIMITIVES =
       List.of(
@@ -160,9 +150,9 @@ final class Tag {
   static int rank(byte tag) {
     return switch (tag) {
       case LABELLED, WATCHED -> 1;
-      case SHOWING, ROUTED -> 2;
-      case TIED, KEPT, REBUILT -> 3;
-      default -> startsObject(tag) || tag == FACED || tag == STAND_IN ? 4 : 0;
+      case STORED_SHOWING, STORED_ROUTED -> 2;
+      case STORED_TIED, STORED_KEPT, STORED_REBUILT -> 3;
+      default -> startsObject(tag) || tag == FACED || tag == STORED_STAND_IN ? 4 : 0;
     };
   }
 

@@ -4,24 +4,17 @@ import com.google.protobuf.ByteString;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import quarry.api.CheckedTask;
 import quarry.model.Malformed;
 import quarry.runtime.sandbox.Counterparts;
-import quarry.runtime.sandbox.Handover;
 import quarry.runtime.sandbox.JobFields;
 import quarry.runtime.sandbox.LambdaSite;
-import quarry.runtime.sandbox.Shape;
 
 /**
  * Carries a task or a value over to an edited version of its job. The bytes number classes, fields
@@ -51,8 +44,8 @@ public record Translation(Version from, Version to) {
 
   /** Needs a meter. Throws {@link Malformed}, naming the edit that is in the way. */
   public Parcel apply(ByteString bytes, Style style) {
-    Baggage baggage = begin(0);
-    return baggage.pack(baggage.complete(new Translator(bytes, style, baggage).readAll()), style);
+    TaskCodec taskCodec = begin(0);
+    return taskCodec.pack(new Translator(bytes, style, taskCodec).readWhole(), style);
   }
 
   /**
@@ -60,18 +53,16 @@ public record Translation(Version from, Version to) {
    * that, so what they share stays one object. The result is one level deeper.
    */
   public Join apply(ByteString codeBytes, ByteString inputBytes, int depth) {
-    Baggage baggage = begin(depth);
-    Translator translator = new Translator(codeBytes, Style.TASK, baggage);
-    Object code = translator.readAll();
-    Object input = baggage.complete(new Translator(inputBytes, Style.VALUE, baggage).readAll());
-    mustKeepIdentities(translator.unread(), code, input);
+    TaskCodec taskCodec = begin(depth);
+    Object code = new Translator(codeBytes, Style.TASK, taskCodec).readWhole();
+    Object input = new Translator(inputBytes, Style.VALUE, taskCodec).readWhole();
     Join join =
         new Join(
-            baggage.handOut(code, Style.TASK, Holders.Use.ONCE, true),
-            baggage.handOut(input, Style.VALUE, Holders.Use.ONCE, false));
-    long _ = baggage.holders.finish();
+            taskCodec.handOut(code, Style.TASK, Holders.Use.ONCE),
+            taskCodec.handOut(input, Style.VALUE, Holders.Use.ONCE));
+    long _ = taskCodec.holders.finish();
     int _ = Holders.release(join.code, null);
-    if (baggage.isLast) {
+    if (taskCodec.isLast) {
       join.code.markAsLast();
     }
     return join;
@@ -79,94 +70,22 @@ public record Translation(Version from, Version to) {
 
   /** The same for a search's problem and a node, which has the problem's objects by number. */
   public Search applyToSearch(ByteString problemBytes, ByteString nodeBytes) {
-    Baggage baggage = begin(0);
-    Translator ofProblem = new Translator(problemBytes, Style.TASK, baggage);
-    Object problem = Objects.requireNonNull(ofProblem.readAll());
-    Translator ofNode = new Translator(nodeBytes, Style.TASK, baggage);
+    TaskCodec taskCodec = begin(0);
+    Translator ofProblem = new Translator(problemBytes, Style.TASK, taskCodec);
+    Object problem = Objects.requireNonNull(ofProblem.readWhole());
+    Translator ofNode = new Translator(nodeBytes, Style.TASK, taskCodec);
     ofNode.problemsObjects = ofProblem.built;
-    return new Search(problem, ofNode.readAll());
+    return new Search(problem, ofNode.readWhole());
   }
 
-  private Baggage begin(int depth) {
+  private TaskCodec begin(int depth) {
     Malformed.unless(
         from.codec.comparesObjects || !to.codec.comparesObjects,
         "it compares objects by identity, which the failed job did not keep");
-    Baggage baggage = new Baggage(to.codec);
-    baggage.labels.begin(depth);
-    baggage.holders.begin(depth + 1);
-    return baggage;
-  }
-
-  /** What the failed code captured and could not read has come with no labels. */
-  private void mustKeepIdentities(
-      Set<Object> unread, @Nullable Object code, @Nullable Object input) {
-    Set<Object> stillUnread = Reading.hiddenFrom(Objects.requireNonNull(code), to.codec);
-    Set<Class<?>> joined =
-        Reading.allIn(Collections.singletonList(input)).stream()
-            .<Class<?>>map(Object::getClass)
-            .collect(Collectors.toSet());
-    Malformed.unless(
-        unread.stream()
-            .noneMatch(it ->
-                !stillUnread.contains(it) && showsIdentity(it) && joined.contains(it.getClass())),
-        "it now reads a component whose objects the join's values may hold too, and the failed job did not keep their identity");
-  }
-
-  /** What a field held that only the root read has travelled as a copy. */
-  private void mustHoldNoCopyOfAConstant(@Nullable Object value) {
-    Set<String> copied =
-        from.codec.constants.classesOfOthersIn(
-            from.codec.handover.rootsOwnUnlikeIn(to.codec.handover));
-    Malformed.unless(
-        copied.isEmpty()
-            || Reading.allIn(Collections.singletonList(value)).stream()
-                .filter(it -> copied.contains(it.getClass().getName()))
-                .filter(it -> to.codec.constants.hasAny(it.getClass()))
-                .noneMatch(it -> to.codec.constants.numberOf(it) < 0 && isToldFromACopy(it)),
-        "it now uses a static field that only the root read, and the failed job did not keep the identity of what that holds");
-  }
-
-  /** A checked task or a memo passes a copy on, but only in a job that cannot tell. */
-  private void mustAskNoNewIdentity(@Nullable Object value) {
-    if (!from.codec.handover.hasMemos() && !from.codec.hasAny(CheckedTask.class)) {
-      return;
-    }
-    Reading.allIn(Collections.singletonList(value)).stream()
-        .filter(it -> !Codec.hasNoIdentity(it) && to.codec.constants.numberOf(it) < 0)
-        .map(Object::getClass)
-        .distinct()
-        .filter(type -> !Shape.isLambda(type))
-        .forEach(type ->
-            Malformed.unless(
-                !isNewlyCompared(type),
-                "it now compares objects of the class %s by identity, which the failed job did not keep if they came from a checked task or a memo"
-                    .formatted(type.getTypeName())));
-  }
-
-  /** With another such object, or with a constant. */
-  private boolean isNewlyCompared(Class<?> type) {
-    Handover now = to.codec.handover;
-    Handover before = from.codec.handover;
-    return (now.placeThatTellsApart(type) != null
-            && before.placeThatTellsApart(oldClassOf(type)) == null)
-        || (now.lookalikes.placeThatCompares(type) != null
-            && before.lookalikes.placeThatCompares(oldClassOf(type)) == null);
-  }
-
-  private Class<?> oldClassOf(Class<?> type) {
-    return Objects.equals(type.getClassLoader(), to.codec.classAt(0).getClassLoader())
-        ? from.codec.classNamed(type.getTypeName())
-        : type;
-  }
-
-  /** By a comparison, or by a write to one of the two. */
-  private boolean isToldFromACopy(Object object) {
-    Handover handover = to.codec.handover;
-    return to.codec.comparesObjects
-        || handover.placeThatTellsApart(object.getClass()) != null
-        || handover.lookalikes.placeThatCompares(object.getClass()) != null
-        || (Watch.canChange(object)
-            && (handover.changesStatics || handover.mayBeWrittenIfGiven(object)));
+    TaskCodec taskCodec = new TaskCodec(to.codec);
+    taskCodec.labels.begin(depth);
+    taskCodec.holders.begin(depth + 1);
+    return taskCodec;
   }
 
   /** The old values in the new order. */
@@ -182,12 +101,6 @@ public record Translation(Version from, Version to) {
     return values;
   }
 
-  private boolean showsIdentity(Object object) {
-    return to.codec.comparesObjects
-        || object.getClass().isArray()
-        || Codec.equalsOnlyItself(object);
-  }
-
   private Class<?> counterpart(Class<?> type) {
     if (type.isArray()) {
       return counterpart(type.getComponentType()).arrayType();
@@ -201,42 +114,20 @@ public record Translation(Version from, Version to) {
   }
 
   private final class Translator extends Decoder {
-    private final Baggage baggage;
-
-    /** Of the record that was built last, which is the outermost. */
-    private Supplier<Set<Object>> unread = Set::of;
+    private final TaskCodec taskCodec;
 
     private List<Object> problemsObjects = List.of();
 
     private final Map<Class<?>, Class<?>> oldTypes = new HashMap<>();
 
-    Translator(ByteString bytes, Style style, Baggage baggage) {
-      super(from.codec, style, Parcel.of(bytes), 0, baggage);
-      this.baggage = baggage;
-    }
-
-    @Nullable Object readAll() {
-      Object value = readWhole();
-      mustHoldNoCopyOfAConstant(value);
-      mustAskNoNewIdentity(value);
-      baggage.originals.add(value);
-      return value;
-    }
-
-    /** What the failed code captured and could not read. */
-    Set<Object> unread() {
-      return unread.get();
+    Translator(ByteString bytes, Style style, TaskCodec taskCodec) {
+      super(from.codec, style, Parcel.of(bytes), 0, taskCodec);
+      this.taskCodec = taskCodec;
     }
 
     @Override
     Decoder alike(Parcel parcel) {
-      return new Translator(parcel.rope().bytes(), Style.TASK, baggage);
-    }
-
-    /** No other continuation will run. */
-    @Override
-    Predicate<Object> unshared(@Nullable Object value, int[] readers) {
-      return _ -> true;
+      return new Translator(parcel.rope().bytes(), Style.TASK, taskCodec);
     }
 
     @Override
@@ -250,7 +141,7 @@ public record Translation(Version from, Version to) {
       return super.parts(kind, parts);
     }
 
-    /** See {@link OwnObjects#parts}. */
+    /** See {@link Kind#OWN_COMPARATOR}. */
     private List<@Nullable Object> withFieldsByName(List<@Nullable Object> parts) {
       Class<?> type = Objects.requireNonNull(parts.getFirst()).getClass().getComponentType();
       List<String> names = JobFields.fieldNames(type);
@@ -274,7 +165,7 @@ public record Translation(Version from, Version to) {
         return problemsObjects.get(inProblem);
       }
       ByteString named = from.codec.encode(super.compactConstant(number), Style.VALUE);
-      return new Translator(named, Style.VALUE, new Baggage(to.codec)).readWhole();
+      return new Translator(named, Style.VALUE, new TaskCodec(to.codec)).readWhole();
     }
 
     /**
@@ -290,8 +181,9 @@ public record Translation(Version from, Version to) {
       List<Object> alike = constantsLike(contents, to.codec);
       Malformed.unless(
           contents instanceof String
-              || Reading.allIn(List.of(contents)).stream()
-                  .noneMatch(Translation.this::isToldFromACopy)
+              || (Kinds.of(old) == Kinds.of(contents)
+                  && Reachable.from(contents, to.codec.constants).stream()
+                      .noneMatch(to.codec::needsIdentity))
               || (alike.size() == 1 && constantsLike(old, from.codec).size() == 1),
           "the task holds a static "
               + Names.ofClass(contents.getClass())
@@ -301,9 +193,9 @@ public record Translation(Version from, Version to) {
 
     private static List<Object> constantsLike(Object object, Codec codec) {
       ByteString wanted = codec.encode(object, Style.CONTENTS);
-      return codec
-          .constants
-          .ofClass(object.getClass())
+      return codec.constants.stream()
+          .filter(constant ->
+              Kinds.of(constant) == Kinds.of(object) && object.getClass().isInstance(constant))
           .filter(constant -> codec.encode(constant, Style.CONTENTS).equals(wanted))
           .toList();
     }
@@ -331,7 +223,6 @@ public record Translation(Version from, Version to) {
       JobType type = to.codec.record(counterpart(old.type));
       LambdaSite site = to.site(type.type);
       String what = site == null ? type.type.getName() : site.describe();
-      unread = () -> Reading.hiddenAmong(oldFields, old.footprint.capturesRead(), to.codec);
       List<String> names = to.fieldNames(type);
       @Nullable Object[] fields =
           byName(what, names, from.fieldNames(old), Arrays.asList(oldFields)).toArray();

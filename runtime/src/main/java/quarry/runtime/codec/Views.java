@@ -1,35 +1,56 @@
 package quarry.runtime.codec;
 
-import java.util.AbstractMap;
+import java.lang.invoke.MethodHandle;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.ConcurrentModificationException;
+import java.util.LinkedHashMap;
+import java.util.LinkedList;
+import java.util.List;
 import java.util.Map;
+import java.util.SequencedCollection;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import quarry.runtime.sandbox.JdkFields;
 import quarry.runtime.sandbox.JdkViews;
 
-/** Finds what one of the JDK's views shows, such as the list behind a {@code subList}. */
+/**
+ * Takes one of the JDK's views apart, into what it shows and the call that makes it of that, such
+ * as {@code subList 2 5}. The same call on the copy of what it shows gives a real view again.
+ */
 final class Views {
+  static final String ENTRY_SET = "entrySet";
+
+  private static final String REVERSED = "reversed";
+  private static final Pattern REVERSE_VIEW = Pattern.compile(".*Reverse\\w*View(\\$Rand)?");
+  private static final Class<?> DESCENDING_MAP = new TreeMap<>().descendingMap().getClass();
+  private static final Class<?> SUB_MAP = DESCENDING_MAP.getSuperclass();
+  private static final MethodHandle FROM_START = JdkFields.getter(SUB_MAP, "fromStart");
+  private static final MethodHandle TO_END = JdkFields.getter(SUB_MAP, "toEnd");
+
+  /** A view's offset, or whether it is reversed. */
+  private static final Map<Class<?>, MethodHandle> FIELDS =
+      Map.ofEntries(
+          getter(new ArrayList<>().subList(0, 0).getClass(), "offset"),
+          getter(new LinkedList<>().subList(0, 0).getClass(), "offset"),
+          getter(new LinkedHashMap<>().keySet().getClass(), "reversed"),
+          getter(new LinkedHashMap<>().values().getClass(), "reversed"),
+          getter(new LinkedHashMap<>().entrySet().getClass(), "reversed"));
+
   private Views() {}
 
-  /** A read-only wrapper is none: it travels around what it wraps. */
-  static boolean isView(Object object) {
-    if (shownBy(object) == null) {
-      return isLiveEntry(object);
-    }
-    Kind kind = Kind.of(object);
-    Object bottom = bottom(object);
-    return kind != null
-        && kind != Kind.WRAPPER
-        && (bottom instanceof Record || Watch.canChange(bottom));
+  private static Map.Entry<Class<?>, MethodHandle> getter(Class<?> type, String name) {
+    return Map.entry(type, JdkFields.getter(type, name));
   }
 
-  /** Whether it is an entry that is part of a map, as against one that holds a key and a value. */
-  static boolean isLiveEntry(Object object) {
-    return object instanceof Map.Entry
-        && object.getClass().getClassLoader() == null
-        && !(object instanceof AbstractMap.SimpleEntry
-            || object instanceof AbstractMap.SimpleImmutableEntry
-            || object.getClass().getName().endsWith("KeyValueHolder"));
+  /** What the object is directly a view of, if anything. */
+  static @Nullable Object shownBy(Object object) {
+    Object inner = JdkViews.inside(object);
+    return object instanceof TreeSet && inner instanceof TreeMap ? null : inner;
   }
 
   /** Where the chain of views ends, which is at the object itself if it is no view. */
@@ -38,9 +59,76 @@ final class Views {
     return shown == null ? object : bottom(shown);
   }
 
-  /** What the object is directly a view of, if anything. */
-  static @Nullable Object shownBy(Object object) {
-    Object inner = JdkViews.inside(object);
-    return object instanceof TreeSet && inner instanceof TreeMap ? null : inner;
+  /** Whether it is or shows a {@code subMap}, a {@code descendingSet} or the like. */
+  static boolean isRangeOfTree(Object object) {
+    Object shown = shownBy(object);
+    return SUB_MAP.isInstance(object) || (shown != null && isRangeOfTree(shown));
+  }
+
+  /**
+   * The call that makes the view of what it shows, or null if none does. The JDK does not record
+   * it, so it is inferred from the view's class and then proved by making the view again.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  static @Nullable String callOf(Object view) {
+    try {
+      Object shown = shownBy(view);
+      String call = shown == null ? null : likelyCall(view, shown);
+      if (shown == null || call == null) {
+        return null;
+      }
+      Object again = make(call, shown);
+      return again.getClass() == view.getClass()
+              && shownBy(again) == shown
+              && call.equals(likelyCall(again, shown))
+          ? call
+          : null;
+    } catch (ConcurrentModificationException | ClassCastException noSuchView) {
+      return null;
+    }
+  }
+
+  private static @Nullable String likelyCall(Object view, Object shown) {
+    String name = view.getClass().getName();
+    if (SUB_MAP.isInstance(view)) {
+      boolean isWhole =
+          (boolean) JdkFields.read(FROM_START, view) && (boolean) JdkFields.read(TO_END, view);
+      return isWhole ? REVERSED : null;
+    } else if (REVERSE_VIEW.matcher(name).matches()) {
+      return REVERSED;
+    } else if (field(view) instanceof Integer from) {
+      return "subList " + from + " " + (from + ((List<?>) view).size());
+    } else if (view instanceof Collection && shown instanceof Map) {
+      String call = name.contains("Entry") ? ENTRY_SET : view instanceof Set ? "keySet" : "values";
+      return Boolean.TRUE.equals(field(view)) ? call + " " + REVERSED : call;
+    }
+    return null;
+  }
+
+  private static @Nullable Object field(Object view) {
+    MethodHandle getter = FIELDS.get(view.getClass());
+    getter = getter != null ? getter : FIELDS.get(view.getClass().getSuperclass());
+    return getter == null ? null : JdkFields.read(getter, view);
+  }
+
+  /** Throws one of the JDK's exceptions if the call does not fit. */
+  static Object make(String call, Object shown) {
+    String[] words = call.split(" ", -1);
+    Object view =
+        switch (words[0]) {
+          case "subList" ->
+              ((List<?>) shown).subList(Integer.parseInt(words[1]), Integer.parseInt(words[2]));
+          case "keySet" -> ((Map<?, ?>) shown).keySet();
+          case "values" -> ((Map<?, ?>) shown).values();
+          case ENTRY_SET -> ((Map<?, ?>) shown).entrySet();
+          case REVERSED -> shown;
+          default -> throw new IllegalArgumentException("no such view");
+        };
+    if (!call.endsWith(REVERSED)) {
+      return view;
+    }
+    return view instanceof SequencedMap<?, ?> map
+        ? map.reversed()
+        : ((SequencedCollection<?>) view).reversed();
   }
 }

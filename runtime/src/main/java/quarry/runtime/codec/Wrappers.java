@@ -68,7 +68,7 @@ final class Wrappers {
       return MAKERS.get(number).around(inner);
     }
     return Views.shownBy(inner) instanceof Map<?, ?> map
-            && Route.ENTRY_SET.equals(Route.last(inner, map))
+            && Views.ENTRY_SET.equals(Views.callOf(inner))
         ? Collections.unmodifiableMap(map).entrySet()
         : Collections.unmodifiableSet((Set<?>) inner);
   }

@@ -55,9 +55,6 @@ record Body(byte kind, Parcel parcel) {
   /** The continuation that ends a {@link #LEND}. */
   static final byte TAKE_BACK = 22;
 
-  /** The same for a checked task. */
-  static final byte TAKE_CONTENTS = 23;
-
   static final Rope PACKING = Rope.of(ByteString.copyFrom(new byte[] {PACK}));
 
   static Body parse(Rope rope) {

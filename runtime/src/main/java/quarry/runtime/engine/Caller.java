@@ -12,13 +12,12 @@ import quarry.model.Malformed;
 import quarry.model.Packing;
 import quarry.model.Rope;
 import quarry.model.Values;
-import quarry.runtime.codec.Baggage;
-import quarry.runtime.codec.CheckedValue;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Conformance;
 import quarry.runtime.codec.Parcel;
 import quarry.runtime.codec.PlainValues;
 import quarry.runtime.codec.Style;
+import quarry.runtime.codec.TaskCodec;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.sandbox.Meter;
 import quarry.wire.Vertex;
@@ -38,7 +37,7 @@ final class Caller {
   private static final long FUEL_PER_FAILURE = Meter.FUEL_PER_MILLI / 50;
 
   private final Codec codec;
-  private final Baggage baggage;
+  private final TaskCodec taskCodec;
   private final Planner planner;
   private final Meter meter;
   private final Limits limits;
@@ -67,8 +66,8 @@ final class Caller {
 
   Caller(Codec codec, Meter meter, Limits limits) {
     this.codec = codec;
-    this.baggage = new Baggage(codec);
-    this.planner = new Planner(codec, baggage);
+    this.taskCodec = new TaskCodec(codec);
+    this.planner = new Planner(codec, taskCodec);
     this.meter = meter;
     this.limits = limits;
   }
@@ -77,9 +76,6 @@ final class Caller {
   @Nullable Object call(Object call, byte sharedUse, int depth, @Nullable Object input) {
     meter.begin(Math.min(POLL_FUEL, limits.taskFuel()));
     byte use = call instanceof Body body ? body.kind() : sharedUse;
-    if (depth == 0 && use == Body.RUN) {
-      meter.markFirstTask();
-    }
     Object owner = null;
     running = null;
     number++;
@@ -94,7 +90,7 @@ final class Caller {
         result = expand(call, use, depth + 1, input);
       } else {
         Malformed.unless(use > 0, "a task has an unknown kind");
-        Object code = baggage.begin(call instanceof Body body ? body.parcel() : call, depth);
+        Object code = taskCodec.begin(call instanceof Body body ? body.parcel() : call, depth);
         running = code;
         owner = use == Body.RESUME || use == Body.RESUME_TWO ? null : code;
         ranJobTask = use != Body.CHECK;
@@ -104,7 +100,7 @@ final class Caller {
         result = proofread(result);
       }
       if (use != Body.CHECK) {
-        meter.endTask(result instanceof Node || baggage.holdsWhatStaysBehind());
+        meter.endTask(result instanceof Node);
         meter.throwIfStopped();
       }
       bytes = planner.bytes;
@@ -117,7 +113,7 @@ final class Caller {
 
   private boolean givesTheResult(byte use, int depth) {
     return (depth == 0 && (use == Body.RUN || use == Body.CHECKED))
-        || (baggage.isLast && (use <= Body.RESUME_TWO || use == Body.SETTLE));
+        || (taskCodec.isLast && (use <= Body.RESUME_TWO || use == Body.SETTLE));
   }
 
   /** A job must not end as done with a value that nobody can read. */
@@ -152,17 +148,16 @@ final class Caller {
     if (use == Body.RUN) {
       step = ((Task<?>) code).run();
     } else if (use == Body.RESUME) {
-      step = ((Continuation<Object, ?>) code).resume(Held.open(input, baggage));
+      step = ((Continuation<Object, ?>) code).resume(Held.open(input, taskCodec));
     } else if (use == Body.SOLVE) {
       step = ((CheckedTask<?, ?>) code).solve();
-    } else if (Held.open(input, baggage) instanceof List<?> pair && pair.size() == 2) {
+    } else if (Held.open(input, taskCodec) instanceof List<?> pair && pair.size() == 2) {
       step = ((Continuation.OfTwo<Object, Object, ?>) code).resume(pair.get(0), pair.get(1));
     } else {
       throw new Malformed("a task that waits for two values got something else");
     }
-    baggage.gives(step);
     Object result = planner.plan(step, depth + 1);
-    baggage.end();
+    taskCodec.end();
     if (result instanceof Node node) {
       node.owner = owner;
     } else if (owner instanceof Measured measured) {
@@ -182,13 +177,13 @@ final class Caller {
       return Parcel.of(Values.packed(Held.rope(input, codec)));
     }
     if (use == Body.SETTLE) {
-      baggage.begin(((Body) call).parcel(), childDepth - 1);
-      return planner.holdValue(Held.open(input, baggage));
+      taskCodec.begin(((Body) call).parcel(), childDepth - 1);
+      return planner.holdValue(Held.open(input, taskCodec));
     }
     if (use == Body.LEND) {
       return Lending.lend((Body) call, childDepth, planner);
     }
-    if (use == Body.TAKE_BACK || use == Body.TAKE_CONTENTS) {
+    if (use == Body.TAKE_BACK) {
       return Lending.takeBack((Body) call, input, childDepth, planner);
     }
     if (use == Body.PROOFREAD) {
@@ -223,7 +218,7 @@ final class Caller {
   @SuppressWarnings({"unchecked", "NullAway"}) // A job's values may be null.
   private Object check(@Nullable Object code, @Nullable Object input) {
     // No label of a liar's may stand for one of the task's own objects.
-    Baggage claimed = new Baggage(codec);
+    TaskCodec claimed = new TaskCodec(codec);
     Rope witnessed = Held.rope(input, codec);
     if (!(code instanceof CheckedTask<?, ?> task
         && Held.open(Parcel.of(witnessed), claimed) instanceof Witnessed<?, ?> claim)) {
@@ -234,16 +229,8 @@ final class Caller {
     planner.bytes = value.size();
     planner.encodedBytes = witnessed.size();
     Object outcome = Held.of(Packing.of(Rope.of(value)));
-    Object contents;
     try {
-      contents = codec.decodeUntrusted(value, Style.CONTENTS);
-    } catch (Throwable rejected) {
-      Failures.rethrowIfLocal(meter.causeOf(rejected));
-      return outcome;
-    }
-    new CheckedValue(contents, codec).mustNotPassForAConstant();
-    CheckedValue.mustNotBeStatic(claim.value(), claimed, task.getClass(), codec);
-    try {
+      Object contents = codec.decodeUntrusted(value, Style.CONTENTS);
       codec.decodeUntrusted(witnessed.bytes(), Style.VALUE);
       boolean accepted =
           Conformance.fits(contents, task.getClass(), CheckedTask.class, 0)

@@ -10,10 +10,10 @@ import quarry.model.Join;
 import quarry.model.Piece;
 import quarry.model.Rope;
 import quarry.model.Values;
-import quarry.runtime.codec.Baggage;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Parcel;
 import quarry.runtime.codec.Style;
+import quarry.runtime.codec.TaskCodec;
 import quarry.wire.Outcome;
 
 /**
@@ -75,15 +75,15 @@ abstract sealed class Held {
   }
 
   /** The value for one task to keep and change. */
-  static @Nullable Object open(@Nullable Object held, Baggage baggage) {
+  static @Nullable Object open(@Nullable Object held, TaskCodec taskCodec) {
     if (held instanceof Joined joined) {
       List<@Nullable Object> values = new ArrayList<>(joined.parts.length);
       for (Object part : joined.parts) {
-        values.add(baggage.value(part, 1));
+        values.add(taskCodec.value(part, 1));
       }
-      return baggage.complete(values);
+      return values;
     }
-    return baggage.complete(baggage.value(held, 0));
+    return taskCodec.value(held, 0);
   }
 
   static Rope rope(@Nullable Object held, Codec codec) {

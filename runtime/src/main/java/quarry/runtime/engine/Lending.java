@@ -4,10 +4,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import quarry.api.CheckedTask;
 import quarry.api.Form;
 import quarry.model.Malformed;
-import quarry.runtime.codec.CheckedValue;
 import quarry.runtime.codec.Holders;
 import quarry.runtime.codec.Loan;
 import quarry.runtime.codec.Parcel;
@@ -16,8 +14,8 @@ import quarry.runtime.codec.TaskFailure;
 import quarry.wire.Vertex;
 
 /**
- * Calls a shared task, a checked task or a search under a {@link Loan}. Which objects other tasks
- * hold is known only when the caller's run has ended, so the call is a task of its own.
+ * Calls a shared task or a search under a {@link Loan}. Which objects other tasks hold is known
+ * only when the caller's run has ended, so the call is a task of its own.
  */
 final class Lending {
   private Lending() {}
@@ -37,32 +35,25 @@ final class Lending {
 
   private static Body body(Planner planner, @Nullable Object... parts) {
     Body body = planner.encode(new ArrayList<>(Arrays.asList(parts)), Body.LEND, Holders.Use.ONCE);
-    planner.add(1 + body.size() - planner.baggage.repeatedBytes(), 2 + body.parcel().namedSize());
+    planner.add(1 + body.size() - planner.taskCodec.repeatedBytes(), 2 + body.parcel().namedSize());
     return body;
   }
 
   /** What such a task spawns. */
   static Node lend(Body body, int childDepth, Planner planner) {
     List<?> parts = listIn(body, childDepth, planner);
-    Loan loan = new Loan(planner.codec, planner.baggage);
+    Loan loan = new Loan(planner.codec, planner.taskCodec);
     Object call;
-    byte takesBack = Body.TAKE_BACK;
     if (parts.size() == 1 && parts.getFirst() instanceof Record task) {
       Parcel parcel = loan.pack(task);
-      if (task instanceof CheckedTask) {
-        call = planner.spawned(new Body(Body.CHECKED, parcel));
-        takesBack = Body.TAKE_CONTENTS;
-      } else {
-        // A small task has one print, and is held as itself.
-        boolean isSmall = loan.objects.isEmpty() && planner.codec.smallBytes(task, Style.TASK) >= 0;
-        Body packed = planner.spawned(new Body(Body.RUN, parcel));
-        call = isSmall ? task : packed;
-      }
+      // A small task has one print, and is held as itself.
+      boolean isSmall = loan.objects.isEmpty() && planner.codec.smallBytes(task, Style.TASK) >= 0;
+      Body packed = planner.spawned(new Body(Body.RUN, parcel));
+      call = isSmall ? task : packed;
     } else if (parts.size() == 4
         && parts.get(0) instanceof Record problem
         && parts.get(2) instanceof String name
         && parts.get(3) instanceof Double limit) {
-      planner.baggage.startsSearch(problem, parts.get(1));
       Form.Goal goal = Form.Goal.valueOf(name);
       call = planner.spawned(Searches.first(goal, problem, parts.get(1), limit, loan));
       if (goal == Form.Goal.SCORE) {
@@ -74,10 +65,10 @@ final class Lending {
     Node node = new Node(Vertex.Kind.SPAWN, new Object[] {call}, childDepth);
     if (!loan.objects.isEmpty()) {
       node.awaited = true;
-      Parcel objects = planner.baggage.packOwn(loan.objects);
-      Object[] inputs = {node, planner.spawned(new Body(takesBack, objects))};
+      Parcel objects = planner.taskCodec.packOwn(loan.objects);
+      Object[] inputs = {node, planner.spawned(new Body(Body.TAKE_BACK, objects))};
       node = new Node(Vertex.Kind.THEN, inputs, childDepth);
-      node.use = takesBack;
+      node.use = Body.TAKE_BACK;
     }
     node.spawnedBytes = planner.frontierBytes();
     return node;
@@ -87,16 +78,12 @@ final class Lending {
   static @Nullable Object takeBack(
       Body body, @Nullable Object input, int childDepth, Planner planner) {
     List<?> lent = listIn(body, childDepth, planner);
-    planner.baggage.takesBack(lent);
-    Object value = Held.open(input, planner.baggage);
-    if (body.kind() == Body.TAKE_CONTENTS) {
-      new CheckedValue(value, planner.codec).tieTo(lent, planner.baggage);
-    }
-    return planner.holdValue(value);
+    planner.taskCodec.takesBack(lent);
+    return planner.holdValue(Held.open(input, planner.taskCodec));
   }
 
   private static List<?> listIn(Body body, int childDepth, Planner planner) {
-    if (planner.baggage.begin(body.parcel(), childDepth - 1) instanceof List<?> list) {
+    if (planner.taskCodec.begin(body.parcel(), childDepth - 1) instanceof List<?> list) {
       return list;
     }
     throw new Malformed("a loan holds no list");

@@ -73,10 +73,10 @@ final class Making {
       return planner.gate(
           new Range.Indexed(gate, body, 0, count, batchFor(gate, maker, Cuts.FAN_OUT, planner)));
     }
-    planner.baggage.makesTasks(maker);
+    planner.taskCodec.makesTasks(maker);
     Body packed = packIfItCanTravel(maker, planner);
     // What it captures stays in memory, and is not counted again for the tasks that share it.
-    planner.add(packed == null ? 0 : packed.size() - planner.baggage.repeatedBytes(), 0);
+    planner.add(packed == null ? 0 : packed.size() - planner.taskCodec.repeatedBytes(), 0);
     Making making = new Making(gate, maker, packed, 0, planner);
     if (packed != null) {
       making.makeBatch(Math.min(count, batchOf(packed)));
@@ -103,7 +103,7 @@ final class Making {
     making.makeBatch(range.to);
     try {
       // All that it holds is shared with the other ranges, and so is watched.
-      planner.baggage.end();
+      planner.taskCodec.end();
     } catch (TaskFailure changed) {
       throw changesLate(making.maker, planner);
     }
@@ -113,7 +113,7 @@ final class Making {
   }
 
   private static int batchFor(Vertex.Kind gate, Object maker, int usual, Planner planner) {
-    return gate == Vertex.Kind.ANY && planner.baggage.mayLeaveAChange(maker)
+    return gate == Vertex.Kind.ANY && planner.taskCodec.mayLeaveAChange(maker)
         ? Range.Indexed.UNREHEARSED
         : usual;
   }
@@ -125,7 +125,7 @@ final class Making {
   static TaskFailure changesLate(Object maker, Planner planner) {
     return TaskFailure.mistake(
         Names.of(maker)
-            + planner.baggage.place()
+            + planner.taskCodec.place()
             + " makes a join's tasks and changes what it captures, but only for some of them:"
             + " make the tasks in a loop, and give the join their list");
   }
@@ -181,9 +181,9 @@ final class Making {
     int given = -1;
     while (hasOneForEach
         && !isComplete(to)
-        && planner.baggage.holders.count() > given
+        && planner.taskCodec.holders.count() > given
         && planner.bytes < Limits.MAX_SPAWNED_BYTES / 2) {
-      given = planner.baggage.holders.count();
+      given = planner.taskCodec.holders.count();
       makeNext();
     }
   }
@@ -209,7 +209,7 @@ final class Making {
       tasks.add(unmade(thrown, index));
       return;
     } finally {
-      planner.baggage.ran(maker);
+      planner.taskCodec.ran(maker);
     }
     tasks.add(planner.holdTask(task));
   }

@@ -3,10 +3,10 @@ package quarry.runtime.engine;
 import quarry.api.Form;
 import quarry.model.Malformed;
 import quarry.model.Rope;
-import quarry.runtime.codec.Baggage;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Loan;
 import quarry.runtime.codec.Style;
+import quarry.runtime.codec.TaskCodec;
 import quarry.runtime.codec.Translation;
 import quarry.wire.Failure;
 import quarry.wire.SearchTask;
@@ -78,7 +78,7 @@ public final class Mending {
     double limit = explore.getMaximise() ? -explore.getLimit() : explore.getLimit();
     var search = translation.applyToSearch(failed.problem().bytes(), task.getStart());
     Codec codec = translation.to().codec();
-    Loan loan = new Loan(codec, new Baggage(codec));
+    Loan loan = new Loan(codec, new TaskCodec(codec));
     return Searches.first(goal, search.problem(), search.node(), limit, loan);
   }
 

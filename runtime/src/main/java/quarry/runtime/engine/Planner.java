@@ -11,12 +11,13 @@ import quarry.api.SharedTask;
 import quarry.api.Slot;
 import quarry.api.Step;
 import quarry.model.Piece;
-import quarry.runtime.codec.Baggage;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Holders;
 import quarry.runtime.codec.Parcel;
 import quarry.runtime.codec.Style;
+import quarry.runtime.codec.TaskCodec;
 import quarry.runtime.codec.TaskFailure;
+import quarry.runtime.codec.Traits;
 import quarry.runtime.sandbox.JobRecord;
 import quarry.wire.Vertex;
 
@@ -35,7 +36,7 @@ final class Planner {
   private record Waiter(Node node, Holders.Scope scope) {}
 
   final Codec codec;
-  final Baggage baggage;
+  final TaskCodec taskCodec;
 
   /** Only steps below a slot or a formula can be reached twice, and most runs have neither. */
   private @Nullable IdentityHashMap<Object, Node> seen;
@@ -66,8 +67,8 @@ final class Planner {
   /** How much of it was really encoded. */
   long encodedBytes;
 
-  Planner(Codec codec, Baggage baggage) {
-    this.baggage = baggage;
+  Planner(Codec codec, TaskCodec taskCodec) {
+    this.taskCodec = taskCodec;
     this.codec = codec;
   }
 
@@ -102,7 +103,7 @@ final class Planner {
     if (seen != null && reuses >= WOVEN_REUSES) {
       seen.values().forEach(node -> node.woven = true);
     }
-    if (baggage.holders.count() > 0 || reuses > 0) {
+    if (taskCodec.holders.count() > 0 || reuses > 0) {
       root = label(root);
     }
     if (graphBytes > Limits.MAX_GRAPH_BYTES) {
@@ -116,7 +117,7 @@ final class Planner {
 
   /** Labels what several tasks share, and has a continuation release each label. */
   private Node label(Node root) {
-    Holders holders = baggage.holders;
+    Holders holders = taskCodec.holders;
     if (reuses > 0) {
       new SharedValues(this, scopes).mark(root, depth);
     }
@@ -189,7 +190,7 @@ final class Planner {
   /** The gate over the tasks of an indexed range that is not wide. */
   Node plan(Range.Indexed range) {
     isRange = true;
-    Node node = Making.ofRange(range, baggage.begin(range.maker.parcel(), depth - 1), this);
+    Node node = Making.ofRange(range, taskCodec.begin(range.maker.parcel(), depth - 1), this);
     endJoin(0);
     node.spawnedBytes = frontierBytes();
     return node;
@@ -244,7 +245,7 @@ final class Planner {
     node = build(step);
     known.put(step, node);
     if (!scopes.containsKey(node)) {
-      scopes.put(node, baggage.holders.scope());
+      scopes.put(node, taskCodec.holders.scope());
     }
     return node;
   }
@@ -257,14 +258,14 @@ final class Planner {
     add(VERTEX_BYTES);
     if (step instanceof Form.Then<?> then) {
       byte use = then.ofTwo ? Body.RESUME_TWO : Body.RESUME;
-      Holders.Scope scope = step == rootStep ? null : baggage.holders.enter();
+      Holders.Scope scope = step == rootStep ? null : taskCodec.holders.enter();
       Node input = node(then.input);
       input.awaited = true;
       Object[] inputs = {input, hold(then.continuation, use)};
       Node node = new Node(Vertex.Kind.THEN, inputs, depth);
       node.use = use;
       if (scope != null) {
-        baggage.holders.leave(scope);
+        taskCodec.holders.leave(scope);
         waiters.add(new Waiter(node, scope));
       }
       return node;
@@ -350,15 +351,15 @@ final class Planner {
   }
 
   Object holdTask(@Nullable Object task) {
-    boolean isChecked = task instanceof CheckedTask;
-    if ((isChecked || (codec.hasSharedTasks && task instanceof SharedTask))
+    if (codec.hasSharedTasks
+        && task instanceof SharedTask
         && task instanceof JobRecord record
         && codec.mayGiveBack(record)) {
       return Lending.ofTask(task, this);
-    } else if (isChecked) {
+    } else if (task instanceof CheckedTask) {
       Body body = encode(task, Body.CHECKED, Holders.Use.UNLABELLED);
       // Both its solver and its check carry it.
-      add(body.size() - baggage.repeatedBytes(), 2L * (body.parcel().namedSize() + VERTEX_BYTES));
+      add(body.size() - taskCodec.repeatedBytes(), 2L * (body.parcel().namedSize() + VERTEX_BYTES));
       return body;
     }
     return hold(task, Body.RUN);
@@ -378,21 +379,20 @@ final class Planner {
       return code;
     }
     Body body = encode(code, use, isShared ? Holders.Use.UNLABELLED : Holders.Use.ONCE);
-    add(1 + body.size() - baggage.repeatedBytes(), 2 + body.parcel().namedSize());
+    add(1 + body.size() - taskCodec.repeatedBytes(), 2 + body.parcel().namedSize());
     return body;
   }
 
   /** Packs code that the run hands out. */
   Body encode(@Nullable Object code, byte use, Holders.Use by) {
-    boolean waits = use == Body.RESUME || use == Body.RESUME_TWO;
     return isRange && by == Holders.Use.ONCE
         ? snapshot(code, use)
-        : counted(new Body(use, baggage.handOut(code, Style.TASK, by, waits)));
+        : counted(new Body(use, taskCodec.handOut(code, Style.TASK, by)));
   }
 
   /** Packs code without counting it among the holders of its objects. */
   Body snapshot(@Nullable Object code, byte use) {
-    return counted(new Body(use, baggage.pack(code, Style.TASK)));
+    return counted(new Body(use, taskCodec.pack(code, Style.TASK)));
   }
 
   /** Counts what one of the runtime's own tasks has packed. */
@@ -402,15 +402,15 @@ final class Planner {
   }
 
   private Body counted(Body body) {
-    encodedBytes += VERTEX_BYTES + body.size() - baggage.repeatedBytes();
+    encodedBytes += VERTEX_BYTES + body.size() - taskCodec.repeatedBytes();
     return body;
   }
 
   @Nullable Object holdValue(@Nullable Object value) {
     boolean isAlone = rootStep == null;
     int size = codec.smallBytes(value, Style.VALUE);
-    if ((isAlone ? baggage.hasLabelledValues() : codec.comparesObjects)
-        && !Codec.hasNoIdentity(value)) {
+    if ((isAlone ? taskCodec.hasLabelledValues() : codec.comparesObjects)
+        && !Traits.hasNoIdentity(value)) {
       size = -1;
     }
     if (size >= 0) {
@@ -419,8 +419,8 @@ final class Planner {
     }
     Parcel packed =
         isAlone
-            ? baggage.pack(value, Style.VALUE)
-            : baggage.handOut(value, Style.VALUE, Holders.Use.ONCE, false);
+            ? taskCodec.pack(value, Style.VALUE)
+            : taskCodec.handOut(value, Style.VALUE, Holders.Use.ONCE);
     encodedBytes += VERTEX_BYTES + packed.size();
     add(packed.size(), packed.namedSize());
     return packed;

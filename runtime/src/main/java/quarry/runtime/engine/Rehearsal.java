@@ -51,7 +51,7 @@ final class Rehearsal {
   }
 
   private Rope state() {
-    planner.baggage.ran(maker);
+    planner.taskCodec.ran(maker);
     return planner.snapshot(maker, Body.RUN).rope();
   }
 

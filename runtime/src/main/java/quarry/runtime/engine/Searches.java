@@ -6,10 +6,10 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Form;
 import quarry.model.Rope;
-import quarry.runtime.codec.Baggage;
 import quarry.runtime.codec.Loan;
 import quarry.runtime.codec.Parcel;
 import quarry.runtime.codec.Style;
+import quarry.runtime.codec.TaskCodec;
 import quarry.runtime.search.Engine;
 import quarry.runtime.search.Incumbents;
 import quarry.runtime.search.SearchStep;
@@ -114,7 +114,7 @@ final class Searches implements Engine {
 
   @Override
   public @Nullable Object input() {
-    return new Baggage(program.codec()).value(Parcel.of(cargo.unload(running.getInput())), 0);
+    return new TaskCodec(program.codec()).value(Parcel.of(cargo.unload(running.getInput())), 0);
   }
 
   @Override

@@ -4,10 +4,10 @@ import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import quarry.api.SharedTask;
 import quarry.model.Join;
-import quarry.runtime.codec.Baggage;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Fingerprint;
 import quarry.runtime.codec.Style;
+import quarry.runtime.codec.TaskCodec;
 import quarry.runtime.sandbox.Meter;
 import quarry.runtime.search.Memory;
 import quarry.runtime.search.Results;
@@ -128,7 +128,7 @@ final class SharedTable {
     }
     try {
       Meter.current().begin(Caller.POLL_FUEL);
-      Object task = new Baggage(codec).begin(body.parcel(), Limits.SHARED_DEPTH);
+      Object task = new TaskCodec(codec).begin(body.parcel(), Limits.SHARED_DEPTH);
       if (!(task instanceof SharedTask)) {
         return null;
       }

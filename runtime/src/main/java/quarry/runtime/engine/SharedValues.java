@@ -1,16 +1,15 @@
 package quarry.runtime.engine;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Holders;
 import quarry.runtime.codec.Parcel;
 import quarry.runtime.codec.SlotMark;
+import quarry.runtime.codec.Traits;
 import quarry.wire.Vertex;
 
 /**
@@ -19,7 +18,7 @@ import quarry.wire.Vertex;
  */
 final class SharedValues {
   /** A node waits for the value as its input with that index. */
-  private record Use(Node node, int index, int reader) {}
+  private record Use(Node node, int index) {}
 
   private final Planner planner;
   private final IdentityHashMap<Node, Holders.@Nullable Scope> scopes;
@@ -33,15 +32,8 @@ final class SharedValues {
   void mark(Node root, int depth) {
     findUses(root);
     uses.forEach((value, all) -> {
-      int slot = planner.baggage.holders.addSlot(scopes.get(value));
-      // Any number may wait for a gate.
-      List<Integer> readers =
-          all.stream()
-              .flatMap(use ->
-                  Collections.nCopies(use.reader == SlotMark.ANY_READER ? 2 : 1, use.reader)
-                      .stream())
-              .toList();
-      Parcel mark = SlotMark.of(depth, slot, readers);
+      int slot = planner.taskCodec.holders.addSlot(scopes.get(value));
+      Parcel mark = SlotMark.of(depth, slot);
       planner.add(mark.size() + 2L * Planner.VERTEX_BYTES);
       Node marked =
           new Node(Vertex.Kind.ALL, new Object[] {Node.done(mark, mark.size()), value}, depth);
@@ -56,36 +48,25 @@ final class SharedValues {
   }
 
   private void findUses(Node root) {
-    // Each node that is yet to be visited, with the continuation that takes its inputs as a pair.
-    record Visit(Node node, @Nullable Node taker) {}
-    List<Visit> open = new ArrayList<>(List.of(new Visit(root, null)));
+    List<Node> open = new ArrayList<>(List.of(root));
     IdentityHashMap<Node, Boolean> visited = new IdentityHashMap<>();
     while (!open.isEmpty()) {
-      Visit visit = open.removeLast();
-      Node node = visit.node;
+      Node node = open.removeLast();
       for (int i = 0; i < node.inputs.length; i++) {
         if (!(node.inputs[i] instanceof Node input)) {
           continue;
         }
         if (visited.put(input, true) == null) {
-          open.add(new Visit(input, node.use == Body.RESUME_TWO ? node : null));
+          open.add(input);
         }
         if (input.shared && node.kind != Vertex.Kind.ANY && mayHoldObjects(input)) {
-          Node taker = node.use == Body.RESUME ? node : visit.taker;
-          uses.computeIfAbsent(input, _ -> new ArrayList<>())
-              .add(new Use(node, i, taker == null ? SlotMark.ANY_READER : readerOf(taker, i)));
+          uses.computeIfAbsent(input, _ -> new ArrayList<>()).add(new Use(node, i));
         }
       }
     }
   }
 
   private static boolean mayHoldObjects(Node node) {
-    return node.kind != Vertex.Kind.ANY && !(node.resolved && Codec.hasNoIdentity(node.value));
-  }
-
-  private int readerOf(Node then, int parameter) {
-    Object code = then.inputs[1];
-    Class<?> type = code instanceof Body body ? body.parcel().type : code.getClass();
-    return SlotMark.reader(planner.codec.indexOf(type), parameter);
+    return node.kind != Vertex.Kind.ANY && !(node.resolved && Traits.hasNoIdentity(node.value));
   }
 }

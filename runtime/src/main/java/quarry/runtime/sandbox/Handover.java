@@ -350,6 +350,16 @@ public final class Handover {
     return comparesObjects;
   }
 
+  /** The string literals and the frozen objects, in the same order on every peer. */
+  public List<@Nullable Object> frozenObjects() {
+    return lasting.stream().filter(it -> it instanceof String || it instanceof Record).toList();
+  }
+
+  /** The classes of primitive array that the record's code may write to. */
+  public Set<Class<?>> arraysWrittenBy(Class<?> record) {
+    return footprintOf(record).arraysWritten();
+  }
+
   public Footprint footprintOf(Class<?> record) {
     return Objects.requireNonNull(footprints.get(record.getName()));
   }

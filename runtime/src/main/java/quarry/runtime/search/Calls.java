@@ -3,13 +3,13 @@ package quarry.runtime.search;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.codec.Baggage;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Fingerprint;
 import quarry.runtime.codec.Parcel;
 import quarry.runtime.codec.Problem;
 import quarry.runtime.codec.SimpleNodes;
 import quarry.runtime.codec.Style;
+import quarry.runtime.codec.TaskCodec;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.sandbox.JobRecord;
 import quarry.runtime.sandbox.MachineErrors;
@@ -47,11 +47,11 @@ final class Calls {
   @SuppressWarnings("NullAway.Init") // A step that has nodes has a problem.
   Calls(Codec codec, Memory memory) {
     this.codec = codec;
-    Baggage baggage = new Baggage(codec);
+    TaskCodec taskCodec = new TaskCodec(codec);
     copier =
         part -> {
           Object copy = SimpleNodes.copyOf(part);
-          return copy == null ? baggage.copy(part) : copy;
+          return copy == null ? taskCodec.copy(part) : copy;
         };
     print = memory.fingerprint(codec);
   }
@@ -72,7 +72,7 @@ final class Calls {
   Object open(Object held) {
     return held instanceof JobRecord record
         ? record.quarry$copy(copier)
-        : new Baggage(codec, problem).node((ByteString) held);
+        : new TaskCodec(codec, problem).node((ByteString) held);
   }
 
   Object[] holdAll(@Nullable List<?> nodes) {
@@ -90,7 +90,6 @@ final class Calls {
 
   /** Holds a node in the one way that its contents call for. */
   Object hold(@Nullable Object node) {
-    problem.leavesVisit(node, codec);
     JobRecord snapshot =
         node instanceof JobRecord record && !problem.has(node) ? simple.snapshot(record) : null;
     if (snapshot != null) {
@@ -101,7 +100,7 @@ final class Calls {
         && !problem.isIn(node)) {
       return node;
     }
-    ByteString bytes = bytesOfNode(new Baggage(codec, problem).pack(node, Style.TASK));
+    ByteString bytes = bytesOfNode(new TaskCodec(codec, problem).pack(node, Style.TASK));
     meter.charge(bytes.size());
     return bytes;
   }

@@ -11,11 +11,11 @@ import quarry.api.Minimax;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Malformed;
-import quarry.runtime.codec.Baggage;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Parcel;
 import quarry.runtime.codec.Problem;
 import quarry.runtime.codec.Style;
+import quarry.runtime.codec.TaskCodec;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.sandbox.Meter;
 import quarry.wire.Outcome;
@@ -39,7 +39,7 @@ public final class SearchStep {
   private long setupFuel;
 
   /** Knows the labels of the problem and the start, which stay with them into the answer. */
-  private final Baggage baggage;
+  private final TaskCodec taskCodec;
 
   private final ByteString problemName;
 
@@ -47,7 +47,7 @@ public final class SearchStep {
   public SearchStep(
       Engine engine, Codec codec, Memory memory, SearchTask task, ByteString problemName) {
     this.engine = engine;
-    baggage = new Baggage(codec);
+    taskCodec = new TaskCodec(codec);
     this.memory = memory;
     this.task = task;
     this.problemName = problemName;
@@ -134,7 +134,7 @@ public final class SearchStep {
     calls.begin();
     try {
       if (!held.stream().allMatch(calls::hasNothingToShare)) {
-        nodes.add(baggage.node(task.getStart()));
+        nodes.add(taskCodec.node(task.getStart()));
         for (int choice : choices) {
           calls.begin();
           nodes.add(rules.apply(nodes.getLast()).get(choice));
@@ -153,12 +153,12 @@ public final class SearchStep {
 
   /** The search's value, which may hold the nodes of a {@link #path}. */
   Outcome answer(Object value) {
-    return engine.packedOutcome(baggage.pack(value, Style.VALUE));
+    return engine.packedOutcome(taskCodec.pack(value, Style.VALUE));
   }
 
   private <T> T problem(Class<T> type) {
     long startNanos = engine.nanos();
-    Problem problem = baggage.beginSearch(engine.problem(), type);
+    Problem problem = taskCodec.beginSearch(engine.problem(), type);
     calls.serve(problem);
     Meter.current().freeze(problem.arrays);
     setupFuel = Meter.current().used();

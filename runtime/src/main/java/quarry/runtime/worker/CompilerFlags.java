@@ -30,7 +30,7 @@ public final class CompilerFlags {
   static final List<String> SEAMS =
       List.of(
           """
-          codec.Baggage::bulkOf codec.Baggage::handOut codec.Baggage::pack codec.Baggage::watch
+          codec.TaskCodec::bulkOf codec.TaskCodec::handOut codec.TaskCodec::pack codec.TaskCodec::watch
           codec.Decoder::read codec.Elements::read codec.Elements::write codec.Encoder::contents
           codec.Encoder::encode codec.Encoder::mark codec.Encoder::object codec.Encoder::write
           codec.Holders::add codec.Holders::finish codec.Output::primitives codec.Reader::read

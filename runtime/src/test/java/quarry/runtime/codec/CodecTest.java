@@ -256,12 +256,12 @@ class CodecTest {
 
   @Example
   void aLargeArrayIsCopiedOnlyForCodeThatMayWriteToIt() {
-    Baggage baggage = new Baggage(codec);
+    TaskCodec taskCodec = new TaskCodec(codec);
     for (String task : List.of("Job$Reads", "Job$Writes")) {
       Shape shape = Shape.of(type(task));
-      Parcel parcel = baggage.pack(shape.build(new Object[] {new long[1000]}), Style.TASK);
-      Object first = shape.read(baggage.begin(parcel, 0))[0];
-      Object second = shape.read(baggage.begin(parcel, 0))[0];
+      Parcel parcel = taskCodec.pack(shape.build(new Object[] {new long[1000]}), Style.TASK);
+      Object first = shape.read(taskCodec.begin(parcel, 0))[0];
+      Object second = shape.read(taskCodec.begin(parcel, 0))[0];
       assertThat(first.equals(second)).isEqualTo(task.equals("Job$Reads"));
     }
   }

@@ -20,19 +20,16 @@ import quarry.runtime.sandbox.JobRecord;
  *
  * <p>One thread uses it, for one run after another.
  */
-public final class Baggage implements JobRecord.Copier {
+public final class TaskCodec implements JobRecord.Copier {
   /** Keeping a larger array beside its copy would cost more memory than hashing it costs time. */
   private static final int MAX_TWIN_BYTES = 32 << 20;
 
-  public final Holders holders;
-  final Watch watch;
+  public final Holders holders = new Holders();
+  private final Watch watch;
   final Labels labels = new Labels();
-  final Originals originals;
 
   /** Whether the running code has the mark of {@link Parcel#markAsLast}. */
   public boolean isLast;
-
-  private boolean isRoot;
 
   /** The one whose nodes it packs and unpacks. */
   @Nullable Problem problem;
@@ -57,48 +54,17 @@ public final class Baggage implements JobRecord.Copier {
   /** How much of the latest parcel is arrays that were {@link #packed} already. */
   long repeatedBytes;
 
-  /** What the memos held when that was first asked. A join's function may add to them. */
-  private @Nullable Set<Object> remembered;
-
-  /** The join's function that has run last in this run. */
-  private @Nullable Object maker;
-
-  /** Itself and what it held when the static entries were first listed for it. */
-  private Set<Object> capturedByMaker = Set.of();
-
-  private boolean mayHaveNewEntries;
-  private @Nullable Set<Object> staticEntries;
-
   private @Nullable Crates crates;
-  private @Nullable Families families;
 
-  public Baggage(Codec codec) {
+  public TaskCodec(Codec codec) {
     this.codec = codec;
-    holders = new Holders(codec);
-    watch = new Watch(codec);
-    originals = new Originals(codec.handover);
+    watch = new Watch(codec.comparesObjects);
   }
 
   /** For one node of a search. */
-  public Baggage(Codec codec, Problem problem) {
+  public TaskCodec(Codec codec, Problem problem) {
     this(codec);
     this.problem = problem;
-  }
-
-  /** Whether no task gets a value that the run gives. */
-  boolean givesTheResult() {
-    return isLast || isRoot;
-  }
-
-  /** What the run was given goes into a search. Throws {@link TaskFailure} if it must not. */
-  public void startsSearch(Object searched, @Nullable Object start) {
-    watch.failIfComparable();
-    Set<Object> readOnly = Reading.allIn(List.of(searched));
-    Twins.failIfWritable(
-        Reading.allIn(Collections.singletonList(start)),
-        it -> watch.isLasting(it, it) && !readOnly.contains(it),
-        searched,
-        codec.handover);
   }
 
   /** Unpacks a search's problem, which must be of that type. */
@@ -108,16 +74,13 @@ public final class Baggage implements JobRecord.Copier {
     if (!type.isInstance(value)) {
       throw new Malformed("a search has no problem");
     }
-    originals.add(value);
     problem = new Problem(value, decoder.built, codec);
     return problem;
   }
 
   @SuppressWarnings("NullAway") // A job's nodes may be null.
   public Object node(ByteString bytes) {
-    Object node = new Decoder(codec, Style.TASK, Parcel.of(bytes), 0, this).readWhole();
-    originals.add(node);
-    return node;
+    return new Decoder(codec, Style.TASK, Parcel.of(bytes), 0, this).readWhole();
   }
 
   /** The run's input is the value of a task that was lent these. */
@@ -129,13 +92,6 @@ public final class Baggage implements JobRecord.Copier {
   @Nullable Object lentAs(long label) {
     long number = label - Labels.lent(0);
     return number >= 0 && number < lent.size() ? lent.get((int) number) : null;
-  }
-
-  /** What other tasks hold of the object's elements: its original, or else itself. */
-  Families.@Nullable Shown shownThrough(Object object) {
-    Families.Shown shown = shownBy(object, originals.of(object));
-    long label = labels.labelOf(labels.arrivalOf(object));
-    return shown != null || label == Labels.NONE ? shown : new Families.Shown(label, "");
   }
 
   /** Packs objects for one of the runtime's continuations, which has no problem. */
@@ -153,18 +109,11 @@ public final class Baggage implements JobRecord.Copier {
     bulks = null;
     tables = null;
     packed = null;
-    remembered = null;
-    maker = null;
-    capturedByMaker = Set.of();
-    staticEntries = null;
     crates = null;
     watch.clear();
     labels.begin(runDepth);
     holders.begin(runDepth + 1);
-    originals.clear();
-    families = null;
     isLast = false;
-    isRoot = runDepth == 0;
     problem = null;
     lent = List.of();
     if (!(held instanceof Parcel parcel)) {
@@ -174,28 +123,7 @@ public final class Baggage implements JobRecord.Copier {
     running = parcel.type;
     Object code = new Decoder(codec, Style.TASK, parcel, 0, this).readWhole();
     running = code == null ? null : code.getClass();
-    originals.add(code);
-    return complete(code);
-  }
-
-  /** Gives back the code or the input of the run, all of which has now been unpacked. */
-  public @Nullable Object complete(@Nullable Object input) {
-    if (families != null) {
-      JobType code = codec.holderOf(running);
-      families.forEachTied((object, lasts) -> {
-        if (lasts) {
-          watch.arrived(Tag.TIED, object, null, true, code, -1);
-        } else {
-          watch.holdStill(object, code, -1);
-        }
-      });
-    }
-    return input;
-  }
-
-  /** The run has returned this step, whose parts are about to be packed. */
-  public void gives(@Nullable Object step) {
-    originals.step(step);
+    return code;
   }
 
   /**
@@ -204,29 +132,18 @@ public final class Baggage implements JobRecord.Copier {
    */
   public void makesTasks(Object maker) {
     if (holders.count() > 0) {
-      Set<Object> hidden = Reading.hiddenFrom(maker, codec);
-      for (Object object : Reading.allIn(Collections.singletonList(maker))) {
-        if (!hidden.contains(object) && holders.shareIfHeld(object)) {
-          watch.handedOut(object, codec.holderOf(maker.getClass()));
+      for (Object object : Reachable.from(maker, codec.constants)) {
+        if (holders.shareIfHeld(object)) {
+          watch.add(object, null, codec.holderOf(maker.getClass()), 0);
         }
       }
     }
   }
 
-  /** Whether the code may change a static field, or anything that it holds. If in doubt, it may. */
+  /** Whether the code may change anything that it holds. If in doubt, it may. */
   public boolean mayLeaveAChange(Object code) {
-    return codec.handover.changesStatics
-        || Reading.allIn(Collections.singletonList(code)).stream()
-            .anyMatch(it ->
-                Views.isView(it)
-                    || (Watch.canChange(it)
-                        && codec.mayWrite(code.getClass(), it)
-                        && codec.handover.mayBeWrittenIfGiven(it)));
-  }
-
-  /** Whether the run was given a copy of what a static field or memo may hold, or of its view. */
-  public boolean holdsWhatStaysBehind() {
-    return watch.hasTwins();
+    return Reachable.from(code, codec.constants).stream()
+        .anyMatch(it -> Traits.canChange(it) && codec.mayWrite(code.getClass(), it));
   }
 
   /** Ends a run. Throws {@link TaskFailure} if another task would miss what it has written. */
@@ -241,15 +158,13 @@ public final class Baggage implements JobRecord.Copier {
    * @param depth 1 for an element of a join's list, else 0
    */
   public @Nullable Object value(@Nullable Object held, int depth) {
-    if (Constants.isPlain(held)) {
+    if (Traits.isScalar(held)) {
       return held;
     }
     if (!(held instanceof Parcel parcel)) {
       return copy(held);
     }
-    Object value = new Decoder(codec, Style.VALUE, parcel, depth, this).readWhole();
-    originals.add(value);
-    return value;
+    return new Decoder(codec, Style.VALUE, parcel, depth, this).readWhole();
   }
 
   /** Copies a part of one of the {@link SmallTrees}. */
@@ -270,13 +185,9 @@ public final class Baggage implements JobRecord.Copier {
     return new Encoder(codec, style, this, null).encode(value);
   }
 
-  /**
-   * Packs one of the things that a run hands out, which may share objects with the others.
-   *
-   * @param waits whether it is a continuation
-   */
-  public Parcel handOut(@Nullable Object value, Style style, Holders.Use use, boolean waits) {
-    var draft = new Holders.Draft(use, waits ? value : null);
+  /** Packs one of the things that a run hands out, which may share objects with the others. */
+  public Parcel handOut(@Nullable Object value, Style style, Holders.Use use) {
+    var draft = new Holders.Draft(use);
     draft.parcel = new Encoder(codec, style, this, draft).encode(value);
     return draft.parcel;
   }
@@ -291,11 +202,8 @@ public final class Baggage implements JobRecord.Copier {
     return repeatedBytes;
   }
 
-  /** This code of the job has run, and may have changed packed arrays or filled memos. */
+  /** This code of the job has run, and may have changed packed arrays. */
   public void ran(Object code) {
-    maker = code;
-    mayHaveNewEntries = true;
-    originals.forgetStaticSets();
     if (packed != null) {
       packed.removeIf(array -> codec.mayWrite(code.getClass(), array));
     }
@@ -304,18 +212,14 @@ public final class Baggage implements JobRecord.Copier {
     }
   }
 
-  /** A marked object has arrived in that component, or with no holder, as a value. */
-  void watch(
-      byte mark,
-      Object object,
-      Table.@Nullable Place source,
-      @Nullable JobType holder,
-      int component) {
-    if (isLive(object)) {
-      return;
+  /**
+   * An object that others hold too has arrived in that component, or with no holder, as a value.
+   */
+  void watch(Object object, Table.@Nullable Place source, @Nullable JobType holder, int component) {
+    if (mayWrite(object)) {
+      JobType place = holder == null ? codec.holderOf(running) : holder;
+      watch.add(object, source, place, holder == null ? -1 : component);
     }
-    JobType place = holder == null ? codec.holderOf(running) : holder;
-    watch.arrived(mark, object, source, mayWrite(object), place, holder == null ? -1 : component);
   }
 
   /** Two copies of one object have arrived, the second in that place. */
@@ -328,30 +232,6 @@ public final class Baggage implements JobRecord.Copier {
   public String place() {
     JobType code = codec.holderOf(running);
     return code == null ? "" : " (from the task at " + code.line + ")";
-  }
-
-  /** Whether a static memo table holds the object, and would give it to later tasks too. */
-  boolean isRemembered(Object object) {
-    if (remembered == null) {
-      List<@Nullable Object> tables = codec.handover.memoTables();
-      if (tables.isEmpty()) {
-        return false;
-      }
-      remembered = Reading.allIn(tables);
-    }
-    return remembered.contains(object) || (maker != null && codec.handover.outlastsTheTask(object));
-  }
-
-  /** Whether the entry may be a part of a map that a static field or a memo holds. */
-  boolean isStaticEntry(Object entry) {
-    if (staticEntries == null || (mayHaveNewEntries && !capturedByMaker.contains(entry))) {
-      staticEntries = Twins.entriesOfStaticMaps(codec.handover);
-      if (maker != null && !capturedByMaker.contains(maker)) {
-        capturedByMaker = Reading.allIn(List.of(maker));
-      }
-      mayHaveNewEntries = false;
-    }
-    return staticEntries.contains(entry) || staticEntries.contains(Twins.ANY_ENTRY);
   }
 
   private boolean mayWrite(Object object) {
@@ -409,30 +289,6 @@ public final class Baggage implements JobRecord.Copier {
     Bulk crate = crates().pack(collection, elements, encoder);
     repeatedBytes += crate != null && crates().repeated ? Bulk.bytesOf(crate.array) : 0;
     return crate;
-  }
-
-  Families families() {
-    if (families == null) {
-      families = new Families(labels);
-    }
-    return families;
-  }
-
-  /** See {@link Families#dropped}. */
-  void dropped(Object copy) {
-    if (families != null) {
-      families.dropped(copy);
-    }
-  }
-
-  boolean isLive(Object view) {
-    return families != null && families.isLive(view);
-  }
-
-  /** See {@link Families#shownBy}. */
-  @SuppressWarnings("ReferenceEquality")
-  Families.@Nullable Shown shownBy(Object object, Object original) {
-    return families == null && object == original ? null : families().shownBy(object, original);
   }
 
   Crates crates() {
