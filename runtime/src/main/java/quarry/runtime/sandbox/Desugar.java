@@ -22,6 +22,8 @@ import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.MethodTransform;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.attribute.RuntimeInvisibleTypeAnnotationsAttribute;
+import java.lang.classfile.attribute.RuntimeVisibleTypeAnnotationsAttribute;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.LineNumber;
 import java.lang.constant.ClassDesc;
@@ -96,6 +98,10 @@ final class Desugar implements ClassTransform {
   private void lower(CodeBuilder code, CodeElement element) {
     if (element instanceof LineNumber number) {
       line = number.line();
+    }
+    if (element instanceof RuntimeVisibleTypeAnnotationsAttribute
+        || element instanceof RuntimeInvisibleTypeAnnotationsAttribute) {
+      return; // They would be copied with the offsets of the old code.
     }
     if (!(element instanceof InvokeDynamicInstruction call)) {
       code.with(element);

@@ -42,7 +42,7 @@ public final class HashTables {
   }
 
   /** What lies behind a job's {@code Map.of}, which may not be asked about null. */
-  public static final class WithoutNullKeys<K, V> extends LinkedHashMap<K, V> {
+  public static class WithoutNullKeys<K, V> extends LinkedHashMap<K, V> {
     @Override
     public @Nullable V get(Object key) {
       return super.get(Objects.requireNonNull(key));
@@ -65,7 +65,7 @@ public final class HashTables {
   }
 
   /** The same for {@code Set.of}. */
-  public static final class WithoutNulls<E> extends LinkedHashSet<E> {
+  public static class WithoutNulls<E> extends LinkedHashSet<E> {
     @Override
     public boolean contains(Object element) {
       return super.contains(Objects.requireNonNull(element));

@@ -7,12 +7,75 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Reaches the few private fields of the JDK that the runtime cannot do without. */
 public final class JdkFields {
+  private record Slot(Class<?> type, MethodHandle getter, MethodHandle setter) {}
+
+  private static final MethodHandle ALLOCATOR = allocator();
+
+  private static final ClassValue<List<Slot>> SLOTS =
+      new ClassValue<>() {
+        @Override
+        protected List<Slot> computeValue(Class<?> type) {
+          List<Slot> slots = new ArrayList<>();
+          for (Class<?> c = type; c != null; c = c.getSuperclass()) {
+            for (Field field : c.getDeclaredFields()) {
+              if (c.getClassLoader() == null && !Modifier.isStatic(field.getModifiers())) {
+                slots.add(new Slot(field.getType(), getter(field), setter(field)));
+              }
+            }
+          }
+          return slots;
+        }
+      };
+
   private JdkFields() {}
+
+  /** An object of another class that shares the fields which the two inherit from the JDK. */
+  static Object copyAs(Class<?> type, Object original) {
+    try {
+      Object copy = (Object) ALLOCATOR.invokeExact(type);
+      for (Slot slot : SLOTS.get(type)) {
+        slot.setter().invokeExact(copy, read(slot.getter(), original));
+      }
+      return copy;
+    } catch (Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new InternalError("an object of the JDK's cannot be copied", e);
+    }
+  }
+
+  /** What the fields that the JDK declares for this class refer to. */
+  static List<Object> referencesOf(Class<?> type, Object object) {
+    return SLOTS.get(type).stream()
+        .filter(slot -> !slot.type().isPrimitive())
+        .map(slot -> read(slot.getter(), object))
+        .toList();
+  }
+
+  private static MethodHandle setter(Field field) {
+    try {
+      return jdksLookup()
+          .unreflectSetter(field)
+          .asType(methodType(void.class, Object.class, Object.class));
+    } catch (ReflectiveOperationException e) {
+      throw new InternalError("this JVM's " + field + " cannot be set", e);
+    }
+  }
+
+  private static MethodHandle allocator() {
+    try {
+      return MethodHandles.lookup()
+          .bind(unsafe(), "allocateInstance", methodType(Object.class, Class.class));
+    } catch (ReflectiveOperationException e) {
+      throw new InternalError("this JVM cannot make a blank object", e);
+    }
+  }
 
   /** From {@code Object} to {@code Object}. It boxes a primitive. */
   public static MethodHandle getter(Field field) {
