@@ -10,6 +10,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reaches the few private fields of the JDK that the runtime cannot do without. */
 public final class JdkFields {
@@ -40,7 +41,7 @@ public final class JdkFields {
     try {
       Object copy = (Object) ALLOCATOR.invokeExact(type);
       for (Slot slot : SLOTS.get(type)) {
-        slot.setter().invokeExact(copy, read(slot.getter(), original));
+        write(slot.setter(), copy, read(slot.getter(), original));
       }
       return copy;
     } catch (Error e) {
@@ -58,6 +59,21 @@ public final class JdkFields {
         .toList();
   }
 
+  public static MethodHandle setter(Class<?> owner, String name) {
+    return setter(find(owner, name));
+  }
+
+  public static void write(MethodHandle setter, Object object, @Nullable Object value) {
+    try {
+      setter.invokeExact(object, value);
+    } catch (Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new InternalError("a field of the JDK's cannot be written", e);
+    }
+  }
+
+  /** From an object and a boxed value to nothing. */
   private static MethodHandle setter(Field field) {
     try {
       return jdksLookup()

@@ -96,7 +96,7 @@ class AllowListTest {
         owner, member instanceof Constructor ? "<init>" : member.getName(), typeOf(member));
   }
 
-  private static MethodTypeDesc typeOf(Executable member) {
+  static MethodTypeDesc typeOf(Executable member) {
     return member instanceof Method method
         ? Platform.typeOf(method)
         : MethodTypeDesc.of(
