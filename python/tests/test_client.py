@@ -94,6 +94,17 @@ class ClientTest(unittest.TestCase):
         ended.set()
         self.assertTrue(called.wait(PATIENCE_S))
 
+    def test_a_class_can_be_marked_per_task(self):
+        tickets = JOBS / "Tickets.java"
+        for marks in ("Tickets.Counter", ["Tickets$Counter", "Tickets"]):
+            self.assertEqual(value_of(self.client.submit(tickets, 1, per_task=marks)), 2)
+        with self.assertRaisesRegex(quarry.JobFailed, "Tickets.java:10"):
+            value_of(self.client.submit(tickets, 1))
+        with self.assertRaisesRegex(quarry.Refused, "did you mean Tickets.Counter"):
+            self.client.submit(tickets, 1, per_task=["Counter"])
+        with self.assertRaisesRegex(quarry.Refused, "per_task must be a string"):
+            self.client.submit(tickets, 1, per_task=[7])
+
     def test_more_jobs_than_watchers_all_complete(self):
         jobs = [self.client.submit(FIB, n % 3) for n in range(40)]
         self.assertEqual(set(futures.as_completed(jobs, PATIENCE_S)), set(jobs))

@@ -1,6 +1,7 @@
 """The client."""
 
 import uuid
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote, urlencode
@@ -30,6 +31,7 @@ class Client:
         job: _upload.StrPath | None = None,
         *args: object,
         inputs: _upload.Inputs = (),
+        per_task: Iterable[str] = (),
         name: str | None = None,
         collusion: int | None = None,
         priority: int | None = None,
@@ -42,8 +44,10 @@ class Client:
         `job` is a .java file, a folder or a jar. `inputs` are paths, or contents by file name.
         Submissions with the same `key` are one job. The other settings are those of
         `quarry submit`: `collusion` is 1 unless given, and `memory` is a size such as "2g".
+        `per_task` names classes of the job's libraries that count as `@PerTask`.
         """
         settings = {
+            "per_task": [per_task] if isinstance(per_task, str) else list(per_task) or None,
             "name": name,
             "collusion": collusion,
             "priority": priority,

@@ -183,6 +183,29 @@ class GridTest {
   }
 
   @Test
+  void aClassThatIsMarkedPerTaskStaysSoInAResumedOrReplayedJob() throws IOException {
+    Path job = testJob("Tickets");
+    String mark = "--per-task=Tickets.Counter";
+    assertThat(quarry("run", job, mark, "--", 1).expect(Exit.OK).out()).isEqualTo("2\n");
+    assertThat(asResearcher("submit", job, mark, "--", 1).expect(Exit.OK).out()).isEqualTo("2\n");
+    assertThat(asResearcher("submit", job, "--per-task", "Counter", "--", 1).expect(2).err())
+        .contains("did you mean Tickets.Counter?");
+
+    String unmarked = asResearcher("submit", job, "--json", "--", 1).expect(Exit.FAILED).text("id");
+    assertThat(asResearcher("replay", unmarked, mark).expect(2).err()).contains("--with JOB");
+    assertThat(asResearcher("replay", unmarked, "--with", job, mark).expect(Exit.OK).out())
+        .isEqualTo("2\n");
+
+    String id = asResearcher("submit", job, mark, "--json", "--", 0).expect(Exit.FAILED).text("id");
+    assertThat(asResearcher("replay", id).expect(Exit.FAILED).err()).contains("/ by zero");
+    assertThat(asResearcher("submit", "--resume", id).expect(Exit.FAILED).err())
+        .contains("/ by zero");
+    Path mended = scratch.resolve("Tickets.java");
+    Files.writeString(mended, Files.readString(job).replace("/ divisor", "+ divisor"));
+    assertThat(asResearcher("replay", id, "--with", mended).expect(Exit.OK).out()).isEqualTo("2\n");
+  }
+
+  @Test
   void aMendedSearchSaysWhatItsValueIs() throws IOException {
     String source =
         """

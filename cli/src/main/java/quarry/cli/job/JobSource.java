@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quarry.cli.Problem;
@@ -33,14 +34,16 @@ final class JobSource {
       description = "Read-only data for the job; may be repeated.")
   private List<Path> inputs = new ArrayList<>();
 
+  @Mixin private PerTaskOption perTask;
+
   boolean isGiven() {
-    return job != null || !inputs.isEmpty();
+    return job != null || !inputs.isEmpty() || !perTask.classes.isEmpty();
   }
 
   JobPackage prepare() throws IOException, RefusedJob {
     if (job == null) {
       throw Problem.usage("name a job, such as: examples/Queens.java -- 12");
     }
-    return JobPackage.prepare(job, args, inputs, UserFolders.cache());
+    return JobPackage.prepare(job, args, inputs, perTask.classes, UserFolders.cache());
   }
 }

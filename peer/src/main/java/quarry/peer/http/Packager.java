@@ -42,6 +42,7 @@ final class Packager implements AutoCloseable {
                 PackagingRequest.newBuilder()
                     .addAllCode(files(upload.code))
                     .setFolder(upload.folder)
+                    .addAllPerTask(upload.perTask)
                     .build())
             .getJar();
     share.take(jar.size());

@@ -29,6 +29,7 @@ final class Upload {
   static final int MAX_BYTES = 100 << 20;
 
   private static final int MAX_FILES = 1_000;
+  private static final int MAX_PER_TASK = 1_000;
   private static final int MAX_ARGS = 255;
   private static final int MAX_TEXT_CHARS = 8 << 20;
   private static final int MAX_PATH_BYTES = 255;
@@ -48,6 +49,7 @@ final class Upload {
 
   final SortedMap<String, byte[]> inputs = new TreeMap<>();
   final List<String> args = new ArrayList<>();
+  final List<String> perTask = new ArrayList<>();
   String folder = "";
   @Nullable String resume;
   private @Nullable String name;
@@ -69,7 +71,11 @@ final class Upload {
     } catch (JacksonException e) {
       throw Problem.bad("the body is not the JSON of a job: " + e.getOriginalMessage());
     }
-    boolean onlyResumes = upload.resume != null && upload.inputs.isEmpty() && upload.args.isEmpty();
+    boolean onlyResumes =
+        upload.resume != null
+            && upload.inputs.isEmpty()
+            && upload.args.isEmpty()
+            && upload.perTask.isEmpty();
     require(
         onlyResumes || !upload.code.isEmpty(), "a job needs a file in \"sources\" or in \"jars\"");
     upload.requireDistinctPaths();
@@ -86,6 +92,7 @@ final class Upload {
       case "jars" -> readFiles(key, ".jar", code, in);
       case "inputs" -> readFiles(key, "", inputs, in);
       case "args" -> readArgs(in);
+      case "per_task" -> readPerTask(in);
       case "folder" -> folder = text(key, in);
       case "name" -> name = text(key, in);
       case "resume" -> resume = text(key, in);
@@ -110,7 +117,7 @@ final class Upload {
           throw Problem.bad(
               "\""
                   + key
-                  + "\" is none of sources, jars, folder, inputs, args, name, collusion, priority, memory and resume");
+                  + "\" is none of sources, jars, folder, inputs, args, per_task, name, collusion, priority, memory and resume");
     }
   }
 
@@ -133,6 +140,14 @@ final class Upload {
           "each of args must be a string, a number or a boolean");
       require(args.size() < MAX_ARGS, "a job takes at most " + MAX_ARGS + " arguments");
       args.add(whole("args", in.getString()));
+    }
+  }
+
+  private void readPerTask(JsonParser in) {
+    require(in.hasToken(JsonToken.START_ARRAY), "per_task must be an array of class names");
+    while (in.nextToken() != JsonToken.END_ARRAY) {
+      require(perTask.size() < MAX_PER_TASK, "per_task has at most 1,000 classes");
+      perTask.add(text("each of per_task", in));
     }
   }
 

@@ -1,6 +1,7 @@
 package quarry.runtime.job;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -20,12 +21,16 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.jar.Attributes;
 import java.util.jar.JarFile;
 import java.util.jar.JarInputStream;
 import java.util.jar.Manifest;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.ZipEntry;
@@ -36,17 +41,22 @@ import org.jspecify.annotations.Nullable;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 
-/** Makes the one jar that a job travels as. Its bytes depend only on the classes in it. */
+/** Makes the one jar that a job travels as. Its bytes depend only on its {@link Contents}. */
 final class JobJar {
   private static final int MAX_BYTES = 60 << 20;
   private static final int MAX_FILES_IN_FOLDER = 20_000;
+  private static final Attributes.Name PER_TASK = new Attributes.Name("Quarry-Per-Task");
   private static final LocalDateTime FIXED_TIME = LocalDateTime.of(2000, 1, 1, 0, 0);
 
   private final SortedMap<String, byte[]> classes = new TreeMap<>();
   private int roomBytes = MAX_BYTES;
 
-  /** The class files, by their names in a jar. */
-  record Contents(Map<String, byte[]> classes, String mainClass) {
+  /** The class files by their names in a jar, and the {@link PerTaskClasses} by binary name. */
+  record Contents(Map<String, byte[]> classes, String mainClass, Set<String> perTask) {
+    Contents(Map<String, byte[]> classes, String mainClass) {
+      this(classes, mainClass, Set.of());
+    }
+
     byte @Nullable [] find(String className) {
       return classes.get(className.replace('.', '/') + ".class");
     }
@@ -61,11 +71,17 @@ final class JobJar {
       for (ZipEntry entry; (entry = in.getNextEntry()) != null; ) {
         classes.put(entry.getName(), in.readAllBytes());
       }
+      Attributes manifest = in.getManifest().getMainAttributes();
       return new Contents(
-          classes, in.getManifest().getMainAttributes().getValue(Attributes.Name.MAIN_CLASS));
+          classes, manifest.getValue(Attributes.Name.MAIN_CLASS), perTaskIn(manifest));
     } catch (IOException e) {
       throw new UncheckedIOException("reading from memory", e);
     }
+  }
+
+  private static Set<String> perTaskIn(Attributes manifest) {
+    String names = Objects.requireNonNullElse(manifest.getValue(PER_TASK), "");
+    return Pattern.compile(" ").splitAsStream(names).filter(it -> !it.isEmpty()).collect(toSet());
   }
 
   static byte[] build(Path job, JarCache cache) throws RefusedJob, IOException {
@@ -141,7 +157,7 @@ final class JobJar {
     }
     Contents compiled = SourceCompiler.compile(texts, jar.classes, name);
     jar.classes.putAll(compiled.classes());
-    byte[] bytes = jar.write(compiled.mainClass());
+    byte[] bytes = write(new Contents(jar.classes, compiled.mainClass()));
     cache.put(id, bytes);
     return bytes;
   }
@@ -160,7 +176,7 @@ final class JobJar {
       }
       jar.addClasses(library);
     }
-    return jar.write(main.strip());
+    return PerTaskClasses.mark(write(new Contents(jar.classes, main.strip())), perTaskIn(manifest));
   }
 
   /** An uploaded jar may not pull other files of this machine into the job. */
@@ -221,16 +237,19 @@ final class JobJar {
     return bytes;
   }
 
-  private byte[] write(String mainClass) throws IOException {
+  static byte[] write(Contents contents) throws IOException {
     Manifest manifest = new Manifest();
     manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
-    manifest.getMainAttributes().put(Attributes.Name.MAIN_CLASS, mainClass);
+    manifest.getMainAttributes().put(Attributes.Name.MAIN_CLASS, contents.mainClass);
+    if (!contents.perTask.isEmpty()) {
+      manifest.getMainAttributes().put(PER_TASK, String.join(" ", new TreeSet<>(contents.perTask)));
+    }
     ByteArrayOutputStream manifestBytes = new ByteArrayOutputStream();
     manifest.write(manifestBytes);
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (ZipOutputStream zip = new ZipOutputStream(bytes)) {
       store(zip, JarFile.MANIFEST_NAME, manifestBytes.toByteArray());
-      for (Map.Entry<String, byte[]> entry : classes.entrySet()) {
+      for (Map.Entry<String, byte[]> entry : contents.classes.entrySet()) {
         store(zip, entry.getKey(), entry.getValue());
       }
     }

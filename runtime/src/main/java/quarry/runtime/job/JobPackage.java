@@ -41,8 +41,16 @@ public record JobPackage(
    */
   public static JobPackage prepare(Path job, List<String> args, List<Path> inputs, Path cacheDir)
       throws RefusedJob, IOException {
+    return prepare(job, args, inputs, List.of(), cacheDir);
+  }
+
+  /** The same, with the classes that {@code perTask} names counting as {@code @PerTask}. */
+  public static JobPackage prepare(
+      Path job, List<String> args, List<Path> inputs, List<String> perTask, Path cacheDir)
+      throws RefusedJob, IOException {
     SortedMap<String, byte[]> files = read(inputs);
-    return start(JobJar.build(job, new JarCache(cacheDir)), files, args);
+    byte[] jar = JobJar.build(job, new JarCache(cacheDir));
+    return start(PerTaskClasses.mark(jar, perTask), files, args);
   }
 
   /** Runs job code: the classes' initialisers and the root task's constructor. */

@@ -3,7 +3,9 @@ package quarry.runtime.job;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import quarry.model.Malformed;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.codec.Translation;
@@ -18,9 +20,17 @@ import quarry.wire.Task;
 public final class MendedRun {
   private MendedRun() {}
 
-  /** The jar of a job that is named as for {@link JobPackage#prepare}. */
-  public static byte[] compile(Path job, Path cacheDir) throws RefusedJob, IOException {
-    return JobJar.build(job, new JarCache(cacheDir));
+  /**
+   * The jar of a job that is named as for {@link JobPackage#prepare}. A class that was marked
+   * per-task in the failed jar stays so.
+   */
+  public static byte[] compile(Path job, List<String> perTask, byte[] failedJar, Path cacheDir)
+      throws RefusedJob, IOException {
+    byte[] jar = JobJar.build(job, new JarCache(cacheDir));
+    JobJar.Contents mended = JobJar.read(jar);
+    Stream<String> kept =
+        JobJar.read(failedJar).perTask().stream().filter(name -> mended.find(name) != null);
+    return PerTaskClasses.mark(jar, Stream.concat(kept, perTask.stream()).toList());
   }
 
   /** The task keeps what it held: its components, its captures and the values that it joined. */

@@ -128,7 +128,7 @@ public final class Packaging {
         Files.createDirectories(path.resolveSibling(""));
         Files.write(path, file.getData().toByteArray());
       }
-      byte[] jar = build(request, folder, cache);
+      byte[] jar = PerTaskClasses.mark(build(request, folder, cache), request.getPerTaskList());
       return PackagingReply.newBuilder().setJar(ByteString.copyFrom(jar));
     } catch (RefusedJob e) {
       throw new RefusedJob(String.valueOf(e.getMessage()).replace(folder + File.separator, ""));

@@ -192,7 +192,9 @@ class MendedRunTest {
     JobPackage job =
         JobPackage.prepare(namelessJar("failing", JOB), List.of("7"), List.of(), cache);
     Outcome failed = SequentialRun.run(job, SILENT).outcome();
-    byte[] jar = MendedRun.compile(namelessJar("mended", JOB.replace(BUG, "(long) -b + a")), cache);
+    byte[] jar =
+        MendedRun.compile(
+            namelessJar("mended", JOB.replace(BUG, "(long) -b + a")), List.of(), job.jar(), cache);
 
     assertThatThrownBy(() ->
             MendedRun.run(job.jar(), jar, job.inputs(), failed.getFailure().getTask(), SILENT))
@@ -223,7 +225,9 @@ class MendedRunTest {
       assertThat(source).contains(edits[i]);
       source = source.replace(edits[i], edits[i + 1]);
     }
-    byte[] jar = MendedRun.compile(Files.writeString(file, source), folder.resolve("cache"));
+    byte[] jar =
+        MendedRun.compile(
+            Files.writeString(file, source), List.of(), job.jar(), folder.resolve("cache"));
     Outcome mended =
         MendedRun.run(job.jar(), jar, job.inputs(), failed.getFailure().getTask(), SILENT);
     assertThat(mended.hasValue()).as(mended.toString()).isTrue();

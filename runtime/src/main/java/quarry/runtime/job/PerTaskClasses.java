@@ -1,0 +1,50 @@
+package quarry.runtime.job;
+
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import quarry.runtime.codec.Names;
+
+/** The classes that a jar's manifest marks, since their author cannot write {@code @PerTask}. */
+final class PerTaskClasses {
+  private static final int MAX_QUOTED_CHARS = 200;
+
+  private PerTaskClasses() {}
+
+  /** The jar with these classes marked too. A nested one may be written with a dot or a $. */
+  static byte[] mark(byte[] jar, Collection<String> names) throws RefusedJob, IOException {
+    if (names.isEmpty()) {
+      return jar;
+    }
+    JobJar.Contents contents = JobJar.read(jar);
+    List<String> known =
+        contents.classes().keySet().stream()
+            .map(file -> file.replaceFirst("\\.class$", "").replace('/', '.'))
+            .toList();
+    SortedSet<String> marked = new TreeSet<>(contents.perTask());
+    for (String name : names) {
+      marked.add(known.contains(name) ? name : nested(name, known));
+    }
+    return JobJar.write(new JobJar.Contents(contents.classes(), contents.mainClass(), marked));
+  }
+
+  private static String nested(String name, List<String> known) throws RefusedJob {
+    String ending = "." + name.replace('$', '.');
+    List<String> alike =
+        known.stream().filter(it -> ("." + it.replace('$', '.')).endsWith(ending)).toList();
+    for (String each : alike) {
+      if (each.length() == name.length()) {
+        return each;
+      }
+    }
+    throw new RefusedJob(
+        "cannot mark '%s' as per-task, since neither the job nor its libraries have that class; %s"
+            .formatted(
+                Names.clip(name, MAX_QUOTED_CHARS),
+                alike.isEmpty()
+                    ? "give a class's name with its package"
+                    : "did you mean " + alike.getFirst().replace('$', '.') + "?"));
+  }
+}
