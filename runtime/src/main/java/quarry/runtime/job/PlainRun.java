@@ -19,7 +19,8 @@ import quarry.runtime.engine.Program;
 
 /**
  * A job as plain recursive Java, with no sandbox, meter, copies or limits: the yardstick for what
- * the runtime costs. Use it only on code that you trust. A task's exception ends the whole run.
+ * the runtime costs. Use it only on code that you trust. A task's exception ends the whole run, and
+ * {@code @PerTask} has no effect.
  */
 public final class PlainRun {
   /** Is set back at each fork, so that it ends at the time that unlimited cores would need. */
@@ -29,10 +30,7 @@ public final class PlainRun {
     void set(long time);
   }
 
-  /**
-   * @param makesAll whether a join that is decided still calls its function for the rest
-   */
-  private record Untimed(boolean makesAll) implements Clock {
+  private record Untimed() implements Clock {
     @Override
     public long read() {
       return 0;
@@ -73,15 +71,7 @@ public final class PlainRun {
 
   /** The root task's value. */
   public @Nullable Object run() {
-    return run(new Untimed(false));
-  }
-
-  /**
-   * The same, but {@code any} and {@code first} make all their tasks, as in a job whose function
-   * changes what it captures. A job's value is held against this one.
-   */
-  public @Nullable Object runMakingAll() {
-    return run(new Untimed(true));
+    return run(new Untimed());
   }
 
   public @Nullable Object run(Clock clock) {
@@ -132,9 +122,7 @@ public final class PlainRun {
           "only the runtime can search: time a plain solver instead");
     } else if (step instanceof Form.Indexed<?> range) {
       IntFunction<?> maker = (IntFunction<?>) range.maker;
-      return clock instanceof Untimed untimed && untimed.makesAll
-          ? joinMakingAll(range, maker, clock)
-          : join(range.gate, range.count, clock, i -> valueOf(maker.apply(i), clock));
+      return join(range.gate, range.count, clock, i -> valueOf(maker.apply(i), clock));
     }
     IdentityHashMap<Step<?>, Filled> slots = known != null ? known : new IdentityHashMap<>();
     if (step instanceof Form.Formula<?> formula) {
@@ -143,21 +131,6 @@ public final class PlainRun {
           formula.gate, steps.length, clock, i -> valueOf((Step<?>) steps[i], slots, clock));
     }
     return valueOf(Objects.requireNonNull(Form.source((Slot<?>) step)), slots, clock);
-  }
-
-  private static @Nullable Object joinMakingAll(
-      Form.Indexed<?> range, IntFunction<?> maker, Clock clock) {
-    int[] made = {0};
-    Object value =
-        join(range.gate, range.count, clock, _ -> valueOf(maker.apply(made[0]++), clock));
-    try {
-      while (made[0] < range.count) {
-        var _ = maker.apply(made[0]++);
-      }
-    } catch (RuntimeException ofATaskThatIsNotNeeded) {
-      // It fails only that task.
-    }
-    return value;
   }
 
   private static @Nullable Object join(

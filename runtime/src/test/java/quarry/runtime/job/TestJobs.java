@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import quarry.runtime.codec.PlainValues;
 import quarry.runtime.engine.Program;
 import quarry.runtime.sandbox.Shape;
@@ -32,9 +33,26 @@ public final class TestJobs {
   }
 
   public static JobPackage source(String text, String... args) throws RefusedJob, IOException {
-    Path folder = Files.createTempDirectory(Files.createDirectories(SCRATCH), "job");
     String imports = "import java.math.*; import java.util.*; import quarry.api.*;\n";
-    return prepare(Files.writeString(folder.resolve("Job.java"), imports + text), args);
+    return prepare(Files.writeString(newFolder().resolve("Job.java"), imports + text), args);
+  }
+
+  public static Path newFolder() throws IOException {
+    return Files.createTempDirectory(Files.createDirectories(SCRATCH), "job");
+  }
+
+  /** The jar that the job would travel as. None of its code has run. */
+  public static byte[] jarOf(Path job) throws RefusedJob, IOException {
+    return JobJar.build(job, new JarCache(SCRATCH.resolve("cache")));
+  }
+
+  /** The root task, of a class that the caller has loaded from the jar. */
+  public static Object construct(Class<?> main, byte[] jar, List<String> args) throws RefusedJob {
+    return Arguments.construct(main, jar, args);
+  }
+
+  public static <T> T onStepThread(Supplier<T> action) throws RefusedJob {
+    return OnStepThread.call(action::get);
   }
 
   public static Object answerOf(JobPackage job) throws RefusedJob {

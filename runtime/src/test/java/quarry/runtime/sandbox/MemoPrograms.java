@@ -113,6 +113,7 @@ final class MemoPrograms implements Programs {
         public Step<String> run() { return Step.all(24, Part::new).then(all -> Step.done("" + all)); }
         """
             .formatted(table.fields, body),
-        strays == 0 && !shape.contains("&&") && table.fields.matches("[^;]*int.9.;"));
+        false,
+        true);
   }
 }

@@ -4,49 +4,49 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
-import quarry.runtime.engine.Limits;
-import quarry.runtime.job.JobPackage;
-import quarry.runtime.job.PlainRun;
 import quarry.runtime.job.RefusedJob;
-import quarry.runtime.job.SequentialRun;
-import quarry.runtime.job.TestJobs;
-import quarry.wire.Outcome;
+import quarry.runtime.oracle.Comparison;
+import quarry.runtime.oracle.Ending;
 
-/** Holds a job against its unchanged classes, run as plain Java. */
+/** Holds a job against the oracle, which runs its classes as plain Java. */
 final class PlainJava {
   private PlainJava() {}
 
   /**
-   * Why the job failed or was refused. If it has a value, asserts that this is the plain one, with
+   * Why the job failed or was refused. If it has a value, asserts that this is the oracle's, with
    * its tasks inlined, with each a step of its own, and with cuts between those.
    */
-  static Optional<String> complaintAbout(Path jar, String title) throws IOException {
-    return complaintAbout(jar, title, null);
+  static Optional<String> complaintAbout(Path job, String title) throws IOException {
+    return complaintAbout(job, title, null);
   }
 
-  /** The same for a job that {@link PlainRun} cannot run, such as a search, unless that is null. */
-  static Optional<String> complaintAbout(Path jar, String title, String plainValue)
+  /** The same for a job that would take the oracle too long, unless {@code plainValue} is null. */
+  static Optional<String> complaintAbout(Path job, String title, String plainValue)
       throws IOException {
-    try {
-      JobPackage job = TestJobs.prepare(jar);
-      Outcome outcome = SequentialRun.run(job, TestJobs.SILENT).outcome();
-      for (int calls : new int[] {1, 3}) {
-        Limits cut = new Limits(calls, Limits.STANDARD.taskFuel());
-        assertThat(SequentialRun.run(job, cut, TestJobs.SILENT).outcome())
-            .as("%s", title)
-            .isEqualTo(outcome);
-      }
-      if (!outcome.hasValue()) {
-        return Optional.of(outcome.getFailure().getMessage());
-      }
-      assertThat(TestJobs.answerOf(outcome))
+    Comparison runs = runs(job, title);
+    if (runs.complaint().isEmpty()) {
+      assertThat(runs.underRun())
           .as("%s", title)
-          .isEqualTo(plainValue != null ? plainValue : PlainRun.of(job, List.of()).runMakingAll());
-      return Optional.empty();
-    } catch (RefusedJob refused) {
-      return Optional.of(String.valueOf(refused.getMessage()));
+          .isEqualTo(plainValue != null ? new Ending.Value(plainValue) : underOracle(job));
+    }
+    return runs.complaint();
+  }
+
+  /** Asserts that no way of cutting the job changes its end. */
+  static Comparison runs(Path job, String title) throws IOException {
+    Comparison runs =
+        Comparison.of(
+            job, Boolean.getBoolean("plain.manyCuts") ? Comparison.Cuts.MANY : Comparison.Cuts.FEW);
+    assertThat(runs.otherwise()).as("%s\nwhole: %s", title, runs.underRun()).isEmpty();
+    return runs;
+  }
+
+  static Ending underOracle(Path job) throws IOException {
+    try {
+      return Comparison.underOracle(job);
+    } catch (RefusedJob e) {
+      throw new IllegalArgumentException(e);
     }
   }
 }

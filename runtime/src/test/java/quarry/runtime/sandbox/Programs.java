@@ -11,8 +11,13 @@ interface Programs {
    * @param members the body of a {@code record Name() implements Task<String>}, with its {@code
    *     run}
    * @param mustRun whether the manual says that it runs. Any other may also fail at a line.
+   * @param mustRunMarked the same, once all its static fields are {@code @PerTask}
    */
-  record Sample(String members, boolean mustRun) {}
+  record Sample(String members, boolean mustRun, boolean mustRunMarked) {
+    Sample(String members, boolean mustRun) {
+      this(members, mustRun, mustRun);
+    }
+  }
 
   Sample next(RandomGenerator random);
 

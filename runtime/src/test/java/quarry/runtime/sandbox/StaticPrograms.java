@@ -21,8 +21,8 @@ final class StaticPrograms implements Programs {
       List<String> resets,
       List<String> loans) {}
 
-  /** {@code isField} if the object is named by a plain static field. */
-  private record Home(String members, String name, boolean isField) {}
+  /** {@code isEager} if an initialiser makes the object. */
+  private record Home(String members, String name, boolean isEager) {}
 
   private enum Habit {
     READS,
@@ -149,7 +149,7 @@ final class StaticPrograms implements Programs {
                   + " # it = ALL.get(k); if (it == null) { it = ~; ALL.put(k, it); } return it; }",
               "it(n % 2)",
               false),
-          new Home("enum Side { L, R; final # it = ~; }", "Side.values()[n % 2].it", false),
+          new Home("enum Side { L, R; final # it = ~; }", "Side.values()[n % 2].it", true),
           new Home(
               "enum Side { L, R; # it; # it() { if (it == null) it = ~; return it; } }",
               "Side.values()[n % 2].it()",
@@ -160,7 +160,7 @@ final class StaticPrograms implements Programs {
               "LAZY.it()",
               false),
           new Home(
-              "static final # IT = ~; static final # TWIN = IT;", "(n > 2 ? IT : TWIN)", false));
+              "static final # IT = ~; static final # TWIN = IT;", "(n > 2 ? IT : TWIN)", true));
 
   private static final List<String> WAYS =
       List.of(
@@ -229,17 +229,17 @@ final class StaticPrograms implements Programs {
     }
 
     Sample sample() {
+      boolean canFreeze = !thing.type().matches("Random|AtomicLong|StringBuilder|ByteBuffer");
+      boolean onlyReads = habit == Habit.READS && canFreeze;
       String members = home.members();
       if (hasMemo) {
         members += "\n" + pick(random, MEMOS).replace("?", use(thing.reads()));
       }
       members = members.replace("#", thing.type()).replace("~", thing.maker());
-      boolean isPlain = home.isField() && !isRoundabout && !hasMemo;
       return new Sample(
           JOB.formatted(members, body(), body(), body(), body()),
-          habit == Habit.READS
-              || (isPlain && habit == Habit.PUTS_BACK)
-              || (isPlain && habit == Habit.SETS_FIRST && !thing.resets().isEmpty()));
+          onlyReads && home.isEager() && !hasMemo,
+          (onlyReads && home.isEager()) || !home.members().startsWith("enum"));
     }
 
     private String body() {

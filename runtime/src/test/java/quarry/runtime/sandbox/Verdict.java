@@ -1,0 +1,37 @@
+package quarry.runtime.sandbox;
+
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** The ways in which the manual lets a job end. The first that fits a complaint counts. */
+enum Verdict {
+  /** It has the oracle's value. */
+  VALUE(null),
+  /** It throws the exception that it throws under the oracle. */
+  THROWS(null),
+  /** An initialiser changes another class, or forms a cycle with one. */
+  INITIALISER("initialiser.*(cycle|another class)|cycle.*initialiser"),
+  /** A static field holds a generator, a builder or another object that cannot be frozen. */
+  UNFREEZABLE("cannot be frozen"),
+  /** It writes to a static field, or to what one reaches. */
+  WRITE("read-only.*@PerTask"),
+  /** It passes on an object that cannot travel. */
+  TRAVEL("cannot travel|cannot vouch"),
+  /** It leaves changed what another task holds too. */
+  SHARED("another task"),
+  /** It makes a call that is not on the allow-list. */
+  FORBIDDEN("jobs cannot use");
+
+  private final Optional<Pattern> complaint;
+
+  Verdict(String complaint) {
+    this.complaint = Optional.ofNullable(complaint).map(it -> Pattern.compile(it, Pattern.DOTALL));
+  }
+
+  static Optional<Verdict> of(String complaint) {
+    return Arrays.stream(values())
+        .filter(it -> it.complaint.filter(words -> words.matcher(complaint).find()).isPresent())
+        .findFirst();
+  }
+}
