@@ -142,6 +142,25 @@ class JdkCallsTest {
     }
   }
 
+  /** As in Guava 33.8.0. The desugared code is shorter, so the old offsets lay past its end. */
+  @Test
+  void anAnnotatedVariableMayFollowDynamicCalls() throws Refusal {
+    JobCode code =
+        Jobs.load(
+            "return twice(name);",
+            """
+            @java.lang.annotation.Target(java.lang.annotation.ElementType.TYPE_USE) @interface Hidden {}
+            @java.lang.annotation.Retention(java.lang.annotation.RetentionPolicy.RUNTIME)
+            @java.lang.annotation.Target(java.lang.annotation.ElementType.TYPE_USE) @interface Shown {}
+            static String twice(String name) {
+              @Hidden String once = name + "a";
+              @Shown String again = once + "b";
+              return again;
+            }
+            """);
+    assertThat(Jobs.run(code, "-").text()).isEqualTo("-ab");
+  }
+
   @Test
   void aConstructorTakesAListArgument() throws Exception {
     String job =
