@@ -106,6 +106,7 @@ public record Strain(String kind, long seed, int size, int ms) implements Task<O
     }
   }
 
+  @PerTask
   record Checksum(long seed, int ms) implements Task<Long> {
     static final byte[] BYTES = new byte[8];
     static final ByteBuffer BUFFER = ByteBuffer.wrap(BYTES);
