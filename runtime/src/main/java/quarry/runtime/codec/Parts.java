@@ -78,8 +78,8 @@ final class Parts {
 
   private static List<Object> header(Kind kind, Object whole) {
     return switch (kind) {
-      case TREE_SET -> Arrays.asList(((TreeSet<?>) whole).comparator(), null);
-      case TREE_MAP -> Arrays.asList(((TreeMap<?, ?>) whole).comparator(), null);
+      case TREE_SET -> Arrays.asList(((TreeSet<?>) whole).comparator(), TreeShapes.of(whole));
+      case TREE_MAP -> Arrays.asList(((TreeMap<?, ?>) whole).comparator(), TreeShapes.of(whole));
       case HEAP -> Collections.singletonList(((PriorityQueue<?>) whole).comparator());
       case ENUM_SET -> List.of(tokenOf(enumClassOf(whole, (Set<?>) whole)));
       case ENUM_MAP -> List.of(tokenOf(enumClassOf(whole, ((Map<?, ?>) whole).keySet())));
@@ -157,7 +157,9 @@ final class Parts {
       case LINKED_SET -> new LinkedHashSet<>(parts);
       case NULL_FREE_SET -> filled(new HashTables.WithoutNulls<>(), parts);
       case ENUM_SET -> filled(EnumSet.noneOf(classOf(parts.getFirst())), elements);
-      case TREE_SET -> Presorted.set((Comparator) parts.getFirst(), elements);
+      case TREE_SET ->
+          TreeShapes.impose(
+              (String) parts.get(1), Presorted.set((Comparator) parts.getFirst(), elements));
       case TINY_SET ->
           parts.isEmpty() ? Collections.emptySet() : Collections.singleton(parts.getFirst());
       case READ_ONLY_LIST -> parts.stream().toList();
@@ -178,7 +180,9 @@ final class Parts {
       case LINKED_MAP -> filled(new LinkedHashMap<>(), pairs);
       case NULL_FREE_MAP -> filled(new HashTables.WithoutNullKeys<>(), pairs);
       case ENUM_MAP -> filled(new EnumMap(classOf(parts.getFirst())), pairs);
-      case TREE_MAP -> Presorted.map((Comparator) parts.getFirst(), pairs);
+      case TREE_MAP ->
+          TreeShapes.impose(
+              (String) parts.get(1), Presorted.map((Comparator) parts.getFirst(), pairs));
       case TINY_MAP ->
           pairs.isEmpty()
               ? Collections.emptyMap()
