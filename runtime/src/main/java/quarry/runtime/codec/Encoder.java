@@ -25,6 +25,7 @@ import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Witnessed;
 import quarry.runtime.codec.Arrivals.Arrival;
+import quarry.runtime.sandbox.GuardedViews;
 import quarry.runtime.sandbox.HashTables;
 import quarry.runtime.sandbox.JobRecord;
 
@@ -257,7 +258,14 @@ final class Encoder {
       face(value);
       written.skip();
     }
-    parts(kind, value, Parts.of(kind, value));
+    List<@Nullable Object> nested =
+        kind == Kind.VIEW && !isKnownByContents() ? Views.partsWithinParent(value) : null;
+    parts(kind, value, nested != null ? nested : Parts.of(kind, value));
+  }
+
+  /** The bytes of a shared task or a search's node must not say by which way it was reached. */
+  private boolean isKnownByContents() {
+    return taskCodec.problem != null || (draft != null && draft.use == Holders.Use.UNLABELLED);
   }
 
   private static boolean canBeMadeAgain(Object view) {
@@ -463,7 +471,7 @@ final class Encoder {
   }
 
   private String stableName(Object value) {
-    return stableName(HashTables.getClass(value));
+    return stableName(HashTables.getClass(GuardedViews.unwrap(value)));
   }
 
   private String place() {

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import quarry.runtime.sandbox.GuardedViews;
 
 /** Tells an author what to write in place of an object that cannot travel. */
 final class Hints {
@@ -13,7 +14,7 @@ final class Hints {
   private Hints() {}
 
   static String insteadOf(Object object) {
-    boolean isOwn = object.getClass().getClassLoader() != null && Views.shownBy(object) == null;
+    boolean isOwn = GuardedViews.unwrap(object).getClass().getClassLoader() != null;
     if (object instanceof Iterator) {
       return "pass on the collection and an index, or a list of the elements that are left";
     } else if (object instanceof Map.Entry) {

@@ -36,6 +36,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.api.BestMove;
 import quarry.api.Solution;
+import quarry.runtime.sandbox.FrozenCollections;
+import quarry.runtime.sandbox.GuardedView;
 import quarry.runtime.sandbox.HashTables;
 import quarry.runtime.sandbox.JdkFields;
 import quarry.runtime.sandbox.JdkViews;
@@ -94,7 +96,7 @@ final class Kinds {
       new ClassValue<>() {
         @Override
         protected Optional<Kind> computeValue(Class<?> type) {
-          return Optional.ofNullable(find(type));
+          return Optional.ofNullable(find(FrozenCollections.jdkClassOf(type)));
         }
       };
 
@@ -112,6 +114,9 @@ final class Kinds {
       return (boolean) JdkFields.read(ALLOWS_NULLS, object)
           ? Kind.READ_ONLY_LIST
           : Kind.NULL_FREE_LIST;
+    } else if (object instanceof GuardedView guarded) {
+      Kind kind = of(guarded.shown());
+      return kind != null && kind.writesThrough() ? kind : null;
     }
     Kind kind = BY_CLASS.get(object.getClass()).orElse(null);
     // A range of a tree set is a tree set too, and does not lead to the set that it shows.

@@ -1,7 +1,6 @@
 package quarry.runtime.codec;
 
 import java.lang.invoke.MethodHandle;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import quarry.runtime.sandbox.GuardedViews;
 import quarry.runtime.sandbox.JdkFields;
 import quarry.runtime.sandbox.JdkViews;
 
@@ -71,7 +71,7 @@ final class TreeShapes {
   }
 
   private static List<Object> nodesOf(TreeMap<?, ?> map) {
-    return new ArrayList<>(map.entrySet());
+    return map.entrySet().stream().map(GuardedViews::unwrap).toList();
   }
 
   /**

@@ -2,6 +2,7 @@ package quarry.runtime.codec;
 
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.ConcurrentModificationException;
 import java.util.LinkedHashMap;
@@ -14,7 +15,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import quarry.runtime.sandbox.GuardedViews;
 import quarry.runtime.sandbox.JdkFields;
 import quarry.runtime.sandbox.JdkViews;
 
@@ -32,24 +35,32 @@ final class Views {
   private static final MethodHandle FROM_START = JdkFields.getter(SUB_MAP, "fromStart");
   private static final MethodHandle TO_END = JdkFields.getter(SUB_MAP, "toEnd");
 
-  /** A view's offset, or whether it is reversed. */
-  private static final Map<Class<?>, MethodHandle> FIELDS =
-      Map.ofEntries(
-          getter(new ArrayList<>().subList(0, 0).getClass(), "offset"),
-          getter(new LinkedList<>().subList(0, 0).getClass(), "offset"),
-          getter(new LinkedHashMap<>().keySet().getClass(), "reversed"),
-          getter(new LinkedHashMap<>().values().getClass(), "reversed"),
-          getter(new LinkedHashMap<>().entrySet().getClass(), "reversed"));
+  /** Each level counts towards the limit on nesting, so a longer chain of sublists is cut. */
+  private static final int MAX_PARENTS = 32;
+
+  private static final List<Object> SUB_LISTS =
+      List.of(new ArrayList<>().subList(0, 0), new LinkedList<>().subList(0, 0));
+  private static final Map<Class<?>, MethodHandle> OFFSETS = getters(SUB_LISTS, "offset");
+  private static final Map<Class<?>, MethodHandle> PARENTS = getters(SUB_LISTS, "parent");
+  private static final Map<Class<?>, MethodHandle> IS_REVERSED =
+      getters(
+          List.of(
+              new LinkedHashMap<>().keySet(),
+              new LinkedHashMap<>().values(),
+              new LinkedHashMap<>().entrySet()),
+          "reversed");
 
   private Views() {}
 
-  private static Map.Entry<Class<?>, MethodHandle> getter(Class<?> type, String name) {
-    return Map.entry(type, JdkFields.getter(type, name));
+  private static Map<Class<?>, MethodHandle> getters(List<Object> samples, String field) {
+    return samples.stream()
+        .map(Object::getClass)
+        .collect(Collectors.toUnmodifiableMap(type -> type, type -> JdkFields.getter(type, field)));
   }
 
   /** What the object is directly a view of, if anything. */
   static @Nullable Object shownBy(Object object) {
-    Object inner = JdkViews.inside(object);
+    Object inner = JdkViews.inside(GuardedViews.unwrap(object));
     return object instanceof TreeSet && inner instanceof TreeMap ? null : inner;
   }
 
@@ -62,7 +73,8 @@ final class Views {
   /** Whether it is or shows a {@code subMap}, a {@code descendingSet} or the like. */
   static boolean isRangeOfTree(Object object) {
     Object shown = shownBy(object);
-    return SUB_MAP.isInstance(object) || (shown != null && isRangeOfTree(shown));
+    return SUB_MAP.isInstance(GuardedViews.unwrap(object))
+        || (shown != null && isRangeOfTree(shown));
   }
 
   /**
@@ -78,7 +90,7 @@ final class Views {
         return null;
       }
       Object again = make(call, shown);
-      return again.getClass() == view.getClass()
+      return GuardedViews.unwrap(again).getClass() == GuardedViews.unwrap(view).getClass()
               && shownBy(again) == shown
               && call.equals(likelyCall(again, shown))
           ? call
@@ -88,7 +100,8 @@ final class Views {
     }
   }
 
-  private static @Nullable String likelyCall(Object view, Object shown) {
+  private static @Nullable String likelyCall(Object maybeGuarded, Object shown) {
+    Object view = GuardedViews.unwrap(maybeGuarded);
     String name = view.getClass().getName();
     if (SUB_MAP.isInstance(view)) {
       boolean isWhole =
@@ -96,19 +109,43 @@ final class Views {
       return isWhole ? REVERSED : null;
     } else if (REVERSE_VIEW.matcher(name).matches()) {
       return REVERSED;
-    } else if (field(view) instanceof Integer from) {
-      return "subList " + from + " " + (from + ((List<?>) view).size());
+    } else if (read(OFFSETS, view) instanceof Integer from) {
+      return subList(from, view);
     } else if (view instanceof Collection && shown instanceof Map) {
       String call = name.contains("Entry") ? ENTRY_SET : view instanceof Set ? "keySet" : "values";
-      return Boolean.TRUE.equals(field(view)) ? call + " " + REVERSED : call;
+      return Boolean.TRUE.equals(read(IS_REVERSED, view)) ? call + " " + REVERSED : call;
     }
     return null;
   }
 
-  private static @Nullable Object field(Object view) {
-    MethodHandle getter = FIELDS.get(view.getClass());
-    getter = getter != null ? getter : FIELDS.get(view.getClass().getSuperclass());
+  private static String subList(int from, Object view) {
+    return "subList " + from + " " + (from + ((List<?>) view).size());
+  }
+
+  private static @Nullable Object read(Map<Class<?>, MethodHandle> getters, Object view) {
+    MethodHandle getter = getters.get(view.getClass());
+    getter = getter != null ? getter : getters.get(view.getClass().getSuperclass());
     return getter == null ? null : JdkFields.read(getter, view);
+  }
+
+  /**
+   * For a sublist of a sublist, the call and the outer one, which grows and shrinks with it. Null
+   * for any other view.
+   */
+  static @Nullable List<@Nullable Object> partsWithinParent(Object view) {
+    int parents = 0;
+    for (Object up = read(PARENTS, view);
+        up != null && parents <= MAX_PARENTS;
+        up = read(PARENTS, up)) {
+      parents++;
+    }
+    Object parent = read(PARENTS, view);
+    return parent != null
+            && parents <= MAX_PARENTS
+            && read(OFFSETS, view) instanceof Integer inner
+            && read(OFFSETS, parent) instanceof Integer outer
+        ? Arrays.asList(subList(inner - outer, view), parent)
+        : null;
   }
 
   /** Throws one of the JDK's exceptions if the call does not fit. */
