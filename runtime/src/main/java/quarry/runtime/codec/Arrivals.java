@@ -34,7 +34,7 @@ final class Arrivals {
   private final List<Arrival> all = new ArrayList<>();
   private final Map<Long, Arrival> byLabel = new HashMap<>();
   private @Nullable IdentityHashMap<Object, Arrival> byObject;
-  private long highestLabel = Labels.NONE;
+  private long highestLabel = Long.MIN_VALUE;
   private int next;
   private int scans;
 

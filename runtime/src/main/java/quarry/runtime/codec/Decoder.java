@@ -24,9 +24,9 @@ import quarry.model.Malformed;
 class Decoder extends Reader {
   private static final String WRONG_TYPE = "a value does not fit the job's classes";
 
-  private final Codec codec;
+  private final Schema schema;
   private final Style style;
-  private final TaskCodec taskCodec;
+  private final RunState run;
   final List<Object> built = new ArrayList<>();
 
   /** The innermost record and component, to tell the author where an object is. */
@@ -44,16 +44,16 @@ class Decoder extends Reader {
   /** The label of the next object in the value after a {@link SlotMark}, while one is read. */
   private long slotLabel = Labels.NONE;
 
-  Decoder(Codec codec, Style style, Parcel parcel, int depth, TaskCodec taskCodec) {
+  Decoder(Schema schema, Style style, Parcel parcel, int depth, RunState run) {
     super(parcel, depth);
-    this.codec = codec;
+    this.schema = schema;
     this.style = style == Style.CONTENTS ? Style.VALUE : style;
-    this.taskCodec = taskCodec;
+    this.run = run;
   }
 
   @Override
   @Nullable Object read(byte tag) {
-    Malformed.unless(!inCrate || Tag.fitsInCrate(tag), NOT_CANONICAL);
+    Malformed.unless(!inCrate || Tag.fitsInCrate(tag), Tag.NOT_CANONICAL);
     Object value = super.read(tag);
     if (value != null && Tag.startsObject(tag)) {
       built.add(value);
@@ -63,26 +63,26 @@ class Decoder extends Reader {
 
   @Override
   @Nullable Object watched(@Nullable Object object) {
-    Malformed.unless(isKnownByContents && !isUntrusted, NOT_CANONICAL);
+    Malformed.unless(isKnownByContents && !isUntrusted, Tag.NOT_CANONICAL);
     return labelled(Labels.watched(watchedCount++), object);
   }
 
   @Override
   @Nullable Object labelled(long label, @Nullable Object copy) {
-    Malformed.unless(!isUntrusted || Labels.isLent(label), NOT_CANONICAL);
+    Malformed.unless(!isUntrusted || Labels.isLent(label), Tag.NOT_CANONICAL);
     Object first = firstCopy(label, Objects.requireNonNull(copy));
-    if (first == null && !taskCodec.labels.isReleased(label)) {
-      taskCodec.watch(copy, placeOf(copy), holder, component);
+    if (first == null && !run.labels.isReleased(label)) {
+      run.watch(copy, placeOf(copy), holder, component);
     }
     return first != null ? first : copy;
   }
 
   /** The copy with that label that came before the one just read, if any, takes its place. */
   private @Nullable Object firstCopy(long label, Object copy) {
-    Object lent = taskCodec.lentAs(label);
-    Object first = lent != null ? lent : taskCodec.labels.earlierCopy(label, copy);
+    Object lent = run.lentAs(label);
+    Object first = lent != null ? lent : run.labels.earlierCopy(label, copy);
     if (first != null) {
-      taskCodec.mustBeAlike(first, copy, holder, component);
+      run.mustBeAlike(first, copy, holder, component);
       built.set(built.size() - 1, first);
     }
     return first;
@@ -105,12 +105,12 @@ class Decoder extends Reader {
       return value;
     }
     long label = slotLabel++;
-    if (!codec.needsIdentity(value)) {
+    if (!schema.needsIdentity(value)) {
       return value;
     }
     Object first = firstCopy(label, value);
-    if (first == null && !taskCodec.labels.isReleased(label)) {
-      taskCodec.watch(value, placeOf(value), null, 0);
+    if (first == null && !run.labels.isReleased(label)) {
+      run.watch(value, placeOf(value), null, 0);
     }
     return first != null ? first : value;
   }
@@ -123,9 +123,9 @@ class Decoder extends Reader {
 
   @Override
   @Nullable Object fromCrate(Bulk crate, Function<List<@Nullable Object>, @Nullable Object> build) {
-    Malformed.unless(style == Style.TASK && !inCrate, NOT_CANONICAL);
+    Malformed.unless(style == Style.TASK && !inCrate, Tag.NOT_CANONICAL);
     List<@Nullable Object> elements =
-        taskCodec
+        run.bulks
             .crates()
             .open(
                 crate,
@@ -136,25 +136,25 @@ class Decoder extends Reader {
                   return inner.readCrate();
                 });
     Object whole = Objects.requireNonNull(build.apply(new ArrayList<>(elements)));
-    taskCodec.crates().arrived(whole, elements, crate);
+    run.bulks.crates().arrived(whole, elements, crate);
     return whole;
   }
 
   /** A decoder for other bytes of the same task. */
   Decoder alike(Parcel parcel) {
-    return new Decoder(codec, style, parcel, 0, taskCodec);
+    return new Decoder(schema, style, parcel, 0, run);
   }
 
   @Override
   void last() {
     Malformed.unless(style == Style.TASK, WRONG_TYPE);
-    taskCodec.isLast = true;
+    run.isLast = true;
   }
 
   @Override
   void releasing(int[] numbers) {
     Malformed.unless(style == Style.TASK, WRONG_TYPE);
-    taskCodec.labels.releasing(numbers);
+    run.labels.releasing(numbers);
   }
 
   @Override
@@ -166,22 +166,22 @@ class Decoder extends Reader {
   @Override
   @Nullable Object compactConstant(int number) {
     Malformed.unless(style == Style.TASK, WRONG_TYPE);
-    if (taskCodec.problem != null && number >= codec.constants.size() && !inCrate) {
-      return taskCodec.problem.at(number - codec.constants.size());
+    if (run.problem != null && number >= schema.constants.size() && !inCrate) {
+      return run.problem.at(number - schema.constants.size());
     }
-    return codec.constants.at(number);
+    return schema.constants.at(number);
   }
 
   @Override
   @Nullable Object namedConstant(int number, @Nullable Object contents) {
     Malformed.unless(style == Style.VALUE, WRONG_TYPE);
-    return codec.constants.at(number);
+    return schema.constants.at(number);
   }
 
   @Override
   Object parts(Kind kind, List<@Nullable Object> parts) {
     try {
-      Malformed.unless(!isUntrusted || Presorted.isInOrder(kind, parts), NOT_CANONICAL);
+      Malformed.unless(!isUntrusted || Presorted.isInOrder(kind, parts), Tag.NOT_CANONICAL);
       return Parts.build(kind, parts);
     } catch (ArrayStoreException
         | ClassCastException
@@ -195,12 +195,12 @@ class Decoder extends Reader {
 
   @Override
   Object bulk(Bulk bulk) {
-    return taskCodec.arrayOf(bulk);
+    return run.bulks.arrayOf(bulk, run.mayWrite(bulk.array));
   }
 
   @Override
   void copied(List<Object> rows, Bulk bulk) {
-    taskCodec.remember(rows, bulk);
+    run.bulks.remember(rows, bulk);
   }
 
   @Override
@@ -260,10 +260,10 @@ class Decoder extends Reader {
 
   @Override
   Object namedEnum(String className, int ordinal, String name) {
-    Class<?> type = codec.classNamed(className);
-    Enum<?> constant = codec.constant(type, ordinal);
+    Class<?> type = schema.classNamed(className);
+    Enum<?> constant = schema.constant(type, ordinal);
     Malformed.unless(
-        (style == Style.VALUE || !codec.owns(type)) && constant.name().equals(name), WRONG_TYPE);
+        (style == Style.VALUE || !schema.owns(type)) && constant.name().equals(name), WRONG_TYPE);
     return constant(constant);
   }
 
@@ -271,7 +271,7 @@ class Decoder extends Reader {
   Object namedRecord(String descriptor) {
     int end = descriptor.indexOf(';');
     JobType type =
-        codec.record(codec.classNamed(end < 0 ? descriptor : descriptor.substring(0, end)));
+        schema.record(schema.classNamed(end < 0 ? descriptor : descriptor.substring(0, end)));
     Malformed.unless(style == Style.VALUE && type.descriptor.equals(descriptor), WRONG_TYPE);
     return build(type);
   }
@@ -279,18 +279,18 @@ class Decoder extends Reader {
   @Override
   Object compactEnum(int classIndex, int ordinal) {
     Malformed.unless(style == Style.TASK, WRONG_TYPE);
-    return constant(codec.constant(codec.classAt(classIndex), ordinal));
+    return constant(schema.constant(schema.classAt(classIndex), ordinal));
   }
 
   @Override
   Object compactRecord(int classIndex) {
     Malformed.unless(style == Style.TASK, WRONG_TYPE);
-    Class<?> type = codec.classAt(classIndex);
+    Class<?> type = schema.classAt(classIndex);
     if (isAtRoot()) {
       isKnownByContents =
           SharedTask.class.isAssignableFrom(type) || CheckedTask.class.isAssignableFrom(type);
     }
-    return build(codec.record(type));
+    return build(schema.record(type));
   }
 
   private Object build(JobType type) {
@@ -310,7 +310,7 @@ class Decoder extends Reader {
   // Every use of the job's classes passes through these three, which a Translation overrides.
 
   Class<?> elementType(String name) {
-    return codec.classNamed(name);
+    return schema.classNamed(name);
   }
 
   Object constant(Enum<?> constant) {

@@ -45,22 +45,34 @@ final class Elements {
       case long[] values -> in.asLongBuffer().get(values, from, count);
       case float[] values -> {
         for (int i = from; i < from + count; i++) {
-          values[i] = Reader.canonicalFloat(in.getInt());
+          values[i] = canonicalFloat(in.getInt());
         }
       }
       case double[] values -> {
         for (int i = from; i < from + count; i++) {
-          values[i] = Reader.canonicalDouble(in.getLong());
+          values[i] = canonicalDouble(in.getLong());
         }
       }
       default -> {
         for (int i = from; i < from + count; i++) {
           byte bit = in.get();
-          Malformed.unless(bit == 0 || bit == 1, Reader.NOT_CANONICAL);
+          Malformed.unless(bit == 0 || bit == 1, Tag.NOT_CANONICAL);
           ((boolean[]) array)[i] = bit == 1;
         }
       }
     }
     in.position(end);
+  }
+
+  static float canonicalFloat(int bits) {
+    float value = Float.intBitsToFloat(bits);
+    Malformed.unless(Float.floatToIntBits(value) == bits, Tag.NOT_CANONICAL);
+    return value;
+  }
+
+  static double canonicalDouble(long bits) {
+    double value = Double.longBitsToDouble(bits);
+    Malformed.unless(Double.doubleToLongBits(value) == bits, Tag.NOT_CANONICAL);
+    return value;
   }
 }

@@ -31,9 +31,9 @@ import quarry.runtime.sandbox.JobRecord;
 
 /** Writes one value. Whatever it accepts, the {@link Decoder} can build again. */
 final class Encoder {
-  private final Codec codec;
+  private final Schema schema;
   private final Style style;
-  private final TaskCodec taskCodec;
+  private final RunState run;
 
   /** Null unless a run gives the value away beside others. */
   private final Holders.@Nullable Draft draft;
@@ -64,15 +64,15 @@ final class Encoder {
   /** An entry of a map or set, as positions in the output. */
   private record Entry(int start, int keyEnd, int end) {}
 
-  Encoder(Codec codec, Style style, TaskCodec taskCodec, Holders.@Nullable Draft draft) {
+  Encoder(Style style, RunState run, Holders.@Nullable Draft draft) {
     this.draft = draft;
-    this.codec = codec;
+    schema = run.schema;
     this.style = style;
-    this.taskCodec = taskCodec;
+    this.run = run;
   }
 
   Parcel encode(@Nullable Object value) {
-    taskCodec.repeatedBytes = 0;
+    run.bulks.repeatedBytes = 0;
     write(value, Object.class);
     Parcel parcel = out.toParcel(value == null ? null : value.getClass());
     parcel.objects = changeable;
@@ -80,8 +80,8 @@ final class Encoder {
   }
 
   private void write(@Nullable Object value, Class<?> declared) {
-    if (++depth > Codec.MAX_DEPTH) {
-      throw TaskFailure.limit(Codec.TOO_DEEP + place());
+    if (++depth > Sizes.MAX_DEPTH) {
+      throw TaskFailure.limit(Sizes.TOO_DEEP + place());
     }
     switch (value) {
       case null -> out.tag(Tag.NULL, 0);
@@ -114,18 +114,18 @@ final class Encoder {
       contents(value, declared);
       return;
     }
-    int constant = codec.constants.numberOf(value);
-    Problem problem = style == Style.TASK ? taskCodec.problem : null;
+    int constant = schema.constants.numberOf(value);
+    Problem problem = style == Style.TASK ? run.problem : null;
     int inProblem = problem == null ? -1 : problem.numberOf(value);
     if (inCrate && (inProblem >= 0 || (constant < 0 && !fitsInCrate(value)))) {
       unfit = true;
       return;
     } else if ((constant >= 0 && style == Style.TASK) || inProblem >= 0) {
       out.tag(Tag.COMPACT_CONSTANT, 4)
-          .putInt(constant >= 0 ? constant : codec.constants.size() + inProblem);
+          .putInt(constant >= 0 ? constant : schema.constants.size() + inProblem);
       return;
     }
-    Arrival arrival = taskCodec.labels.arrivalOf(value);
+    Arrival arrival = run.labels.arrivalOf(value);
     int earlier = constant >= 0 ? -1 : numberOf(value, arrival);
     if (earlier >= 0) {
       out.tag(Tag.EARLIER, 4).putInt(written.size() - 1 - earlier);
@@ -135,7 +135,7 @@ final class Encoder {
     if (constant >= 0) {
       out.tag(Tag.NAMED_CONSTANT, 4).putInt(constant);
     } else if (!inCrate) {
-      mark(value, taskCodec.labels.labelOf(arrival));
+      mark(value, run.labels.labelOf(arrival));
     }
     boolean wasInLent = inLent;
     inLent |= lentCount() > lentBefore;
@@ -160,7 +160,7 @@ final class Encoder {
   }
 
   private int lentCount() {
-    return draft == null || draft.loan == null ? 0 : draft.loan.objects.size();
+    return draft == null || draft.lent == null ? 0 : draft.lent.size();
   }
 
   /** Among the objects that were written, or -1. */
@@ -184,16 +184,19 @@ final class Encoder {
     boolean isLabelled = label != Labels.NONE;
     if (draft == null) {
       put(isLabelled ? Labels.mark(label) : ByteString.EMPTY);
-    } else if (draft.loan != null) {
-      boolean isLent = isLabelled || (inLent && codec.needsIdentity(value));
-      put(isLent ? draft.loan.markOf(value) : ByteString.EMPTY);
+    } else if (draft.lent != null) {
+      boolean isLent = isLabelled || (inLent && schema.needsIdentity(value));
+      if (isLent) {
+        put(Labels.mark(Labels.lent(draft.lent.size())));
+        draft.lent.add(value);
+      }
     } else if (isWritable || draft.use != Holders.Use.UNLABELLED) {
       // What a run hands out is itself never a value, and cannot be asked what it is.
-      boolean isCode = depth == 1 && style == Style.TASK && !codec.comparesObjects;
+      boolean isCode = depth == 1 && style == Style.TASK && !schema.comparesObjects;
       if (isLabelled) {
         put(draft.mark(label));
-      } else if (!isCode && codec.needsIdentity(value)) {
-        put(taskCodec.holders.add(value, draft, out.size()));
+      } else if (!isCode && schema.needsIdentity(value)) {
+        put(run.holders.add(value, draft, out.size()));
       }
     }
   }
@@ -239,7 +242,7 @@ final class Encoder {
           rows.add(value);
           rowElements += Array.getLength(value);
         } else if (value.getClass().isArray()) {
-          out.primitives(value, style == Style.CONTENTS ? null : taskCodec);
+          out.primitives(value, style == Style.CONTENTS ? null : run.bulks);
         } else if (style == Style.CONTENTS) {
           plainCollection(value, declared);
         } else {
@@ -265,7 +268,7 @@ final class Encoder {
 
   /** The bytes of a shared task or a search's node must not say by which way it was reached. */
   private boolean isKnownByContents() {
-    return taskCodec.problem != null || (draft != null && draft.use == Holders.Use.UNLABELLED);
+    return run.problem != null || (draft != null && draft.use == Holders.Use.UNLABELLED);
   }
 
   private static boolean canBeMadeAgain(Object view) {
@@ -304,7 +307,7 @@ final class Encoder {
 
   private void elements(Object whole, List<@Nullable Object> parts, Class<?> declared) {
     Bulk crate =
-        mayCrate(parts.size()) ? taskCodec.crateOf(whole, parts, () -> crated(parts)) : null;
+        mayCrate(parts.size()) ? run.bulks.crateOf(whole, parts, () -> crated(parts)) : null;
     if (crate != null) {
       out.crate(crate);
       return;
@@ -317,12 +320,12 @@ final class Encoder {
 
   /** A crate's elements are apart from all other objects, which {@code ==} would show. */
   private boolean mayCrate(int elements) {
-    return elements >= Crates.MIN_ELEMENTS && style == Style.TASK && !codec.comparesObjects;
+    return elements >= Crates.MIN_ELEMENTS && style == Style.TASK && !schema.comparesObjects;
   }
 
   /** Null if something in them can change. */
   private byte @Nullable [] crated(List<@Nullable Object> parts) {
-    Encoder inner = new Encoder(codec, style, taskCodec, null);
+    Encoder inner = new Encoder(style, run, null);
     inner.inCrate = true;
     inner.out.room(4).putInt(parts.size());
     for (int i = 0; i < parts.size() && !inner.unfit; i++) {
@@ -355,7 +358,7 @@ final class Encoder {
   }
 
   private void record(JobRecord record) {
-    JobType type = codec.typeOf(record);
+    JobType type = schema.typeOf(record);
     if (style == Style.TASK) {
       out.tag(Tag.COMPACT_RECORD, 2).putChar((char) type.index);
     } else {
@@ -377,12 +380,12 @@ final class Encoder {
   @SuppressWarnings("EnumOrdinal") // Every peer has the same classes, and ordinals sort well.
   private void constant(Enum<?> constant) {
     Class<?> type = constant.getDeclaringClass();
-    if (!codec.knowsEnum(type)) {
+    if (!schema.knowsEnum(type)) {
       throw cannotTravel(type);
     }
-    if (style == Style.TASK && codec.owns(type)) {
+    if (style == Style.TASK && schema.owns(type)) {
       out.tag(Tag.COMPACT_ENUM, 4)
-          .putChar((char) codec.indexOf(type))
+          .putChar((char) schema.indexOf(type))
           .putChar((char) constant.ordinal());
       return;
     }
@@ -394,7 +397,7 @@ final class Encoder {
 
   private void array(@Nullable Object[] array) {
     Class<?> element = array.getClass().getComponentType();
-    if (!codec.knows(element)) {
+    if (!schema.knows(element)) {
       throw cannotTravel(element);
     }
     out.tag(Tag.ARRAY, 0);
@@ -417,7 +420,7 @@ final class Encoder {
     long length = rowElements;
     if (length > 0) {
       out.leaveOut(
-          at, length * Tag.width(element), () -> taskCodec.bulkOf(own, element, (int) length));
+          at, length * Tag.width(element), () -> run.bulks.bulkOf(own, element, (int) length));
       out.room(0).putInt(at - 4, (int) length);
     }
   }
@@ -475,12 +478,12 @@ final class Encoder {
   }
 
   private String place() {
-    return holder == null ? taskCodec.place() : Names.ofComponent(holder, component);
+    return holder == null ? run.place() : Names.ofComponent(holder, component);
   }
 
   /** The JDK's hidden and private classes have names that differ between machines. */
   private String stableName(Class<?> type) {
-    if (codec.owns(type) || (Modifier.isPublic(type.getModifiers()) && !type.isHidden())) {
+    if (schema.owns(type) || (Modifier.isPublic(type.getModifiers()) && !type.isHidden())) {
       return type.getName().startsWith("quarry.api.Form") ? "Step" : type.getName();
     }
     Class<?>[] interfaces = type.getInterfaces();

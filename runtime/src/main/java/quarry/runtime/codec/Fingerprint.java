@@ -45,13 +45,13 @@ public final class Fingerprint implements JobRecord.Viewer {
     if (!(value instanceof JobRecord record)) {
       return false;
     }
-    JobType type = codec.typeOf(record);
+    JobType type = codec.schema.typeOf(record);
     if (type.varying(Style.TASK).length > 0) {
       return false;
     }
     flat = type.hasConstants ? null : type.type;
     flatIndex = type.index;
-    return !type.hasConstants || codec.constants.numberOf(record) < 0;
+    return !type.hasConstants || codec.schema.constants.numberOf(record) < 0;
   }
 
   /** Takes the print of a value that is given as itself, or as its encoding for a task. */
@@ -75,7 +75,7 @@ public final class Fingerprint implements JobRecord.Viewer {
     }
     high = saltHigh ^ lowFactor;
     low = saltLow ^ highFactor;
-    see(codec.typeOf(record).index);
+    see(codec.schema.typeOf(record).index);
     record.quarry$show(this);
     see(0);
   }
@@ -95,11 +95,12 @@ public final class Fingerprint implements JobRecord.Viewer {
   @Override
   @SuppressWarnings({"EnumOrdinal", "IfChainToSwitch"}) // A type switch costs more.
   public void see(@Nullable Object part) {
-    if (part instanceof Enum<?> constant && codec.owns(constant.getDeclaringClass())) {
+    if (part instanceof Enum<?> constant && codec.schema.owns(constant.getDeclaringClass())) {
       see(
           head(
               1,
-              codec.indexOf(constant.getDeclaringClass()) << Character.SIZE | constant.ordinal()));
+              codec.schema.indexOf(constant.getDeclaringClass()) << Character.SIZE
+                  | constant.ordinal()));
     } else if (part instanceof int[] values) {
       see(head(2, values.length));
       for (int value : values) {

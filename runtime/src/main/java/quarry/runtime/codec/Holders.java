@@ -36,8 +36,8 @@ public final class Holders {
     final List<Parcel.Insertion> marks = new ArrayList<>();
     @Nullable Parcel parcel;
 
-    /** If it has one, that marks its objects, and the run does not count as giving them away. */
-    @Nullable Loan loan;
+    /** For a loan: it gets the objects that are lent, which the run does not give away. */
+    @Nullable List<Object> lent;
 
     /** If it is set, it gets each object as the encoding counts it. */
     @Nullable List<Object> written;
@@ -46,9 +46,9 @@ public final class Holders {
       this.use = use;
     }
 
-    Draft(Loan loan) {
+    Draft(List<Object> lent) {
       this(Use.UNLABELLED);
-      this.loan = loan;
+      this.lent = lent;
     }
 
     /** What precedes an object with that label. */

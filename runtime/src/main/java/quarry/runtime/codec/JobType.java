@@ -70,7 +70,7 @@ final class JobType {
     varyingInTask = toArray(others);
     fixedBytesInValue = 1 + Output.textBytes(descriptor) + primitiveBytes;
     fixedBytesInTask =
-        3 + primitiveBytes + Codec.COMPACT_ENUM_BYTES * (references.size() - others.size());
+        3 + primitiveBytes + Tag.COMPACT_ENUM_BYTES * (references.size() - others.size());
   }
 
   int[] varying(Style style) {

@@ -1,6 +1,5 @@
 package quarry.runtime.codec;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,31 +14,23 @@ public final class Loan {
   /** By their numbers. */
   public final List<Object> objects = new ArrayList<>();
 
-  private final Codec codec;
-  private final TaskCodec taskCodec;
+  private final RunState run;
 
-  /** For the run of that codec, which was given the objects with their labels. */
-  public Loan(Codec codec, TaskCodec taskCodec) {
-    this.codec = codec;
-    this.taskCodec = taskCodec;
+  /** For a run that was given the objects with their labels. */
+  public Loan(TaskCodec taskCodec) {
+    run = taskCodec.run;
   }
 
   public Parcel pack(@Nullable Object task) {
-    return new Encoder(codec, Style.TASK, taskCodec, new Holders.Draft(this)).encode(task);
+    return new Encoder(Style.TASK, run, new Holders.Draft(objects)).encode(task);
   }
 
   /** Packs a search's problem. What is packed after it has the problem's objects by number. */
   public Parcel packProblem(Object problem) {
-    var draft = new Holders.Draft(this);
+    var draft = new Holders.Draft(objects);
     draft.written = new ArrayList<>();
-    Parcel parcel = new Encoder(codec, Style.TASK, taskCodec, draft).encode(problem);
-    taskCodec.problem = new Problem(problem, draft.written, codec);
+    Parcel parcel = new Encoder(Style.TASK, run, draft).encode(problem);
+    run.problem = new Problem(problem, draft.written, run.schema);
     return parcel;
-  }
-
-  /** What precedes an object that is lent. */
-  ByteString markOf(Object object) {
-    objects.add(object);
-    return Labels.mark(Labels.lent(objects.size() - 1));
   }
 }

@@ -20,12 +20,6 @@ final class Output {
   private List<Parcel.Span> spans = List.of();
   private long gapBytes;
 
-  static void mustFit(long bytes) {
-    if (bytes > Values.MAX_BYTES) {
-      throw TaskFailure.limit("a task or a value takes more than 256 MiB");
-    }
-  }
-
   static int textBytes(String text) {
     int bytes = 1;
     for (int i = 0; i < text.length(); i++) {
@@ -42,7 +36,7 @@ final class Output {
   ByteBuffer room(long bytes) {
     if (bytes > buffer.remaining()) {
       long needed = buffer.position() + bytes;
-      mustFit(needed + gapBytes);
+      Sizes.mustFit(needed + gapBytes);
       int capacity = (int) Math.min(Values.MAX_BYTES, Math.max(needed, 2L * buffer.capacity()));
       buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
     }
@@ -98,7 +92,7 @@ final class Output {
   }
 
   /** With {@code bulks}, the elements of a large array are left out. */
-  void primitives(Object array, @Nullable TaskCodec bulks) {
+  void primitives(Object array, @Nullable BulkCache bulks) {
     long bytes = Bulk.bytesOf(array);
     tag(Tag.PRIMITIVE_ARRAY, 5)
         .put((byte) Tag.PRIMITIVES.indexOf(array.getClass().getComponentType()))
@@ -119,7 +113,7 @@ final class Output {
   /** The elements of a bulk, of that size, belong there. No later gap has been left yet. */
   void leaveOut(int at, long bytes, Supplier<Bulk> bulk) {
     gapBytes += bytes;
-    mustFit(wholeSize());
+    Sizes.mustFit(wholeSize());
     if (gaps.isEmpty()) {
       gaps = new ArrayList<>();
     }
@@ -131,7 +125,7 @@ final class Output {
   }
 
   Parcel toParcel(@Nullable Class<?> type) {
-    mustFit(wholeSize());
+    Sizes.mustFit(wholeSize());
     ByteString frame = UnsafeByteOperations.unsafeWrap(buffer.array(), 0, size());
     return new Parcel(new Parcel.Frame(frame, gaps), spans, (int) wholeSize(), type);
   }

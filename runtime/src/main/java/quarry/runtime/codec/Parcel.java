@@ -78,7 +78,7 @@ public final class Parcel {
     Arrays.setAll(
         addedBefore, i -> i == 0 ? 0 : addedBefore[i - 1] + insertions.get(i - 1).bytes.size());
     int added = addedBefore[places.length];
-    Output.mustFit((long) size + added);
+    Sizes.mustFit((long) size + added);
     ByteString old = frame().bytes;
     ByteBuffer bytes = ByteBuffer.allocate(old.size() + added);
     int from = 0;

@@ -72,7 +72,7 @@ final class Parts {
     for (Object element : (Collection<?>) whole) {
       parts.add(element);
       // A list of the job's, or of copies, may be far larger than the memory that it takes.
-      Output.mustFit(parts.size());
+      Sizes.mustFit(parts.size());
     }
   }
 

@@ -65,7 +65,7 @@ public final class PlainValues extends Reader {
     Object value = super.read(tag);
     // A mark is no level.
     height += Tag.rank(tag) == 0 || Tag.startsObject(tag) ? 1 : 0;
-    Malformed.unless(height <= Codec.MAX_DEPTH || isHidden, Codec.TOO_DEEP);
+    Malformed.unless(height <= Sizes.MAX_DEPTH || isHidden, Sizes.TOO_DEEP);
     if (Tag.startsObject(tag)) {
       long bytes = Math.min(position() + repeatedBytes - start, Values.MAX_REPEATED_BYTES);
       built.add(new Built(value, bytes, height));

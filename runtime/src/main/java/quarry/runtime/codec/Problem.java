@@ -35,12 +35,12 @@ public final class Problem {
    *
    * @param encoded its objects, as its encoding counts them
    */
-  Problem(Object value, List<Object> encoded, Codec codec) {
+  Problem(Object value, List<Object> encoded, Schema schema) {
     this.value = value;
-    Set<Object> readOnly = ReadOnly.objectsOf(value, codec);
+    Set<Object> readOnly = ReadOnly.objectsOf(value, schema);
     arrays = readOnly.stream().filter(object -> object.getClass().isArray()).toList();
     for (Object object : encoded) {
-      if (readOnly.remove(object) && codec.needsIdentity(object)) {
+      if (readOnly.remove(object) && schema.needsIdentity(object)) {
         byNumber.add(object);
         numbers.add(object);
         classes.add(object.getClass());

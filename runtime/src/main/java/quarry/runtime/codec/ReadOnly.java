@@ -14,19 +14,19 @@ final class ReadOnly {
   private ReadOnly() {}
 
   /** All in a decoded value. Throws {@link TaskFailure} if anything but an array can change. */
-  static Set<Object> objectsOf(Object problem, Codec codec) {
+  static Set<Object> objectsOf(Object problem, Schema schema) {
     Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     ArrayDeque<Object> open = new ArrayDeque<>(List.of(problem));
     seen.add(problem);
     while (!open.isEmpty()) {
       Object object = open.pop();
       if (!object.getClass().isArray() && Traits.isWritable(object)) {
-        mustBeFixed(object, problem, codec);
+        mustBeFixed(object, problem, schema);
       }
       for (Object part : partsOf(object)) {
         if (part != null
             && !Traits.isScalar(part)
-            && !codec.constants.contains(part)
+            && !schema.constants.contains(part)
             && seen.add(part)) {
           open.push(part);
         }
@@ -48,14 +48,14 @@ final class ReadOnly {
     return parts;
   }
 
-  private static void mustBeFixed(Object object, Object problem, Codec codec) {
+  private static void mustBeFixed(Object object, Object problem, Schema schema) {
     Kind kind = Kinds.of(object);
     if (kind == Kind.VIEW) {
       // What it shows is looked at next.
       return;
     }
     boolean isOwn = kind != null && kind.isOwn();
-    if (isOwn && !codec.handover.changesFieldsOf(object.getClass())) {
+    if (isOwn && !schema.handover.changesFieldsOf(object.getClass())) {
       return;
     }
     Class<?> type = kind == Kind.ARRAY_VIEW ? List.class : HashTables.getClass(object);
@@ -64,7 +64,7 @@ final class ReadOnly {
             + " holds a "
             + (isOwn ? type.getName() : type.getSimpleName())
             + " that can change"
-            + Names.ofPlace(codec.holderOf(problem.getClass()))
+            + Names.ofPlace(schema.holderOf(problem.getClass()))
             + ", but a search's problem is read-only: "
             + (isOwn
                 ? "write to its fields only in its constructor"

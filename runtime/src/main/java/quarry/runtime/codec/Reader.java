@@ -17,7 +17,6 @@ import quarry.model.Malformed;
  * text, and allocates in proportion to its input. A subclass says which objects to build.
  */
 abstract class Reader {
-  static final String NOT_CANONICAL = "a value is not in its canonical form";
 
   static final String NO_SUCH_OBJECT = "a value refers to an object that it does not hold";
 
@@ -97,7 +96,7 @@ abstract class Reader {
 
   /** Reads the value itself, with {@link #read}. */
   @Nullable Object slot(long label) {
-    throw new Malformed(NOT_CANONICAL);
+    throw new Malformed(Tag.NOT_CANONICAL);
   }
 
   /** A value that began with that tag has been read, with all its marks. */
@@ -106,15 +105,15 @@ abstract class Reader {
   }
 
   @Nullable Object fromCrate(Bulk crate, Function<List<@Nullable Object>, @Nullable Object> build) {
-    throw new Malformed(NOT_CANONICAL);
+    throw new Malformed(Tag.NOT_CANONICAL);
   }
 
   void last() {
-    throw new Malformed(NOT_CANONICAL);
+    throw new Malformed(Tag.NOT_CANONICAL);
   }
 
   void releasing(int[] numbers) {
-    throw new Malformed(NOT_CANONICAL);
+    throw new Malformed(Tag.NOT_CANONICAL);
   }
 
   /** The elements of a table count as each row takes them. */
@@ -145,7 +144,7 @@ abstract class Reader {
   }
 
   final @Nullable Object read() {
-    Malformed.unless(++depth <= Codec.MAX_DEPTH, Codec.TOO_DEEP);
+    Malformed.unless(++depth <= Sizes.MAX_DEPTH, Sizes.TOO_DEEP);
     byte tag = in.get();
     Object value = startsSlot(tag) ? readSlot() : ended(tag, read(tag));
     depth--;
@@ -171,7 +170,7 @@ abstract class Reader {
 
   final long label() {
     long label = in.getLong();
-    Malformed.unless(label >= 0, NOT_CANONICAL);
+    Malformed.unless(label >= 0, Tag.NOT_CANONICAL);
     return label;
   }
 
@@ -188,13 +187,13 @@ abstract class Reader {
   }
 
   final @Nullable Object readParts() {
-    Malformed.unless(nextTag() == Tag.PARTS, NOT_CANONICAL);
+    Malformed.unless(nextTag() == Tag.PARTS, Tag.NOT_CANONICAL);
     return read(in.get());
   }
 
   /** What follows that mark. */
   final @Nullable Object marked(byte mark) {
-    Malformed.unless(Tag.rank(nextTag()) > Tag.rank(mark), NOT_CANONICAL);
+    Malformed.unless(Tag.rank(nextTag()) > Tag.rank(mark), Tag.NOT_CANONICAL);
     return read(in.get());
   }
 
@@ -210,11 +209,11 @@ abstract class Reader {
       case Tag.LONG -> in.getLong() ^ Long.MIN_VALUE;
       case Tag.FLOAT -> {
         int bits = in.getInt();
-        yield canonicalFloat(bits < 0 ? bits ^ Integer.MIN_VALUE : ~bits);
+        yield Elements.canonicalFloat(bits < 0 ? bits ^ Integer.MIN_VALUE : ~bits);
       }
       case Tag.DOUBLE -> {
         long bits = in.getLong();
-        yield canonicalDouble(bits < 0 ? bits ^ Long.MIN_VALUE : ~bits);
+        yield Elements.canonicalDouble(bits < 0 ? bits ^ Long.MIN_VALUE : ~bits);
       }
       case Tag.STRING -> text();
       case Tag.BIG_INTEGER -> bigInteger();
@@ -224,13 +223,14 @@ abstract class Reader {
       }
       case Tag.EMPTY_OPTIONAL -> optional(null);
       case Tag.OPTIONAL -> {
-        Malformed.unless(nextTag() != Tag.NULL, NOT_CANONICAL);
+        Malformed.unless(nextTag() != Tag.NULL, Tag.NOT_CANONICAL);
         yield optional(read());
       }
       case Tag.OPTIONAL_NUMBER -> {
         byte kind = in.get();
-        Malformed.unless(kind == Tag.INT || kind == Tag.LONG || kind == Tag.DOUBLE, NOT_CANONICAL);
-        Malformed.unless(nextTag() == kind || nextTag() == Tag.NULL, NOT_CANONICAL);
+        Malformed.unless(
+            kind == Tag.INT || kind == Tag.LONG || kind == Tag.DOUBLE, Tag.NOT_CANONICAL);
+        Malformed.unless(nextTag() == kind || nextTag() == Tag.NULL, Tag.NOT_CANONICAL);
         yield optionalNumber(kind, read());
       }
       case Tag.LIST -> elements();
@@ -257,12 +257,12 @@ abstract class Reader {
       case Tag.WATCHED -> watched(marked(tag));
       case Tag.LABELLED -> labelled(label(), marked(tag));
       case Tag.RELEASING -> {
-        Malformed.unless(in.position() == (in.get(0) == Tag.LAST ? 2 : 1), NOT_CANONICAL);
+        Malformed.unless(in.position() == (in.get(0) == Tag.LAST ? 2 : 1), Tag.NOT_CANONICAL);
         releasing(numbers());
         yield read(in.get());
       }
       case Tag.LAST -> {
-        Malformed.unless(in.position() == 1, NOT_CANONICAL);
+        Malformed.unless(in.position() == 1, Tag.NOT_CANONICAL);
         last();
         yield read(in.get());
       }
@@ -270,7 +270,7 @@ abstract class Reader {
       case Tag.COMPACT_CONSTANT -> compactConstant(in.getInt());
       case Tag.NAMED_CONSTANT -> {
         int number = in.getInt();
-        Malformed.unless(Tag.rank(nextTag()) == Tag.rank(Tag.PARTS), NOT_CANONICAL);
+        Malformed.unless(Tag.rank(nextTag()) == Tag.rank(Tag.PARTS), Tag.NOT_CANONICAL);
         yield namedConstant(number, read(in.get()));
       }
       default -> other(tag);
@@ -302,7 +302,7 @@ abstract class Reader {
     int length = in.getInt();
     Bulk left = leftOut(byte.class, length);
     Bulk crate = left != null ? left : Bulk.of(inPlace(byte.class, length));
-    Malformed.unless(crate.array instanceof byte[], NOT_CANONICAL);
+    Malformed.unless(crate.array instanceof byte[], Tag.NOT_CANONICAL);
     return fromCrate(crate, build);
   }
 
@@ -336,7 +336,7 @@ abstract class Reader {
       int start = in.position();
       elements.add(read());
       int order = Arrays.compareUnsigned(bytes, lastStart, lastEnd, bytes, start, in.position());
-      Malformed.unless(order < 0, NOT_CANONICAL);
+      Malformed.unless(order < 0, Tag.NOT_CANONICAL);
       lastStart = start;
       lastEnd = in.position();
       if (withValues) {
@@ -353,10 +353,10 @@ abstract class Reader {
       int c = length == 1 ? lead : lead & (0x7F >> length);
       for (int i = 1; i < length; i++) {
         byte next = in.get();
-        Malformed.unless((next & 0xC0) == 0x80, NOT_CANONICAL);
+        Malformed.unless((next & 0xC0) == 0x80, Tag.NOT_CANONICAL);
         c = (c << 6) | (next & 0x3F);
       }
-      Malformed.unless(Output.charBytes(c) == length, NOT_CANONICAL);
+      Malformed.unless(Output.charBytes(c) == length, Tag.NOT_CANONICAL);
       text.append((char) c);
     }
     return new String(text); // A new object even if it is empty.
@@ -365,12 +365,12 @@ abstract class Reader {
   private BigInteger bigInteger() {
     int signedLength = in.getInt() ^ Integer.MIN_VALUE;
     byte[] bytes = new byte[count(Math.abs(signedLength), 1)];
-    Malformed.unless(bytes.length > 0, NOT_CANONICAL);
+    Malformed.unless(bytes.length > 0, Tag.NOT_CANONICAL);
     in.get(bytes);
     BigInteger number = new BigInteger(bytes);
     Malformed.unless(
         number.bitLength() / 8 + 1 == bytes.length && (number.signum() < 0) == (signedLength < 0),
-        NOT_CANONICAL);
+        Tag.NOT_CANONICAL);
     return number;
   }
 
@@ -382,7 +382,7 @@ abstract class Reader {
   }
 
   private Object table() {
-    Malformed.unless(flat == null, NOT_CANONICAL);
+    Malformed.unless(flat == null, Tag.NOT_CANONICAL);
     Class<?> element = primitive();
     int length = in.getInt();
     Bulk bulk = leftOut(element, length);
@@ -390,7 +390,7 @@ abstract class Reader {
     rows = new ArrayList<>();
     taken = 0;
     List<@Nullable Object> elements = elements();
-    Malformed.unless(taken == length, NOT_CANONICAL);
+    Malformed.unless(taken == length, Tag.NOT_CANONICAL);
     flat = null;
     if (bulk != null) {
       copied(rows, bulk);
@@ -430,17 +430,5 @@ abstract class Reader {
     Object array = Array.newInstance(element, length);
     Elements.read(in, array, 0, length);
     return array;
-  }
-
-  static float canonicalFloat(int bits) {
-    float value = Float.intBitsToFloat(bits);
-    Malformed.unless(Float.floatToIntBits(value) == bits, NOT_CANONICAL);
-    return value;
-  }
-
-  static double canonicalDouble(long bits) {
-    double value = Double.longBitsToDouble(bits);
-    Malformed.unless(Double.doubleToLongBits(value) == bits, NOT_CANONICAL);
-    return value;
   }
 }

@@ -20,7 +20,7 @@ final class SetBits extends AbstractList<Integer> {
     long count = 0;
     for (int i = 0; i < counts.length; i++) {
       if (!(words.get(i) instanceof Long word)) {
-        throw new Malformed(Reader.NOT_CANONICAL);
+        throw new Malformed(Tag.NOT_CANONICAL);
       }
       count += Long.bitCount(word);
       Malformed.unless(count <= Integer.MAX_VALUE, "a BitSet has too many bits");
@@ -33,7 +33,7 @@ final class SetBits extends AbstractList<Integer> {
     if (parts.size() == 1 && parts.getFirst() instanceof List<?> words) {
       return new SetBits(words);
     }
-    throw new Malformed(Reader.NOT_CANONICAL);
+    throw new Malformed(Tag.NOT_CANONICAL);
   }
 
   @Override

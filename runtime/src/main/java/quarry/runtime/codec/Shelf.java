@@ -14,7 +14,7 @@ import quarry.wire.Payload;
  */
 public final class Shelf {
   /** An array belongs to the code that has seen it, so that no job can ever spoil another's. */
-  private record Key(@Nullable Codec codec, @Nullable Class<?> element, List<Payload> names) {}
+  private record Key(@Nullable Object job, @Nullable Class<?> element, List<Payload> names) {}
 
   private record Kept(Object contents, long bytes) {}
 
@@ -30,33 +30,33 @@ public final class Shelf {
   }
 
   /** A piece that has come by name. {@code source} gives its bytes if they are not here. */
-  public Piece piece(Piece.Role role, Payload name, Codec codec, Supplier<ByteString> source) {
-    return new Arrived(role, name, codec, source);
+  public Piece piece(Piece.Role role, Payload name, Object job, Supplier<ByteString> source) {
+    return new Arrived(role, name, job, source);
   }
 
   /** Keeps a piece that a step has made. */
-  public void keep(Piece piece, ByteString bytes, Codec codec) {
+  public void keep(Piece piece, ByteString bytes, Object job) {
     if (piece instanceof Bulk.Share share) {
       Bulk bulk = share.bulk();
-      put(keyOf(codec, bulk.element(), bulk.pieces()), bulk, Bulk.bytesOf(bulk.array));
+      put(keyOf(job, bulk.element(), bulk.pieces()), bulk, Bulk.bytesOf(bulk.array));
     } else {
       put(new Key(null, null, List.of(piece.name())), bytes, piece.size);
     }
   }
 
   final class Arrived extends Piece {
-    private final Codec codec;
+    private final Object job;
     private final Supplier<ByteString> source;
 
-    private Arrived(Role role, Payload name, Codec codec, Supplier<ByteString> source) {
+    private Arrived(Role role, Payload name, Object job, Supplier<ByteString> source) {
       super(role, (int) name.getSize(), () -> read(name, source), name);
-      this.codec = codec;
+      this.job = job;
       this.source = source;
     }
 
     /** The array that this piece begins. */
     Bulk bulk(List<Piece> pieces, Class<?> element, int length) {
-      Key key = keyOf(codec, element, pieces);
+      Key key = keyOf(job, element, pieces);
       if (get(key) instanceof Bulk known) {
         return known;
       }
@@ -68,8 +68,8 @@ public final class Shelf {
     }
   }
 
-  private static Key keyOf(Codec codec, Class<?> element, List<Piece> pieces) {
-    return new Key(codec, element, pieces.stream().map(Piece::name).toList());
+  private static Key keyOf(Object job, Class<?> element, List<Piece> pieces) {
+    return new Key(job, element, pieces.stream().map(Piece::name).toList());
   }
 
   private ByteString read(Payload name, Supplier<ByteString> source) {

@@ -83,7 +83,7 @@ public final class SimpleNodes {
     elements += part instanceof ArrayList<?> list ? list.size() : Array.getLength(part);
     if (elements > MAX_ELEMENTS
         || problem.numberOf(part) >= 0
-        || codec.constants.numberOf(part) >= 0) {
+        || codec.schema.constants.numberOf(part) >= 0) {
       return false;
     } else if (part instanceof ArrayList<?> list) {
       return list.stream().allMatch(each -> each != null && isAtom(each));
@@ -115,6 +115,6 @@ public final class SimpleNodes {
   private boolean isAtom(Object part) {
     return part instanceof Integer
         || part instanceof Long
-        || (part instanceof Enum<?> constant && codec.owns(constant.getDeclaringClass()));
+        || (part instanceof Enum<?> constant && codec.schema.owns(constant.getDeclaringClass()));
   }
 }

@@ -12,10 +12,10 @@ final class SmallTrees {
   private static final int MAX_OBJECTS = 24;
   private static final int MAX_CHARS = 1024;
 
-  private final Codec codec;
+  private final Schema schema;
 
-  SmallTrees(Codec codec) {
-    this.codec = codec;
+  SmallTrees(Schema schema) {
+    this.schema = schema;
   }
 
   /** See {@link Codec#smallBytes}. */
@@ -30,9 +30,9 @@ final class SmallTrees {
   }
 
   private int recordBytes(JobRecord record, Style style, @Nullable Numbering outer) {
-    JobType type = codec.typeOf(record);
+    JobType type = schema.typeOf(record);
     // A task cannot ask whether it is another.
-    if ((type.hasConstants && codec.constants.numberOf(record) >= 0)
+    if ((type.hasConstants && schema.constants.numberOf(record) >= 0)
         || (type.equalsOnlyItself && (outer != null || style != Style.TASK))
         || !isNew(record, outer)) {
       return -1;
@@ -55,15 +55,15 @@ final class SmallTrees {
   }
 
   private int otherBytes(Object value, Style style, @Nullable Numbering seen) {
-    if (value instanceof Enum<?> constant && codec.owns(constant.getDeclaringClass())) {
+    if (value instanceof Enum<?> constant && schema.owns(constant.getDeclaringClass())) {
       return style == Style.TASK
-          ? Codec.COMPACT_ENUM_BYTES
+          ? Tag.COMPACT_ENUM_BYTES
           : 3
               + Output.textBytes(constant.getDeclaringClass().getName())
               + Output.textBytes(constant.name());
     } else if (value instanceof String text && text.length() <= MAX_CHARS) {
-      if (codec.constants.numberOf(text) >= 0) {
-        return Codec.NUMBER_BYTES + (style == Style.TASK ? 0 : 1 + Output.textBytes(text));
+      if (schema.constants.numberOf(text) >= 0) {
+        return Tag.NUMBER_BYTES + (style == Style.TASK ? 0 : 1 + Output.textBytes(text));
       }
       return isNew(text, seen) ? 1 + Output.textBytes(text) : -1;
     } else if (value instanceof Optional<?> optional) {
@@ -71,7 +71,7 @@ final class SmallTrees {
         return 1;
       }
       Numbering all = seen == null ? new Numbering() : seen;
-      boolean isNew = codec.constants.numberOf(optional) < 0 && isNew(optional, all);
+      boolean isNew = schema.constants.numberOf(optional) < 0 && isNew(optional, all);
       int inner = isNew ? bytes(optional.get(), style, all) : -1;
       return inner < 0 ? -1 : 1 + inner;
     }

@@ -125,6 +125,13 @@ final class Tag {
   /** A count and so many numbers follow. */
   static final byte STORED_STAND_IN = 43;
 
+  static final String NOT_CANONICAL = "a value is not in its canonical form";
+
+  static final int COMPACT_ENUM_BYTES = 5;
+
+  /** A tag and the number of a constant or an earlier object. */
+  static final int NUMBER_BYTES = 5;
+
   static final List<Class<?>> PRIMITIVES =
       List.of(
           boolean.class,

@@ -44,8 +44,8 @@ public record Translation(Version from, Version to) {
 
   /** Needs a meter. Throws {@link Malformed}, naming the edit that is in the way. */
   public Parcel apply(ByteString bytes, Style style) {
-    TaskCodec taskCodec = begin(0);
-    return taskCodec.pack(new Translator(bytes, style, taskCodec).readWhole(), style);
+    RunState run = begin(0).run;
+    return new Encoder(style, run, null).encode(new Translator(bytes, style, run).readWhole());
   }
 
   /**
@@ -54,15 +54,15 @@ public record Translation(Version from, Version to) {
    */
   public Join apply(ByteString codeBytes, ByteString inputBytes, int depth) {
     TaskCodec taskCodec = begin(depth);
-    Object code = new Translator(codeBytes, Style.TASK, taskCodec).readWhole();
-    Object input = new Translator(inputBytes, Style.VALUE, taskCodec).readWhole();
+    Object code = new Translator(codeBytes, Style.TASK, taskCodec.run).readWhole();
+    Object input = new Translator(inputBytes, Style.VALUE, taskCodec.run).readWhole();
     Join join =
         new Join(
             taskCodec.handOut(code, Style.TASK, Holders.Use.ONCE),
             taskCodec.handOut(input, Style.VALUE, Holders.Use.ONCE));
-    long _ = taskCodec.holders.finish();
+    long _ = taskCodec.holders().finish();
     int _ = Holders.release(join.code, null);
-    if (taskCodec.isLast) {
+    if (taskCodec.isLast()) {
       join.code.markAsLast();
     }
     return join;
@@ -71,9 +71,9 @@ public record Translation(Version from, Version to) {
   /** The same for a search's problem and a node, which has the problem's objects by number. */
   public Search applyToSearch(ByteString problemBytes, ByteString nodeBytes) {
     TaskCodec taskCodec = begin(0);
-    Translator ofProblem = new Translator(problemBytes, Style.TASK, taskCodec);
+    Translator ofProblem = new Translator(problemBytes, Style.TASK, taskCodec.run);
     Object problem = Objects.requireNonNull(ofProblem.readWhole());
-    Translator ofNode = new Translator(nodeBytes, Style.TASK, taskCodec);
+    Translator ofNode = new Translator(nodeBytes, Style.TASK, taskCodec.run);
     ofNode.problemsObjects = ofProblem.built;
     return new Search(problem, ofNode.readWhole());
   }
@@ -83,8 +83,7 @@ public record Translation(Version from, Version to) {
         from.codec.comparesObjects || !to.codec.comparesObjects,
         "it compares objects by identity, which the failed job did not keep");
     TaskCodec taskCodec = new TaskCodec(to.codec);
-    taskCodec.labels.begin(depth);
-    taskCodec.holders.begin(depth + 1);
+    taskCodec.run.begin(depth);
     return taskCodec;
   }
 
@@ -107,27 +106,27 @@ public record Translation(Version from, Version to) {
     }
     String name = new Counterparts(from.lambdas, to.lambdas).of(type.getName());
     try {
-      return to.codec.classNamed(name);
+      return to.codec.schema.classNamed(name);
     } catch (Malformed e) {
       throw new Malformed("the task holds a " + name + ", which is gone");
     }
   }
 
   private final class Translator extends Decoder {
-    private final TaskCodec taskCodec;
+    private final RunState run;
 
     private List<Object> problemsObjects = List.of();
 
     private final Map<Class<?>, Class<?>> oldTypes = new HashMap<>();
 
-    Translator(ByteString bytes, Style style, TaskCodec taskCodec) {
-      super(from.codec, style, Parcel.of(bytes), 0, taskCodec);
-      this.taskCodec = taskCodec;
+    Translator(ByteString bytes, Style style, RunState run) {
+      super(from.codec.schema, style, Parcel.of(bytes), 0, run);
+      this.run = run;
     }
 
     @Override
     Decoder alike(Parcel parcel) {
-      return new Translator(parcel.rope().bytes(), Style.TASK, taskCodec);
+      return new Translator(parcel.rope().bytes(), Style.TASK, run);
     }
 
     @Override
@@ -160,12 +159,12 @@ public record Translation(Version from, Version to) {
 
     @Override
     @Nullable Object compactConstant(int number) {
-      int inProblem = number - from.codec.constants.size();
+      int inProblem = number - from.codec.schema.constants.size();
       if (inProblem >= 0 && inProblem < problemsObjects.size()) {
         return problemsObjects.get(inProblem);
       }
       ByteString named = from.codec.encode(super.compactConstant(number), Style.VALUE);
-      return new Translator(named, Style.VALUE, new TaskCodec(to.codec)).readWhole();
+      return new Translator(named, Style.VALUE, new RunState(to.codec.schema)).readWhole();
     }
 
     /**
@@ -177,13 +176,13 @@ public record Translation(Version from, Version to) {
       if (contents == null) {
         return null;
       }
-      Object old = from.codec.constants.at(number);
+      Object old = from.codec.schema.constants.at(number);
       List<Object> alike = constantsLike(contents, to.codec);
       Malformed.unless(
           contents instanceof String
               || (Kinds.of(old) == Kinds.of(contents)
-                  && Reachable.from(contents, to.codec.constants).stream()
-                      .noneMatch(to.codec::needsIdentity))
+                  && Reachable.from(contents, to.codec.schema.constants).stream()
+                      .noneMatch(to.codec.schema::needsIdentity))
               || (alike.size() == 1 && constantsLike(old, from.codec).size() == 1),
           "the task holds a static "
               + Names.ofClass(contents.getClass())
@@ -193,7 +192,7 @@ public record Translation(Version from, Version to) {
 
     private static List<Object> constantsLike(Object object, Codec codec) {
       ByteString wanted = codec.encode(object, Style.CONTENTS);
-      return codec.constants.stream()
+      return codec.schema.constants.stream()
           .filter(constant ->
               Kinds.of(constant) == Kinds.of(object) && object.getClass().isInstance(constant))
           .filter(constant -> codec.encode(constant, Style.CONTENTS).equals(wanted))
@@ -220,7 +219,7 @@ public record Translation(Version from, Version to) {
 
     @Override
     Object construct(JobType old, @Nullable Object[] oldFields) {
-      JobType type = to.codec.record(counterpart(old.type));
+      JobType type = to.codec.schema.record(counterpart(old.type));
       LambdaSite site = to.site(type.type);
       String what = site == null ? type.type.getName() : site.describe();
       List<String> names = to.fieldNames(type);

@@ -113,7 +113,7 @@ final class Caller {
 
   private boolean givesTheResult(byte use, int depth) {
     return (depth == 0 && (use == Body.RUN || use == Body.CHECKED))
-        || (taskCodec.isLast && (use <= Body.RESUME_TWO || use == Body.SETTLE));
+        || (taskCodec.isLast() && (use <= Body.RESUME_TWO || use == Body.SETTLE));
   }
 
   /** A job must not end as done with a value that nobody can read. */

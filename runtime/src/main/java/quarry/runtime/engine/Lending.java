@@ -42,7 +42,7 @@ final class Lending {
   /** What such a task spawns. */
   static Node lend(Body body, int childDepth, Planner planner) {
     List<?> parts = listIn(body, childDepth, planner);
-    Loan loan = new Loan(planner.codec, planner.taskCodec);
+    Loan loan = new Loan(planner.taskCodec);
     Object call;
     if (parts.size() == 1 && parts.getFirst() instanceof Record task) {
       Parcel parcel = loan.pack(task);

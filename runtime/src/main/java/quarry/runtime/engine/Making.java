@@ -181,9 +181,9 @@ final class Making {
     int given = -1;
     while (hasOneForEach
         && !isComplete(to)
-        && planner.taskCodec.holders.count() > given
+        && planner.taskCodec.holders().count() > given
         && planner.bytes < Limits.MAX_SPAWNED_BYTES / 2) {
-      given = planner.taskCodec.holders.count();
+      given = planner.taskCodec.holders().count();
       makeNext();
     }
   }

@@ -78,7 +78,7 @@ public final class Mending {
     double limit = explore.getMaximise() ? -explore.getLimit() : explore.getLimit();
     var search = translation.applyToSearch(failed.problem().bytes(), task.getStart());
     Codec codec = translation.to().codec();
-    Loan loan = new Loan(codec, new TaskCodec(codec));
+    Loan loan = new Loan(new TaskCodec(codec));
     return Searches.first(goal, search.problem(), search.node(), limit, loan);
   }
 

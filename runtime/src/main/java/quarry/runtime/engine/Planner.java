@@ -103,7 +103,7 @@ final class Planner {
     if (seen != null && reuses >= WOVEN_REUSES) {
       seen.values().forEach(node -> node.woven = true);
     }
-    if (taskCodec.holders.count() > 0 || reuses > 0) {
+    if (taskCodec.holders().count() > 0 || reuses > 0) {
       root = label(root);
     }
     if (graphBytes > Limits.MAX_GRAPH_BYTES) {
@@ -117,7 +117,7 @@ final class Planner {
 
   /** Labels what several tasks share, and has a continuation release each label. */
   private Node label(Node root) {
-    Holders holders = taskCodec.holders;
+    Holders holders = taskCodec.holders();
     if (reuses > 0) {
       new SharedValues(this, scopes).mark(root, depth);
     }
@@ -245,7 +245,7 @@ final class Planner {
     node = build(step);
     known.put(step, node);
     if (!scopes.containsKey(node)) {
-      scopes.put(node, taskCodec.holders.scope());
+      scopes.put(node, taskCodec.holders().scope());
     }
     return node;
   }
@@ -258,14 +258,14 @@ final class Planner {
     add(VERTEX_BYTES);
     if (step instanceof Form.Then<?> then) {
       byte use = then.ofTwo ? Body.RESUME_TWO : Body.RESUME;
-      Holders.Scope scope = step == rootStep ? null : taskCodec.holders.enter();
+      Holders.Scope scope = step == rootStep ? null : taskCodec.holders().enter();
       Node input = node(then.input);
       input.awaited = true;
       Object[] inputs = {input, hold(then.continuation, use)};
       Node node = new Node(Vertex.Kind.THEN, inputs, depth);
       node.use = use;
       if (scope != null) {
-        taskCodec.holders.leave(scope);
+        taskCodec.holders().leave(scope);
         waiters.add(new Waiter(node, scope));
       }
       return node;

@@ -32,7 +32,7 @@ final class SharedValues {
   void mark(Node root, int depth) {
     findUses(root);
     uses.forEach((value, all) -> {
-      int slot = planner.taskCodec.holders.addSlot(scopes.get(value));
+      int slot = planner.taskCodec.holders().addSlot(scopes.get(value));
       Parcel mark = SlotMark.of(depth, slot);
       planner.add(mark.size() + 2L * Planner.VERTEX_BYTES);
       Node marked =
