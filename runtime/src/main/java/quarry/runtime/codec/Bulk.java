@@ -52,7 +52,7 @@ final class Bulk {
     for (int at = 0, i = 0; at < bytes; at += share, i++) {
       int size = Math.min(share, bytes - at);
       alike &= i < arrivedAs.size() && arrivedAs.get(i).size == size;
-      boolean named = alike && arrivedAs.get(i) instanceof Shelf.Arrived;
+      boolean named = alike && arrivedAs.get(i) instanceof PayloadCache.Arrived;
       pieces.add(new Share(this, role, at, size, named ? arrivedAs.get(i).name() : null));
     }
   }
@@ -71,7 +71,7 @@ final class Bulk {
         "an array has other elements than it says");
     return switch (pieces.getFirst()) {
       case Share share -> share.bulk;
-      case Shelf.Arrived arrived -> arrived.bulk(pieces, element, length);
+      case PayloadCache.Arrived arrived -> arrived.bulk(pieces, element, length);
       default -> decode(pieces, element, length, Piece::bytes);
     };
   }

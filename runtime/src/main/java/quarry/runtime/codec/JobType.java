@@ -26,7 +26,7 @@ final class JobType {
 
   final String line;
 
-  /** For a shared task: see {@link Returns}. */
+  /** For a shared task: see {@link ValueTypes}. */
   final boolean mayGiveBack;
 
   /** The components whose size depends on their value. An enum's does only when it is named. */
@@ -43,7 +43,7 @@ final class JobType {
     mayGiveBack =
         SharedTask.class.isAssignableFrom(type)
             && !CheckedTask.class.isAssignableFrom(type)
-            && Returns.mayGiveBack(type, handover.comparesObjects());
+            && ValueTypes.mayGiveBack(type, handover.comparesObjects());
     this.type = type;
     this.index = index;
     shape = Shape.of(type);

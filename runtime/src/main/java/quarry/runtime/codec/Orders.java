@@ -26,13 +26,13 @@ final class Orders {
     if (order.getClass() == REVERSED) {
       return List.of("reverseOrder", order.reversed());
     } else if (order.getClass() == WITH_NULLS) {
-      List<Object> insides = Insides.of(order);
+      List<Object> insides = SerialForm.of(order);
       Object inner = insides.size() > 1 ? insides.get(1) : null;
       return Arrays.asList(
           order.compare(null, "") < 0 ? "nullsFirst" : "nullsLast",
           inner instanceof SerializedLambda lambda ? build(parts(lambda)) : inner);
     } else if (order.getClass().isHidden()) {
-      return parts((SerializedLambda) Insides.of(order).getFirst());
+      return parts((SerializedLambda) SerialForm.of(order).getFirst());
     }
     return List.of(singleName(order));
   }

@@ -90,7 +90,7 @@ final class Parts {
 
   private static Class<?> enumClassOf(Object whole, Set<?> keys) {
     return keys.isEmpty()
-        ? Insides.enumClassOf(whole)
+        ? SerialForm.enumClassOf(whole)
         : ((Enum<?>) keys.iterator().next()).getDeclaringClass();
   }
 

@@ -37,7 +37,7 @@ public final class Problem {
    */
   Problem(Object value, List<Object> encoded, Schema schema) {
     this.value = value;
-    Set<Object> readOnly = ReadOnly.objectsOf(value, schema);
+    Set<Object> readOnly = ProblemCheck.objectsOf(value, schema);
     arrays = readOnly.stream().filter(object -> object.getClass().isArray()).toList();
     for (Object object : encoded) {
       if (readOnly.remove(object) && schema.needsIdentity(object)) {

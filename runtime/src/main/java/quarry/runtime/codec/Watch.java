@@ -16,11 +16,11 @@ final class Watch {
   /** An object as it arrived, in that component of that record. */
   private record Given(Object object, Object state, @Nullable JobType holder, int component) {}
 
-  private final Likeness likeness;
+  private final Equivalence equivalence;
   private final List<Given> given = new ArrayList<>();
 
   Watch(boolean comparesObjects) {
-    likeness = new Likeness(comparesObjects);
+    equivalence = new Equivalence(comparesObjects);
   }
 
   void clear() {
@@ -37,7 +37,7 @@ final class Watch {
   void failIfChanged() {
     for (int i = 0; i < given.size(); i++) {
       Given one = given.get(i);
-      if (!matches(one.state, one.object, likeness)) {
+      if (!matches(one.state, one.object, equivalence)) {
         throw TaskFailure.mistake(
             "a task changes "
                 + (Kinds.of(one.object) == Kind.OWN_COMPARATOR
@@ -55,7 +55,9 @@ final class Watch {
   static void mustBeAlike(Object first, Object second, @Nullable JobType holder, int component) {
     if (Traits.canChange(first)
         && !matches(
-            Traits.isPrimitiveArray(first) ? first : stateOf(first), second, new Likeness(false))) {
+            Traits.isPrimitiveArray(first) ? first : stateOf(first),
+            second,
+            new Equivalence(false))) {
       throw TaskFailure.mistake(
           "an array or collection"
               + Names.ofComponent(holder, component)
@@ -82,7 +84,7 @@ final class Watch {
   }
 
   @SuppressWarnings("unchecked")
-  private static boolean matches(Object state, Object object, Likeness likeness) {
+  private static boolean matches(Object state, Object object, Equivalence equivalence) {
     if (state instanceof Table.Place source) {
       return source.holds(object);
     }
@@ -92,13 +94,13 @@ final class Watch {
     }
     var before = (List<@Nullable Object>) state;
     var after = (List<@Nullable Object>) now;
-    if (likeness.inOrder(before, after)) {
+    if (equivalence.inOrder(before, after)) {
       return true;
     }
     Kind kind = Kinds.of(object);
     return kind != null
         && kind.isUnordered()
         && before.size() == after.size()
-        && likeness.inAnyOrder(before, after, kind.partsPerElement());
+        && equivalence.inAnyOrder(before, after, kind.partsPerElement());
   }
 }

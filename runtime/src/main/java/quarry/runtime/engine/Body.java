@@ -40,7 +40,9 @@ record Body(byte kind, Parcel parcel) {
   /** See {@link Rounds}. */
   static final byte ROUND = 12;
 
-  /** Two numbers by which the task's depth is overstated, and then its body. See {@link Cargo}. */
+  /**
+   * Two numbers by which the task's depth is overstated, and then its body. See {@link WireTasks}.
+   */
   static final byte LIFTED = 13;
 
   /** See {@link Lending}. */

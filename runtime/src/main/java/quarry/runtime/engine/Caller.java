@@ -196,7 +196,7 @@ final class Caller {
       return new Node(Vertex.Kind.SPAWN, new Object[] {call}, childDepth);
     }
     if (use == Body.UNMADE) {
-      Held.Failed failed = Making.failureIn((Body) call);
+      Held.Failed failed = JoinMaker.failureIn((Body) call);
       planner.bytes = failed.size();
       return failed;
     }

@@ -2,7 +2,7 @@ package quarry.runtime.engine;
 
 import com.google.protobuf.ByteString;
 import quarry.model.PayloadReader;
-import quarry.runtime.codec.Shelf;
+import quarry.runtime.codec.PayloadCache;
 import quarry.wire.Payload;
 
 /**
@@ -14,5 +14,5 @@ public interface Depot extends PayloadReader {
   void write(Payload payload, ByteString bytes);
 
   /** Is asked before {@link #read}. */
-  Shelf shelf();
+  PayloadCache cache();
 }

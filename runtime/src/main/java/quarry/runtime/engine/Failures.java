@@ -44,7 +44,7 @@ final class Failures {
     Outcome.Builder outcome = Outcome.newBuilder();
     List<Piece> pieces = new ArrayList<>();
     if (body.size() > 0 && (long) body.size() + input.size() <= MAX_CARRIED_TASK_BYTES) {
-      failure.setTask(Cargo.name(body, depth, input));
+      failure.setTask(WireTasks.name(body, depth, input));
       outcome.addAllPayloads(failure.getTask().getPayloadsList());
       pieces.addAll(body.stored());
       pieces.addAll(input.stored());

@@ -11,7 +11,7 @@ import quarry.wire.Vertex;
 final class Frontier {
   private static final int NONE = -1;
 
-  private final Cargo cargo;
+  private final WireTasks wire;
   private final List<Vertex.Builder> vertices = new ArrayList<>();
   private final Node top;
   private int nextCall = NONE;
@@ -19,8 +19,8 @@ final class Frontier {
   /** Of the run whose nodes are being added. */
   private int base;
 
-  Frontier(Node top, Cargo cargo) {
-    this.cargo = cargo;
+  Frontier(Node top, WireTasks wire) {
+    this.wire = wire;
     this.top = top;
     int inner = NONE;
     for (Node node = top; node != null; node = node.parent) {
@@ -65,7 +65,7 @@ final class Frontier {
         Vertex.Builder packing = Vertex.newBuilder().setKind(Vertex.Kind.THEN).setPacks(true);
         node.vertex =
             append(
-                packing.addInputs(node.vertex).setTask(cargo.task(Body.PACKING, node.depth, base)));
+                packing.addInputs(node.vertex).setTask(wire.task(Body.PACKING, node.depth, base)));
       }
     } else if (node.next == 1 && active != NONE) {
       node.vertex = active;
@@ -104,12 +104,12 @@ final class Frontier {
     Vertex.Builder vertex =
         Vertex.newBuilder()
             .setKind(kind)
-            .setTask(cargo.task(Body.rope(call, node.use, cargo.codec), node.depth, base));
+            .setTask(wire.task(Body.rope(call, node.use, wire.codec), node.depth, base));
     return append(input == NONE ? vertex : vertex.addInputs(input));
   }
 
   private int done(@Nullable Object held) {
-    return append(Vertex.newBuilder().setKind(Vertex.Kind.DONE).setOutcome(cargo.outcome(held)));
+    return append(Vertex.newBuilder().setKind(Vertex.Kind.DONE).setOutcome(wire.outcome(held)));
   }
 
   private int append(Vertex.Builder vertex) {

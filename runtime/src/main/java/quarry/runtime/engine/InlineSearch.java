@@ -9,7 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Piece;
 import quarry.model.Rope;
-import quarry.runtime.codec.Shelf;
+import quarry.runtime.codec.PayloadCache;
 import quarry.runtime.sandbox.StepStopped;
 import quarry.runtime.search.Incumbents;
 import quarry.wire.Outcome;
@@ -33,27 +33,28 @@ final class InlineSearch implements Searches.Pacer {
   private final Caller caller;
   private final Step step;
   private final Map<Payload, ByteString> payloads = new HashMap<>();
-  private final Cargo cargo;
+  private final WireTasks wire;
   private boolean isGivenUp;
 
   /** The encoded size of its outcome. */
   long bytes;
 
-  InlineSearch(Program program, Incumbents incumbents, Caller caller, Shelf shelf, Step step) {
+  InlineSearch(
+      Program program, Incumbents incumbents, Caller caller, PayloadCache cache, Step step) {
     this.program = program;
     this.incumbents = incumbents;
     this.caller = caller;
     this.step = step;
-    cargo = new Cargo(program.codec(), new Scratch(payloads, shelf));
+    wire = new WireTasks(program.codec(), new Scratch(payloads, cache));
   }
 
   /** Gives the held outcome, or null if it was given up. */
   @Nullable Object run(Body search) {
     Walk walk = new Walk();
     try {
-      for (Task task = cargo.task(search.rope(), 0); task != null; task = walk.next()) {
-        Body body = Body.parse(cargo.unload(task.getBody()));
-        Searches searches = new Searches(program, incumbents, this, caller, cargo, task);
+      for (Task task = wire.task(search.rope(), 0); task != null; task = walk.next()) {
+        Body body = Body.parse(wire.unload(task.getBody()));
+        Searches searches = new Searches(program, incumbents, this, caller, wire, task);
         walk.take(searches.run(body, StepOrder.getDefaultInstance()).build());
         searches.nanos();
       }
@@ -88,20 +89,20 @@ final class InlineSearch implements Searches.Pacer {
   private Object held(Outcome outcome) {
     payloads.keySet().retainAll(outcome.getPayloadsList());
     if (outcome.hasValue()) {
-      Rope value = cargo.unload(outcome.getValue());
+      Rope value = wire.unload(outcome.getValue());
       bytes = value.size();
       return Held.of(value);
     }
     Task shows = outcome.getFailure().getTask();
-    List<Piece> pieces = new ArrayList<>(cargo.unload(shows.getBody()).stored());
-    pieces.addAll(cargo.unload(shows.getInput()).stored());
+    List<Piece> pieces = new ArrayList<>(wire.unload(shows.getBody()).stored());
+    pieces.addAll(wire.unload(shows.getInput()).stored());
     Held.Failed failed = new Held.Failed(outcome, pieces);
     bytes = failed.size();
     return failed;
   }
 
   /** A worker cannot read back from its peer what is new in the step. */
-  private record Scratch(Map<Payload, ByteString> payloads, Shelf shelf) implements Depot {
+  private record Scratch(Map<Payload, ByteString> payloads, PayloadCache cache) implements Depot {
     @Override
     public ByteString read(Payload payload) {
       return Objects.requireNonNull(payloads.get(payload));

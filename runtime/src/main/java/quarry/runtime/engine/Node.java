@@ -77,10 +77,10 @@ final class Node {
   long chainFuelAfter;
 
   // With shared tasks: the one that it is the result of, and the fuel that no kept value held then.
-  Sharing.@Nullable Open keptAs;
+  OpenSharedTasks.@Nullable Open keptAs;
   long unsavedFuel;
 
-  /** What stands for it in a {@link Knot}. */
+  /** What stands for it in a {@link CycleSolver}. */
   @Nullable Goal goal;
 
   /** Its place in the frontier's graph, once it has one. */

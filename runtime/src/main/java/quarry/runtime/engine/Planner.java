@@ -119,7 +119,7 @@ final class Planner {
   private Node label(Node root) {
     Holders holders = taskCodec.holders();
     if (reuses > 0) {
-      new SharedValues(this, scopes).mark(root, depth);
+      new SlotMarking(this, scopes).mark(root, depth);
     }
     long added = holders.finish();
     add(added, Math.min(added, Piece.LOOSE_BYTES));
@@ -190,7 +190,7 @@ final class Planner {
   /** The gate over the tasks of an indexed range that is not wide. */
   Node plan(Range.Indexed range) {
     isRange = true;
-    Node node = Making.ofRange(range, taskCodec.begin(range.maker.parcel(), depth - 1), this);
+    Node node = JoinMaker.ofRange(range, taskCodec.begin(range.maker.parcel(), depth - 1), this);
     endJoin(0);
     node.spawnedBytes = frontierBytes();
     return node;
@@ -331,7 +331,7 @@ final class Planner {
       return Node.gate(kind(step.gate), new Object[0], depth);
     }
     long before = graphBytes;
-    Node node = Making.ofJoin(kind(step.gate), step.maker, step.count, this);
+    Node node = JoinMaker.ofJoin(kind(step.gate), step.maker, step.count, this);
     endJoin(before);
     return node;
   }

@@ -74,7 +74,7 @@ abstract sealed class Range {
 
   /** Holds the function that makes its tasks, which only the smallest ranges call. */
   static final class Indexed extends Range {
-    /** In place of a batch: nobody may make its tasks before a {@link Rehearsal}. */
+    /** In place of a batch: nobody may make its tasks before a {@link AnyDryRun}. */
     static final int UNREHEARSED = 0;
 
     final Body maker;

@@ -68,7 +68,7 @@ final class Rounds implements Tabling.Caller {
       Set.of(Vertex.Kind.ANY, Vertex.Kind.FIRST, Vertex.Kind.CHECK);
 
   private final Caller caller;
-  private final Cargo cargo;
+  private final WireTasks wire;
   private final SharedTable table;
   private final Task running;
   private final Set<Payload> atHand;
@@ -77,10 +77,10 @@ final class Rounds implements Tabling.Caller {
   private long fuelOfTry = Long.MAX_VALUE;
   private boolean wasLong;
 
-  Rounds(Caller caller, Cargo cargo, SharedTable table, Task running) {
+  Rounds(Caller caller, WireTasks wire, SharedTable table, Task running) {
     this.table = table;
     this.caller = caller;
-    this.cargo = cargo;
+    this.wire = wire;
     this.running = running;
     atHand = Set.copyOf(running.getPayloadsList());
   }
@@ -187,23 +187,23 @@ final class Rounds implements Tabling.Caller {
 
   private Known.Builder call(Task task) {
     Known.Builder result = Known.newBuilder();
-    Body body = Body.parse(cargo.unload(task.getBody()));
+    Body body = Body.parse(wire.unload(task.getBody()));
     if (!canCarry(body)) {
       return result;
     }
     Object held =
-        caller.call(body, Body.RUN, task.getDepth(), Parcel.of(cargo.unload(task.getInput())));
+        caller.call(body, Body.RUN, task.getDepth(), Parcel.of(wire.unload(task.getInput())));
     report.setFuel(fuel() + CELL_FUEL + caller.fuel);
     report.setTasks(report.getTasks() + (caller.ranJobTask ? 1 : 0));
     if (held instanceof Node node) {
-      result.setGraph(new Frontier(node, cargo).graph());
+      result.setGraph(new Frontier(node, wire).graph());
       for (Vertex.Builder vertex : result.getGraphBuilder().getVerticesBuilderList()) {
         if (vertex.getKind() == Vertex.Kind.SPAWN && isShared(vertex.getTask())) {
           vertex.getTaskBuilder().setDepth(Limits.SHARED_DEPTH);
         }
       }
     } else {
-      result.setOutcome(cargo.outcome(held));
+      result.setOutcome(wire.outcome(held));
     }
     boolean isPlain =
         result.getGraph().getVerticesList().stream()
@@ -214,7 +214,7 @@ final class Rounds implements Tabling.Caller {
   }
 
   private boolean isShared(Task task) {
-    return table.names(Body.parse(cargo.unload(task.getBody())), Body.RUN);
+    return table.names(Body.parse(wire.unload(task.getBody())), Body.RUN);
   }
 
   /** A list of one result, so that a round's results are joined as ranges are. */
@@ -226,7 +226,7 @@ final class Rounds implements Tabling.Caller {
     known = known == null ? Known.newBuilder() : known.setName(Tabling.nameOf(call));
     Round result = Round.newBuilder().addKnown(known.setFuel(fuel())).build();
     Rope list = Values.listOf(List.of(Packing.of(Rope.of(result.toByteString()))));
-    Outcome stored = cargo.outcome(Parcel.of(list));
+    Outcome stored = wire.outcome(Parcel.of(list));
     return stored.toBuilder()
         .clearPayloads()
         .addAllPayloads(union(stored.getPayloadsList(), result))
@@ -248,7 +248,7 @@ final class Rounds implements Tabling.Caller {
 
   /** Messages in a row read as one. */
   private List<Known> results() {
-    Rope list = cargo.unload(running.getInput());
+    Rope list = wire.unload(running.getInput());
     return Values.isList(list) ? parse(Values.elementsOf(list)).getKnownList() : List.of();
   }
 
@@ -268,7 +268,7 @@ final class Rounds implements Tabling.Caller {
 
   /** The goal as a task that is deeper than this round, and yet counts from its own depth. */
   private StepReport.Builder handBack(Task goal) {
-    Task plain = cargo.lifted(cargo.unload(goal.getBody()), 0, 0, running.getDepth() + 1);
+    Task plain = wire.lifted(wire.unload(goal.getBody()), 0, 0, running.getDepth() + 1);
     add(Vertex.Kind.SPAWN, List.of(), plain);
     return report.setGraph(graph);
   }
@@ -280,7 +280,7 @@ final class Rounds implements Tabling.Caller {
 
   private Task task(Round round) {
     Rope packed = Packing.of(Rope.of(round.toByteString()));
-    Task task = cargo.task(new Body(Body.ROUND, Parcel.of(packed)).rope(), running.getDepth() + 1);
+    Task task = wire.task(new Body(Body.ROUND, Parcel.of(packed)).rope(), running.getDepth() + 1);
     return task.toBuilder()
         .clearPayloads()
         .addAllPayloads(union(task.getPayloadsList(), round))

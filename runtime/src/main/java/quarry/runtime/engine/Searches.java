@@ -66,7 +66,7 @@ final class Searches implements Engine {
   private final Incumbents incumbents;
   private final Pacer pacer;
   private final Caller caller;
-  private final Cargo cargo;
+  private final WireTasks wire;
   private final Task running;
   private Rope problem = Rope.EMPTY;
   private @Nullable SearchStep step;
@@ -78,13 +78,13 @@ final class Searches implements Engine {
       Incumbents incumbents,
       Pacer pacer,
       Caller caller,
-      Cargo cargo,
+      WireTasks wire,
       Task running) {
     this.program = program;
     this.incumbents = incumbents;
     this.pacer = pacer;
     this.caller = caller;
-    this.cargo = cargo;
+    this.wire = wire;
     this.running = running;
   }
 
@@ -114,13 +114,13 @@ final class Searches implements Engine {
 
   @Override
   public @Nullable Object input() {
-    return new TaskCodec(program.codec()).value(Parcel.of(cargo.unload(running.getInput())), 0);
+    return new TaskCodec(program.codec()).value(Parcel.of(wire.unload(running.getInput())), 0);
   }
 
   @Override
   public Task task(SearchTask task, int deeper) {
     Rope needed = SearchStep.needsProblem(task) ? problem : Rope.EMPTY;
-    return cargo.task(body(task, needed).rope(), running.getDepth() + deeper);
+    return wire.task(body(task, needed).rope(), running.getDepth() + deeper);
   }
 
   @Override
@@ -130,15 +130,15 @@ final class Searches implements Engine {
 
   @Override
   public Outcome packedOutcome(Parcel value) {
-    return cargo.outcome(value);
+    return wire.outcome(value);
   }
 
   @Override
   public Outcome failure(Throwable thrown, @Nullable Object node, SearchTask shows) {
     caller.thrown = thrown;
     Rope input =
-        shows.hasProbe() || shows.hasExplore() ? Rope.EMPTY : cargo.unload(running.getInput());
-    return cargo.outcome(
+        shows.hasProbe() || shows.hasExplore() ? Rope.EMPTY : wire.unload(running.getInput());
+    return wire.outcome(
         Failures.carrying(Failures.of(thrown, node), body(shows, problem).rope(), 0, input));
   }
 

@@ -44,11 +44,11 @@ public final class StepRunner {
   private final Meter meter;
   private final Caller caller;
   private final Pace pace;
-  private final Cargo cargo;
+  private final WireTasks wire;
 
   // Both are null unless the job has shared tasks.
-  private final @Nullable Sharing sharing;
-  private final @Nullable Line line;
+  private final @Nullable OpenSharedTasks sharing;
+  private final @Nullable CutPath line;
 
   private Task running = Task.getDefaultInstance();
   private @Nullable Rounds rounds;
@@ -56,7 +56,10 @@ public final class StepRunner {
   /** The call at hand was stopped, so that rounds can take the step's task. */
   private boolean turnsToRounds;
 
-  /** The call at hand is part of a {@link Knot} or an inlined search, so no cut lies before it. */
+  /**
+   * The call at hand is part of a {@link CycleSolver} or an inlined search, so no cut lies before
+   * it.
+   */
   private boolean isUncut;
 
   /** Of the step's inlined searches. No cut names their leaves, so a checker would lack others. */
@@ -110,9 +113,9 @@ public final class StepRunner {
     meter = Meter.install(program.code(), this::allowanceSpent, printed);
     caller = new Caller(codec, meter, limits);
     pace = new Pace(host);
-    cargo = new Cargo(codec, depot);
-    sharing = codec.hasSharedTasks ? new Sharing(program) : null;
-    line = sharing == null ? null : new Line(sharing);
+    wire = new WireTasks(codec, depot);
+    sharing = codec.hasSharedTasks ? new OpenSharedTasks(program) : null;
+    line = sharing == null ? null : new CutPath(sharing);
   }
 
   /**
@@ -204,24 +207,24 @@ public final class StepRunner {
 
   @SuppressWarnings("ReferenceEquality")
   private StepReport.Builder evaluate(StepOrder order) {
-    Task task = cargo.startStep(order.getTask());
+    Task task = wire.startStep(order.getTask());
     running = task;
-    Body body = Body.parse(cargo.unload(task.getBody()));
+    Body body = Body.parse(wire.unload(task.getBody()));
     caller.base = 0;
     if (body.kind() == Body.SEARCH) {
       // A search keeps to its own fuel. This only ends a visit that no host can have made.
       maxFuel = isCheck ? Cuts.maxFuelWithTable(order) : maxFuel;
       return new Searches(
-              program, program.memory().incumbents, Searches.Pacer.of(host), caller, cargo, task)
+              program, program.memory().incumbents, Searches.Pacer.of(host), caller, wire, task)
           .run(body, order);
     } else if (body.kind() == Body.ROUND && sharing != null) {
-      rounds = new Rounds(caller, cargo, sharing.table, task);
+      rounds = new Rounds(caller, wire, sharing.table, task);
       return rounds.run(body);
     } else if (order.getCut().equals(Rounds.CUT) && fitsRounds()) {
       return beginRounds();
     }
-    Parcel input = Parcel.of(cargo.unload(task.getInput()));
-    Object current = call(body, Body.RUN, task.getDepth(), cargo.base, input);
+    Parcel input = Parcel.of(wire.unload(task.getInput()));
+    Object current = call(body, Body.RUN, task.getDepth(), wire.base, input);
     while (true) {
       Node node = top;
       if (current instanceof Node entered) {
@@ -234,7 +237,7 @@ public final class StepRunner {
         node = push(entered);
       } else if (node == null) {
         boolean vouched = body.kind() == Body.CHECK && caller.vouched;
-        return report().setOutcome(cargo.outcome(current)).setVouched(vouched);
+        return report().setOutcome(wire.outcome(current)).setVouched(vouched);
       } else if (accept(node, current)) {
         current = pop(node);
         continue;
@@ -336,7 +339,7 @@ public final class StepRunner {
             program,
             incumbents,
             caller,
-            cargo.shelf(),
+            wire.cache(),
             (moreFuel, visits) -> {
               count(moreFuel, visits, visits);
               return givesUp() || pace.ageNanos() > lastNanos;
@@ -375,7 +378,7 @@ public final class StepRunner {
   }
 
   /** A check stops only where it was told to. Whether it meets a limit depends on its table. */
-  private StepReport.@Nullable Builder cutOnLine(Node node, Line line) {
+  private StepReport.@Nullable Builder cutOnLine(Node node, CutPath line) {
     if (line.endsAt(node, frames)) {
       return reportAt(node);
     } else if (isCheck) {
@@ -418,8 +421,8 @@ public final class StepRunner {
     return line != null
         && running.getDepth() == 0
         && running.getInput().isEmpty()
-        && !cargo.isLifted()
-        && Rounds.canCarry(Body.parse(cargo.unload(running.getBody())));
+        && !wire.isLifted()
+        && Rounds.canCarry(Body.parse(wire.unload(running.getBody())));
   }
 
   private boolean mayTurnToRounds() {
@@ -432,7 +435,7 @@ public final class StepRunner {
   }
 
   private StepReport.Builder beginRounds() {
-    return new Rounds(caller, cargo, Objects.requireNonNull(sharing).table, running).begin();
+    return new Rounds(caller, wire, Objects.requireNonNull(sharing).table, running).begin();
   }
 
   private @Nullable Object call(
@@ -440,15 +443,16 @@ public final class StepRunner {
     if (sharing == null || line == null) {
       return invoke(call, use, depth, base, input);
     }
-    Sharing.Way way = sharing.find(call, use, depth + base, fuel, !line.passesThrough(frames));
-    Sharing.Open task = sharing.missed;
-    if (way == Sharing.Way.KNOWN) {
+    OpenSharedTasks.Way way =
+        sharing.find(call, use, depth + base, fuel, !line.passesThrough(frames));
+    OpenSharedTasks.Open task = sharing.missed;
+    if (way == OpenSharedTasks.Way.KNOWN) {
       bytes = sharing.table.bytes;
       fuel += FUEL_PER_LOOKUP + bytes;
       calls++;
       return sharing.table.held;
-    } else if (way != Sharing.Way.CALL) {
-      return untie(task, sharing);
+    } else if (way != OpenSharedTasks.Way.CALL) {
+      return solve(task, sharing);
     }
     int ownDepth = task == null ? depth : Math.min(task.depth, Limits.SHARED_DEPTH);
     Object result = invoke(call, use, ownDepth, depth + base - ownDepth, input);
@@ -466,17 +470,17 @@ public final class StepRunner {
    * task instead, whose outcome then stands for the frames within it.
    */
   @SuppressWarnings("ReferenceEquality")
-  private @Nullable Object untie(Sharing.@Nullable Open closing, Sharing sharing) {
-    Sharing.Open task = closing == null ? sharing.outermost() : closing;
-    Knot knot = new Knot(new InKnot(), sharing.table, codec, task);
+  private @Nullable Object solve(OpenSharedTasks.@Nullable Open closing, OpenSharedTasks sharing) {
+    OpenSharedTasks.Open task = closing == null ? sharing.outermost() : closing;
+    CycleSolver solver = new CycleSolver(new InCycle(), sharing.table, codec, task);
     isUncut = true;
-    Verdict verdict = knot.untie(task == sharing.outermost());
+    Verdict verdict = solver.solve(task == sharing.outermost());
     isUncut = false;
     if (verdict == Verdict.STOPPED) {
       return UNFINISHED;
     } else if (verdict == Verdict.UNSURE) {
       sharing.abandon(task, fuel);
-      return untie(null, sharing);
+      return solve(null, sharing);
     }
     for (boolean isLeft = task == closing; !isLeft; ) {
       Node node = Objects.requireNonNull(top);
@@ -488,12 +492,12 @@ public final class StepRunner {
       bytes = 0;
       return Held.Failed.ENDLESS;
     }
-    sharing.end(task, knot.height(), fuel);
-    bytes = knot.outcome().bytes();
-    return knot.outcome().held();
+    sharing.end(task, solver.height(), fuel);
+    bytes = solver.outcome().bytes();
+    return solver.outcome().held();
   }
 
-  private final class InKnot implements Knot.Step {
+  private final class InCycle implements CycleSolver.Step {
     /** How many checked tasks are under way. Like a search, they are given up if they are long. */
     private int solvers;
 
@@ -501,7 +505,8 @@ public final class StepRunner {
 
     @Override
     @SuppressWarnings("ReferenceEquality")
-    public Knot.@Nullable Result call(Object call, byte use, int depth, @Nullable Object input) {
+    public CycleSolver.@Nullable Result call(
+        Object call, byte use, int depth, @Nullable Object input) {
       if (solvers > 0 && use != Body.CHECK && pace.ageNanos() > lastNanos) {
         return null;
       } else if (Body.isChecked(call) && solvers++ == 0) {
@@ -511,7 +516,7 @@ public final class StepRunner {
           Body.isBetterApart(call)
               ? inline((Body) call, depth, 0)
               : invoke(call, use, depth, 0, input);
-      return result == UNFINISHED ? null : new Knot.Result(result, bytes);
+      return result == UNFINISHED ? null : new CycleSolver.Result(result, bytes);
     }
 
     @Override
@@ -621,7 +626,7 @@ public final class StepRunner {
   }
 
   private StepReport.Builder reportAt(Node node) {
-    return report(new Frontier(node, cargo), node);
+    return report(new Frontier(node, wire), node);
   }
 
   private StepReport.Builder report(Frontier frontier, Node at) {
@@ -630,7 +635,7 @@ public final class StepRunner {
     }
     return report()
         .setGraph(frontier.graph())
-        .setCut(line == null ? Cuts.after(calls) : Line.to(at));
+        .setCut(line == null ? Cuts.after(calls) : CutPath.to(at));
   }
 
   private static StepReport.Builder outOfFuel(long usedFuel) {
@@ -675,11 +680,11 @@ public final class StepRunner {
         throw new StepStopped(StepStopped.Reason.CANCELLED, "rounds take over");
       }
     } else if (cuts && top != null && !isCrowded() && !isUncut && !isBetterLeftWhole()) {
-      Frontier frontier = new Frontier(top, cargo);
+      Frontier frontier = new Frontier(top, wire);
       StepReport report =
           timed(report(frontier, top).setBegun(frontier.nextCall()), pace.shareBeforeCall());
       host.begun(report);
-      running = cargo.startStep(Join.begunTask(report));
+      running = wire.startStep(Join.begunTask(report));
       startStep(true);
       pace.startAtCall();
       lacksOrder = true;

@@ -5,17 +5,17 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import quarry.runtime.codec.Shelf;
+import quarry.runtime.codec.PayloadCache;
 import quarry.runtime.engine.Depot;
 import quarry.runtime.sandbox.StepStopped;
 import quarry.wire.Payload;
 
 /** The payloads of a run that has no peer. */
 public final class MemoryDepot implements Depot {
-  private static final long SHELF_BYTES = 64 << 20;
+  private static final long CACHE_BYTES = 64 << 20;
 
   private final Map<Payload, ByteString> payloads = new HashMap<>();
-  private final Shelf shelf = new Shelf(SHELF_BYTES);
+  private final PayloadCache cache = new PayloadCache(CACHE_BYTES);
   private long newBytes;
 
   @Override
@@ -33,13 +33,13 @@ public final class MemoryDepot implements Depot {
   }
 
   @Override
-  public Shelf shelf() {
-    return shelf;
+  public PayloadCache cache() {
+    return cache;
   }
 
   /** Now and then drops all that is not needed. */
   void tidy(Supplier<Set<Payload>> needed) {
-    if (newBytes > SHELF_BYTES) {
+    if (newBytes > CACHE_BYTES) {
       payloads.keySet().retainAll(needed.get());
       newBytes = 0;
     }

@@ -10,7 +10,7 @@ import quarry.model.Malformed;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.codec.Translation;
 import quarry.runtime.engine.Limits;
-import quarry.runtime.engine.Mending;
+import quarry.runtime.engine.MendedTasks;
 import quarry.runtime.engine.Program;
 import quarry.runtime.sandbox.LambdaSite;
 import quarry.wire.Outcome;
@@ -47,7 +47,7 @@ public final class MendedRun {
       Translation translation = new Translation(from, version(mended, mendedJar));
       Task translated;
       try {
-        translated = mended.setUp(() -> Mending.translate(task, translation));
+        translated = mended.setUp(() -> MendedTasks.translate(task, translation));
       } catch (Malformed | TaskFailure e) {
         throw new RefusedJob("the failed task does not fit the mended code: " + e.getMessage());
       }

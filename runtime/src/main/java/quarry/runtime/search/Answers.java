@@ -6,8 +6,8 @@ import quarry.wire.Outcome;
 
 /**
  * One step's view of what this worker has found by asking whether a position's score is above one
- * number, where {@link Scores} has no place for it: failures, and all that a {@link Circuit} finds.
- * Without them, one failure or cycle would make a search take exponential time.
+ * number, where {@link Scores} has no place for it: failures, and all that a {@link CyclicProbe}
+ * finds. Without them, one failure or cycle would make a search take exponential time.
  */
 final class Answers {
   private static final int NO = 0;

@@ -206,7 +206,7 @@ final class Bounding {
           ? StepReport.newBuilder().setOutcome(engine.outcome(valueOf(best)))
           : answer(best);
     }
-    Sketch graph = new Sketch(engine);
+    GraphWriter graph = new GraphWriter(engine);
     List<Integer> leaves = new ArrayList<>(List.of(graph.done(engine.outcome(valueOf(best)))));
     for (int i = 0; i < parts; i++) {
       SearchTask.Explore.Builder part =

@@ -114,7 +114,8 @@ final class Narrowing {
     Probing.validate(asked);
     Timer timer = new Timer(step, order);
     BooleanSupplier isSpent = timer.beginCircuit();
-    Circuit circuit = new Circuit(step, visit, () -> isSpent.getAsBoolean() && order.hasMaxFuel());
+    CyclicProbe circuit =
+        new CyclicProbe(step, visit, () -> isSpent.getAsBoolean() && order.hasMaxFuel());
     Verdict verdict = circuit.retrace(start, asked);
     step.memory.staked(timer.stake);
     if (verdict == Verdict.STOPPED) {
@@ -128,7 +129,8 @@ final class Narrowing {
       round.setLeast(Math.min(round.getMost(), circuit.nearestAlike() + 1));
       bordersOnDraw = round.getLeast() == 0;
     }
-    Outcome failure = circuit.root().isResolved ? Join.ENDLESS : Doubt.about(circuit.root());
+    Outcome failure =
+        circuit.root().isResolved ? Join.ENDLESS : FailureDependence.about(circuit.root());
     if (Join.ENDLESS.equals(failure) || (bordersOnDraw && round.getDrawn())) {
       calls.begin();
       throw TaskFailure.limit(
@@ -155,7 +157,7 @@ final class Narrowing {
   }
 
   private StepReport.Builder probe() {
-    Sketch graph = new Sketch(engine);
+    GraphWriter graph = new GraphWriter(engine);
     int isAbove = graph.spawn(step.task.toBuilder().setProbe(question()), 1);
     graph.afterProbe(isAbove, step.task.toBuilder().setNarrow(round));
     return report().mergeFrom(graph.report().build());

@@ -19,8 +19,8 @@ import quarry.wire.StepReport;
  * Finds whether a position's score is above a number: alpha-beta with a null window. As under
  * {@code any}, it is true if one move makes it so, and otherwise fails if one move fails. The table
  * holds only what this worker has proved, so it changes no answer. Past the limit on plies a line
- * is {@link Join#ENDLESS}. Where lines repeat or come to that limit, a {@link Circuit} finds the
- * answer.
+ * is {@link Join#ENDLESS}. Where lines repeat or come to that limit, a {@link CyclicProbe} finds
+ * the answer.
  *
  * <p>A cut is a line of moves. Those to its left are searched, and the rest become tasks. The table
  * is not asked about positions on the line, so every worker leaves the same tasks.
@@ -48,7 +48,7 @@ final class Probing {
   private final Scores scores;
   private final Ply[] frames = new Ply[Visit.MAX_PLIES + 2];
   private final Answers answers;
-  private final Trail trail = new Trail();
+  private final CallStack trail = new CallStack();
 
   /** The given cut, or null if the clock is to choose one. */
   private int @Nullable [] line;
@@ -251,7 +251,7 @@ final class Probing {
    */
   private int circuit(Object position, int above, int level, int goal, BooleanSupplier stops) {
     boolean isOutermost = goal == outermost(level);
-    Circuit circuit = new Circuit(step, visit, stops);
+    CyclicProbe circuit = new CyclicProbe(step, visit, stops);
     Verdict verdict =
         circuit.answer(
             goal == level ? position : frames[goal].position,

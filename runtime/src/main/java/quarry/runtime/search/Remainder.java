@@ -13,7 +13,7 @@ final class Remainder {
   private Remainder() {}
 
   static StepReport.Builder of(List<Ply> line, SearchStep step) {
-    Sketch graph = new Sketch(step.engine);
+    GraphWriter graph = new GraphWriter(step.engine);
     int below = -1;
     for (int level = line.size() - 1; level >= 0; level--) {
       Ply ply = line.get(level);

@@ -21,7 +21,7 @@ final class Timer {
   private long startNanos;
   private long nextReadFuel;
 
-  /** The fuel of the step's longest {@link Circuit}. */
+  /** The fuel of the step's longest {@link CyclicProbe}. */
   long stake;
 
   /** At the latest reading. */

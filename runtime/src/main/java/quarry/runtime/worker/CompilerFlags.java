@@ -30,14 +30,14 @@ public final class CompilerFlags {
   static final List<String> SEAMS =
       List.of(
           """
-          codec.TaskCodec::bulkOf codec.TaskCodec::handOut codec.TaskCodec::pack codec.TaskCodec::watch
+          codec.BulkCache::bulkOf codec.TaskCodec::handOut codec.TaskCodec::pack codec.RunState::watch
           codec.Decoder::read codec.Elements::read codec.Elements::write codec.Encoder::contents
           codec.Encoder::encode codec.Encoder::mark codec.Encoder::object codec.Encoder::write
           codec.Holders::add codec.Holders::finish codec.Output::primitives codec.Reader::read
-          codec.Reader::readWhole codec.Watch::failIfChanged engine.Caller::call engine.Cargo::outcome
-          engine.Cargo::task engine.Held::open engine.Held::rope engine.Making::ofJoin
-          engine.Making::ofRange engine.Planner::buildRarer engine.Planner::encode engine.Planner::label
-          engine.Planner::node engine.Planner::plan engine.Sharing::find engine.Sharing::keep
+          codec.Reader::readWhole codec.Watch::failIfChanged engine.Caller::call engine.WireTasks::outcome
+          engine.WireTasks::task engine.Held::open engine.Held::rope engine.JoinMaker::ofJoin
+          engine.JoinMaker::ofRange engine.Planner::buildRarer engine.Planner::encode engine.Planner::label
+          engine.Planner::node engine.Planner::plan engine.OpenSharedTasks::find engine.OpenSharedTasks::keep
           engine.StepRunner::allowanceSpent engine.StepRunner::report sandbox.Meter::refill\
           """
               .split("\\s"));

@@ -3,7 +3,7 @@ package quarry.runtime.worker;
 import com.google.protobuf.ByteString;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import quarry.runtime.codec.Shelf;
+import quarry.runtime.codec.PayloadCache;
 import quarry.runtime.engine.Depot;
 import quarry.runtime.sandbox.StepStopped;
 import quarry.wire.FromWorker;
@@ -13,13 +13,13 @@ import quarry.wire.Payload;
 final class PipedDepot implements Depot {
   private final long run;
   private final PeerPipe peer;
-  private final Shelf shelf;
+  private final PayloadCache cache;
   private final BlockingQueue<ByteString> answers = new LinkedBlockingQueue<>();
 
-  PipedDepot(long run, PeerPipe peer, Shelf shelf) {
+  PipedDepot(long run, PeerPipe peer, PayloadCache cache) {
     this.run = run;
     this.peer = peer;
-    this.shelf = shelf;
+    this.cache = cache;
   }
 
   void deliver(ByteString bytes) {
@@ -49,7 +49,7 @@ final class PipedDepot implements Depot {
   }
 
   @Override
-  public Shelf shelf() {
-    return shelf;
+  public PayloadCache cache() {
+    return cache;
   }
 }

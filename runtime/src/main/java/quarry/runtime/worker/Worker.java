@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import quarry.runtime.codec.Shelf;
+import quarry.runtime.codec.PayloadCache;
 import quarry.runtime.confine.Confinement;
 import quarry.runtime.sandbox.MachineErrors;
 import quarry.runtime.sandbox.StepThread;
@@ -31,7 +31,7 @@ public final class Worker {
 
   private final Nursery nursery = new Nursery();
   private final PeerPipe peer = new PeerPipe();
-  private final Shelf shelf = new Shelf(Runtime.getRuntime().maxMemory() / 16);
+  private final PayloadCache cache = new PayloadCache(Runtime.getRuntime().maxMemory() / 16);
   private final Map<Long, PipedProgram> programs = new HashMap<>();
   private final Map<ByteString, Memory> memories = new ConcurrentHashMap<>();
   private final Map<Long, WorkerRun> runs = new ConcurrentHashMap<>();
@@ -74,7 +74,7 @@ public final class Worker {
     ToWorker.Run order = message.getRun();
     PipedProgram program = Objects.requireNonNull(programs.get(order.getProgram()));
     MemoryGauge memory = new MemoryGauge(bytes -> nursery.allocated(bytes, runs.size()));
-    WorkerRun run = new WorkerRun(order, program, peer, shelf, memory);
+    WorkerRun run = new WorkerRun(order, program, peer, cache, memory);
     Memory found = memories.computeIfAbsent(order.getJob(), _ -> new Memory());
     runs.put(order.getRun(), run);
     threads.execute(this::serve);

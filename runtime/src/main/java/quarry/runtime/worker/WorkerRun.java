@@ -5,7 +5,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.codec.Shelf;
+import quarry.runtime.codec.PayloadCache;
 import quarry.runtime.engine.Host;
 import quarry.runtime.engine.LargeRoot;
 import quarry.runtime.engine.Limits;
@@ -41,12 +41,16 @@ final class WorkerRun implements Host {
 
   /** Make it on the thread that will run it. */
   WorkerRun(
-      ToWorker.Run first, PipedProgram program, PeerPipe peer, Shelf shelf, MemoryGauge memory) {
+      ToWorker.Run first,
+      PipedProgram program,
+      PeerPipe peer,
+      PayloadCache cache,
+      MemoryGauge memory) {
     this.first = first;
     this.program = program;
     this.peer = peer;
     this.memory = memory;
-    depot = new PipedDepot(first.getRun(), peer, shelf);
+    depot = new PipedDepot(first.getRun(), peer, cache);
     leash.setRestarts(first.getRestarts());
   }
 

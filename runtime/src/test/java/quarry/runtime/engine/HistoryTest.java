@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quarry.model.Join;
-import quarry.runtime.codec.Shelf;
+import quarry.runtime.codec.PayloadCache;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.TestJobs;
 import quarry.runtime.sandbox.Meter;
@@ -166,10 +166,10 @@ class HistoryTest {
     return join.result();
   }
 
-  /** A loaded program, one job's memory and a shelf. */
+  /** A loaded program, one job's memory and a cache. */
   private final class Worker implements Depot {
     final Program program;
-    private final Shelf shelf = new Shelf(4 << 20);
+    private final PayloadCache cache = new PayloadCache(4 << 20);
 
     Worker(JobPackage job) throws Exception {
       this(TestJobs.load(job));
@@ -252,8 +252,8 @@ class HistoryTest {
     }
 
     @Override
-    public Shelf shelf() {
-      return shelf;
+    public PayloadCache cache() {
+      return cache;
     }
   }
 

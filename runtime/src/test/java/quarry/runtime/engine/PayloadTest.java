@@ -22,7 +22,7 @@ import quarry.model.Join;
 import quarry.model.Named;
 import quarry.model.Piece;
 import quarry.model.Rope;
-import quarry.runtime.codec.Shelf;
+import quarry.runtime.codec.PayloadCache;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.MemoryDepot;
 import quarry.runtime.job.PlainRun;
@@ -94,14 +94,14 @@ class PayloadTest {
     final Set<Task> tasks = new HashSet<>();
     final Program program;
     final IntSupplier calls;
-    final Shelf shelf;
+    final PayloadCache cache;
     int largestBytes;
     List<Payload> given = List.of();
 
-    Run(Program program, IntSupplier calls, long shelfBytes) {
+    Run(Program program, IntSupplier calls, long cacheBytes) {
       this.program = program;
       this.calls = calls;
-      shelf = new Shelf(shelfBytes);
+      cache = new PayloadCache(cacheBytes);
     }
 
     Outcome solve(Task task) {
@@ -143,8 +143,8 @@ class PayloadTest {
     }
 
     @Override
-    public Shelf shelf() {
-      return shelf;
+    public PayloadCache cache() {
+      return cache;
     }
   }
 

@@ -16,7 +16,7 @@ import quarry.wire.Vertex;
  * Puts a {@link SlotMark} on each value that several nodes of one step wait for. A list of the mark
  * and the value does that, so it takes no task, and any join can make it.
  */
-final class SharedValues {
+final class SlotMarking {
   /** A node waits for the value as its input with that index. */
   private record Use(Node node, int index) {}
 
@@ -24,7 +24,7 @@ final class SharedValues {
   private final IdentityHashMap<Node, Holders.@Nullable Scope> scopes;
   private final Map<Node, List<Use>> uses = new LinkedHashMap<>();
 
-  SharedValues(Planner planner, IdentityHashMap<Node, Holders.@Nullable Scope> scopes) {
+  SlotMarking(Planner planner, IdentityHashMap<Node, Holders.@Nullable Scope> scopes) {
     this.planner = planner;
     this.scopes = scopes;
   }

@@ -6,10 +6,10 @@ import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-class OblivionTest {
+class EvictionTest {
   @Test
   void aWalkOfAnyLengthKeepsFewAnswersAndTheCostliestAmongThem() {
-    Oblivion<Integer> oblivion = new Oblivion<>(10);
+    Eviction<Integer> oblivion = new Eviction<>(10);
     Set<Integer> kept = new HashSet<>();
     // The subtrees of a binary tree, in the order in which they end.
     for (int leaf = 1; leaf < 1 << 20; leaf++) {

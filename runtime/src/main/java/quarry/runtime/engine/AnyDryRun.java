@@ -10,14 +10,14 @@ import quarry.wire.Vertex;
  * unchanged. A batch after a change would make tasks that a plain loop never makes, and a true one
  * would outweigh the failure. The parts double in size, so an early true task still ends the join.
  */
-final class Rehearsal {
+final class AnyDryRun {
   private static final long MAX_FUEL = 1_000 * Meter.FUEL_PER_MILLI;
 
   private final Range.Indexed range;
   private final IntFunction<?> maker;
   private final Planner planner;
 
-  Rehearsal(Range.Indexed range, IntFunction<?> maker, Planner planner) {
+  AnyDryRun(Range.Indexed range, IntFunction<?> maker, Planner planner) {
     this.range = range;
     this.maker = maker;
     this.planner = planner;
@@ -26,18 +26,20 @@ final class Rehearsal {
   /** The gate over the rehearsed part of the range, and the rest. */
   Node plan() {
     Rope before = state();
-    long wanted = Math.max(range.from, Making.batchOf(range.maker));
+    long wanted = Math.max(range.from, JoinMaker.batchOf(range.maker));
     int end = (int) Math.min(range.to, range.from + wanted);
     int batch =
         callFrom(
-            range.from, Math.min(end - range.from, Making.batchOf(range.maker)), Making.BATCH_FUEL);
+            range.from,
+            Math.min(end - range.from, JoinMaker.batchOf(range.maker)),
+            JoinMaker.BATCH_FUEL);
     if (!state().isSameAs(before)) {
-      throw Making.changesLate(maker, planner);
+      throw JoinMaker.changesLate(maker, planner);
     }
     int next = range.from + batch;
     while (next < end && Meter.current().used() < MAX_FUEL) {
       int calls = Math.min(end - next, batch);
-      if (callFrom(next, calls, 4 * Making.BATCH_FUEL) < calls || !state().isSameAs(before)) {
+      if (callFrom(next, calls, 4 * JoinMaker.BATCH_FUEL) < calls || !state().isSameAs(before)) {
         break;
       }
       next += calls;

@@ -21,7 +21,7 @@ import quarry.runtime.sandbox.Identity;
  *
  * @param byIdentity whether the job has one
  */
-record Likeness(boolean byIdentity) {
+record Equivalence(boolean byIdentity) {
   private static final int HASHED_LEVELS = 3;
 
   /** Two objects, by their identities. */

@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
  * What one of the JDK's objects holds and has no getter for. Its serial form is the only public way
  * to learn that. Nothing is written or read back, and the objects that it holds are not entered.
  */
-final class Insides extends ObjectOutputStream {
+final class SerialForm extends ObjectOutputStream {
   private final List<Object> objects = new ArrayList<>();
   private Class<?> enumClass = Enum.class;
 
-  private Insides(Object object) throws IOException {
+  private SerialForm(Object object) throws IOException {
     super(OutputStream.nullOutputStream());
     enableReplaceObject(true);
     writeObject(object);
@@ -32,8 +32,8 @@ final class Insides extends ObjectOutputStream {
     return read(object).enumClass;
   }
 
-  private static Insides read(Object object) {
-    try (Insides insides = new Insides(object)) {
+  private static SerialForm read(Object object) {
+    try (SerialForm insides = new SerialForm(object)) {
       return insides;
     } catch (IOException e) {
       throw new UncheckedIOException("writing to nowhere", e);

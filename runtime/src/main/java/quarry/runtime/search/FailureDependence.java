@@ -7,26 +7,26 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Join;
-import quarry.runtime.search.Circuit.Question;
+import quarry.runtime.search.CyclicProbe.Question;
 import quarry.wire.Outcome;
 
 /**
- * Finds whether a probe that a {@link Circuit} has left open depends on a position that fails or
- * lies too deep. Endless play is a draw, so only the player who needs more than 0 has to force
+ * Finds whether a probe that a {@link CyclicProbe} has left open depends on a position that fails
+ * or lies too deep. Endless play is a draw, so only the player who needs more than 0 has to force
  * anything. It depends on such positions if that player could do so, were they all wins.
  */
-final class Doubt {
+final class FailureDependence {
   /** For each open question, how many more of its open inputs that player has to win. */
   private final Map<Goal, Integer> missing = new HashMap<>();
 
   private final Map<Goal, Outcome> wonBy = new HashMap<>();
   private final ArrayDeque<Goal> news = new ArrayDeque<>();
 
-  private Doubt() {}
+  private FailureDependence() {}
 
   /** The failure that it depends on, or {@link Join#ENDLESS} for a line that is too long. */
   static @Nullable Outcome about(Question root) {
-    Doubt doubt = new Doubt();
+    FailureDependence doubt = new FailureDependence();
     doubt.survey(root);
     doubt.spread();
     return doubt.wonBy.get(root);

@@ -14,7 +14,7 @@ import quarry.wire.Vertex;
  * Solves a shared task that leads into a cycle or past the limit on depth, with {@link Fixpoint}.
  * Its calls and nodes are those of any step. All that it finds goes into the table.
  */
-final class Knot {
+final class CycleSolver {
   /** The step that it is part of. */
   interface Step {
     /** Makes a call with no regard to the limit on depth. Null if it was given up. */
@@ -36,7 +36,7 @@ final class Knot {
   private final Step step;
   private final SharedTable table;
   private final Codec codec;
-  private final Sharing.Open task;
+  private final OpenSharedTasks.Open task;
   private final Map<Key, Call> shared = new HashMap<>();
   private @Nullable Part root;
   private boolean usesTable;
@@ -44,7 +44,7 @@ final class Knot {
   /** It has come to something that cannot be done inline. */
   private boolean isStuck;
 
-  Knot(Step step, SharedTable table, Codec codec, Sharing.Open task) {
+  CycleSolver(Step step, SharedTable table, Codec codec, OpenSharedTasks.Open task) {
     this.step = step;
     this.table = table;
     this.codec = codec;
@@ -52,7 +52,7 @@ final class Knot {
   }
 
   /** Unless it is {@code exact}, it may give {@link Verdict#UNSURE}. */
-  Verdict untie(boolean exact) {
+  Verdict solve(boolean exact) {
     int levels = Limits.MAX_TASK_DEPTH - task.depth;
     return exact
         ? Fixpoint.solve(this::begin, levels, this::stops)

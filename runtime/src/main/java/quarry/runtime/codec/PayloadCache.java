@@ -12,7 +12,7 @@ import quarry.wire.Payload;
  * The payloads that steps have lately made or read, up to a cap, for any thread. An array is kept
  * decoded, so code that only reads it gets it with no copy, and passes it on with no new hash.
  */
-public final class Shelf {
+public final class PayloadCache {
   /** An array belongs to the code that has seen it, so that no job can ever spoil another's. */
   private record Key(@Nullable Object job, @Nullable Class<?> element, List<Payload> names) {}
 
@@ -25,7 +25,7 @@ public final class Shelf {
 
   private long keptBytes;
 
-  public Shelf(long maxBytes) {
+  public PayloadCache(long maxBytes) {
     this.maxBytes = maxBytes;
   }
 

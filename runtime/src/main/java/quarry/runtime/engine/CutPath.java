@@ -11,7 +11,7 @@ import quarry.runtime.search.Paths;
  * that line is run even if its value is known. Beside the line no limit on the frontier applies,
  * since nothing there is part of the graph.
  */
-final class Line {
+final class CutPath {
   /** Lower nodes are left out of a cut if what they have found is kept anyway. */
   private static final int USUAL_FRAMES = 32;
 
@@ -26,7 +26,7 @@ final class Line {
   /** Shared tasks are split only once they have taken this long. */
   private static final long WHOLE_NANOS = 100_000_000;
 
-  private final Sharing sharing;
+  private final OpenSharedTasks sharing;
   private int[] given = {};
 
   /** How many nodes at the bottom of the stack are at the given inputs. */
@@ -37,7 +37,7 @@ final class Line {
 
   private long unsavedWhenCrowded;
 
-  Line(Sharing sharing) {
+  CutPath(OpenSharedTasks sharing) {
     this.sharing = sharing;
   }
 

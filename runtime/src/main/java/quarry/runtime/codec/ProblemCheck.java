@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.HashTables;
 
 /** Finds all that could change in a search's problem, which many calls share. */
-final class ReadOnly {
-  private ReadOnly() {}
+final class ProblemCheck {
+  private ProblemCheck() {}
 
   /** All in a decoded value. Throws {@link TaskFailure} if anything but an array can change. */
   static Set<Object> objectsOf(Object problem, Schema schema) {

@@ -10,13 +10,13 @@ import org.jspecify.annotations.Nullable;
 import quarry.model.Piece;
 import quarry.model.Rope;
 import quarry.runtime.codec.Codec;
-import quarry.runtime.codec.Shelf;
+import quarry.runtime.codec.PayloadCache;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;
 import quarry.wire.Task;
 
 /** Takes a step's task off the wire, and puts what its report holds on it. */
-final class Cargo {
+final class WireTasks {
   private static final int LIFT_BYTES = 1 + 2 * Integer.BYTES;
 
   final Codec codec;
@@ -34,7 +34,7 @@ final class Cargo {
   /** The {@link Node#base} of the step's task. */
   int base;
 
-  Cargo(Codec codec, Depot depot) {
+  WireTasks(Codec codec, Depot depot) {
     this.codec = codec;
     this.depot = depot;
   }
@@ -61,8 +61,8 @@ final class Cargo {
         .build();
   }
 
-  Shelf shelf() {
-    return depot.shelf();
+  PayloadCache cache() {
+    return depot.cache();
   }
 
   boolean isLifted() {
@@ -71,7 +71,7 @@ final class Cargo {
 
   Rope unload(ByteString wire) {
     return Rope.parse(
-        wire, (role, name) -> depot.shelf().piece(role, name, codec, () -> depot.read(name)));
+        wire, (role, name) -> depot.cache().piece(role, name, codec, () -> depot.read(name)));
   }
 
   /** Names the payloads, and stores none. */
@@ -126,7 +126,7 @@ final class Cargo {
       if (stored.add(piece.name())) {
         ByteString bytes = piece.bytes();
         depot.write(piece.name(), bytes);
-        depot.shelf().keep(piece, bytes, codec);
+        depot.cache().keep(piece, bytes, codec);
       }
     }
   }

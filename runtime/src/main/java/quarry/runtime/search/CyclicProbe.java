@@ -14,7 +14,7 @@ import quarry.wire.SearchTask;
  * Answers a probe whose lines go round in circles or past the limit on plies, with {@link
  * Fixpoint}. All that it finds goes into the tables.
  */
-final class Circuit {
+final class CyclicProbe {
   private static final Object[] NONE = {};
 
   /** With no table, it keeps so many of the latest answers of each size that met no cycle. */
@@ -32,12 +32,12 @@ final class Circuit {
   private boolean usesTables;
 
   /** Null unless it is retracing. */
-  private @Nullable Oblivion<Key> oblivion;
+  private @Nullable Eviction<Key> oblivion;
 
   /** The number nearest to 0 for which every question so far would have gone the same way. */
   private int nearestAlike;
 
-  Circuit(SearchStep step, Visit visit, BooleanSupplier stops) {
+  CyclicProbe(SearchStep step, Visit visit, BooleanSupplier stops) {
     this.step = step;
     this.visit = visit;
     this.stops = stops;
@@ -55,7 +55,7 @@ final class Circuit {
 
   /** For a probe of a game's first position. It uses no table, so all peers find the same. */
   Verdict retrace(Object start, SearchTask.Probe probe) {
-    oblivion = new Oblivion<>(KEPT_PER_TIER);
+    oblivion = new Eviction<>(KEPT_PER_TIER);
     nearestAlike = probe.getAbove() < 0 ? -1 : 0;
     root = begin(start, probe.getAbove(), false);
     if (probe.getTo() > 0) {
@@ -230,7 +230,7 @@ final class Circuit {
     }
 
     /** What is forgotten follows from the walk alone, so all peers still find the same. */
-    private void forgetIfPlain(Key own, Oblivion<Key> oblivion) {
+    private void forgetIfPlain(Key own, Eviction<Key> oblivion) {
       isPlain = inputs.stream().allMatch(input -> ((Question) input).isPlain);
       Key old = isPlain ? oblivion.note(own, step.calls.visits - visitsBefore) : null;
       if (old != null) {

@@ -13,7 +13,7 @@ import java.util.Set;
 import quarry.api.SharedTask;
 
 /** Tells from a shared task's declared types whether it needs a {@link Loan}. */
-final class Returns {
+final class ValueTypes {
   private static final Set<Class<?>> BOXES =
       Set.of(
           Void.class,
@@ -32,7 +32,7 @@ final class Returns {
   /** The classes whose objects the job could tell from copies. {@code Object} stands for any. */
   private final Set<Class<?>> held = new HashSet<>();
 
-  private Returns(Type type, boolean comparesObjects) {
+  private ValueTypes(Type type, boolean comparesObjects) {
     this.comparesObjects = comparesObjects;
     add(type);
   }
@@ -40,9 +40,9 @@ final class Returns {
   /** Whether the task's value may hold one of the task's objects that is not as good as a copy. */
   static boolean mayGiveBack(Class<?> task, boolean comparesObjects) {
     try {
-      Set<Class<?>> given = new Returns(task, comparesObjects).held;
+      Set<Class<?>> given = new ValueTypes(task, comparesObjects).held;
       Set<Class<?>> gives =
-          new Returns(Conformance.valueType(task, SharedTask.class), comparesObjects).held;
+          new ValueTypes(Conformance.valueType(task, SharedTask.class), comparesObjects).held;
       return given.stream()
           .anyMatch(one ->
               gives.stream()

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Chooses the answers that a long walk forgets, from the walk alone. Of those that took about as
  * many visits it keeps the latest, so a costly one outlasts any number of easy ones.
  */
-final class Oblivion<K> {
+final class Eviction<K> {
   /** Each tier's answers took up to 64 times the visits of the one before. */
   private static final int BITS_PER_TIER = 6;
 
@@ -19,7 +19,7 @@ final class Oblivion<K> {
   private final List<ArrayDeque<K>> tiers =
       Stream.generate(() -> new ArrayDeque<K>(0)).limit(TIERS).toList();
 
-  Oblivion(int keptPerTier) {
+  Eviction(int keptPerTier) {
     this.keptPerTier = keptPerTier;
   }
 

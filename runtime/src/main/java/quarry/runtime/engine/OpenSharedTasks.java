@@ -3,13 +3,13 @@ package quarry.runtime.engine;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.api.SharedTask;
-import quarry.runtime.search.Trail;
+import quarry.runtime.search.CallStack;
 
 /**
  * Follows the {@link SharedTask}s that a step has under way. It gives a known outcome in place of a
  * call, keeps new ones, and sees where the recursion goes round in circles or too deep.
  */
-final class Sharing {
+final class OpenSharedTasks {
   /** What is to be done about a call. */
   enum Way {
     /** Make it. */
@@ -65,13 +65,13 @@ final class Sharing {
   long savedFuel;
 
   private long stake;
-  private final Trail trail = new Trail();
+  private final CallStack trail = new CallStack();
   private @Nullable Open innermost;
 
   /** The depth of the deepest call for the innermost shared task. */
   private int deepest;
 
-  Sharing(Program program) {
+  OpenSharedTasks(Program program) {
     table = new SharedTable(program);
   }
 

@@ -10,11 +10,11 @@ import quarry.wire.Vertex;
 /**
  * Writes the graph that a search's step leaves. Each method adds a vertex, and gives its number.
  */
-final class Sketch {
+final class GraphWriter {
   private final Engine engine;
   private final Graph.Builder graph = Graph.newBuilder();
 
-  Sketch(Engine engine) {
+  GraphWriter(Engine engine) {
     this.engine = engine;
   }
 

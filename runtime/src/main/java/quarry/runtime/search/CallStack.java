@@ -3,7 +3,7 @@ package quarry.runtime.search;
 import java.util.Arrays;
 
 /** The fingerprints of what is under way, innermost last. One that comes twice closes a cycle. */
-public final class Trail {
+public final class CallStack {
   private static final int BUCKETS = 4096;
 
   // Places count from 1. Each bucket has its latest place, and each place the one before it.

@@ -13,8 +13,8 @@ import quarry.wire.SearchTask;
 import quarry.wire.Task;
 
 /** Makes a failure's task a task of the mended job. Its payloads have been read in. */
-public final class Mending {
-  private Mending() {}
+public final class MendedTasks {
+  private MendedTasks() {}
 
   public static Task translate(Task failed, Translation translation) {
     Task.Builder task = failed.toBuilder();

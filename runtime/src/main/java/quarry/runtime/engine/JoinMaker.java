@@ -27,7 +27,7 @@ import quarry.wire.Vertex;
  * the rest can be made anywhere. Its batches grow with its size, so that unpacking it costs each
  * task little.
  */
-final class Making {
+final class JoinMaker {
   private static final int MIN_BATCH = 64;
   private static final int MAKER_BYTES_PER_TASK = 8;
 
@@ -52,7 +52,7 @@ final class Making {
   /** A range of one task fails with its maker's exception, which is how that is replayed. */
   private boolean alone;
 
-  private Making(
+  private JoinMaker(
       Vertex.Kind gate, @Nullable Object maker, @Nullable Body packed, int from, Planner planner) {
     if (!(maker instanceof IntFunction<?> function)) {
       throw TaskFailure.mistake("the function that makes a join's tasks is null");
@@ -77,7 +77,7 @@ final class Making {
     Body packed = packIfItCanTravel(maker, planner);
     // What it captures stays in memory, and is not counted again for the tasks that share it.
     planner.add(packed == null ? 0 : packed.size() - planner.taskCodec.repeatedBytes(), 0);
-    Making making = new Making(gate, maker, packed, 0, planner);
+    JoinMaker making = new JoinMaker(gate, maker, packed, 0, planner);
     if (packed != null) {
       making.makeBatch(Math.min(count, batchOf(packed)));
       making.dealOut(count, packed.parcel().objects >= count);
@@ -95,9 +95,9 @@ final class Making {
 
   /** The gate for a range that is not wide. */
   static Node ofRange(Range.Indexed range, @Nullable Object maker, Planner planner) {
-    Making making = new Making(range.gate, maker, range.maker, range.from, planner);
+    JoinMaker making = new JoinMaker(range.gate, maker, range.maker, range.from, planner);
     if (range.batch() == Range.Indexed.UNREHEARSED) {
-      return new Rehearsal(range, making.maker, planner).plan();
+      return new AnyDryRun(range, making.maker, planner).plan();
     }
     making.alone = range.to - range.from == 1;
     making.makeBatch(range.to);
