@@ -62,6 +62,7 @@ final class AnyDryRun {
     long fuelBefore = Meter.current().used();
     int calls = 0;
     do {
+      Meter.current().forgetPerTask();
       try {
         var _ = maker.apply(index + calls);
       } catch (Throwable ofThatTask) {

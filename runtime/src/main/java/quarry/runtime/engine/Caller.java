@@ -100,7 +100,6 @@ final class Caller {
         result = proofread(result);
       }
       if (use != Body.CHECK) {
-        meter.endTask(result instanceof Node);
         meter.throwIfStopped();
       }
       bytes = planner.bytes;
@@ -145,13 +144,16 @@ final class Caller {
       throw new Malformed("a task is null");
     }
     Object step;
+    Object given = use == Body.RUN || use == Body.SOLVE ? null : Held.open(input, taskCodec);
+    // Decoding may have run the job's hash codes and comparators.
+    meter.forgetPerTask();
     if (use == Body.RUN) {
       step = ((Task<?>) code).run();
     } else if (use == Body.RESUME) {
-      step = ((Continuation<Object, ?>) code).resume(Held.open(input, taskCodec));
+      step = ((Continuation<Object, ?>) code).resume(given);
     } else if (use == Body.SOLVE) {
       step = ((CheckedTask<?, ?>) code).solve();
-    } else if (Held.open(input, taskCodec) instanceof List<?> pair && pair.size() == 2) {
+    } else if (given instanceof List<?> pair && pair.size() == 2) {
       step = ((Continuation.OfTwo<Object, Object, ?>) code).resume(pair.get(0), pair.get(1));
     } else {
       throw new Malformed("a task that waits for two values got something else");
@@ -232,6 +234,7 @@ final class Caller {
     try {
       Object contents = codec.decodeUntrusted(value, Style.CONTENTS);
       codec.decodeUntrusted(witnessed.bytes(), Style.VALUE);
+      meter.forgetPerTask();
       boolean accepted =
           Conformance.fits(contents, task.getClass(), CheckedTask.class, 0)
               && ((CheckedTask<Object, Object>) task).check(contents, claim.witness());

@@ -198,6 +198,7 @@ final class JoinMaker {
   private void makeNext() {
     int index = from + tasks.size();
     Object task;
+    Meter.current().forgetPerTask();
     try {
       task = maker.apply(index);
     } catch (Throwable thrown) {

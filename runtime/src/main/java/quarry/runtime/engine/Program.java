@@ -24,10 +24,10 @@ import quarry.wire.Task;
 /** A job's loaded code and its inputs. Any number of steps may share it. */
 public record Program(JobCode code, Codec codec, SortedMap<String, byte[]> inputs, Memory memory) {
   /** Changes whenever the encoding, the fuel or the limits do. */
-  public static final int REVISION = 3;
+  public static final int REVISION = 4;
 
   /**
-   * What a job pins: 25003 is revision 3 on JDK 25. Another feature release may sort with other
+   * What a job pins: 25004 is revision 4 on JDK 25. Another feature release may sort with other
    * comparisons, or know other characters.
    */
   public static final int RUNTIME_VERSION = Runtime.version().feature() * 1000 + REVISION;
@@ -65,7 +65,6 @@ public record Program(JobCode code, Codec codec, SortedMap<String, byte[]> input
   public Task root(Object task) {
     ByteString body =
         Body.rope(task, task instanceof CheckedTask ? Body.CHECKED : Body.RUN, codec).bytes();
-    Meter.current().endTask(true);
     return Task.newBuilder().setBody(body).build();
   }
 

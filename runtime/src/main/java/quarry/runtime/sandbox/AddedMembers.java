@@ -30,11 +30,17 @@ import java.util.Map;
 import java.util.Set;
 import quarry.runtime.sandbox.RecordMethods.Component;
 
-/** The members that the sandbox adds to a job's class: for records, copies, hash codes and text. */
+/**
+ * The members that the sandbox adds to a job's class: for records, freezing, hash codes and text.
+ */
 final class AddedMembers {
-  static final String HASH_FIELD = JobClass.RESERVED + "hash";
+  /** The method that stops a write to a field of a frozen object. */
+  static final String BARRIER = JobClass.RESERVED + "writing";
 
-  static final String ONLY_ONE_FIELD = JobClass.RESERVED + "onlyOne";
+  /** The field, and the methods of {@link JobInstance}. */
+  private static final String WORD = JobClass.RESERVED + "word";
+
+  private static final String ONLY_ONE_FIELD = JobClass.RESERVED + "onlyOne";
 
   private static final String HASH_METHOD = JobClass.RESERVED + "inheritedHash";
   private static final int ACCESS = ClassFile.ACC_PUBLIC | ClassFile.ACC_SYNTHETIC;
@@ -48,8 +54,7 @@ final class AddedMembers {
           AbstractSet.class,
           AbstractQueue.class,
           AbstractSequentialList.class,
-          AbstractMap.class,
-          AbstractMap.SimpleImmutableEntry.class);
+          AbstractMap.class);
 
   private final JobClass type;
   private final ClassDesc self;
@@ -71,7 +76,11 @@ final class AddedMembers {
     if (type.isRecord()) {
       return List.of(Platform.describe(isSingle() ? Identity.Single.class : JobRecord.class));
     }
-    return isCopiable() ? List.of(Platform.describe(JobObject.class)) : List.of();
+    ClassDesc instance = Platform.describe(JobInstance.class);
+    if (inheritsNoState()) {
+      return List.of(instance, Platform.describe(JobObject.class));
+    }
+    return isRoot ? List.of(instance) : List.of();
   }
 
   private boolean isSingle() {
@@ -117,21 +126,40 @@ final class AddedMembers {
       writeRecordMembers(out, components());
       writeRecordCopy(out, components());
       writeRecordShow(out, components());
-    } else if (needsHashAndText()) {
+    } else if (isRoot) {
+      writeWord(out);
+    }
+    if (needsHashAndText()) {
       writeHashAndText(out);
     }
-    if (travelsWhole()) {
+    if (travels()) {
       writeBlankConstructor(out);
     }
-    if (isCopiable()) {
-      MethodTypeDesc toObject = MethodTypeDesc.of(CD_Object);
-      ClassDesc superclass = Platform.describe(platformSuperclass);
-      out.withMethodBody(
-          JobClass.RESERVED + "copy",
-          toObject,
-          ACCESS,
-          code -> code.aload(0).invokespecial(superclass, "clone", toObject).areturn());
-    }
+  }
+
+  private void writeWord(ClassBuilder out) {
+    int access = ACCESS | ClassFile.ACC_FINAL;
+    out.withField(WORD, CD_int, ClassFile.ACC_PRIVATE | ClassFile.ACC_SYNTHETIC);
+    out.withMethodBody(WORD, TO_INT, access, code -> loadWord(code).ireturn());
+    out.withMethodBody(
+        WORD,
+        MethodTypeDesc.of(CD_void, CD_int),
+        access,
+        code -> code.aload(0).iload(1).putfield(self, WORD, CD_int).return_());
+    out.withMethodBody(
+        BARRIER,
+        MTD_void,
+        access,
+        code ->
+            loadWord(code)
+                .ifThen(
+                    Opcode.IFLT,
+                    marked -> Support.call(marked.aload(0), Frozen.class, "writingField"))
+                .return_());
+  }
+
+  private CodeBuilder loadWord(CodeBuilder code) {
+    return code.aload(0).getfield(self, WORD, CD_int);
   }
 
   /** Stands in for {@code super.hashCode()} or {@code super.toString()} when it is the JDK's. */
@@ -168,13 +196,12 @@ final class AddedMembers {
    * Whether it is a comparator or a collection whose state is all in the job's fields. A subclass
    * is only if it is the author's, since a library's hierarchy may hold much that cannot travel.
    */
-  private boolean travelsWhole() {
+  private boolean travels() {
     JobClass parent = classes.find(type.superName);
     if (parent != null) {
-      return classes.isAuthors(type.name) && new AddedMembers(parent, classes).travelsWhole();
+      return classes.isAuthors(type.name) && new AddedMembers(parent, classes).travels();
     }
-    return isCopiable()
-        && !Map.Entry.class.isAssignableFrom(platformSuperclass)
+    return inheritsNoState()
         && classes.ancestry(type).platform().stream()
             .anyMatch(it ->
                 it == Comparator.class
@@ -182,7 +209,7 @@ final class AddedMembers {
                     || Map.class.isAssignableFrom(it));
   }
 
-  private boolean isCopiable() {
+  private boolean inheritsNoState() {
     return isRoot && STATELESS.contains(platformSuperclass);
   }
 
@@ -197,43 +224,30 @@ final class AddedMembers {
         || Map.Entry.class.isAssignableFrom(platformSuperclass);
   }
 
-  /** Writes the start of a constructor. See {@link IdentityHashes}. */
-  void writeNewObject(CodeBuilder code, boolean hasMemos) {
-    if (needsHashAndText() && !inheritsHashOfContents() && (hasMemos || travelsWhole())) {
-      code.aload(0).loadConstant(travelsWhole() ? 1 : 0);
-      Support.call(code, IdentityHashes.class, "ofNewObject").putfield(self, HASH_FIELD, CD_int);
-    }
-  }
-
   private void writeHashAndText(ClassBuilder out) {
-    boolean byContent = inheritsHashOfContents();
-    if (!byContent) {
-      out.withField(HASH_FIELD, CD_int, ClassFile.ACC_PRIVATE | ClassFile.ACC_SYNTHETIC);
-    }
-    out.withMethodBody(
-        HASH_METHOD,
-        TO_INT,
-        ACCESS,
-        code -> {
-          if (byContent) {
-            Support.call(code, Hashes.class, "collectionBegins");
-            Support.call(code.aload(0), Hashes.class, "inheritedHash").swap();
-            Support.call(code, Hashes.class, "collectionEnds").ireturn();
-            return;
-          }
-          code.aload(0).getfield(self, HASH_FIELD, CD_int);
-          code.ifThen(
-              Opcode.IFLE,
-              unsettled -> {
-                unsettled.aload(0).dup().getfield(self, HASH_FIELD, CD_int);
-                Support.call(unsettled, IdentityHashes.class, "needed")
-                    .putfield(self, HASH_FIELD, CD_int);
-              });
-          code.aload(0).getfield(self, HASH_FIELD, CD_int);
-          code.loadConstant(Integer.MAX_VALUE).iand().ireturn();
-        });
+    out.withMethodBody(HASH_METHOD, TO_INT, ACCESS, this::writeInheritedHash);
     overrideUnlessDeclared(out, "hashCode", CD_int);
     overrideUnlessDeclared(out, "toString", CD_String);
+  }
+
+  private void writeInheritedHash(CodeBuilder code) {
+    if (inheritsHashOfContents()) {
+      Support.call(code, Hashes.class, "collectionBegins");
+      Support.call(code.aload(0), Hashes.class, "inheritedHash").swap();
+      Support.call(code, Hashes.class, "collectionEnds");
+    } else if (travels()) {
+      // Each copy must have the code of its original.
+      Support.call(code.aload(0), Hashes.class, "ofClass");
+    } else {
+      loadWord(code)
+          .ifThen(
+              Opcode.IFEQ,
+              unset ->
+                  Support.call(unset.aload(0), Hashes.class, "nextHash")
+                      .putfield(self, WORD, CD_int));
+      loadWord(code).loadConstant(Integer.MAX_VALUE).iand();
+    }
+    code.ireturn();
   }
 
   private void overrideUnlessDeclared(ClassBuilder out, String name, ClassDesc result) {

@@ -4,7 +4,6 @@ import static java.lang.constant.ConstantDescs.INIT_NAME;
 
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
-import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.reflect.AccessFlag;
@@ -67,35 +66,15 @@ final class Callees {
         : alike.stream().filter(method -> !method.is(AccessFlag.ABSTRACT)).toList();
   }
 
-  /** Each of the job's methods that a call may run directly. */
-  List<JobClass.Method> possible(InvokeInstruction call) {
-    Checker.Use use = reach.checker.check(call);
-    if (use instanceof Checker.OwnCall(JobClass.Method named)) {
-      return !named.isVirtual() || call.opcode() == Opcode.INVOKESPECIAL
-          ? List.of(named)
-          : bySignature.getOrDefault(named.signature(), List.of()).stream()
-              .filter(method -> reach.classes.isSubtype(method.owner, named.owner))
-              .toList();
-    }
-    return List.of();
-  }
-
   /** Whether the JDK or the sandbox may run job code on behalf of this instruction. */
   boolean mayCallBack(Instruction instruction, Checker.Use use) {
-    return switch (use) {
-      case Checker.Call platform -> {
-        var call = (InvokeInstruction) instruction;
-        // Other constructors may call methods that the job overrides.
-        yield call.name().equalsString(INIT_NAME)
-            ? platform.owner() != Object.class && platform.owner() != Record.class
-            : !PlatformCall.operands(call, platform.owner()).stream().allMatch(Callees::isInert);
-      }
-      // Copying a static collection hashes its keys.
-      case Checker.OwnField(JobClass.Field field) ->
-          (field.is(AccessFlag.STATIC) || reach.classes.isEnum(field.owner()))
-              && !isInert(((FieldInstruction) instruction).typeSymbol());
-      default -> false;
-    };
+    if (!(use instanceof Checker.Call platform && instruction instanceof InvokeInstruction call)) {
+      return false;
+    }
+    // Other constructors may call methods that the job overrides.
+    return call.name().equalsString(INIT_NAME)
+        ? platform.owner() != Object.class && platform.owner() != Record.class
+        : !PlatformCall.operands(call, platform.owner()).stream().allMatch(Callees::isInert);
   }
 
   private static boolean isInert(ClassDesc type) {

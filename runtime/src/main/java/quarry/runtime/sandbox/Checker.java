@@ -19,7 +19,6 @@ import java.lang.reflect.Method;
 import java.util.AbstractList;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -44,31 +43,17 @@ final class Checker {
   record Call(Class<?> owner, Rule rule, @Nullable Method substitute) implements Use {}
 
   private final JobClasses classes;
-  private final Set<String> uninitialised;
-  private final Set<String> barred;
+  private final Map<String, String> uninitialised;
   private final Map<String, Use> calls = new HashMap<>();
 
-  /**
-   * The static fields of the {@code uninitialised} classes cannot be read, and the {@code barred}
-   * ones cannot be used at all.
-   */
-  Checker(JobClasses classes, Set<String> uninitialised, Set<String> barred) {
-    this.barred = barred;
+  /** {@code uninitialised} has the library classes whose initialisers failed, each with why. */
+  Checker(JobClasses classes, Map<String, String> uninitialised) {
     this.classes = classes;
     this.uninitialised = uninitialised;
   }
 
   boolean isUninitialised(JobClass type) {
-    return uninitialised.contains(type.name);
-  }
-
-  /** Whether it names a member of a barred class. */
-  boolean isBarred(Instruction instruction) {
-    return switch (instruction) {
-      case InvokeInstruction call -> barred.contains(call.owner().asInternalName());
-      case FieldInstruction access -> barred.contains(access.owner().asInternalName());
-      default -> false;
-    };
+    return uninitialised.containsKey(type.name);
   }
 
   Use check(Instruction instruction) {
@@ -106,21 +91,29 @@ final class Checker {
     };
   }
 
-  /** Plain Java runs a class's initialiser before any of its static methods or constructors. */
+  /**
+   * Plain Java runs a class's initialiser before any of its static methods or constructors, and one
+   * that failed here might have changed other classes there.
+   */
   private Use unlessBarred(Use use) {
-    return use instanceof OwnCall(JobClass.Method callee)
-            && (callee.is(AccessFlag.STATIC) || callee.name.equals("<init>"))
-            && !barred.isEmpty()
-            && classes.find(callee.owner.name) != null
-            && classes.ancestry(callee.owner).own().stream()
-                .anyMatch(type -> barred.contains(type.name))
-        ? new Forbidden(
-            "uses "
-                + callee.owner.displayName()
-                + ", whose initialiser changes another class's field, and either fails in a job or"
-                + " runs at a time that depends on the tasks: make the change in that class's own"
-                + " initialiser")
-        : use;
+    if (use instanceof OwnCall(JobClass.Method callee)
+        && (callee.is(AccessFlag.STATIC) || callee.name.equals("<init>"))
+        && classes.find(callee.owner.name) != null) {
+      for (JobClass type : Triggers.initialisedWith(callee.owner, classes)) {
+        if (isUninitialised(type) && !ReviewedLibraries.include(type.displayName())) {
+          return usesUninitialised(type.displayName(), type);
+        }
+      }
+    }
+    return use;
+  }
+
+  private Forbidden usesUninitialised(String what, JobClass type) {
+    return new Forbidden(
+        "uses "
+            + what
+            + ", whose initialiser cannot run in a job: "
+            + uninitialised.get(type.name));
   }
 
   private Use checkType(ClassDesc type) {
@@ -141,7 +134,7 @@ final class Checker {
         own == null ? null : classes.resolveField(own, name, access.type().stringValue());
     if (field != null) {
       return field.is(AccessFlag.STATIC) && isUninitialised(field.owner())
-          ? new Forbidden("uses " + field.id() + ", whose initialiser cannot run in a job")
+          ? usesUninitialised(field.id(), field.owner())
           : new OwnField(field);
     }
     if (own != null

@@ -17,6 +17,8 @@ import java.lang.constant.ClassDesc;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Writes the classes that really run. Each is built anew from the parts that were checked, so
@@ -26,19 +28,30 @@ final class ClassRewriter {
   private final Reach reach;
   private final FuelPlan.Planner planner;
   final StaticTypes statics;
-  private final StaticPlan staticPlan;
+  private final StaticLayout layout;
   private final ClassFile files;
 
-  ClassRewriter(Reach reach, Callees callees, StaticPlan staticPlan) {
-    this.staticPlan = staticPlan;
+  ClassRewriter(Reach reach, Callees callees) {
     this.reach = reach;
     planner = new FuelPlan.Planner(reach, callees);
+    layout = new StaticLayout(reach);
     statics = new StaticTypes(reach);
     files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(reach.classes::hierarchyOf));
   }
 
-  byte[] rewrite(JobClass type) {
-    return files.build(type.type(), out -> write(type, out));
+  /** The class files of the job and of its holders, by {@link Class#getName() name}. */
+  Map<String, byte[]> rewriteAll() {
+    Map<String, byte[]> classFiles = new TreeMap<>();
+    for (JobClass type : reach.present()) {
+      classFiles.put(type.displayName(), files.build(type.type(), out -> write(type, out)));
+      Holder holder = layout.holderOf(type);
+      if (holder != null) {
+        classFiles.put(
+            type.displayName() + PerTaskFields.HOLDER_SUFFIX,
+            files.build(holder.type, holder::write));
+      }
+    }
+    return classFiles;
   }
 
   private void write(JobClass type, ClassBuilder out) {
@@ -52,7 +65,7 @@ final class ClassRewriter {
             type.is(AccessFlag.INTERFACE)
                 ? (flags | ClassFile.ACC_ABSTRACT) & ~ClassFile.ACC_SUPER
                 : flags)
-        .withSuperclass(PlatformCall.extended(ClassDesc.ofInternalName(type.superName)))
+        .withSuperclass(PlatformCall.made(ClassDesc.ofInternalName(type.superName)))
         .withInterfaceSymbols(interfaces);
     type.model.elementStream().filter(ClassRewriter::isKept).forEach(out::with);
     type.fields.values().forEach(field -> writeField(field, out));
@@ -64,6 +77,7 @@ final class ClassRewriter {
       }
     }
     added.write(out);
+    layout.writeFlags(type, out);
   }
 
   private static boolean isKept(ClassElement element) {
@@ -76,7 +90,8 @@ final class ClassRewriter {
   }
 
   private void writeField(JobClass.Field field, ClassBuilder out) {
-    if (reach.classes.problemWith(field.model().fieldTypeSymbol()) == null) {
+    if (reach.classes.problemWith(field.type()) == null
+        && !(field.isStatic() && field.isPerTask())) {
       out.withField(
           field.model().fieldName().stringValue(),
           field.model().fieldTypeSymbol(),
@@ -89,7 +104,10 @@ final class ClassRewriter {
 
   private void writeMethod(JobClass.Method method, ClassBuilder out) {
     int flags =
-        method.model.flags().flagsMask() & ~(ClassFile.ACC_SYNCHRONIZED | ClassFile.ACC_NATIVE);
+        method == method.owner.perTaskInitialiser()
+            ? ClassFile.ACC_PUBLIC | ClassFile.ACC_STATIC | ClassFile.ACC_SYNTHETIC
+            : method.model.flags().flagsMask()
+                & ~(ClassFile.ACC_SYNCHRONIZED | ClassFile.ACC_NATIVE);
     if (Checker.isHashOrText(method.name, method.type) && !method.isVirtual()) {
       throw new IllegalArgumentException(method.name + " is static or private");
     }
@@ -111,7 +129,7 @@ final class ClassRewriter {
           method.name + JobClass.RESERVED,
           method.type,
           (flags & ClassFile.ACC_STATIC) | ClassFile.ACC_PRIVATE | ClassFile.ACC_SYNTHETIC,
-          code -> new MethodRewriter(method, reach, twin, statics, staticPlan, code).write());
+          code -> new MethodRewriter(method, reach, twin, statics, layout, code).write());
     }
   }
 
@@ -120,7 +138,7 @@ final class ClassRewriter {
       code.ldc(method.owner.place(method, 0) + " is native: write it in Java");
       Support.call(code, Guards.class, "forbidden").athrow();
     } else {
-      new MethodRewriter(method, reach, planner.of(method), statics, staticPlan, code).write();
+      new MethodRewriter(method, reach, planner.of(method), statics, layout, code).write();
     }
   }
 }

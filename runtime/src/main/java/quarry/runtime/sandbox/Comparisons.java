@@ -33,19 +33,15 @@ final class Comparisons {
         .anyMatch(method -> isOwnEquals(method) || comparesObjects(method, reach.classes));
   }
 
-  static boolean hasOwnEquals(JobClass record) {
-    return record.methods.values().stream().anyMatch(Comparisons::isOwnEquals);
-  }
-
   /** It may deny that a copy is equal, where the JDK's hash tables would not have asked. */
   private static boolean isOwnEquals(JobClass.Method method) {
     return method.owner.isRecord()
-        && method.signature().equals(KeyClasses.EQUALS)
+        && method.signature().equals("equals(Ljava/lang/Object;)Z")
         && isOwnHashOrEquals(method);
   }
 
   /** Whether it has one of those names, and is not what the compiler gives a record. */
-  static boolean isOwnHashOrEquals(JobClass.Method method) {
+  private static boolean isOwnHashOrEquals(JobClass.Method method) {
     if (!method.name.matches("equals|hashCode")) {
       return false;
     }

@@ -24,10 +24,9 @@ final class DataFlow {
   private static final int MAX_WORK = 50_000_000;
 
   final Flow flow;
-  final Merges merges = new Merges();
 
   private final JobClass.Method method;
-  private final Effects<Set<Integer>> effects;
+  private final FrameEffects<Set<Integer>> effects;
   private final List<ExceptionCatch> handlers = new ArrayList<>();
   private final Map<Integer, List<Set<Integer>>> operands = new TreeMap<>();
   private final Map<Integer, List<Operand>> users = new HashMap<>();
@@ -38,21 +37,9 @@ final class DataFlow {
   private final SortedSet<Integer> changed = new TreeSet<>();
   private int work;
 
-  /** Whether all origins are known, so that a last pass only names the merged values. */
-  private boolean isNaming;
-
   DataFlow(JobClass.Method method) {
-    this(method, true);
-  }
-
-  /** Follows values only on the stack. To read a variable makes one, and to write it uses one. */
-  static DataFlow ofStack(JobClass.Method method) {
-    return new DataFlow(method, false);
-  }
-
-  private DataFlow(JobClass.Method method, boolean followsVariables) {
     this.method = method;
-    effects = new Effects<>(followsVariables, this::take);
+    effects = new FrameEffects<>(this::take);
     flow = new Flow(method.code());
     for (CodeElement element : flow.code) {
       if (element instanceof ExceptionCatch handler) {
@@ -68,14 +55,6 @@ final class DataFlow {
     while (!changed.isEmpty()) {
       run(changed.removeFirst());
     }
-    isNaming = true;
-    work = 0;
-    operands.clear();
-    var starts = new TreeMap<>(frames);
-    starts.forEach(merges::name);
-    merge(flow.first(), entry);
-    starts.keySet().forEach(this::run);
-    merges.settle();
     operands.forEach((at, all) -> {
       for (int i = 0; i < all.size(); i++) {
         for (int origin : all.get(i)) {
@@ -102,16 +81,6 @@ final class DataFlow {
   /** In the order of the code. */
   List<Operand> usersOf(int origin) {
     return users.getOrDefault(origin, List.of());
-  }
-
-  /** The origins in the local variables and then on the stack, where a branch may lead. */
-  List<Set<Integer>> frameAt(int target) {
-    return frames.getOrDefault(target, List.of());
-  }
-
-  /** Whether that slot of a frame lies past the local variables. */
-  boolean isOnStack(int slot) {
-    return slot >= method.operands().firstFreeSlot();
   }
 
   private void run(int start) {
@@ -143,8 +112,6 @@ final class DataFlow {
     if (known == null) {
       frames.put(at, new ArrayList<>(frame));
       changed.add(at);
-    } else if (isNaming) {
-      merges.bring(known, frame);
     } else if (widen(known, frame)) {
       changed.add(at);
     }

@@ -11,9 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import quarry.api.Step;
 
-/**
- * Works out each class's {@link Handover.Footprint}, over the graph of the calls that may happen.
- */
+/** Finds the arrays that each record's code may write to, over the graph of possible calls. */
 final class Footprints {
   private final Reach reach;
 
@@ -53,15 +51,14 @@ final class Footprints {
     }
   }
 
-  Handover.Footprint of(JobClass type) {
+  Set<Class<?>> of(JobClass type) {
     Set<Class<?>> arrays = new HashSet<>(writtenByCallbacks);
     for (JobClass supertype : reach.classes.ancestry(type).own()) {
       supertype.methods.values().stream()
           .filter(reach::isCalledFromOutside)
           .forEach(method -> arrays.addAll(by(method)));
     }
-    return new Handover.Footprint(
-        Set.copyOf(arrays), PartsRead.ofCaptures(type, reach), PartsRead.ofInputs(type, reach));
+    return Set.copyOf(arrays);
   }
 
   /** No method of the JDK returns a step, or is named so. */

@@ -1,13 +1,12 @@
 package quarry.runtime.sandbox;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Set;
 
 /**
- * A job's constant tables. Array stores ask whether their array is one, so the usual answer must
+ * A set of read-only arrays. Array stores ask whether their array is one, so the usual answer must
  * come from its length alone: the first identity hash of a new array is a call into the JVM.
  */
 final class FrozenArrays {
@@ -16,7 +15,9 @@ final class FrozenArrays {
   private static final int FEW = 4;
 
   private final Set<Object> all = Collections.newSetFromMap(new IdentityHashMap<>());
-  private final Object[][] byLength = new Object[BUCKETS][];
+
+  /** A bucket stops growing once it is too long to scan. */
+  private final Object[][] byLength = new Object[BUCKETS][0];
 
   /**
    * The first few of each bucket, which are all unless the last is taken. A check without a loop
@@ -24,24 +25,23 @@ final class FrozenArrays {
    */
   private final Object[] firstFew = new Object[BUCKETS * FEW];
 
-  private final long lengthBits;
+  private long lengthBits;
 
-  FrozenArrays(List<Object> arrays) {
-    all.addAll(arrays);
-    List<List<Object>> buckets = new ArrayList<>();
-    for (int i = 0; i < BUCKETS; i++) {
-      buckets.add(new ArrayList<>());
+  /** An empty array is left out: nothing can change it, and {@code toArray} is often given one. */
+  void add(Object array) {
+    int length = Costs.arrayLength(array);
+    if (length == 0 || !all.add(array)) {
+      return;
     }
-    long bits = 0;
-    for (Object array : arrays) {
-      int length = Costs.arrayLength(array);
-      bits |= 1L << length;
-      buckets.get(length % BUCKETS).add(array);
+    lengthBits |= 1L << length;
+    int bucket = length % BUCKETS;
+    int count = byLength[bucket].length;
+    if (count < FEW) {
+      firstFew[bucket * FEW + count] = array;
     }
-    lengthBits = bits;
-    for (int i = 0; i < BUCKETS; i++) {
-      byLength[i] = buckets.get(i).toArray();
-      System.arraycopy(byLength[i], 0, firstFew, i * FEW, Math.min(FEW, byLength[i].length));
+    if (count <= MAX_SCAN) {
+      byLength[bucket] = Arrays.copyOf(byLength[bucket], count + 1);
+      byLength[bucket][count] = array;
     }
   }
 

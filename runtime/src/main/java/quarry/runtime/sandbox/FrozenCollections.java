@@ -77,7 +77,7 @@ public final class FrozenCollections {
 
   /** For rewritten code. */
   public static boolean isInitialising() {
-    return Meter.current().statics.initialising != null;
+    return Initialisers.areRunning();
   }
 
   /** What an initialiser gets in place of a new object that nothing else refers to yet. */
@@ -103,9 +103,13 @@ public final class FrozenCollections {
 
   /** Precedes a write to a freezable collection, to an enum set, or to a list's array. */
   public static void writing(Object root) {
-    if (root instanceof Freezable collection ? collection.isFrozen$() : Statics.isFrozen(root)) {
-      throw Guards.forbiddenHere("writes to a frozen collection");
+    if (root instanceof Freezable collection ? collection.isFrozen$() : isFrozen(root)) {
+      throw Frozen.refuseWrite(root);
     }
+  }
+
+  private static boolean isFrozen(Object root) {
+    return root.getClass().isArray() ? Frozen.isReadOnly(root) : Frozen.holds(root);
   }
 
   /** For rewritten code: an enum set cannot be subclassed, so its barrier is at the call. */

@@ -2,7 +2,6 @@ package quarry.runtime.sandbox;
 
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
-import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.util.ArrayDeque;
@@ -108,7 +107,7 @@ final class FuelPlan {
     int total = 0;
     for (int at = 0; at < code.size(); at++) {
       if (code.get(at) instanceof Instruction instruction) {
-        ahead[at] = fuelOf(instruction, planner);
+        ahead[at] = fuelOf(instruction, method, planner);
         if (callsItself(at, method, planner)
             && ((InvokeInstruction) instruction).owner().name().equalsString(method.owner.name)) {
           selfCalls.set(at);
@@ -294,14 +293,17 @@ final class FuelPlan {
     return conditions;
   }
 
-  private int fuelOf(Instruction instruction, Planner planner) {
+  private int fuelOf(Instruction instruction, JobClass.Method method, Planner planner) {
     Checker.Use use = planner.reach.checker.check(instruction);
     mayCallBack |= planner.callees.mayCallBack(instruction, use);
     paysBySize |=
         use instanceof Checker.Call(var _, Rule rule, var _)
             ? !rule.hasFixedPrice()
-            : instruction.opcode() == Opcode.GETSTATIC
-                || instruction.opcode().name().endsWith("NEWARRAY");
+            : instruction.opcode().name().endsWith("NEWARRAY");
+    paysBySize |=
+        (use instanceof Checker.OwnField(JobClass.Field field) && field.isPerTask())
+            || Triggers.of(instruction, method, planner.reach).stream()
+                .anyMatch(type -> type.perTask.isWholeClass());
     return switch (use) {
       case Checker.Call call -> call.rule().fuel();
       case Checker.OwnCall(JobClass.Method named) -> {

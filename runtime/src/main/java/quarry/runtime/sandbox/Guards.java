@@ -4,6 +4,8 @@ import static java.lang.StackWalker.Option.RETAIN_CLASS_REFERENCE;
 
 import java.lang.StackWalker.StackFrame;
 import java.lang.reflect.Array;
+import java.util.Arrays;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.StepStopped.Reason;
@@ -39,10 +41,14 @@ public final class Guards {
         .orElse("a task");
   }
 
-  public static void onlyWhileInitialising(String why) {
-    if (Meter.current().statics.initialising == null) {
-      throw forbidden(why);
-    }
+  /** Where the job was when this was made. */
+  static Optional<String> placeIn(Throwable thrown) {
+    return Arrays.stream(thrown.getStackTrace())
+        .filter(f -> JobClassLoader.NAME.equals(f.getClassLoaderName()) && f.getLineNumber() > 0)
+        .findFirst()
+        .map(f ->
+            JobClass.place(
+                f.getClassName(), f.getMethodName(), f.getFileName(), f.getLineNumber()));
   }
 
   /** Precedes a constructor's write to a final field, which must be its own object's. */
@@ -125,15 +131,12 @@ public final class Guards {
   }
 
   private static void refuseIfFrozen(Object array, int length) {
-    if (Meter.current().statics.tables.contains(array, length)) {
-      throw forbiddenHere(
-          "writes to an array that a static field holds, by way of another object; write to a"
-              + " clone() of it, or pass the data between tasks as values");
+    if (Meter.current().frozen.arrays.contains(array, length)) {
+      throw Frozen.refuseWrite(array);
     } else if (ProblemArrays.has(array, length)) {
       throw forbiddenHere(
           "writes to an array of a search's problem, which is read-only; make scratch arrays"
               + " inside the method that uses them");
     }
-    Overwrites.writing(array);
   }
 }

@@ -29,6 +29,11 @@ public final class Hashes {
     return Meter.current().nextHash();
   }
 
+  /** For rewritten code: the identity hash code of an object that can travel. */
+  public static int ofClass(Object object) {
+    return object.getClass().getName().hashCode() & Integer.MAX_VALUE;
+  }
+
   public static int hashCode(Object object) {
     return Identity.isPlainValue(object) || JobClassLoader.defined(object.getClass())
         ? object.hashCode()

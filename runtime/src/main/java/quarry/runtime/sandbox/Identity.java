@@ -12,12 +12,12 @@ import org.jspecify.annotations.Nullable;
 public final class Identity {
   /** What jobs get for {@code new Object()}. */
   public static final class Plain {
-    private final int number = IdentityHashes.ofNewObject(false) | Hashes.nextHash();
+    private final int number = Hashes.nextHash();
 
     @Override
     @SuppressWarnings("EqualsHashCode") // Equal only to itself.
     public int hashCode() {
-      return number > 0 ? number : IdentityHashes.needed(number) & Integer.MAX_VALUE;
+      return number;
     }
   }
 
@@ -42,7 +42,7 @@ public final class Identity {
     return isBox(a) && a.equals(b);
   }
 
-  private static boolean isBox(Object object) {
+  static boolean isBox(Object object) {
     return object instanceof Integer
         || object instanceof Long
         || object instanceof Double
@@ -51,17 +51,6 @@ public final class Identity {
         || object instanceof Float
         || object instanceof Short
         || object instanceof Byte;
-  }
-
-  /** Never the string itself unless that is a literal, which would depend on the other jobs. */
-  public static String intern(String text) {
-    String interned = new String(text).intern();
-    Meter meter = Meter.current();
-    if (meter.statics.initialising == null
-        && meter.statics.survey.comparands().mayTellApart(text)) {
-      Statics.own(meter).interned.add(interned);
-    }
-    return interned;
   }
 
   // The JDK spares a comparator two arguments that are ==, which for boxes must be our ==.

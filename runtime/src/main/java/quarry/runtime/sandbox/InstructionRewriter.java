@@ -22,7 +22,6 @@ import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.reflect.AccessFlag;
-import java.util.AbstractMap;
 import java.util.List;
 import java.util.Objects;
 
@@ -34,12 +33,9 @@ final class InstructionRewriter {
   private final JobClass.Method method;
   private final Reach reach;
   private final StaticTypes statics;
-  private final StaticPlan staticPlan;
-  private final StaticAccess staticAccess;
-  private final OrderSites orderSites;
+  private final StateBarriers barriers;
   private final CodeBuilder code;
   private final int firstFreeSlot;
-  private final boolean isInitialiser;
 
   /** How many {@code new Object} wait for their constructor call. */
   private int plainObjectsBegun;
@@ -48,82 +44,30 @@ final class InstructionRewriter {
       JobClass.Method method,
       Reach reach,
       StaticTypes statics,
-      StaticPlan staticPlan,
+      StateBarriers barriers,
       CodeBuilder code,
       int firstFreeSlot) {
     this.method = method;
     this.reach = reach;
     this.statics = statics;
-    this.staticPlan = staticPlan;
-    staticAccess = new StaticAccess(staticPlan, reach.checker, code, firstFreeSlot);
-    orderSites = new OrderSites(reach, staticPlan.memoSites, code, firstFreeSlot);
+    this.barriers = barriers;
     this.code = code;
     this.firstFreeSlot = firstFreeSlot;
-    isInitialiser = method.name.equals("<clinit>");
-  }
-
-  /**
-   * Writes an instruction, which {@code itself} does, within the checks that static fields need.
-   */
-  void watch(int at, int line, Runnable itself) {
-    var site = new Site(method, at);
-    staticPlan.initialiserSites.writeBefore(site, code);
-    if (!isInitialiser) {
-      report(site);
-    }
-    staticPlan.memoSites.write(
-        site,
-        () -> method.owner.place(method, line),
-        code,
-        firstFreeSlot,
-        () ->
-            staticPlan.scratchSites.write(
-                site, code, firstFreeSlot, () -> watchOrders(site, itself)));
-    if (!isInitialiser && !staticPlan.tables.isEmpty()) {
-      Compared.writeAfter(site, reach, code);
-    }
-  }
-
-  private void watchOrders(Site site, Runnable itself) {
-    Runnable hashing = () -> HashSites.write(site, staticPlan, code, itself);
-    if (!isInitialiser && staticPlan.memoSites.keysMayHaveOrders()) {
-      orderSites.write(site, hashing);
-    } else {
-      hashing.run();
-    }
-  }
-
-  /** Lets those who watch see what the instruction may write to, or compare. */
-  private void report(Site site) {
-    Checker.Use use = reach.checker.check(site.instruction());
-    boolean hasMemos = !staticPlan.tables.isEmpty();
-    if (use instanceof Checker.Call jdk) {
-      Overwrites.writeBefore(site, jdk, code, firstFreeSlot);
-      if (hasMemos) {
-        Compared.writeBefore(site, reach, code, firstFreeSlot);
-      }
-    } else if ((hasMemos || staticPlan.hasLateReads)
-        && use instanceof Checker.OwnField(JobClass.Field field)
-        && site.instruction().opcode() == Opcode.PUTFIELD
-        && !field.is(AccessFlag.FINAL)
-        && !staticPlan.memos.isMemo(field)
-        && !(method.name.equals(INIT_NAME)
-            && method.values().operandsOf(site.at()).stream()
-                .limit(1)
-                .allMatch(o -> o.contains(DataFlow.parameter(0))))) {
-      Overwrites.writeReport(site, code, firstFreeSlot);
-    }
   }
 
   void write(Instruction instruction, int at, int line) {
-    staticPlan.lookalikes.writeBefore(new Site(method, at), code);
     switch (reach.checker.check(instruction)) {
       case Checker.Forbidden(String why) -> trap(line, why);
-      case Checker.Call use -> writeCall((InvokeInstruction) instruction, use, at);
+      case Checker.Call use -> writeCall((InvokeInstruction) instruction, use);
       case Checker.OwnField(JobClass.Field field) ->
           writeField((FieldInstruction) instruction, field, at, line);
       case Checker.PlatformField(Rule rule) when rule.has("via") ->
           Support.call(code, Objects.requireNonNull(AllowList.substitute(rule, "", List.of())));
+      // The only such field that a job may write is the modCount of its own list.
+      case Checker.PlatformField _ when instruction.opcode() == Opcode.PUTFIELD -> {
+        barriers.guardOwner((FieldInstruction) instruction, at);
+        code.with(instruction);
+      }
       case Checker.Harmless _ -> writeHarmless(instruction, at);
       case Checker.OwnCall _, Checker.PlatformField _ -> code.with(instruction);
     }
@@ -134,7 +78,7 @@ final class InstructionRewriter {
         .athrow();
   }
 
-  private void writeCall(InvokeInstruction call, Checker.Call use, int at) {
+  private void writeCall(InvokeInstruction call, Checker.Call use) {
     String name = call.name().stringValue();
     if (name.equals(INIT_NAME) && use.owner() == Object.class && plainObjectsBegun > 0) {
       plainObjectsBegun--;
@@ -145,45 +89,29 @@ final class InstructionRewriter {
     } else if (name.equals(INIT_NAME) && use.owner() == Enum.class) {
       code.istore(firstFreeSlot).swap().dup_x1().swap().iload(firstFreeSlot).with(call);
       Support.call(code, EnumHashes.class, "settle");
-    } else if (name.equals(INIT_NAME)
-        && use.owner() == AbstractMap.SimpleImmutableEntry.class
-        && method.values().operandsOf(at).stream()
-            .limit(1)
-            .anyMatch(o -> o.contains(DataFlow.parameter(0)))) {
-      code.invokespecial(Platform.describe(JobEntry.class), INIT_NAME, call.typeSymbol());
     } else {
       new PlatformCall(code, call, use, firstFreeSlot).write();
     }
   }
 
   private void writeField(FieldInstruction access, JobClass.Field field, int at, int line) {
-    // An enum's constants are shared by all steps, so their fields are as good as static.
-    boolean shared = field.is(AccessFlag.STATIC) || reach.classes.isEnum(field.owner());
-    boolean writes = access.opcode() == Opcode.PUTSTATIC || access.opcode() == Opcode.PUTFIELD;
-    StaticPlan.Slot slot = isInitialiser ? null : staticPlan.slotOf(field.id());
-    if (slot != null && !writes) {
-      staticAccess.read(new Site(method, at), slot);
-      return;
-    } else if (slot != null
-        && slot.isAssigned()
-        && (field.isStatic() || !method.name.equals(INIT_NAME))) {
-      staticAccess.assign(access, slot);
-      return;
-    } else if (writes && shared && !isInitialiser) {
-      String what = method.owner.place(method, line) + " writes " + field.id();
-      code.ldc(what + ", which all tasks share; pass state between tasks as values");
-      Support.call(code, Guards.class, "onlyWhileInitialising");
-    } else if (writes
-        && !shared
-        && field.is(AccessFlag.FINAL)
-        && !method.operands().writesOwnFieldInConstructor(at)) {
-      if (!method.name.equals(INIT_NAME) || !method.operands().keepsThisInSlotZero()) {
-        trap(line, "writes the final field " + field.id());
-        return;
-      }
+    boolean isStaticAccess =
+        access.opcode() == Opcode.GETSTATIC || access.opcode() == Opcode.PUTSTATIC;
+    if (isStaticAccess != field.isStatic()) {
+      trap(line, "mistakes " + field.id() + " for another kind of field: compile the job again");
+    } else if (field.isStatic()) {
+      barriers.writeStatic(access, field);
+    } else if (!field.is(AccessFlag.FINAL)) {
+      barriers.writeInstance(access, field, at);
+    } else if (access.opcode() == Opcode.GETFIELD
+        || method.operands().writesOwnFieldInConstructor(at)) {
+      code.with(access);
+    } else if (method.name.equals(INIT_NAME) && method.operands().keepsThisInSlotZero()) {
       requireOwnObject(TypeKind.from(access.typeSymbol()));
+      code.with(access);
+    } else {
+      trap(line, "writes the final field " + field.id());
     }
-    code.with(access);
   }
 
   private void requireOwnObject(TypeKind value) {
@@ -267,9 +195,7 @@ final class InstructionRewriter {
   }
 
   private boolean needsGuard(ArrayStoreInstruction store, int at) {
-    return !isInitialiser
-        && statics.mayHaveTables(store.typeKind())
-        && !method.operands().storesToNewArray(at);
+    return statics.mayHaveTables(store.typeKind()) && !method.operands().storesToNewArray(at);
   }
 
   private static void guard(CodeBuilder code, ArrayStoreInstruction store) {

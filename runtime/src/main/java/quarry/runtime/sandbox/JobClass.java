@@ -5,16 +5,13 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.FieldModel;
-import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
-import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
-import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
@@ -31,6 +28,9 @@ final class JobClass {
   /** Marks the members that the sandbox adds. A job's own may not have it in their names. */
   static final String RESERVED = "quarry$";
 
+  /** The method that each task runs on its first use of the class's {@code PerTask} fields. */
+  static final String PER_TASK_INITIALISER = RESERVED + "perTask";
+
   /** One method. Compared by identity. */
   static final class Method {
     final JobClass owner;
@@ -41,10 +41,10 @@ final class JobClass {
     private @Nullable Operands operands;
     private @Nullable DataFlow values;
 
-    private Method(JobClass owner, MethodModel model) {
+    private Method(JobClass owner, MethodModel model, String name) {
       this.owner = owner;
       this.model = model;
-      this.name = model.methodName().stringValue();
+      this.name = name;
       this.type = model.methodTypeSymbol();
     }
 
@@ -68,14 +68,8 @@ final class JobClass {
       return code;
     }
 
-    /** The read of a field that is all that it does, if any. */
-    @Nullable FieldInstruction getterOf() {
-      List<CodeElement> all = code().stream().filter(Instruction.class::isInstance).toList();
-      return all.size() == 3
-              && all.get(1) instanceof FieldInstruction read
-              && read.opcode() == Opcode.GETFIELD
-          ? read
-          : null;
+    boolean isInitialiser() {
+      return this == owner.initialiser();
     }
 
     Operands operands() {
@@ -117,16 +111,6 @@ final class JobClass {
       };
     }
 
-    /** The same, or the type that the value is cast to at once. */
-    ClassDesc castTypeOf(int origin) {
-      int next = origin < 0 ? Integer.MAX_VALUE : values().flow.following(origin);
-      return next < values().flow.code.size()
-              && values().instruction(next) instanceof TypeCheckInstruction cast
-              && cast.opcode() == Opcode.CHECKCAST
-          ? cast.type().asSymbol()
-          : typeOf(origin);
-    }
-
     private ClassDesc typeOfParameter(int origin) {
       int receivers = operandCount() - type.parameterCount();
       for (int i = 0; i < type.parameterCount(); i++) {
@@ -158,6 +142,10 @@ final class JobClass {
       return model.fieldTypeSymbol();
     }
 
+    boolean isPerTask() {
+      return (isStatic() ? owner.perTask.statics() : owner.perTask.listed()).contains(this);
+    }
+
     boolean isStatic() {
       return is(AccessFlag.STATIC);
     }
@@ -178,13 +166,16 @@ final class JobClass {
   /** By name and descriptor. */
   final Map<String, Field> fields = new LinkedHashMap<>();
 
+  /** Set once, as the class is parsed. */
+  PerTaskFields perTask = PerTaskFields.NONE;
+
   JobClass(ClassModel model) {
     this.model = model;
     this.name = model.thisClass().asInternalName();
     this.superName = model.superclass().map(ClassEntry::asInternalName).orElse("java/lang/Object");
     model.interfaces().forEach(entry -> interfaceNames.add(entry.asInternalName()));
     for (MethodModel methodModel : model.methods()) {
-      var method = new Method(this, methodModel);
+      var method = new Method(this, methodModel, methodModel.methodName().stringValue());
       // A finalizer would run on the JVM's own thread, at any time.
       if (!method.signature().equals("finalize()V")) {
         add(methods, method.name, method.type.descriptorString(), method);
@@ -210,6 +201,19 @@ final class JobClass {
 
   boolean isRecord() {
     return superName.equals("java/lang/Record");
+  }
+
+  @Nullable Method initialiser() {
+    return methods.get("<clinit>()V");
+  }
+
+  @Nullable Method perTaskInitialiser() {
+    return methods.get(PER_TASK_INITIALISER + "()V");
+  }
+
+  void addPerTaskInitialiser(MethodModel code) {
+    var method = new Method(this, code, PER_TASK_INITIALISER);
+    methods.put(method.signature(), method);
   }
 
   List<Field> instanceFields() {

@@ -39,13 +39,7 @@ final class JobClasses {
 
   /** The author's own code is in the main class's package or below it. The rest is libraries. */
   boolean isAuthors(String name) {
-    String home = jar.mainClass().substring(0, jar.mainClass().lastIndexOf('/') + 1);
-    return home.isEmpty() ? !name.contains("/") : name.startsWith(home);
-  }
-
-  /** Whether it is a class of one of the {@link TrustedLibraries}. */
-  boolean isTrusted(String name) {
-    return !isAuthors(name) && TrustedLibraries.include(name);
+    return UnpackedJar.isAuthors(name, jar.mainClass());
   }
 
   /** The class, if it is the job's own and can be used. */
@@ -148,8 +142,7 @@ final class JobClasses {
     if (own != null) {
       return own.is(AccessFlag.INTERFACE)
           ? ClassHierarchyInfo.ofInterface()
-          : ClassHierarchyInfo.ofClass(
-              PlatformCall.extended(ClassDesc.ofInternalName(own.superName)));
+          : ClassHierarchyInfo.ofClass(PlatformCall.made(ClassDesc.ofInternalName(own.superName)));
     }
     Class<?> known =
         type.packageName().equals(Meter.class.getPackageName())
@@ -239,7 +232,9 @@ final class JobClasses {
         throw new IllegalArgumentException(name + " is too new; compile with --release 25");
       }
       for (ClassModel plain : Desugar.of(UnusedGenerators.deferClock(model))) {
-        if (parsed.put(plain.thisClass().asInternalName(), new JobClass(plain)) != null) {
+        var type = new JobClass(plain);
+        PerTaskFields.apply(type, jar.perTaskClasses().contains(type.name));
+        if (parsed.put(type.name, type) != null) {
           throw new IllegalArgumentException(name + " makes a class that exists already");
         }
       }

@@ -2,25 +2,23 @@ package quarry.runtime.sandbox;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import quarry.runtime.sandbox.StepStopped.Reason;
 
 /** A job's classes: checked, rewritten and initialised. Any number of threads may share it. */
 public final class JobCode {
-  final Statics statics;
+  final Frozen frozen;
   private final Handover handover;
   private final Class<?> mainClass;
   private final List<Class<?>> classes;
   private final Map<String, Class<?>> byName;
 
-  JobCode(Class<?> mainClass, List<Class<?>> classes, Statics statics, Handover handover) {
+  JobCode(Class<?> mainClass, List<Class<?>> classes, Frozen frozen, Handover handover) {
     this.handover = handover;
     this.mainClass = mainClass;
     this.classes = List.copyOf(classes);
     this.byName = classes.stream().collect(Collectors.toUnmodifiableMap(Class::getName, c -> c));
-    this.statics = statics;
+    this.frozen = frozen;
   }
 
   /**
@@ -66,7 +64,9 @@ public final class JobCode {
 
   /** The name that a running method has in the source. A copy of a recursive one has another. */
   public static String sourceName(String method) {
-    return method.replace(JobClass.RESERVED, "");
+    return method.equals(JobClass.PER_TASK_INITIALISER)
+        ? "<clinit>"
+        : method.replace(JobClass.RESERVED, "");
   }
 
   /** Whether the class is one of this job's own. */
@@ -79,18 +79,6 @@ public final class JobCode {
    * may run job code, so it needs a meter, and may stop the step.
    */
   public static String messageOf(Throwable thrown) {
-    try {
-      return Objects.requireNonNullElse(
-          thrown instanceof StepStopped ? thrown.getMessage() : Thrown.getMessage(thrown), "");
-    } catch (StepStopped e) {
-      // Libraries often translate their messages, with classes that jobs cannot use.
-      if (e.reason() == Reason.FORBIDDEN) {
-        Meter.current().forgetStop();
-        return "";
-      }
-      throw e;
-    } catch (RuntimeException e) {
-      return "";
-    }
+    return Thrown.messageOf(thrown);
   }
 }

@@ -16,9 +16,7 @@ public final class JobFields {
         @Override
         protected List<Field> computeValue(Class<?> type) {
           List<Field> fields = new ArrayList<>();
-          for (Class<?> c = type;
-              JobClassLoader.defined(c) || c == JobEntry.class;
-              c = c.getSuperclass()) {
+          for (Class<?> c = type; JobClassLoader.defined(c); c = c.getSuperclass()) {
             fields.addAll(declaredFields(c));
           }
           return fields.stream().filter(f -> !Modifier.isStatic(f.getModifiers())).toList();
@@ -27,12 +25,12 @@ public final class JobFields {
 
   private JobFields() {}
 
-  /** Sorted, because the JVM promises no order. */
+  /** Without those that the sandbox adds. Sorted, because the JVM promises no order. */
   static List<Field> declaredFields(Class<?> type) {
     Field[] fields = type.getDeclaredFields();
     Field.setAccessible(fields, true);
     return Arrays.stream(fields)
-        .filter(field -> !field.getName().equals(AddedMembers.ONLY_ONE_FIELD))
+        .filter(field -> !field.getName().contains(JobClass.RESERVED))
         .sorted(Comparator.comparing(Field::toString))
         .toList();
   }
@@ -74,33 +72,10 @@ public final class JobFields {
     }
   }
 
-  /** The values of the fields that its author wrote. */
-  public static List<@Nullable Object> stateOf(Object object) {
-    List<@Nullable Object> values = new ArrayList<>();
-    instanceFields(object).stream()
-        .filter(field -> !field.getName().equals(AddedMembers.HASH_FIELD))
-        .forEach(field -> values.add(read(field, object)));
-    return values;
-  }
-
   public static List<@Nullable Object> fieldValues(Object object) {
     List<@Nullable Object> values = new ArrayList<>();
     instanceFields(object).forEach(field -> values.add(read(field, object)));
     return values;
-  }
-
-  static String idOf(Field field) {
-    return field.getDeclaringClass().getName() + "." + field.getName();
-  }
-
-  /** Gives it the hash code that it would get on first use. */
-  public static void settleHash(Object object) {
-    for (Field field : instanceFields(object)) {
-      if (field.getName().equals(AddedMembers.HASH_FIELD)
-          && Integer.valueOf(0).equals(read(field, object))) {
-        write(field, object, Hashes.nextHash());
-      }
-    }
   }
 
   static @Nullable Object read(Field field, @Nullable Object owner) {
@@ -108,14 +83,6 @@ public final class JobFields {
       return field.get(owner);
     } catch (IllegalAccessException e) {
       throw new LinkageError("cannot read " + field, e);
-    }
-  }
-
-  static void write(Field field, Object owner, @Nullable Object value) {
-    try {
-      field.set(owner, value);
-    } catch (IllegalAccessException e) {
-      throw new LinkageError("cannot write " + field, e);
     }
   }
 }

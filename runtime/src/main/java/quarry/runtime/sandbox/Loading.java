@@ -3,11 +3,9 @@ package quarry.runtime.sandbox;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.StepStopped.Reason;
 
@@ -15,22 +13,15 @@ import quarry.runtime.sandbox.StepStopped.Reason;
 final class Loading {
   static final long INITIALISER_FUEL = 10_000 * Meter.FUEL_PER_MILLI;
   private static final int MAX_ROUNDS = 8;
+  private static final int MAX_REASON_LENGTH = 1000;
   private static final long CHECKPOINT_FUEL = Meter.FUEL_PER_MILLI;
   private static final String LOST_CLASS = "Could not initialize class ";
 
   private final JobClasses classes;
   private final Runnable checkpoint;
 
-  /** Library classes whose initialisers failed. They are left out, and the load starts again. */
-  private final Set<String> uninitialised = new TreeSet<>();
-
-  /** Those of them that would have changed other classes. */
-  private final Set<String> barred = new TreeSet<>();
-
-  /** Fields that turn out not to hold what the plan took them to. The load starts again. */
-  private final Set<String> doubted = new TreeSet<>();
-
-  private final Set<InitialiserOrder.ScratchUse> scratchUses = new HashSet<>();
+  /** Library classes whose initialisers failed, and why. The load starts again without those. */
+  private final Map<String, String> uninitialised = new TreeMap<>();
 
   private long fuelLeft = INITIALISER_FUEL;
 
@@ -48,7 +39,8 @@ final class Loading {
           return code;
         }
       }
-      throw new Refusal("too many library initialisers cannot run in a job: " + uninitialised);
+      throw new Refusal(
+          "too many library initialisers cannot run in a job: " + uninitialised.keySet());
     } catch (StepStopped e) {
       rethrowIfLocal(e);
       throw new Refusal("the static fields cannot be prepared: " + e.getMessage());
@@ -79,102 +71,77 @@ final class Loading {
   }
 
   private @Nullable JobCode attempt() throws Refusal, ClassNotFoundException {
-    var reach =
-        new Reach(classes, new Checker(classes, Set.copyOf(uninitialised), Set.copyOf(barred)));
-    var callees = new Callees(reach);
-    var plan = new StaticPlan(reach, callees, doubted);
-    var initialisers = new InitialiserOrder(reach, callees, plan, scratchUses);
-    List<JobClass> order = initialisers.classes();
-    scratchUses.addAll(initialisers.scratchUses);
-    barred.addAll(initialisers.barred);
-    if (uninitialised.addAll(initialisers.spoilt)) {
-      return null;
-    }
-    var rewriter = new ClassRewriter(reach, callees, plan);
-    Map<String, byte[]> classFiles = new HashMap<>();
-    for (JobClass type : reach.present()) {
-      classFiles.put(type.displayName(), rewriter.rewrite(type));
-    }
-    var loader = new JobClassLoader(classFiles);
+    var reach = new Reach(classes, new Checker(classes, Map.copyOf(uninitialised)));
+    var rewriter = new ClassRewriter(reach, new Callees(reach));
+    Map<String, byte[]> classFiles = rewriter.rewriteAll();
+    var loader = new JobClassLoader(new HashMap<>(classFiles));
     List<Class<?>> loaded = new ArrayList<>();
-    for (JobClass type : order) {
-      loaded.add(Class.forName(type.displayName(), false, loader));
+    for (String name : classFiles.keySet()) {
+      loaded.add(Class.forName(name, false, loader));
     }
-    var notes = new Initialising(plan, initialisers, loaded, classes);
-    long fuelBefore = fuelLeft;
-    Meter meter = Meter.install(new Statics(notes, plan), this::allowanceSpent, _ -> {});
+    String main = classes.mainClass();
+    Class<?> mainClass = loader.loadClass(main.replace('/', '.'));
+    var frozen = new Frozen(name -> UnpackedJar.isAuthors(name.replace('.', '/'), main));
+    var initialisers = new Initialisers(frozen);
+    Meter meter = Meter.install(frozen, initialisers, this::allowanceSpent, _ -> {});
     checkpoint.run();
-    Set<String> leftOutBefore = Set.copyOf(uninitialised);
-    if (!initialise(loaded, notes, meter)) {
-      uninitialised.stream()
-          .filter(it -> !leftOutBefore.contains(it))
-          .forEach(initialisers::leaveOut);
-      barred.addAll(initialisers.barred);
+    List<Class<?>> order = new ArrayList<>(loaded);
+    order.sort(Comparator.comparing(type -> type != mainClass));
+    if (!initialise(order, initialisers, meter)) {
       return null;
     }
-    meter.begin(Math.min(fuelLeft, CHECKPOINT_FUEL));
-    loaded.sort(Comparator.comparing(Class::getName));
-    notes.writes.check();
-    var survey = new StaticSurvey(notes, reach, plan, initialisers.lateFields);
-    Statics statics = survey.survey(loaded);
-    if (plan.memoSites.keysMayHaveOrders()) {
-      loaded.forEach(statics.order::follow);
-    }
-    meter.throwIfStopped();
-    barred.addAll(initialisers.barred);
-    boolean isDoubted = doubted.addAll(survey.doubted);
-    boolean needsChecks = scratchUses.addAll(initialisers.scratchUses);
-    if (uninitialised.addAll(initialisers.spoilt) || isDoubted || needsChecks) {
-      fuelLeft = fuelBefore;
-      return null;
-    }
-    return new JobCode(
-        loader.loadClass(classes.mainClass().replace('/', '.')),
-        loaded,
-        statics,
-        new Handover(reach, plan, rewriter.statics, statics, loaded));
+    loaded.removeIf(type -> type.getName().endsWith(PerTaskFields.HOLDER_SUFFIX));
+    return new JobCode(mainClass, loaded, frozen, new Handover(reach, rewriter.statics, frozen));
   }
 
-  private boolean initialise(List<Class<?>> loaded, Initialising notes, Meter meter)
+  /** False if a library's initialiser failed. */
+  private boolean initialise(List<Class<?>> order, Initialisers initialisers, Meter meter)
       throws Refusal, ClassNotFoundException {
     int failedBefore = uninitialised.size();
     meter.begin(Math.min(fuelLeft, CHECKPOINT_FUEL));
-    for (Class<?> type : loaded) {
+    for (Class<?> type : order) {
       try {
         Class.forName(type.getName(), true, type.getClassLoader());
         meter.throwIfStopped();
       } catch (Error e) {
         rethrowIfLocal(meter.causeOf(e));
+        String failed = initialisers.abandon();
         // Classes that need one which failed fail too, and get their turn in the next round.
         if (!(e instanceof NoClassDefFoundError && uninitialised.size() > failedBefore)) {
-          leaveOut(notes.running.peek(), e);
+          leaveOut(failed, e);
         }
-        notes.running.clear();
         fuelLeft -= meter.used();
         meter.begin(Math.min(fuelLeft, CHECKPOINT_FUEL));
       }
     }
+    boolean isWhole = uninitialised.size() == failedBefore;
+    if (isWhole) {
+      order.forEach(initialisers::settleConstants);
+      meter.throwIfStopped();
+    }
     fuelLeft -= meter.used();
-    return uninitialised.size() == failedBefore;
+    return isWhole;
   }
 
   private void leaveOut(@Nullable String className, Error error) throws Refusal {
     if (className == null) {
       throw error;
     }
+    Throwable cause =
+        error instanceof ExceptionInInitializerError && error.getCause() != null
+            ? error.getCause()
+            : error;
+    String name = className.replace('.', '/');
+    String why = describe(cause);
     boolean outOfFuel = error instanceof StepStopped stop && stop.reason() == Reason.FUEL;
-    if (outOfFuel || classes.isAuthors(className) || !uninitialised.add(className)) {
-      Throwable cause =
-          error instanceof ExceptionInInitializerError && error.getCause() != null
-              ? error.getCause()
-              : error;
-      throw new Refusal(
-          "the static initialiser of "
-              + className.replace('/', '.')
-              + " failed: "
-              + describe(cause),
-          cause);
+    if (outOfFuel || classes.isAuthors(name) || uninitialised.put(name, shorten(why)) != null) {
+      throw new Refusal("the static initialiser of " + className + " failed: " + why, cause);
     }
+  }
+
+  /** The reason becomes a constant of each class that uses the failed one. */
+  private static String shorten(String why) {
+    return why.length() <= MAX_REASON_LENGTH ? why : why.substring(0, MAX_REASON_LENGTH) + "...";
   }
 
   private static String describe(Throwable thrown) {

@@ -1,8 +1,5 @@
 package quarry.runtime.sandbox;
 
-import java.util.Arrays;
-import java.util.Optional;
-
 /**
  * Errors that say something about this JVM and nothing about a task, and so are never an outcome.
  * How deep a stack gets depends on what has been compiled. A class that an overflow strikes while
@@ -43,18 +40,9 @@ public final class MachineErrors {
   /** What to tell the job's author. */
   public static String describe(StackOverflowError error) {
     String place =
-        error instanceof Overflow ? error.getMessage() : placeInTrace(error).orElse("the job");
+        error instanceof Overflow ? error.getMessage() : Guards.placeIn(error).orElse("the job");
     return place
         + " overflows the stack inside the JDK (StackOverflowError): look for collections that"
         + " hold each other, or a regular expression that repeats a group over a long text";
-  }
-
-  private static Optional<String> placeInTrace(StackOverflowError error) {
-    return Arrays.stream(error.getStackTrace())
-        .filter(f -> JobClassLoader.NAME.equals(f.getClassLoaderName()) && f.getLineNumber() > 0)
-        .findFirst()
-        .map(f ->
-            JobClass.place(
-                f.getClassName(), f.getMethodName(), f.getFileName(), f.getLineNumber()));
   }
 }

@@ -2,7 +2,6 @@ package quarry.runtime.sandbox;
 
 import java.io.PrintStream;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.StepStopped.Reason;
@@ -48,6 +47,9 @@ public final class Meter {
   private static final long FREE_EQUALS_FUEL = 100_000;
   private static final long NESTED_EQUALS = Long.MIN_VALUE;
 
+  /** Far from the tasks' sequence, so that a frozen object and a new one do not print alike. */
+  private static final int FIRST_HASH_OF_INITIALISERS = 1 << 28;
+
   /** Decides what happens when a step has used its allowance. */
   public interface Hook {
     /**
@@ -57,35 +59,23 @@ public final class Meter {
     long allowanceSpent(long usedFuel);
   }
 
-  final Statics statics;
+  final Frozen frozen;
 
-  /** Bit {@code n % 64} is set if an array of length {@code n} is read-only or watched. */
+  /** Only the meter that loads the job has them. */
+  final @Nullable Initialisers initialisers;
+
+  @Nullable PerTaskState perTask;
+
+  /** Bit {@code n % 64} is set if an array of length {@code n} is read-only. */
   long frozenLengthBits;
 
   @Nullable ProblemArrays problem;
 
-  @Nullable Consumer<Object> writeWatcher;
-  private long watchedLengthBits;
-
-  /** Hears where the step may compare an object that equals only itself; null stands for any. */
-  @Nullable BiConsumer<@Nullable Object, String> comparisonWatcher;
-
   /** The task has made a NaN that carries bits of its own. */
   boolean madeOddNan;
 
-  @Nullable OwnStatics own;
-
-  /** No task of the job comes before this one, in plain Java either. */
-  boolean isFirstTask;
-
   /** How often a hash code has stood in for one that shows an address. */
   int addressesHidden;
-
-  /** How many calls that ask for a hash code are running. See {@link IdentityHashes}. */
-  int hashesAskedFor;
-
-  /** Whether a text is being made that is only printed. */
-  boolean isPrinting;
 
   private final Hook hook;
   private final Consumer<String> printed;
@@ -103,9 +93,11 @@ public final class Meter {
   private @Nullable Throwable stopped;
   private volatile boolean cancelled;
 
-  private Meter(Statics statics, Hook hook, Consumer<String> printed) {
-    this.statics = statics;
-    this.frozenLengthBits = statics.tables.lengthBits();
+  private Meter(
+      Frozen frozen, @Nullable Initialisers initialisers, Hook hook, Consumer<String> printed) {
+    this.frozen = frozen;
+    this.initialisers = initialisers;
+    this.frozenLengthBits = frozen.arrays.lengthBits();
     this.hook = hook;
     this.printed = printed;
   }
@@ -116,11 +108,12 @@ public final class Meter {
    * @param printed receives what the job writes to {@code System.out} and {@code System.err}
    */
   public static Meter install(JobCode code, Hook hook, Consumer<String> printed) {
-    return install(code.statics, hook, printed);
+    return install(code.frozen, null, hook, printed);
   }
 
-  static Meter install(Statics statics, Hook hook, Consumer<String> printed) {
-    var meter = new Meter(statics, hook, printed);
+  static Meter install(
+      Frozen frozen, @Nullable Initialisers initialisers, Hook hook, Consumer<String> printed) {
+    var meter = new Meter(frozen, initialisers, hook, printed);
     ((StepThread) Thread.currentThread()).meter = meter;
     return meter;
   }
@@ -131,26 +124,17 @@ public final class Meter {
     return ((StepThread) Thread.currentThread()).meter;
   }
 
-  /** Starts a step: nothing is used yet, and static fields are as the initialisers left them. */
+  /** Starts a task: no fuel is used yet, and no {@code PerTask} field. */
   public void begin(long allowanceFuel) {
     allowance = allowanceFuel;
     granted = Math.min(allowanceFuel, CANCEL_POLL_FUEL);
     tank = cancelled ? EMPTY_TANK : granted;
     depthLeft = MAX_CALL_DEPTH;
-    hashesGiven = 0;
-    hashesAskedFor = 0;
-    isPrinting = false;
+    hashesGiven = initialisers == null ? 0 : FIRST_HASH_OF_INITIALISERS;
     laterFuel = 0;
     inEquals = false;
-    own = null;
-    if (writeWatcher != null) {
-      writeWatcher = null;
-      watchedLengthBits = 0;
-      updateFrozenLengths();
-    }
-    comparisonWatcher = null;
+    perTask = null;
     madeOddNan = false;
-    isFirstTask = false;
     stopped = null;
   }
 
@@ -160,44 +144,13 @@ public final class Meter {
     updateFrozenLengths();
   }
 
-  /** Until the step ends, the watcher hears of the writes to collections and the like. */
-  void watchWrites(Consumer<Object> watcher) {
-    writeWatcher = writeWatcher == null ? watcher : writeWatcher.andThen(watcher);
+  void updateFrozenLengths() {
+    frozenLengthBits = frozen.arrays.lengthBits() | (problem == null ? 0 : problem.lengthBits());
   }
 
-  /** The watchers then hear of writes to arrays too, if bit {@code length % 64} is set. */
-  void watchLengths(long bits) {
-    watchedLengthBits |= bits;
-    updateFrozenLengths();
-  }
-
-  static long lengthBitOf(Object object) {
-    return object.getClass().isArray() ? 1L << Costs.arrayLength(object) : 0;
-  }
-
-  private void updateFrozenLengths() {
-    frozenLengthBits =
-        statics.tables.lengthBits()
-            | (problem == null ? 0 : problem.lengthBits())
-            | watchedLengthBits;
-  }
-
-  /** Follows {@link #begin} for the first run of a job's root task. */
-  public void markFirstTask() {
-    isFirstTask = true;
-  }
-
-  /**
-   * Follows a task that ran to its end.
-   *
-   * @param mayShow whether it leaves anything to run after it, or holds a copy that would miss a
-   *     change to static fields. {@code Twins} finds such a copy only by contents that are put back
-   * @throws StepStopped if plain Java would show another task what this one did to static fields
-   */
-  public void endTask(boolean mayShow) {
-    if (own != null) {
-      own.end(isFirstTask && !mayShow);
-    }
+  /** What runs next counts as another task, and runs the initialisers of {@code PerTask} fields. */
+  public void forgetPerTask() {
+    perTask = null;
   }
 
   /** The fuel used since {@link #begin}. It means nothing once the meter is cancelled. */
@@ -277,7 +230,6 @@ public final class Meter {
       remember(thrown);
     }
     throwIfStopped();
-    isPrinting = false;
     int unwound = Math.max(0, depthLeftHere - depthLeft);
     depthLeft = depthLeftHere;
     tick(CATCH_FUEL * (1 + unwound));
@@ -343,10 +295,6 @@ public final class Meter {
   /** A hash code for an object that has none of its own: the same sequence in every step. */
   int nextHash() {
     return (++hashesGiven * 0x9E3779B9) >>> 1 | 1;
-  }
-
-  int hashesGiven() {
-    return hashesGiven;
   }
 
   PrintStream out() {

@@ -31,15 +31,12 @@ final class MethodRewriter {
   private final CodeBuilder code;
   private final InstructionRewriter instructions;
   private final Tab tab;
-  private final boolean isInitialiser;
   private final boolean isEquals;
   private final boolean hashesCollection;
-  private final boolean hasMemos;
   private final int depthSlot;
   private final int usedSlot;
   private final int frames;
-  private final MemoSites memos;
-  private final int freeSlot;
+  private final StateBarriers barriers;
 
   /** For each handler, the code that runs before it. */
   private final Map<Label, Label> gates = new LinkedHashMap<>();
@@ -49,13 +46,12 @@ final class MethodRewriter {
       Reach reach,
       FuelPlan plan,
       StaticTypes statics,
-      StaticPlan staticPlan,
+      StaticLayout layout,
       CodeBuilder code) {
     this.method = method;
     this.reach = reach;
     this.plan = plan;
     this.code = code;
-    isInitialiser = method.name.equals("<clinit>");
     isEquals =
         method.signature().equals("equals(Ljava/lang/Object;)Z")
             && method.isVirtual()
@@ -68,10 +64,9 @@ final class MethodRewriter {
     depthSlot = method.operands().firstFreeSlot();
     usedSlot = depthSlot + 1;
     tab = new Tab(method, reach.checker, plan, code, usedSlot + 2);
-    memos = staticPlan.memoSites;
-    hasMemos = !staticPlan.tables.isEmpty();
-    freeSlot = usedSlot + 2 + Tab.SLOTS + memos.slotsOf(method);
-    instructions = new InstructionRewriter(method, reach, statics, staticPlan, code, freeSlot);
+    int freeSlot = usedSlot + 2 + Tab.SLOTS;
+    barriers = new StateBarriers(method, reach, layout, code, freeSlot);
+    instructions = new InstructionRewriter(method, reach, statics, barriers, code, freeSlot);
     int stack = method.model.code().map(c -> ((CodeAttribute) c).maxStack()).orElse(0);
     frames =
         !plan.countsDepth()
@@ -95,7 +90,10 @@ final class MethodRewriter {
           code.with(number);
         }
         case ExceptionCatch handler -> addHandler(handler);
-        case LabelTarget _ -> code.with(element);
+        case LabelTarget _ -> {
+          barriers.passLabel();
+          code.with(element);
+        }
         // For debuggers. In a library, a trap can leave a variable without a slot.
         case LocalVariable _ when reach.classes.isAuthors(method.owner.name) -> code.with(element);
         default -> {}
@@ -108,44 +106,35 @@ final class MethodRewriter {
 
   private void writeInstruction(
       Instruction instruction, int at, int line, OverflowLines overflows) {
-    instructions.watch(
-        at,
-        line,
-        () -> {
-          if (instruction instanceof ReturnInstruction) {
-            writeExit();
-          }
-          if (instruction instanceof InvokeInstruction call && plan.callsTwin(at)) {
-            code.invoke(
-                call.opcode(),
-                call.owner().asSymbol(),
-                method.name + JobClass.RESERVED,
-                method.type,
-                call.isInterface());
-          } else {
-            overflows.before(at);
-            instructions.write(tab.redirect(instruction, at), at, line);
-            overflows.after(at);
-          }
-        });
+    barriers.writeBefore(instruction, at);
+    if (instruction instanceof ReturnInstruction) {
+      writeExit();
+    }
+    if (instruction instanceof InvokeInstruction call && plan.callsTwin(at)) {
+      code.invoke(
+          call.opcode(),
+          call.owner().asSymbol(),
+          method.name + JobClass.RESERVED,
+          method.type,
+          call.isInterface());
+    } else {
+      overflows.before(at);
+      instructions.write(tab.redirect(instruction, at), at, line);
+      overflows.after(at);
+    }
+    barriers.writeAfter(at);
   }
 
   private void writeEntry() {
-    if (isInitialiser) {
-      Support.call(code.ldc(method.owner.name), Initialising.class, "begins");
-    }
-    if (method.name.equals("<init>")) {
-      new AddedMembers(method.owner, reach.classes).writeNewObject(code, hasMemos);
-    }
+    barriers.writeEntry();
     if (hashesCollection) {
       Support.call(code, Hashes.class, "collectionBegins").istore(usedSlot);
     }
-    memos.writeEntry(method, code, freeSlot);
     if (!plan.isMetered()) {
       return;
     }
     BaseCase baseCase = plan.baseCase();
-    if (baseCase != null && !isInitialiser) {
+    if (baseCase != null && !method.isInitialiser()) {
       baseCase.write(code);
     }
     tab.open();
@@ -174,9 +163,7 @@ final class MethodRewriter {
     if (plan.countsDepth()) {
       callMeter(meter().iload(depthSlot), "leave");
     }
-    if (isInitialiser) {
-      Support.call(code, Initialising.class, "ends");
-    }
+    barriers.writeExit();
   }
 
   private void addHandler(ExceptionCatch handler) {
@@ -191,7 +178,6 @@ final class MethodRewriter {
     gates.forEach((handler, gate) -> {
       Support.meter(code.labelBinding(gate).dup()).swap();
       callMeter(code.iload(depthSlot).loadConstant(frames).isub(), "caught");
-      memos.writeCatch(method, handler, code, freeSlot);
       code.goto_(handler);
     });
   }

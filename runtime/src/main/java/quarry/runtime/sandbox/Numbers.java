@@ -121,7 +121,7 @@ public final class Numbers {
 
   public static ByteBuffer wrap(byte[] bytes, int offset, int length) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes, offset, length);
-    return Statics.isFrozen(bytes) ? buffer.asReadOnlyBuffer() : buffer;
+    return Frozen.isReadOnly(bytes) ? buffer.asReadOnlyBuffer() : buffer;
   }
 
   /** Only algorithms that every JDK has, whatever its security providers. */

@@ -34,11 +34,7 @@ final class Operands {
   /** For each element that takes operands, the element that pushed the first of them. */
   private final int[] firstOperandFrom;
 
-  /** The reverse. */
-  private final int[] firstOperandOf;
-
   private final BitSet slotsWithOldArrays = new BitSet();
-  private final BitSet duplicated = new BitSet();
   private boolean overwritesSlotZero;
   private int slots;
 
@@ -49,12 +45,10 @@ final class Operands {
     this.method = method;
     this.code = method.code();
     firstOperandFrom = new int[code.size()];
-    firstOperandOf = new int[code.size()];
     slots = (method.is(AccessFlag.STATIC) ? 0 : 1) + slotsOf(method.type.parameterList());
     slotsWithOldArrays.set(0, slots);
     for (int at = 0; at < code.size(); at++) {
       firstOperandFrom[at] = UNKNOWN;
-      firstOperandOf[at] = UNKNOWN;
       if (code.get(at) instanceof Instruction instruction) {
         simulate(instruction, at);
       } else if (code.get(at) instanceof LabelTarget) {
@@ -84,16 +78,6 @@ final class Operands {
     CodeElement source = source(store);
     return isNewArray(source)
         || (source instanceof LoadInstruction load && !slotsWithOldArrays.get(load.slot()));
-  }
-
-  /** The call that uses the value pushed here as its receiver; otherwise the element itself. */
-  CodeElement callOn(int push) {
-    int user = firstOperandOf[push];
-    return user != UNKNOWN
-            && code.get(user) instanceof InvokeInstruction call
-            && call.opcode() != Opcode.INVOKESTATIC
-        ? call
-        : code.get(push);
   }
 
   /**
@@ -166,11 +150,7 @@ final class Operands {
 
   private void apply(int at, int pops, int pushes) {
     if (pops > 0 && pops <= stack.size()) {
-      int from = stack.get(stack.size() - pops);
-      firstOperandFrom[at] = from;
-      if (!duplicated.get(from)) {
-        firstOperandOf[from] = at;
-      }
+      firstOperandFrom[at] = stack.get(stack.size() - pops);
     }
     stack.subList(Math.max(0, stack.size() - pops), stack.size()).clear();
     for (int i = 0; i < pushes; i++) {
@@ -184,9 +164,7 @@ final class Operands {
       return;
     }
     for (int i = 0; i < count; i++) {
-      int from = stack.get(stack.size() - count);
-      duplicated.set(from);
-      stack.add(from);
+      stack.add(stack.get(stack.size() - count));
     }
   }
 

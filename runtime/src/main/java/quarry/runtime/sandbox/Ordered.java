@@ -63,7 +63,7 @@ public final class Ordered {
   /** A list over a constant table cannot be written to. */
   public static List<Object> asList(Object[] array) {
     List<Object> list = Arrays.asList(array);
-    return Statics.isFrozen(array) ? Collections.unmodifiableList(list) : list;
+    return Frozen.isReadOnly(array) ? Collections.unmodifiableList(list) : list;
   }
 
   public static Object[] toArray(Collection<?> elements, IntFunction<Object[]> maker) {
@@ -155,7 +155,7 @@ public final class Ordered {
 
   private static <C> C readOnly(Function<C, C> viewOf, C contents) {
     C view = viewOf.apply(contents);
-    Initialising.composed(view, new Object[] {contents});
+    Initialisers.composed(view, new Object[] {contents});
     return view;
   }
 }

@@ -23,7 +23,6 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -87,13 +86,6 @@ final class PlatformCall {
   /** The class that a job really gets when it makes this one. */
   static ClassDesc made(ClassDesc type) {
     return IN_INSERTION_ORDER.getOrDefault(type, type);
-  }
-
-  /** The same for a class that it extends. */
-  static ClassDesc extended(ClassDesc type) {
-    return type.equals(Platform.describe(AbstractMap.SimpleImmutableEntry.class))
-        ? Platform.describe(JobEntry.class)
-        : made(type);
   }
 
   static List<ClassDesc> operands(InvokeInstruction call, Class<?> owner) {
@@ -359,7 +351,7 @@ final class PlatformCall {
     if (rule.has("composes")) {
       code.dup();
       loadAsArray();
-      Support.call(code, Initialising.class, "composed");
+      Support.call(code, Initialisers.class, "composed");
     }
   }
 

@@ -8,13 +8,13 @@ import org.jspecify.annotations.Nullable;
  * rows of a matrix, so the latest few that proved writable are remembered.
  */
 final class ProblemArrays {
-  private final FrozenArrays arrays;
+  private final FrozenArrays arrays = new FrozenArrays();
   private @Nullable Object latest;
   private @Nullable Object second;
   private @Nullable Object third;
 
   ProblemArrays(List<Object> arrays) {
-    this.arrays = new FrozenArrays(arrays);
+    arrays.forEach(this.arrays::add);
   }
 
   long lengthBits() {

@@ -56,9 +56,6 @@ final class Reach {
   private final Set<String> writtenFields = new HashSet<>();
   private final Set<String> complaints = new LinkedHashSet<>();
 
-  /** Whether code writes the one field that a job's list inherits. */
-  boolean writesModCount;
-
   Reach(JobClasses classes, Checker checker) throws Refusal {
     this.classes = classes;
     this.checker = checker;
@@ -88,23 +85,11 @@ final class Reach {
     return present.values();
   }
 
-  boolean hasSubclasses(JobClass type) {
-    return present().stream().anyMatch(it -> it != type && classes.isSubtype(it, type));
-  }
-
-  /** Whether a call of the method may run another. */
-  boolean isOverridden(JobClass.Method method) {
-    return method.isVirtual()
-        && present().stream()
-            .filter(type -> type != method.owner && classes.isSubtype(type, method.owner))
-            .anyMatch(type -> classes.resolve(type, method.name, method.type) != method);
-  }
-
   boolean isReached(JobClass.Method method) {
     return reached.contains(method);
   }
 
-  /** Whether the JDK or the engine can call it, through a method that it overrides. */
+  /** Whether the JDK, the engine or the sandbox can call it, none of which pays for that. */
   boolean isCalledFromOutside(JobClass.Method method) {
     return calledFromOutside.contains(method);
   }
@@ -129,7 +114,7 @@ final class Reach {
       }
     }
     for (JobClass.Method method : type.methods.values()) {
-      if (method.name.equals("<clinit>")) {
+      if (method.name.equals("<clinit>") || method == type.perTaskInitialiser()) {
         if (!checker.isUninitialised(type)) {
           reach(method);
         }
@@ -140,6 +125,10 @@ final class Reach {
         notYetCalled.computeIfAbsent(method.signature(), _ -> new ArrayList<>()).add(method);
       }
     }
+    if (type.perTaskInitialiser() != null) {
+      calledFromOutside.add(type.perTaskInitialiser());
+    }
+    complaints.addAll(type.perTask.complaints());
     type.fields.values().forEach(field -> mention(field.model().fieldTypeSymbol()));
     type.model.forEach(element -> visitAttribute(type, element));
   }
@@ -262,8 +251,6 @@ final class Reach {
       if (call.opcode() != Opcode.INVOKESTATIC && calledVirtually.add(signature)) {
         notYetCalled.getOrDefault(signature, List.of()).forEach(this::reach);
       }
-    } else if (use instanceof Checker.PlatformField && instruction.opcode() == Opcode.PUTFIELD) {
-      writesModCount = true;
     } else if (use instanceof Checker.OwnField(JobClass.Field field)) {
       mention(((FieldInstruction) instruction).owner().asInternalName());
       if (instruction.opcode() == Opcode.PUTFIELD

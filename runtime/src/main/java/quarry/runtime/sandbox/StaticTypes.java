@@ -21,7 +21,7 @@ final class StaticTypes {
       Set.of("quarry/api/BranchAndBound", "quarry/api/Minimax");
 
   private final JobClasses classes;
-  final Set<TypeKind> tableKinds = EnumSet.noneOf(TypeKind.class);
+  private final Set<TypeKind> tableKinds = EnumSet.noneOf(TypeKind.class);
 
   StaticTypes(Reach reach) {
     classes = reach.classes;
@@ -31,7 +31,7 @@ final class StaticTypes {
         tableKinds.addAll(EnumSet.allOf(TypeKind.class));
       }
       type.methods.values().stream()
-          .filter(method -> reach.isReached(method) && !method.name.equals("<clinit>"))
+          .filter(reach::isReached)
           .forEach(method -> addTablesReadBy(method, reach.checker));
       // Any other object may hold any array.
       type.fields.values().stream()
@@ -45,6 +45,12 @@ final class StaticTypes {
     return tableKinds.contains(element);
   }
 
+  /** Whether each store that could reach this array is guarded. */
+  boolean guards(Object array) {
+    Class<?> element = array.getClass().componentType();
+    return mayHaveTables(element == boolean.class ? TypeKind.BYTE : TypeKind.from(element));
+  }
+
   /** Whether a value of this type may hold anything but arrays and immutable objects. */
   static boolean mayBeMutable(ClassDesc type, JobClasses classes) {
     return type.isArray()
@@ -56,7 +62,7 @@ final class StaticTypes {
   }
 
   private boolean isShared(JobClass.Field field) {
-    return field.isStatic() || classes.isEnum(field.owner());
+    return field.isStatic() ? !field.isPerTask() : classes.isEnum(field.owner());
   }
 
   private void addTablesReadBy(JobClass.Method method, Checker checker) {
@@ -64,12 +70,9 @@ final class StaticTypes {
       if (method.code().get(at) instanceof FieldInstruction access
           && checker.check(access) instanceof Checker.OwnField(JobClass.Field field)
           && isShared(field)
+          && !(method.isInitialiser() && field.owner() == method.owner)
           && !isOnlyIndexed(method, at, field.type())) {
         addTablesIn(field.type());
-      } else if (method.code().get(at) instanceof InvokeInstruction call
-          && call.name().equalsString("asList")) {
-        // The array and its list may arrive apart, and writes to it must then be seen.
-        tableKinds.add(TypeKind.REFERENCE);
       }
     }
   }

@@ -61,7 +61,7 @@ public final class Texts {
 
     @Override
     public int hashCode() {
-      return shownHashOf(value);
+      return Hashes.hashCode(value);
     }
   }
 
@@ -96,7 +96,6 @@ public final class Texts {
   }
 
   private static String textOfContents(Object object) {
-    KeyOrders.goingThrough(object);
     return switch (object) {
       case Collection<?> all when inheritsText(all) ->
           join(all, "[", "]", element -> partOf(all, "Collection", element));
@@ -135,16 +134,8 @@ public final class Texts {
               ? object.toString()
               : getName(HashTables.getClass(object))
                   + "@"
-                  + Integer.toHexString(shownHashOf(object));
+                  + Integer.toHexString(Hashes.hashCode(object));
     };
-  }
-
-  private static int shownHashOf(Object object) {
-    KeyOrders.showingAHash();
-    IdentityHashes.asking();
-    int hash = Hashes.hashCode(object);
-    IdentityHashes.asked();
-    return hash;
   }
 
   /** A job's class that only implements the interface has the text of any other object. */
@@ -153,8 +144,7 @@ public final class Texts {
         || object instanceof AbstractCollection
         || object instanceof AbstractMap
         || object instanceof AbstractMap.SimpleEntry
-        || object instanceof AbstractMap.SimpleImmutableEntry
-        || object instanceof JobEntry;
+        || object instanceof AbstractMap.SimpleImmutableEntry;
   }
 
   @SuppressWarnings("ReferenceEquality")

@@ -1,8 +1,10 @@
 package quarry.runtime.sandbox;
 
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import quarry.runtime.sandbox.StepStopped.Reason;
 
 /**
  * What jobs can learn from exceptions. The message of one that the JVM or the JDK made is kept
@@ -61,6 +63,23 @@ public final class Thrown {
 
   public static @Nullable String getLocalizedMessage(Throwable thrown) {
     return isAuthored(thrown) ? thrown.getLocalizedMessage() : repeatableMessage(thrown);
+  }
+
+  /** The part of the message that is the same on every peer; empty if there is none. */
+  static String messageOf(Throwable thrown) {
+    try {
+      return Objects.requireNonNullElse(
+          thrown instanceof StepStopped ? thrown.getMessage() : getMessage(thrown), "");
+    } catch (StepStopped e) {
+      // Libraries often translate their messages, with classes that jobs cannot use.
+      if (e.reason() == Reason.FORBIDDEN) {
+        Meter.current().forgetStop();
+        return "";
+      }
+      throw e;
+    } catch (RuntimeException e) {
+      return "";
+    }
   }
 
   /** The message for an exception that is made from its cause alone. */

@@ -2,6 +2,8 @@ package quarry.runtime.sandbox;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.jar.Attributes;
@@ -10,9 +12,15 @@ import java.util.jar.Manifest;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.jspecify.annotations.Nullable;
 
-/** A jar's class files, by internal name, and its main class. */
-record UnpackedJar(String mainClass, SortedMap<String, byte[]> classFiles) {
+/**
+ * A jar's class files, by internal name, its main class, and the classes that it marks as per task.
+ */
+record UnpackedJar(
+    String mainClass, Set<String> perTaskClasses, SortedMap<String, byte[]> classFiles) {
+  private static final String PER_TASK_ATTRIBUTE = "Quarry-Per-Task";
+
   static final int MAX_JAR_BYTES = 64 << 20;
   static final int MAX_UNPACKED_BYTES = 128 << 20;
   static final int MAX_CLASS_BYTES = 4 << 20;
@@ -32,6 +40,7 @@ record UnpackedJar(String mainClass, SortedMap<String, byte[]> classFiles) {
   private static UnpackedJar unpack(ZipInputStream zip) throws IOException, Refusal {
     SortedMap<String, byte[]> classFiles = new TreeMap<>();
     String mainClass = null;
+    String perTask = null;
     long room = MAX_UNPACKED_BYTES;
     int entries = 0;
     for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
@@ -52,6 +61,7 @@ record UnpackedJar(String mainClass, SortedMap<String, byte[]> classFiles) {
       if (isManifest) {
         var manifest = new Manifest(new ByteArrayInputStream(bytes));
         mainClass = manifest.getMainAttributes().getValue(Attributes.Name.MAIN_CLASS);
+        perTask = manifest.getMainAttributes().getValue(PER_TASK_ATTRIBUTE);
       } else if (isJobClass(name)) {
         classFiles.put(name.substring(0, name.length() - ".class".length()), bytes);
       }
@@ -66,13 +76,33 @@ record UnpackedJar(String mainClass, SortedMap<String, byte[]> classFiles) {
     if (!classFiles.containsKey(internalName)) {
       throw new Refusal("the jar has no class " + mainClass + ", which is its Main-Class");
     }
-    return new UnpackedJar(internalName, classFiles);
+    return new UnpackedJar(internalName, classesNamed(perTask, classFiles.keySet()), classFiles);
+  }
+
+  private static Set<String> classesNamed(@Nullable String names, Set<String> inJar)
+      throws Refusal {
+    Set<String> found = new HashSet<>();
+    for (String name :
+        names == null || names.isBlank() ? new String[0] : names.strip().split("\\s+")) {
+      if (!inJar.contains(name.replace('.', '/'))) {
+        throw new Refusal("the jar has no class " + name + ", which --per-task names");
+      }
+      found.add(name.replace('.', '/'));
+    }
+    return found;
+  }
+
+  /** The author's own code is in the main class's package or below it. Both names are internal. */
+  static boolean isAuthors(String name, String mainClass) {
+    String home = mainClass.substring(0, mainClass.lastIndexOf('/') + 1);
+    return home.isEmpty() ? !name.contains("/") : name.startsWith(home);
   }
 
   /** A jar may bundle the job API, but every job runs against this peer's own. */
   private static boolean isJobClass(String name) {
     return name.endsWith(".class")
         && !name.contains(Lambdas.NAME_PART)
+        && !name.contains(PerTaskFields.HOLDER_SUFFIX)
         && Stream.of("java/", "quarry/api/", "quarry/runtime/", "META-INF/", "[")
             .noneMatch(name::startsWith);
   }

@@ -70,9 +70,13 @@ final class Calls {
   /** A copy of a held node, for the visit that has begun. */
   @SuppressWarnings("NullAway") // A job's nodes may be null.
   Object open(Object held) {
-    return held instanceof JobRecord record
-        ? record.quarry$copy(copier)
-        : new TaskCodec(codec, problem).node((ByteString) held);
+    if (held instanceof JobRecord record) {
+      return record.quarry$copy(copier);
+    }
+    Object node = new TaskCodec(codec, problem).node((ByteString) held);
+    // Decoding may have run the job's hash codes and comparators.
+    meter.forgetPerTask();
+    return node;
   }
 
   Object[] holdAll(@Nullable List<?> nodes) {
@@ -129,7 +133,6 @@ final class Calls {
 
   /** Ends a visit, or throws why it fails. */
   void end() {
-    meter.endTask(true);
     meter.throwIfStopped();
     fuel += VISIT_FUEL + meter.used();
   }

@@ -49,9 +49,9 @@ public final class CompilerFlags {
   /** Patterns for the loader's larger classes. They must match none that job code calls. */
   private static final String LOADER =
       """
-      AddedMembers* ArrayWrites* Checker* ClassRewriter* CodeWalk* CountedLoop* DataFlow* Desugar*
-      FieldUses* Flow* Footprints* FuelPlan* Handover* InstructionRewriter* JobClass* Lambdas*
-      MethodRewriter* PlatformCall* Reach* StaticAccess* StaticPlan* StaticTypes* Support* Tab\
+      AddedMembers* ArrayWrites* Checker* ClassRewriter* CountedLoop* DataFlow* Desugar* Flow*
+      Footprints* FuelPlan* Handover* InstructionRewriter* JobClass* Lambdas* MethodRewriter*
+      PlatformCall* Reach* StateBarriers* StaticTypes* Support* Tab\
       """;
 
   private CompilerFlags() {}

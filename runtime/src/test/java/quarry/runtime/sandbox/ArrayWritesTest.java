@@ -55,7 +55,7 @@ class ArrayWritesTest {
 
   private static boolean writes(JobCode code, int task) {
     Class<?> type = code.find("Job$T" + task).orElseThrow();
-    return code.handover().footprintOf(type).arraysWritten().contains(long[].class);
+    return code.handover().arraysWrittenBy(type).contains(long[].class);
   }
 
   private static JobCode load(List<String> statements) throws Exception {

@@ -95,14 +95,12 @@ final class Jobs {
 
   static Run step(JobCode code, Meter meter, String name, long fuel) {
     meter.begin(fuel);
-    meter.markFirstTask();
     return finish(code, meter, name);
   }
 
   private static Run finish(JobCode code, Meter meter, String name) {
     try {
       Object value = instantiate(code.mainClass()).apply(name);
-      meter.endTask(false);
       meter.throwIfStopped();
       return new Run(String.valueOf(value), meter.used());
     } catch (StepStopped e) {

@@ -1,0 +1,41 @@
+package quarry.runtime.sandbox;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The libraries whose static state has been reviewed, from {@code per-task.txt}. */
+final class ReviewedLibraries {
+  private static final Set<String> LINES = read();
+  private static final List<String> PACKAGES =
+      LINES.stream().filter(line -> line.endsWith(".")).toList();
+
+  private ReviewedLibraries() {}
+
+  /** Whether the class's initialiser is known to do nothing but set its own fields. */
+  static boolean include(String className) {
+    return PACKAGES.stream().anyMatch(className::startsWith);
+  }
+
+  /** {@code field} is such as {@code com.google.common.collect.ImmutableMap.keySet}. */
+  static boolean isPerTask(String field) {
+    return LINES.contains(field);
+  }
+
+  private static Set<String> read() {
+    try (InputStream in = ReviewedLibraries.class.getResourceAsStream("per-task.txt")) {
+      return new String(Objects.requireNonNull(in).readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> !line.isEmpty() && !line.startsWith("#"))
+          .collect(Collectors.toUnmodifiableSet());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package quarry.runtime.sandbox;
+
+import java.lang.classfile.Instruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.reflect.AccessFlag;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Which of a job's classes the JVM initialises for an instruction, by JVMS 5.5. */
+final class Triggers {
+  private Triggers() {}
+
+  /**
+   * Supertypes come first. Those that the method's own class needed are left out, since its code
+   * cannot run before they have begun. So is all for a lambda's class, which only calls its host.
+   */
+  static List<JobClass> of(Instruction instruction, JobClass.Method method, Reach reach) {
+    JobClass target = targetOf(instruction, reach);
+    if (target == null || target == method.owner || method.owner.name.contains(Lambdas.NAME_PART)) {
+      return List.of();
+    }
+    List<JobClass> begun = initialisedWith(method.owner, reach.classes);
+    return initialisedWith(target, reach.classes).stream()
+        .filter(type -> !begun.contains(type))
+        .toList();
+  }
+
+  /** The class itself comes last. */
+  static List<JobClass> initialisedWith(JobClass type, JobClasses classes) {
+    return type.is(AccessFlag.INTERFACE)
+        ? List.of(type)
+        : classes.ancestry(type).own().reversed().stream()
+            .filter(it -> !it.is(AccessFlag.INTERFACE) || hasDefaultMethod(it))
+            .toList();
+  }
+
+  private static boolean hasDefaultMethod(JobClass type) {
+    return type.methods.values().stream()
+        .anyMatch(method -> !method.is(AccessFlag.ABSTRACT) && !method.is(AccessFlag.STATIC));
+  }
+
+  private static @Nullable JobClass targetOf(Instruction instruction, Reach reach) {
+    return switch (instruction.opcode()) {
+      case NEW ->
+          reach.classes.find(((NewObjectInstruction) instruction).className().asInternalName());
+      case GETSTATIC, PUTSTATIC, INVOKESTATIC ->
+          switch (reach.checker.check(instruction)) {
+            case Checker.OwnField(JobClass.Field field) -> field.owner();
+            case Checker.OwnCall(JobClass.Method callee) -> callee.owner;
+            default -> null;
+          };
+      default -> null;
+    };
+  }
+}
