@@ -100,7 +100,7 @@ public final class Frozen {
     String what =
         object.getClass().isArray()
             ? "an array"
-            : "a " + Texts.getName(HashTables.getClass(object));
+            : "the " + Texts.getName(HashTables.getClass(object));
     return refusal("changes " + what + " in", home == null ? new Home("a static field", "") : home);
   }
 

@@ -27,10 +27,12 @@ public final class Handover {
   /** The classes are initialised. */
   Handover(Reach reach, StaticTypes types, Frozen frozen) {
     Footprints footprints = new Footprints(reach);
-    comparesObjects = Comparisons.anyOfObjects(reach);
+    boolean assumesTheWorst = reach.classes.assumesTheWorst();
+    comparesObjects = assumesTheWorst || Comparisons.anyOfObjects(reach);
     for (JobClass type : reach.present()) {
       if (type.isRecord()) {
-        arraysWritten.put(type.displayName(), footprints.of(type));
+        arraysWritten.put(
+            type.displayName(), assumesTheWorst ? ArrayWrites.ALL : footprints.of(type));
       }
       if (reach.classes.ancestry(type).own().stream()
           .flatMap(own -> own.instanceFields().stream())

@@ -82,7 +82,10 @@ public final class Initialisers {
       return;
     }
     String why =
-        "holds a " + Texts.getName(obstacle) + ", which cannot be made read-only" + home.advice();
+        "holds an object of "
+            + Texts.getName(obstacle)
+            + ", which cannot be made read-only"
+            + home.advice();
     // Reads of enum constants are not checked, since the JDK hands them out too.
     if (Enum.class.isAssignableFrom(innermostElementOf(field.getType()))) {
       throw Guards.forbidden(home.field() + " " + why);

@@ -37,6 +37,11 @@ final class JobClasses {
     return jar.mainClass();
   }
 
+  /** See {@link UnpackedJar#assumesTheWorst}. */
+  boolean assumesTheWorst() {
+    return jar.assumesTheWorst();
+  }
+
   /** The author's own code is in the main class's package or below it. The rest is libraries. */
   boolean isAuthors(String name) {
     return UnpackedJar.isAuthors(name, jar.mainClass());

@@ -25,6 +25,9 @@ final class StaticTypes {
 
   StaticTypes(Reach reach) {
     classes = reach.classes;
+    if (classes.assumesTheWorst()) {
+      tableKinds.addAll(EnumSet.allOf(TypeKind.class));
+    }
     for (JobClass type : reach.present()) {
       // A search's problem is read-only in the same way, and may hold any array.
       if (type.interfaceNames.stream().anyMatch(PROBLEMS::contains)) {

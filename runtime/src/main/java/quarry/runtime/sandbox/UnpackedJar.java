@@ -39,8 +39,7 @@ record UnpackedJar(
 
   private static UnpackedJar unpack(ZipInputStream zip) throws IOException, Refusal {
     SortedMap<String, byte[]> classFiles = new TreeMap<>();
-    String mainClass = null;
-    String perTask = null;
+    var manifest = new Attributes();
     long room = MAX_UNPACKED_BYTES;
     int entries = 0;
     for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
@@ -59,9 +58,7 @@ record UnpackedJar(
         throw new Refusal("the jar has more than " + MAX_ENTRIES + " entries");
       }
       if (isManifest) {
-        var manifest = new Manifest(new ByteArrayInputStream(bytes));
-        mainClass = manifest.getMainAttributes().getValue(Attributes.Name.MAIN_CLASS);
-        perTask = manifest.getMainAttributes().getValue(PER_TASK_ATTRIBUTE);
+        manifest = new Manifest(new ByteArrayInputStream(bytes)).getMainAttributes();
       } else if (isJobClass(name)) {
         classFiles.put(name.substring(0, name.length() - ".class".length()), bytes);
       }
@@ -69,6 +66,7 @@ record UnpackedJar(
     if (entries == 0) {
       throw new Refusal("the job is not a jar, or the jar is empty");
     }
+    String mainClass = manifest.getValue(Attributes.Name.MAIN_CLASS);
     if (mainClass == null) {
       throw new Refusal("the jar's manifest has no Main-Class; name the root task's record there");
     }
@@ -76,7 +74,11 @@ record UnpackedJar(
     if (!classFiles.containsKey(internalName)) {
       throw new Refusal("the jar has no class " + mainClass + ", which is its Main-Class");
     }
-    return new UnpackedJar(internalName, classesNamed(perTask, classFiles.keySet()), classFiles);
+    return new UnpackedJar(
+        internalName,
+        classesNamed(manifest.getValue(PER_TASK_ATTRIBUTE), classFiles.keySet()),
+        "off".equals(manifest.getValue(ANALYSES_ATTRIBUTE)),
+        classFiles);
   }
 
   private static Set<String> classesNamed(@Nullable String names, Set<String> inJar)
