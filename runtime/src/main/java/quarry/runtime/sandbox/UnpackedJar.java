@@ -15,10 +15,19 @@ import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A jar's class files, by internal name, its main class, and the classes that it marks as per task.
+ * A job's jar. Classes go by their internal names.
+ *
+ * @param perTaskClasses those that the manifest marks as if they had {@code PerTask}
+ * @param assumesTheWorst makes each analysis that only saves time answer "maybe". The job is then
+ *     slower and has the same value. It is off unless the manifest says {@code Quarry-Analyses:
+ *     off}, as the differential tests do to check those analyses. See journal/frozen-statics.md
  */
 record UnpackedJar(
-    String mainClass, Set<String> perTaskClasses, SortedMap<String, byte[]> classFiles) {
+    String mainClass,
+    Set<String> perTaskClasses,
+    boolean assumesTheWorst,
+    SortedMap<String, byte[]> classFiles) {
+  private static final String ANALYSES_ATTRIBUTE = "Quarry-Analyses";
   private static final String PER_TASK_ATTRIBUTE = "Quarry-Per-Task";
 
   static final int MAX_JAR_BYTES = 64 << 20;
