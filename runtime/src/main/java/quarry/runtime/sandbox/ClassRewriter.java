@@ -65,7 +65,7 @@ final class ClassRewriter {
             type.is(AccessFlag.INTERFACE)
                 ? (flags | ClassFile.ACC_ABSTRACT) & ~ClassFile.ACC_SUPER
                 : flags)
-        .withSuperclass(PlatformCall.made(ClassDesc.ofInternalName(type.superName)))
+        .withSuperclass(CollectionSites.extended(ClassDesc.ofInternalName(type.superName)))
         .withInterfaceSymbols(interfaces);
     type.model.elementStream().filter(ClassRewriter::isKept).forEach(out::with);
     type.fields.values().forEach(field -> writeField(field, out));

@@ -73,6 +73,10 @@ final class CollectionClasses {
 
   private CollectionClasses() {}
 
+  static boolean isWrite(String method) {
+    return !READS.contains(method) && !VIEWS.contains(method) && !method.equals("clone");
+  }
+
   /** The {@link Freezable} subclass, which has all the constructors of {@code base}. */
   static Class<?> freezable(Class<?> base) {
     return SUBCLASSES.computeIfAbsent(
@@ -215,13 +219,14 @@ final class CollectionClasses {
         type,
         ACC_PUBLIC,
         code -> {
-          if (!READS.contains(name) && !VIEWS.contains(name) && !name.equals("clone")) {
+          if (isWrite(name)) {
             root.accept(code);
             code.invokestatic(COLLECTIONS, "writing", TAKES_OBJECT);
           }
           call.accept(code);
           if (name.equals("clone")) {
-            code.invokestatic(COLLECTIONS, "cloned", MethodTypeDesc.of(CD_Object, CD_Object));
+            code.invokestatic(COLLECTIONS, "cloned", MethodTypeDesc.of(CD_Object, CD_Object))
+                .checkcast(type.returnType());
           } else if (VIEWS.contains(name)) {
             root.accept(code);
             Class<?> result = method.getReturnType();

@@ -67,11 +67,17 @@ final class Freezer {
         };
     parts.accept(value);
     Meter meter = Meter.current();
+    long before = meter.used();
     for (int i = 0; i < found.size(); i++) {
       meter.charge(VISIT_FUEL);
       if (!visit(found.get(i), parts)) {
         return HashTables.getClass(found.get(i));
       }
+    }
+    if (meter.used() - before > (long) VISIT_FUEL * found.size()) {
+      // A read-only wrapper asked the job's map for its views, which may have changed what was
+      // seen.
+      return freeze(value, home);
     }
     found.forEach(object -> frozen.add(object, home));
     meter.updateFrozenLengths();

@@ -1,11 +1,11 @@
 package quarry.runtime.sandbox;
 
 import java.lang.invoke.MethodHandle;
-import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.AbstractMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -14,6 +14,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.LinkedList;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
@@ -68,6 +69,8 @@ public final class FrozenCollections {
   private static final Pattern STATELESS_BASES =
       Pattern.compile("java\\.lang\\.(Object|Record|Enum)|java\\.util\\.Abstract\\w+");
 
+  private static final List<String> CACHED = List.of("keySet", "values", "entrySet");
+
   private static final Class<?> SUB_MAP =
       new TreeMap<>().descendingMap().getClass().getSuperclass();
   private static final MethodHandle FROM_START = JdkFields.getter(SUB_MAP, "fromStart");
@@ -75,15 +78,10 @@ public final class FrozenCollections {
 
   private FrozenCollections() {}
 
-  /** For rewritten code. */
-  public static boolean isInitialising() {
-    return Initialisers.areRunning();
-  }
-
   /** What an initialiser gets in place of a new object that nothing else refers to yet. */
   @SuppressWarnings("unchecked")
   public static <T> T adopt(T fresh) {
-    return isInitialising() && FREEZABLE.contains(fresh.getClass())
+    return Initialisers.areRunning() && FREEZABLE.contains(fresh.getClass())
         ? (T) JdkFields.copyAs(CollectionClasses.freezable(fresh.getClass()), fresh)
         : fresh;
   }
@@ -193,15 +191,19 @@ public final class FrozenCollections {
 
   /** The JDK makes a map's views on first use and keeps them, so tasks would race to. */
   private static void settleViews(Map<?, ?> map) {
-    Map<String, Supplier<?>> views =
-        Map.of("keySet", map::keySet, "values", map::values, "entrySet", map::entrySet);
-    for (Method method : map.getClass().getMethods()) {
-      if (method.getParameterCount() == 0
-          && !Modifier.isAbstract(method.getModifiers())
-          && !JobClassLoader.defined(method.getDeclaringClass())) {
-        var _ = views.getOrDefault(method.getName(), () -> map).get();
+    List<Supplier<?>> views = List.of(map::keySet, map::values, map::entrySet);
+    for (int i = 0; i < views.size(); i++) {
+      if (!JobClassLoader.defined(map.getClass()) || isInherited(map.getClass(), CACHED.get(i))) {
+        var _ = views.get(i).get();
       }
     }
+  }
+
+  private static boolean isInherited(Class<?> type, String name) {
+    return Arrays.stream(type.getMethods())
+        .filter(
+            method -> method.getName().equals(name) && !Modifier.isAbstract(method.getModifiers()))
+        .anyMatch(method -> !JobClassLoader.defined(method.getDeclaringClass()));
   }
 
   /** A range counts its size in a field of its own, so two tasks that read it could go wrong. */

@@ -87,7 +87,7 @@ public final class GuardedViews {
   private static boolean needsGuard(@Nullable Object view, Object root) {
     return (!(root instanceof Freezable collection)
             || collection.isFrozen$()
-            || FrozenCollections.isInitialising())
+            || Initialisers.areRunning())
         && view != null
         && view.getClass().getClassLoader() == null;
   }

@@ -92,7 +92,10 @@ public final class HashTables {
   }
 
   public static Class<?> getClass(Object object) {
-    Class<?> type = object instanceof Identity.Plain ? Object.class : object.getClass();
+    Class<?> type =
+        object instanceof Identity.Plain
+            ? Object.class
+            : FrozenCollections.jdkClassOf(GuardedViews.unwrap(object).getClass());
     return type == OfKeys.class ? HashMap.class : type == OfElements.class ? HashSet.class : type;
   }
 

@@ -28,7 +28,7 @@ public final class Identity {
 
   /**
    * Java's {@code ==}, but for the objects whose identity the JVM or its compilers choose: boxes,
-   * and lambdas that capture nothing.
+   * lambdas that capture nothing, and the guards around one view.
    */
   @SuppressWarnings("ReferenceEquality")
   public static boolean same(@Nullable Object a, @Nullable Object b) {
@@ -39,7 +39,7 @@ public final class Identity {
     if (a instanceof JobRecord) {
       return a instanceof Single;
     }
-    return isBox(a) && a.equals(b);
+    return isBox(a) ? a.equals(b) : a instanceof GuardedView view && GuardedViews.isSame(view, b);
   }
 
   static boolean isBox(Object object) {

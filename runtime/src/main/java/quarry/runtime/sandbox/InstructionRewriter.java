@@ -19,6 +19,7 @@ import java.lang.classfile.instruction.NewMultiArrayInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
 import java.lang.classfile.instruction.NewReferenceArrayInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.reflect.AccessFlag;
@@ -34,6 +35,7 @@ final class InstructionRewriter {
   private final Reach reach;
   private final StaticTypes statics;
   private final StateBarriers barriers;
+  private final CollectionSites collections;
   private final CodeBuilder code;
   private final int firstFreeSlot;
 
@@ -51,6 +53,7 @@ final class InstructionRewriter {
     this.reach = reach;
     this.statics = statics;
     this.barriers = barriers;
+    collections = new CollectionSites(method, reach, code);
     this.code = code;
     this.firstFreeSlot = firstFreeSlot;
   }
@@ -90,7 +93,7 @@ final class InstructionRewriter {
       code.istore(firstFreeSlot).swap().dup_x1().swap().iload(firstFreeSlot).with(call);
       Support.call(code, EnumHashes.class, "settle");
     } else {
-      new PlatformCall(code, call, use, firstFreeSlot).write();
+      collections.writeCall(call, use, new PlatformCall(code, call, use, firstFreeSlot)::write);
     }
   }
 
@@ -126,6 +129,11 @@ final class InstructionRewriter {
         ClassDesc type = creation.className().asSymbol();
         plainObjectsBegun += type.equals(CD_Object) ? 1 : 0;
         code.new_(type.equals(CD_Object) ? PLAIN : PlatformCall.made(type));
+        collections.begin(PlatformCall.made(type), at);
+      }
+      case ReturnInstruction exit when exit.typeKind() == TypeKind.REFERENCE -> {
+        collections.writeBeforeReturn();
+        code.with(exit);
       }
       case NewPrimitiveArrayInstruction creation ->
           newArray(creation, creation.typeKind().upperBound(), at);

@@ -147,7 +147,8 @@ final class JobClasses {
     if (own != null) {
       return own.is(AccessFlag.INTERFACE)
           ? ClassHierarchyInfo.ofInterface()
-          : ClassHierarchyInfo.ofClass(PlatformCall.made(ClassDesc.ofInternalName(own.superName)));
+          : ClassHierarchyInfo.ofClass(
+              CollectionSites.extended(ClassDesc.ofInternalName(own.superName)));
     }
     Class<?> known =
         type.packageName().equals(Meter.class.getPackageName())

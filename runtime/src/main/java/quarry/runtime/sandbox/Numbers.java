@@ -114,14 +114,16 @@ public final class Numbers {
     return number.nextProbablePrime();
   }
 
-  /** A buffer over a constant table cannot be written to. */
   public static ByteBuffer wrap(byte[] bytes) {
     return wrap(bytes, 0, bytes.length);
   }
 
   public static ByteBuffer wrap(byte[] bytes, int offset, int length) {
-    ByteBuffer buffer = ByteBuffer.wrap(bytes, offset, length);
-    return Frozen.isReadOnly(bytes) ? buffer.asReadOnlyBuffer() : buffer;
+    if (Frozen.isReadOnly(bytes)) {
+      throw Guards.forbiddenHere(
+          "wraps a read-only array in a ByteBuffer, which could change it; wrap a clone() of it");
+    }
+    return ByteBuffer.wrap(bytes, offset, length);
   }
 
   /** Only algorithms that every JDK has, whatever its security providers. */

@@ -1,5 +1,8 @@
 package quarry.runtime.sandbox;
 
+import static quarry.runtime.sandbox.FrozenCollections.adopt;
+
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -8,16 +11,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.BaseStream;
 import java.util.stream.Collector;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The JDK's set and map factories, but in insertion order: theirs is salted or by address. */
+/**
+ * The JDK's factories and collectors. Their sets and maps are in insertion order, as the JDK's is
+ * salted or by address. An initialiser's can be frozen, and none writes to what is frozen.
+ */
 public final class Ordered {
   private Ordered() {}
 
@@ -35,7 +44,7 @@ public final class Ordered {
   public static <E> Set<E> copyOf(Collection<E> elements) {
     Set<E> set = new HashTables.WithoutNulls<>();
     set.addAll(List.copyOf(elements));
-    return readOnly(Collections::unmodifiableSet, set);
+    return Collections.unmodifiableSet(adopt(set));
   }
 
   public static Map<Object, Object> mapOf(Object[] keysAndValues) {
@@ -43,7 +52,7 @@ public final class Ordered {
     for (int i = 0; i < keysAndValues.length; i += 2) {
       putOnce(map, keysAndValues[i], keysAndValues[i + 1]);
     }
-    return readOnly(Collections::unmodifiableMap, map);
+    return Collections.unmodifiableMap(adopt(map));
   }
 
   public static Map<Object, Object> ofEntries(Map.Entry<?, ?>[] entries) {
@@ -51,19 +60,26 @@ public final class Ordered {
     for (Map.Entry<?, ?> entry : entries) {
       putOnce(map, entry.getKey(), entry.getValue());
     }
-    return readOnly(Collections::unmodifiableMap, map);
+    return Collections.unmodifiableMap(adopt(map));
   }
 
   public static <K, V> Map<K, V> copyOf(Map<K, V> entries) {
     Map<K, V> map = new HashTables.WithoutNullKeys<>();
     entries.forEach((key, value) -> putOnce(map, key, value));
-    return readOnly(Collections::unmodifiableMap, map);
+    return Collections.unmodifiableMap(adopt(map));
   }
 
-  /** A list over a constant table cannot be written to. */
+  /** An initialiser's array may still be frozen. */
+  @SuppressWarnings("unchecked")
   public static List<Object> asList(Object[] array) {
     List<Object> list = Arrays.asList(array);
-    return Frozen.isReadOnly(array) ? Collections.unmodifiableList(list) : list;
+    return Initialisers.areRunning() || Frozen.isReadOnly(array)
+        ? (List<Object>) GuardedViews.of(list, array)
+        : list;
+  }
+
+  public static boolean addAll(Collection<Object> collection, Object[] elements) {
+    return Collections.addAll(writableContainer(collection), elements);
   }
 
   public static Object[] toArray(Collection<?> elements, IntFunction<Object[]> maker) {
@@ -98,8 +114,33 @@ public final class Ordered {
     };
   }
 
+  /** The JDK is about to write to it, and these two kinds have no barrier of their own. */
+  private static <C> C writableContainer(C container) {
+    FrozenCollections.writingIfEnumSet(container);
+    if (container != null && container.getClass().isArray()) {
+      Guards.writingArgument(container);
+    }
+    return container;
+  }
+
+  private static <K, V> Map<K, V> newMap() {
+    return adopt(new HashTables.OfKeys<>());
+  }
+
+  public static <T> Collector<T, ?, List<T>> toList() {
+    return Collectors.toCollection(() -> adopt(new ArrayList<>()));
+  }
+
+  public static <T, C extends Collection<T>> Collector<T, ?, C> toCollection(Supplier<C> maker) {
+    return Collectors.toCollection(() -> writableContainer(maker.get()));
+  }
+
+  public static <T> Collector<T, ?, Map<Boolean, List<T>>> partitioningBy(Predicate<T> test) {
+    return Collectors.partitioningBy(test, toList());
+  }
+
   public static <T> Collector<T, ?, Set<T>> toSet() {
-    return Collectors.toCollection(HashTables.OfElements::new);
+    return Collectors.toCollection(() -> adopt(new HashTables.OfElements<>()));
   }
 
   public static <T> Collector<T, ?, Set<T>> toUnmodifiableSet() {
@@ -109,7 +150,7 @@ public final class Ordered {
   public static <T, K, V> Collector<T, ?, Map<K, V>> toMap(
       Function<T, K> key, Function<T, V> value) {
     return Collector.<T, Map<K, V>>of(
-        HashTables.OfKeys::new,
+        Ordered::newMap,
         (map, element) -> {
           K k = key.apply(element);
           V v = Objects.requireNonNull(value.apply(element));
@@ -125,7 +166,7 @@ public final class Ordered {
 
   public static <T, K, V> Collector<T, ?, Map<K, V>> toMap(
       Function<T, K> key, Function<T, V> value, BinaryOperator<V> merge) {
-    return Collectors.toMap(key, value, merge, HashTables.OfKeys::new);
+    return Collectors.toMap(key, value, merge, Ordered::newMap);
   }
 
   public static <T, K, V> Collector<T, ?, Map<K, V>> toUnmodifiableMap(
@@ -139,23 +180,32 @@ public final class Ordered {
   }
 
   public static <T, K> Collector<T, ?, Map<K, List<T>>> groupingBy(Function<T, K> key) {
-    return groupingBy(key, Collectors.toList());
+    return groupingBy(key, toList());
   }
 
   public static <T, K, D> Collector<T, ?, Map<K, D>> groupingBy(
       Function<T, K> key, Collector<T, ?, D> downstream) {
-    return Collectors.groupingBy(key, HashTables.OfKeys::new, downstream);
+    return Collectors.groupingBy(key, Ordered::newMap, downstream);
+  }
+
+  /** The job's map could offer any object as a group's container, such as a frozen array. */
+  public static <T, K, A, D> Collector<T, ?, Map<K, D>> groupingBy(
+      Function<T, K> key, Supplier<Map<K, D>> maker, Collector<T, A, D> downstream) {
+    BiConsumer<A, T> accumulator = downstream.accumulator();
+    return Collectors.groupingBy(
+        key,
+        maker,
+        Collector.of(
+            downstream.supplier(),
+            (A group, T element) -> accumulator.accept(writableContainer(group), element),
+            downstream.combiner(),
+            downstream.finisher(),
+            downstream.characteristics().toArray(Collector.Characteristics[]::new)));
   }
 
   private static <K, V> void putOnce(Map<K, V> map, K key, V value) {
     if (map.put(Objects.requireNonNull(key), Objects.requireNonNull(value)) != null) {
       throw new IllegalArgumentException("duplicate key: " + Texts.valueOf(key));
     }
-  }
-
-  private static <C> C readOnly(Function<C, C> viewOf, C contents) {
-    C view = viewOf.apply(contents);
-    Initialisers.composed(view, new Object[] {contents});
-    return view;
   }
 }

@@ -52,7 +52,7 @@ final class PlatformCall {
           Platform.describe(StringBuilder.class),
           Platform.describe(BitSet.class));
   private static final Set<String> TAGS_THAT_NEED_NO_OPERANDS =
-      Set.of("plain", "fuel", "via", "as", "result", "stream", "sequential", "stops");
+      Set.of("plain", "fuel", "via", "as", "result", "stream", "sequential", "stops", "fresh");
 
   /** Arguments of these types have no size, so the call is spared the question. */
   private static final Set<String> SIZELESS_PACKAGES = Set.of("java.util.function", "quarry.api");
@@ -96,7 +96,8 @@ final class PlatformCall {
     return operands;
   }
 
-  void write() {
+  /** {@code owner} is the class that the rewritten call names. */
+  void write(ClassDesc owner) {
     String name = call.name().stringValue();
     if (call.owner().asSymbol().isArray() && name.equals("clone")) {
       chargeSize(code.dup(), call.owner().asSymbol());
@@ -121,10 +122,8 @@ final class PlatformCall {
     if (substitute != null) {
       Support.call(code, substitute);
     } else {
-      ClassDesc owner = call.owner().asSymbol();
       String target = rule.has("as") ? rule.text("as") : name;
-      code.invoke(
-          call.opcode(), constructs ? made(owner) : owner, target, type, call.isInterface());
+      code.invoke(call.opcode(), owner, target, type, call.isInterface());
     }
     if (takesCauseAsDetail()) {
       Support.call(code.dup().aload(slots[0] + 2), Thrown.class, "keepCause");

@@ -22,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -55,6 +56,7 @@ final class Reach {
   private final Set<JobClass.Method> calledFromOutside = new HashSet<>();
   private final Set<String> writtenFields = new HashSet<>();
   private final Set<String> complaints = new LinkedHashSet<>();
+  private boolean usesEnumSets;
 
   Reach(JobClasses classes, Checker checker) throws Refusal {
     this.classes = classes;
@@ -92,6 +94,10 @@ final class Reach {
   /** Whether the JDK, the engine or the sandbox can call it, none of which pays for that. */
   boolean isCalledFromOutside(JobClass.Method method) {
     return calledFromOutside.contains(method);
+  }
+
+  boolean usesEnumSets() {
+    return usesEnumSets;
   }
 
   /** Whether code may write the field of an object that is not under construction. */
@@ -241,6 +247,7 @@ final class Reach {
     } else if (use instanceof Checker.Harmless(ClassDesc type) && type != null) {
       mention(type);
     } else if (instruction instanceof InvokeInstruction call) {
+      usesEnumSets |= use instanceof Checker.Call jdk && jdk.owner() == EnumSet.class;
       mention(call.owner().asSymbol());
       mention(call.typeSymbol().returnType());
       call.typeSymbol().parameterList().forEach(this::mention);

@@ -9,11 +9,14 @@ import org.jspecify.annotations.Nullable;
 record Rule(Map<String, String> tags, @Nullable String advice) {
   static final Rule API = parse("fuel=4 args");
 
-  /** Tags that only set a price. Without any other, a call runs the JDK's method as it is. */
+  /**
+   * Tags that only set a price, or serve freezing. Without any other, a call runs the JDK's method
+   * as it is.
+   */
   private static final Set<String> PRICE_TAGS =
       Set.of(
           "plain", "fuel", "this", "args", "result", "count", "digits", "search", "shift", "sort",
-          "big", "scan", "over", "lazy", "stops");
+          "big", "scan", "over", "lazy", "stops", "fresh");
 
   private static final int DEFAULT_FUEL = 10;
 
