@@ -68,7 +68,7 @@ final class Checker {
                   + "."
                   + call.type().stringValue(),
               _ -> unlessBarred(checkCall(call)));
-      case FieldInstruction access -> checkField(access);
+      case FieldInstruction access -> unlessBarred(checkField(access));
       case NewObjectInstruction creation -> checkType(creation.className().asSymbol());
       case NewReferenceArrayInstruction creation -> checkType(creation.componentType().asSymbol());
       case NewMultiArrayInstruction creation -> checkType(creation.arrayType().asSymbol());
@@ -96,11 +96,17 @@ final class Checker {
    * that failed here might have changed other classes there.
    */
   private Use unlessBarred(Use use) {
-    if (use instanceof OwnCall(JobClass.Method callee)
-        && (callee.is(AccessFlag.STATIC) || callee.name.equals("<init>"))
-        && classes.find(callee.owner.name) != null) {
-      for (JobClass type : Triggers.initialisedWith(callee.owner, classes)) {
-        if (isUninitialised(type) && !ReviewedLibraries.include(type.displayName())) {
+    JobClass target =
+        switch (use) {
+          case OwnCall(JobClass.Method callee)
+              when callee.is(AccessFlag.STATIC) || callee.name.equals("<init>") ->
+              callee.owner;
+          case OwnField(JobClass.Field field) when field.isStatic() -> field.owner();
+          default -> null;
+        };
+    if (target != null && !uninitialised.isEmpty() && classes.find(target.name) != null) {
+      for (JobClass type : Triggers.initialisedWith(target, classes)) {
+        if (isUninitialised(type) && !ReviewedLibraries.include(type, classes)) {
           return usesUninitialised(type.displayName(), type);
         }
       }

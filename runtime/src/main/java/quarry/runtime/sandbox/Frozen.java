@@ -13,8 +13,9 @@ import java.util.function.Predicate;
  */
 public final class Frozen {
   private static final String PER_TASK =
-      ": each task then runs the initialiser again, so a tally would restart in each task. To add"
-          + " up across tasks, return values. To share a table, use SharedTask or Minimax";
+      ": each task then runs the initialiser again and sees nothing that another wrote, so a tally"
+          + " would restart in each task. Return tallies as values, and pass settings as arguments."
+          + " To share a table, use SharedTask or Minimax";
 
   /**
    * The static field by which an object was first reached.

@@ -127,7 +127,7 @@ public final class Initialisers {
     }
   }
 
-  /** For rewritten code: precedes a use that makes plain Java initialise one of the author's. */
+  /** For rewritten code: precedes a use that makes plain Java initialise that class. */
   public static void using(boolean isInitialised, String className) {
     if (!isInitialised && !current().isInnermost(className)) {
       throw Guards.forbiddenHere(

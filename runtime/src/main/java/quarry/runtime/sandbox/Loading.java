@@ -116,7 +116,9 @@ final class Loading {
     }
     boolean isWhole = uninitialised.size() == failedBefore;
     if (isWhole) {
-      order.forEach(initialisers::settleConstants);
+      order.stream()
+          .filter(type -> !uninitialised.containsKey(type.getName().replace('.', '/')))
+          .forEach(initialisers::settleConstants);
       meter.throwIfStopped();
     }
     fuelLeft -= meter.used();

@@ -18,9 +18,10 @@ final class ReviewedLibraries {
 
   private ReviewedLibraries() {}
 
-  /** Whether the class's initialiser is known to do nothing but set its own fields. */
-  static boolean include(String className) {
-    return PACKAGES.stream().anyMatch(className::startsWith);
+  /** Whether the class's initialiser is known only to set its own fields, alike in any order. */
+  static boolean include(JobClass type, JobClasses classes) {
+    return !classes.isAuthors(type.name)
+        && PACKAGES.stream().anyMatch(type.displayName()::startsWith);
   }
 
   /** {@code field} is such as {@code com.google.common.collect.ImmutableMap.keySet}. */

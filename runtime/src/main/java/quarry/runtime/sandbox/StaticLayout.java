@@ -32,7 +32,7 @@ final class StaticLayout {
         continue;
       }
       // The main class is the first in plain Java too, so a cycle through it has only one order.
-      if (reach.classes.isAuthors(type.name) && type != reach.main()) {
+      if (!ReviewedLibraries.include(type, reach.classes) && type != reach.main()) {
         readyFlags.put(type, JobClass.RESERVED + "ready" + readyFlags.size());
       }
       for (JobClass.Field field : type.fields.values()) {

@@ -3,7 +3,9 @@ package quarry.runtime.sandbox;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.reflect.AccessFlag;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Which of a job's classes the JVM initialises for an instruction, by JVMS 5.5. */
@@ -25,13 +27,25 @@ final class Triggers {
         .toList();
   }
 
-  /** The class itself comes last. */
+  /** In the JVM's order, so the class itself comes last. */
   static List<JobClass> initialisedWith(JobClass type, JobClasses classes) {
-    return type.is(AccessFlag.INTERFACE)
-        ? List.of(type)
-        : classes.ancestry(type).own().reversed().stream()
-            .filter(it -> !it.is(AccessFlag.INTERFACE) || hasDefaultMethod(it))
-            .toList();
+    if (type.is(AccessFlag.INTERFACE)) {
+      return List.of(type);
+    }
+    Set<JobClass> order = new LinkedHashSet<>();
+    addAfterSupertypes(type, classes, order);
+    return order.stream()
+        .filter(it -> !it.is(AccessFlag.INTERFACE) || hasDefaultMethod(it))
+        .toList();
+  }
+
+  private static void addAfterSupertypes(
+      @Nullable JobClass type, JobClasses classes, Set<JobClass> order) {
+    if (type != null && !order.contains(type)) {
+      addAfterSupertypes(classes.find(type.superName), classes, order);
+      type.interfaceNames.forEach(name -> addAfterSupertypes(classes.find(name), classes, order));
+      order.add(type);
+    }
   }
 
   private static boolean hasDefaultMethod(JobClass type) {
