@@ -81,8 +81,7 @@ public record JobPackage(
     }
   }
 
-  private static JobPackage withRoot(Program program, byte[] jar, List<String> args)
-      throws RefusedJob {
+  static JobPackage withRoot(Program program, byte[] jar, List<String> args) throws RefusedJob {
     Class<?> main = program.code().mainClass();
     try {
       return program.setUp(() -> {

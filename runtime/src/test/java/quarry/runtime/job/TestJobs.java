@@ -8,12 +8,15 @@ import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import quarry.runtime.codec.PlainValues;
 import quarry.runtime.engine.Program;
 import quarry.runtime.sandbox.Shape;
 import quarry.wire.Outcome;
+import quarry.wire.Task;
 
 /** Compiles and runs jobs for tests. */
 public final class TestJobs {
@@ -46,13 +49,24 @@ public final class TestJobs {
     return JobJar.build(job, new JarCache(SCRATCH.resolve("cache")));
   }
 
+  /** The same for classes by their internal names. */
+  public static byte[] jarOf(Map<String, byte[]> classes, String mainClass) throws IOException {
+    Map<String, byte[]> files = new TreeMap<>();
+    classes.forEach((name, bytes) -> files.put(name + ".class", bytes));
+    return JobJar.write(new JobJar.Contents(files, mainClass));
+  }
+
+  /** Loads a job that has no arguments just once, and runs the action on a step thread. */
+  public static <T> T withRoot(byte[] jar, BiFunction<Program, Task, T> action) throws RefusedJob {
+    return OnStepThread.call(() -> {
+      Program program = JobPackage.load(jar, Map.of());
+      return action.apply(program, JobPackage.withRoot(program, jar, List.of()).root());
+    });
+  }
+
   /** The root task, of a class that the caller has loaded from the jar. */
   public static Object construct(Class<?> main, byte[] jar, List<String> args) throws RefusedJob {
     return Arguments.construct(main, jar, args);
-  }
-
-  public static <T> T onStepThread(Supplier<T> action) throws RefusedJob {
-    return OnStepThread.call(action::get);
   }
 
   public static Object answerOf(JobPackage job) throws RefusedJob {

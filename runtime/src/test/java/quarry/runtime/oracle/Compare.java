@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import quarry.runtime.job.RefusedJob;
+import quarry.runtime.job.TestJobs;
 
 /**
  * Compares a folder of jobs under the {@link Oracle}, under {@code quarry run}, and cut in many
@@ -21,9 +22,11 @@ public final class Compare {
     /** The runtime stops or refuses it, and names a line. */
     STOPS,
     STOPS_AT_NO_LINE,
+    /** It has no one value in plain Java. */
+    OPEN,
     /** It has another value than under the oracle, or throws what the oracle does not. */
     DIFFERS,
-    /** Its end depends on how it is cut. */
+    /** Its end depends on how it is cut, or on the analyses. */
     UNSTEADY,
     /** It does not compile, or a worker could not confirm a step. */
     BROKEN
@@ -57,15 +60,17 @@ public final class Compare {
 
   private static Line compare(Path job) throws IOException {
     try {
-      Ending plain = Comparison.underOracle(job);
-      Comparison runs = Comparison.of(job, Comparison.Cuts.MANY);
-      String both = runs.underRun() + "\n    oracle: " + plain;
+      Runs runs = Runs.of(TestJobs.jarOf(job), Runs.Ways.MANY);
+      Comparison comparison = Comparison.of(runs.underRun(), Comparison.jarForOracle(job));
+      String both = runs.underRun() + "\n    oracle: " + comparison.underOracle();
       if (!runs.otherwise().isEmpty()) {
         return new Line(Finding.UNSTEADY, both + "\n    " + runs.otherwise());
-      } else if (runs.agreesWith(plain)) {
-        return new Line(Finding.SAME, runs.underRun().toString());
       } else if (!runs.isStopped()) {
-        return new Line(Finding.DIFFERS, both);
+        return switch (comparison.agreement()) {
+          case SAME -> new Line(Finding.SAME, runs.underRun().toString());
+          case OPEN -> new Line(Finding.OPEN, both);
+          case DIFFERS -> new Line(Finding.DIFFERS, both);
+        };
       }
       return new Line(runs.namesALine() ? Finding.STOPS : Finding.STOPS_AT_NO_LINE, both);
     } catch (RefusedJob | RuntimeException | AssertionError e) {

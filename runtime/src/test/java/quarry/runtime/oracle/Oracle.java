@@ -14,11 +14,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.jar.Attributes;
 import java.util.jar.JarInputStream;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import org.jspecify.annotations.Nullable;
 import quarry.api.CheckedTask;
@@ -39,13 +42,29 @@ import quarry.runtime.job.TestJobs;
  */
 @SuppressWarnings({"unchecked", "NullAway"}) // A job's values may be null.
 final class Oracle {
+  private static final long STACK_BYTES = 256L << 20;
+
   /** How a step ended, since it runs once however many wait for it. */
   private final IdentityHashMap<Step<?>, Supplier<@Nullable Object>> ends = new IdentityHashMap<>();
 
   private Oracle() {}
 
-  /** The job's value, or throws what the job does. Its fields' initialisers must be lifted. */
-  static @Nullable Object valueOf(byte[] jar, SortedMap<String, byte[]> inputs, List<String> args)
+  /** For a job with no arguments or inputs, whose marked fields' initialisers are lifted. */
+  static Ending endOf(byte[] jar, boolean inInsertionOrder) {
+    var run = new FutureTask<>(() -> Ending.ofObject(valueOf(jar, inInsertionOrder)));
+    new Thread(null, run, "oracle", STACK_BYTES).start();
+    try {
+      return run.get();
+    } catch (ExecutionException e) {
+      String where = " at " + Stream.of(e.getCause().getStackTrace()).limit(3).toList();
+      return new Ending.Failure(
+          e.getCause().getClass().getName(), e.getCause().getMessage() + where);
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static Object valueOf(byte[] jar, boolean inInsertionOrder)
       throws IOException, ClassNotFoundException, RefusedJob {
     Map<String, byte[]> classes = new HashMap<>();
     Attributes manifest;
@@ -59,15 +78,15 @@ final class Oracle {
         Optional.ofNullable(manifest.getValue("Quarry-Per-Task")).stream()
             .flatMap(names -> Arrays.stream(names.replace('.', '/').split(" ")))
             .collect(toSet());
-    ClassLoader loader = new OracleLoader(classes, marked);
+    ClassLoader loader = new OracleLoader(classes, marked, inInsertionOrder);
     Class<?> main = loader.loadClass(manifest.getValue(Attributes.Name.MAIN_CLASS));
-    return ScopedValue.where(Inputs.SOURCE, new Program.Source(inputs, false))
+    return ScopedValue.where(Inputs.SOURCE, new Program.Source(new TreeMap<>(), false))
         .call(() ->
             TaskStatics.duringJob(
                 loader,
                 () -> {
                   TaskStatics.beginTask("");
-                  Object root = TestJobs.construct(main, jar, args);
+                  Object root = TestJobs.construct(main, jar, List.of());
                   TaskStatics.endTask();
                   return valueOfTask(root);
                 }));

@@ -55,12 +55,14 @@ final class OracleLoader extends ClassLoader {
   private final Map<String, byte[]> classes;
   private final Set<String> markedByName;
   private final boolean hasMarks;
+  private final boolean inInsertionOrder;
   private final ClassFile classFile;
 
   /** Classes go by their internal names. */
-  OracleLoader(Map<String, byte[]> classes, Set<String> markedByName) {
+  OracleLoader(Map<String, byte[]> classes, Set<String> markedByName, boolean inInsertionOrder) {
     super(PerTask.class.getClassLoader());
     this.classes = classes;
+    this.inInsertionOrder = inInsertionOrder;
     this.markedByName = markedByName;
     hasMarks =
         !markedByName.isEmpty()
@@ -89,6 +91,7 @@ final class OracleLoader extends ClassLoader {
       return loaded;
     }
     bytes = hasMarks ? rewrite(classFile.parse(bytes)) : bytes;
+    bytes = inInsertionOrder ? InsertionOrder.imposeOn(classFile, bytes) : bytes;
     return defineClass(name, bytes, 0, bytes.length);
   }
 

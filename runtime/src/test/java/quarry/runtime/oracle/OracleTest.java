@@ -10,6 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quarry.runtime.job.RefusedJob;
+import quarry.runtime.job.TestJobs;
 
 /** The oracle gives values that were worked out from the manual, and so does the runtime. */
 class OracleTest {
@@ -38,8 +39,8 @@ class OracleTest {
           """)
   void eachKindOfTaskStartsAfresh(String value, String members) throws IOException, RefusedJob {
     Path job = write(members);
-    assertThat(Comparison.underOracle(job)).isEqualTo(new Ending.Value(value));
-    Comparison runs = Comparison.of(job, Comparison.Cuts.MANY);
+    assertThat(underOracle(job)).isEqualTo(new Ending.Value(value));
+    Runs runs = Runs.of(TestJobs.jarOf(job), Runs.Ways.MANY);
     assertThat(runs.underRun()).isEqualTo(new Ending.Value(value));
     assertThat(runs.otherwise()).isEmpty();
   }
@@ -47,7 +48,7 @@ class OracleTest {
   @Test
   void anUnmarkedFieldIsThatOfPlainJava() throws IOException, RefusedJob {
     Path job = write("static int n; @PerTask static int m; RUN { return tasks(_ -> ++n + ++m); }");
-    assertThat(Comparison.underOracle(job)).isEqualTo(new Ending.Value("[2, 3, 4]"));
+    assertThat(underOracle(job)).isEqualTo(new Ending.Value("[2, 3, 4]"));
   }
 
   @Test
@@ -63,6 +64,26 @@ class OracleTest {
         .isEqualTo(
             "class A { static final int N = 1; @static int a, b; enum E { X; @static int c; }"
                 + " @class B { static int d; static { d = 1; } } class C { int e; } }");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SAME | [1, 2] | new HashSet<>(List.of(2, 1))
+          SAME | [2, 1] | new HashSet<>(List.of(2, 1))
+          DIFFERS | [2, 1] | new TreeSet<>(List.of(2, 1))
+          OPEN | 1 | new Object().hashCode()
+          """)
+  void onlyWhatJavaLeavesOpenMayDiffer(Comparison.Agreement expected, String ours, String value)
+      throws IOException, RefusedJob {
+    byte[] jar = Comparison.jarForOracle(write("RUN { return done(" + value + "); }"));
+    assertThat(Comparison.of(new Ending.Value(ours), jar).agreement()).isEqualTo(expected);
+  }
+
+  private static Ending underOracle(Path job) throws IOException, RefusedJob {
+    return Oracle.endOf(Comparison.jarForOracle(job), false);
   }
 
   private Path write(String members) throws IOException {

@@ -8,8 +8,6 @@ import com.google.common.collect.Multimap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -23,9 +21,10 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.math3.special.Gamma;
+import quarry.runtime.job.TestJobs;
 import quarry.runtime.oracle.Comparison;
-import quarry.runtime.oracle.Ending;
 import quarry.runtime.oracle.Marks;
+import quarry.runtime.oracle.Runs;
 
 /**
  * Many jobs in one text, each judged as it stands and with its static state marked. The text opens
@@ -46,8 +45,7 @@ final class Corpus {
     }
   }
 
-  /** {@code complaint} is empty if the job has a value. */
-  record Judgement(Verdict verdict, String complaint) {}
+  record Judgement(Verdict verdict, String detail) {}
 
   private static final Pattern HEADING = Pattern.compile("=== (\\w+)(\\(.*?\\))?(?: // (.*))?");
 
@@ -58,15 +56,13 @@ final class Corpus {
           "it/unimi/", library(IntList.class),
           "org/apache/", library(Gamma.class));
 
-  private final Path folder;
   private final Map<String, String> comments = new LinkedHashMap<>();
   private final List<String> sources = new ArrayList<>();
   private final Map<Marking, Map<String, byte[]>> forRuntime = new EnumMap<>(Marking.class);
   private final Map<Marking, Map<String, byte[]>> forOracle = new EnumMap<>(Marking.class);
 
   /** A line of {@code Job.java} has the number that it has in the text. */
-  Corpus(Path folder, String text, String... otherSources) {
-    this.folder = folder;
+  Corpus(String text, String... otherSources) {
     StringBuilder source = new StringBuilder();
     for (String line : text.lines().toList()) {
       Matcher heading = HEADING.matcher(line);
@@ -120,19 +116,21 @@ final class Corpus {
   }
 
   /**
-   * Asserts that however it is cut, the job ends as under the oracle, or else fails at a line for a
-   * reason that the manual gives.
+   * Asserts that the job has one end however it is cut, and that if the runtime stops it, that is
+   * at a line and for a reason that the manual gives.
    */
   Judgement judge(String name, Marking marking, String title) throws IOException {
-    Comparison runs = PlainJava.runs(jar(name, forRuntime.get(marking)), title);
+    Runs runs = PlainJava.runs(jar(name, forRuntime.get(marking)), title);
     String complaint = runs.complaint().orElse("");
     if (!runs.isStopped()) {
-      Ending plain = PlainJava.underOracle(jar(name, forOracle.get(marking)));
-      assertThat(runs.agreesWith(plain))
-          .as("%s\nruntime: %s\noracle: %s", title, runs.underRun(), plain)
-          .isTrue();
-      return new Judgement(
-          runs.complaint().isPresent() ? Verdict.THROWS : Verdict.VALUE, complaint);
+      Comparison comparison = Comparison.of(runs.underRun(), jar(name, forOracle.get(marking)));
+      Verdict verdict =
+          switch (comparison.agreement()) {
+            case SAME -> runs.complaint().isPresent() ? Verdict.THROWS : Verdict.VALUE;
+            case OPEN -> Verdict.OPEN;
+            case DIFFERS -> Verdict.DIFFERS;
+          };
+      return new Judgement(verdict, runs.underRun() + ", oracle: " + comparison.underOracle());
     }
     assertThat(runs.namesALine()).as("%s\na line in: %s", title, complaint).isTrue();
     assertThat(Verdict.of(complaint)).as("%s\nthe reason for: %s", title, complaint).isPresent();
@@ -140,7 +138,7 @@ final class Corpus {
   }
 
   /** A job gets each library that its classes name. */
-  private Path jar(String name, Map<String, byte[]> all) throws IOException {
+  private byte[] jar(String name, Map<String, byte[]> all) throws IOException {
     Map<String, byte[]> own = classesOf(name, all);
     List<String> texts = own.values().stream().map(it -> new String(it, ISO_8859_1)).toList();
     LIBRARIES.forEach((prefix, library) -> {
@@ -148,7 +146,7 @@ final class Corpus {
         own.putAll(library.get());
       }
     });
-    return Files.write(folder.resolve("job.jar"), Jobs.jar(own, "Job$" + name));
+    return TestJobs.jarOf(own, "Job$" + name);
   }
 
   /** All but those of the other jobs. */

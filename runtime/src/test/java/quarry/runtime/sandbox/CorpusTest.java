@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +11,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
-import org.junit.jupiter.api.io.TempDir;
 import quarry.runtime.sandbox.Corpus.Judgement;
 import quarry.runtime.sandbox.Corpus.Marking;
 
@@ -28,8 +26,6 @@ class CorpusTest {
           Marking.UNMARKED, List.of("unmarked"),
           Marking.BY_CLASS, List.of("marked"),
           Marking.BY_FIELD, List.of("by field", "marked"));
-
-  @TempDir Path folder;
 
   @TestFactory
   Stream<DynamicTest> staticFields() {
@@ -56,7 +52,7 @@ class CorpusTest {
         Arrays.stream(otherPackages)
             .map(it -> Jobs.resource(it + ".java.txt"))
             .toArray(String[]::new);
-    Corpus corpus = new Corpus(folder, Jobs.resource(file + ".java.txt"), others);
+    Corpus corpus = new Corpus(Jobs.resource(file + ".java.txt"), others);
     assertThat(corpus.comments()).hasSizeGreaterThan(10);
     return corpus.comments().keySet().stream()
         .flatMap(name ->
@@ -78,6 +74,6 @@ class CorpusTest {
             .findFirst()
             .orElse(Verdict.VALUE);
     Judgement found = corpus.judge(name, marking, title);
-    assertThat(found.verdict()).as("%s: %s", title, found.complaint()).isEqualTo(expected);
+    assertThat(found.verdict()).as("%s: %s", title, found.detail()).isEqualTo(expected);
   }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -13,7 +12,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
-import org.junit.jupiter.api.io.TempDir;
 import quarry.runtime.sandbox.Corpus.Judgement;
 import quarry.runtime.sandbox.Corpus.Marking;
 import quarry.runtime.sandbox.Programs.Sample;
@@ -32,8 +30,6 @@ class PlainJavaTest {
   private static final String IMPORTS =
       "import java.math.*; import java.nio.*; import java.util.*; import java.util.function.*;"
           + " import java.util.concurrent.atomic.*; import java.util.stream.*; import quarry.api.*;";
-
-  @TempDir Path folder;
 
   @TestFactory
   Stream<DynamicTest> staticState() {
@@ -64,7 +60,7 @@ class PlainJavaTest {
       samples.put("Seed" + seed, sample);
       text.append("=== Seed%d\n%s\n".formatted(seed, sample.members()));
     }
-    Corpus corpus = new Corpus(folder, text.toString());
+    Corpus corpus = new Corpus(text.toString());
     return samples.keySet().stream()
         .flatMap(name ->
             Arrays.stream(Marking.values())
@@ -79,8 +75,11 @@ class PlainJavaTest {
       throws IOException {
     String title = name + " " + marking + "\n" + sample.members();
     Judgement found = corpus.judge(name, marking, title);
+    assertThat(found.verdict())
+        .as("%s\n%s", title, found.detail())
+        .isNotIn(Verdict.OPEN, Verdict.DIFFERS);
     if (marking == Marking.UNMARKED ? sample.mustRun() : sample.mustRunMarked()) {
-      assertThat(found.verdict()).as("%s\n%s", title, found.complaint()).isEqualTo(Verdict.VALUE);
+      assertThat(found.verdict()).as("%s\n%s", title, found.detail()).isEqualTo(Verdict.VALUE);
     }
   }
 }

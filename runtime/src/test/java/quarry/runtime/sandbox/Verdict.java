@@ -10,18 +10,24 @@ enum Verdict {
   VALUE(null),
   /** It throws the exception that it throws under the oracle. */
   THROWS(null),
+  /** It shows an identity hash code, so it has no one value in plain Java. */
+  OPEN(null),
+  /** It has another value, which only the manual's table of differences can excuse. */
+  DIFFERS(null),
+  /** It makes a call that is not on the allow-list. */
+  FORBIDDEN("tasks cannot read the clock"),
   /** An initialiser changes another class, or forms a cycle with one. */
-  INITIALISER("initialiser.*(cycle|another class)|cycle.*initialiser"),
+  INITIALISER("initialiser may not change another class|In such a cycle"),
   /** A static field holds a generator, a builder or another object that cannot be frozen. */
-  UNFREEZABLE("cannot be frozen"),
+  UNFREEZABLE("cannot be made read-only.*(@PerTask|--per-task)"),
   /** It writes to a static field, or to what one reaches. */
-  WRITE("read-only.*@PerTask"),
+  WRITE("read-only once its class is initialised.*(@PerTask|--per-task)"),
+  /** A marked field's initialiser does not stand by itself. */
+  MARK_THE_CLASS("mark the class"),
   /** It passes on an object that cannot travel. */
   TRAVEL("cannot travel|cannot vouch"),
   /** It leaves changed what another task holds too. */
-  SHARED("another task"),
-  /** It makes a call that is not on the allow-list. */
-  FORBIDDEN("jobs cannot use");
+  SHARED("another task holds");
 
   private final Optional<Pattern> complaint;
 
