@@ -25,6 +25,10 @@ public final class Frozen {
   record Home(String field, String advice) {}
 
   final FrozenArrays arrays = new FrozenArrays();
+
+  /** The numbers in the texts of the frozen arrays, and of those that an initialiser has shown. */
+  final IdentityHashMap<Object, Integer> shownArrays = new IdentityHashMap<>();
+
   private final IdentityHashMap<Object, Home> homes = new IdentityHashMap<>();
   private final List<Object> inOrder = new ArrayList<>();
   private final Predicate<String> isAuthors;
@@ -52,6 +56,7 @@ public final class Frozen {
       instance.quarry$word((hash == 0 ? Hashes.nextHash() : hash) | JobInstance.MAY_BE_FROZEN);
     } else if (object.getClass().isArray()) {
       arrays.add(object);
+      shownArrays.computeIfAbsent(object, _ -> Hashes.nextHash());
     }
   }
 

@@ -6,6 +6,7 @@ import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HexFormat;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -22,6 +23,7 @@ import quarry.api.Witnessed;
 /** What jobs get for {@code hashCode}: the JDK's value, unless that shows an address. */
 public final class Hashes {
   private static final int ELEMENT_FUEL = 20;
+  private static final int NUMBERING_FUEL = 200;
 
   private Hashes() {}
 
@@ -32,6 +34,24 @@ public final class Hashes {
   /** For rewritten code: the identity hash code of an object that can travel. */
   public static int ofClass(Object object) {
     return object.getClass().getName().hashCode() & Integer.MAX_VALUE;
+  }
+
+  /**
+   * The number in an array's text. Within a task each array has its own, as in plain Java, so a key
+   * that is made of such texts stands for one array. Its hash code cannot be that number: a table
+   * may outlast the task.
+   */
+  static int shownNumberOf(Object array) {
+    Meter meter = Meter.current();
+    meter.charge(NUMBERING_FUEL);
+    IdentityHashMap<Object, Integer> numbers = meter.frozen.shownArrays;
+    if (meter.initialisers == null && !numbers.containsKey(array)) {
+      if (meter.shownArrays == null) {
+        meter.shownArrays = new IdentityHashMap<>();
+      }
+      numbers = meter.shownArrays;
+    }
+    return numbers.computeIfAbsent(array, _ -> meter.nextHash());
   }
 
   public static int hashCode(Object object) {

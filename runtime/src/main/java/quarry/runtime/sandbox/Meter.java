@@ -1,6 +1,7 @@
 package quarry.runtime.sandbox;
 
 import java.io.PrintStream;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,9 @@ public final class Meter {
   final @Nullable Initialisers initialisers;
 
   @Nullable PerTaskState perTask;
+
+  /** The numbers in the texts of the arrays that this task has shown. */
+  @Nullable IdentityHashMap<Object, Integer> shownArrays;
 
   /** Bit {@code n % 64} is set if an array of length {@code n} is read-only. */
   long frozenLengthBits;
@@ -134,6 +138,7 @@ public final class Meter {
     laterFuel = 0;
     inEquals = false;
     perTask = null;
+    shownArrays = null;
     madeOddNan = false;
     stopped = null;
   }

@@ -58,7 +58,10 @@ record Stretch(JobClass.Method initialiser, int first, int last) {
     }
     boolean storesNoOther =
         store.method().code().subList(first, last).stream()
-            .noneMatch(it -> it instanceof Instruction other && other.opcode() == Opcode.PUTSTATIC);
+            .noneMatch(it ->
+                it instanceof FieldInstruction other
+                    && other.opcode() == Opcode.PUTSTATIC
+                    && other.owner().name().equalsString(store.method().owner.name));
     return storesNoOther ? new Stretch(store.method(), first, last) : null;
   }
 

@@ -44,6 +44,10 @@ import quarry.api.Witnessed;
 public final class Texts {
   private static final int ELEMENT_FUEL = 100;
   private static final int FORMAT_FUEL = 5_000;
+
+  /** These have the text of what they wrap, which a job's class may define. */
+  private static final String READ_ONLY_VIEWS = "java.util.Collections$Unmodifiable";
+
   private static final Pattern SPECIFIER =
       Pattern.compile("%(?:\\d+\\$)?[-#+ 0,(<]*+(\\d*+)(?:\\.(\\d++))?([a-zA-Z%])");
 
@@ -96,6 +100,11 @@ public final class Texts {
   }
 
   private static String textOfContents(Object object) {
+    Object wrapped =
+        object.getClass().getName().startsWith(READ_ONLY_VIEWS) ? JdkViews.inside(object) : null;
+    if (wrapped != null) {
+      return toString(wrapped);
+    }
     return switch (object) {
       case Collection<?> all when inheritsText(all) ->
           join(all, "[", "]", element -> partOf(all, "Collection", element));
@@ -134,7 +143,10 @@ public final class Texts {
               ? object.toString()
               : getName(HashTables.getClass(object))
                   + "@"
-                  + Integer.toHexString(Hashes.hashCode(object));
+                  + Integer.toHexString(
+                      object.getClass().isArray()
+                          ? Hashes.shownNumberOf(object)
+                          : Hashes.hashCode(object));
     };
   }
 
