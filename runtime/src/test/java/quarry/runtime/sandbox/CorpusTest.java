@@ -47,6 +47,11 @@ class CorpusTest {
     return Stream.concat(testsIn("libraries"), testsIn("helped", "helpers"));
   }
 
+  @TestFactory
+  Stream<DynamicTest> objectsThatTravel() {
+    return Stream.of("travel", "sharing", "lending").flatMap(this::testsIn);
+  }
+
   private Stream<DynamicTest> testsIn(String file, String... otherPackages) {
     String[] others =
         Arrays.stream(otherPackages)

@@ -1,97 +1,55 @@
 package quarry.runtime.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
-import org.junit.jupiter.api.DynamicTest;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
+import quarry.runtime.oracle.Comparison;
+import quarry.runtime.oracle.Ending;
 
-/** Ordinary programs that pass objects between tasks have their plain value, or fail at a line. */
+/** Jobs that pass objects between tasks, and that do not fit the form of {@link CorpusTest}. */
 class SharedObjectsTest {
+  @TempDir Path folder;
 
-  @TempDir static Path folder;
+  /** The job makes fewer calls than the longest of these steps, so each cut is among them. */
+  @Test
+  void aTreeWithAToleranceGivesItsPlainValueUnderEveryCut() throws Exception {
+    Path job =
+        Files.writeString(
+            folder.resolve("Job.java"),
+            """
+            import java.util.*; import java.util.stream.*; import quarry.api.*;
+            public record Job() implements Task<String> {
+              static int nearly(double x, double y) { return Math.abs(x - y) < 0.6 ? 0 : Double.compare(x, y); }
+              record Near(double x) implements Comparable<Near> { public int compareTo(Near o) { return nearly(x, o.x); } }
+              record Grow(TreeSet<Double> set, TreeMap<Near, Integer> map, int left) implements Task<Grow> {
+                public Step<Grow> run() {
+                  for (int i = 0; i < 9; i++) { set.add(left * 9.0 + i); set.remove(left * 9.5 + 9); map.merge(new Near(left * 4.5 + i), 1, Integer::sum); }
+                  return left == 0 ? Step.done(this) : Step.forward(new Grow(set, map, left - 1));
+                }
+              }
+              record Ask(TreeSet<Double> set, Set<Near> keys, int from) implements SharedTask<String> {
+                public Step<String> run() {
+                  return Step.done("" + IntStream.range(from, from + 9).mapToObj(i -> set.floor(i + 0.5) + " " + keys.contains(new Near(i + 0.7))).toList());
+                }
+              }
+              public Step<String> run() {
+                return Step.forward(new Grow(new TreeSet<>(Job::nearly), new TreeMap<>(), 5)).then(grown ->
+                    Step.all(6, i -> new Ask(grown.set, grown.map.keySet(), 9 * i)).then(all -> Step.done(all + "" + grown.map)));
+              }
+            }
+            """);
+    var everyCut = new Comparison.Cuts(IntStream.rangeClosed(1, 40).boxed().toList(), 8);
+    Comparison runs = Comparison.of(job, everyCut);
 
-  @TestFactory
-  List<DynamicTest> written() {
-    return casesIn("sharing.java.txt");
-  }
-
-  @TestFactory
-  List<DynamicTest> withMemos() {
-    return casesIn("memos.java.txt");
-  }
-
-  @TestFactory
-  List<DynamicTest> withHitsAndMissesThatMayDiffer() {
-    return casesIn("hits.java.txt");
-  }
-
-  @TestFactory
-  List<DynamicTest> withKeysInSeveralOrders() {
-    return casesIn("turns.java.txt");
-  }
-
-  @TestFactory
-  List<DynamicTest> withKeysAndTheirComparisons() {
-    return casesIn("keys.java.txt");
-  }
-
-  @TestFactory
-  List<DynamicTest> throughSearchesAndCopies() {
-    return casesIn("lending.java.txt");
-  }
-
-  @TestFactory
-  List<DynamicTest> withLateInitialisers() {
-    return casesIn("late.java.txt");
-  }
-
-  /**
-   * A case starts with its name, and with what its failure says if it has no value on a grid. A
-   * search gives its value.
-   */
-  private static List<DynamicTest> casesIn(String resource) {
-    String[] parts = Jobs.resource(resource).split("(?m)^=== ", -1);
-    List<String[]> cases = Arrays.stream(parts).skip(1).map(it -> it.split("[ \\n]", 2)).toList();
-    StringBuilder source = new StringBuilder(parts[0]);
-    for (String[] each : cases) {
-      source.append(
-          "public record %s() implements Task<String> { %s }\n".formatted(each[0], each[1]));
-    }
-    Map<String, byte[]> classes = Jobs.compile(source + "}");
-    return cases.stream()
-        .map(each -> dynamicTest(each[0], () -> check(each[0], each[1], classes)))
-        .toList();
-  }
-
-  private static void check(String name, String text, Map<String, byte[]> classes)
-      throws Exception {
-    Map<String, byte[]> own = new TreeMap<>(classes);
-    own.keySet().removeIf(type -> !type.matches("Job(\\$(Give|Use|\\d+|" + name + "(\\$.*)?))?"));
-    Path jar = Files.write(folder.resolve(name + ".jar"), Jobs.jar(own, "Job$" + name));
-    String value =
-        text.startsWith("// gives: ")
-            ? text.lines().findFirst().orElseThrow().substring("// gives: ".length())
-            : null;
-    Optional<String> complaint = PlainJava.complaintAbout(jar, name, value);
-    if (text.startsWith("// fails: ")) {
-      assertThat(complaint.orElse("it has a value"))
-          .as(name)
-          .containsPattern(text.lines().findFirst().orElseThrow().substring("// fails: ".length()))
-          .containsPattern("Job\\.java:\\d+");
-    } else {
-      assertThat(complaint).as(name).isEmpty();
-    }
+    assertThat(runs.otherwise()).isEmpty();
+    assertThat(runs.underRun())
+        .isInstanceOf(Ending.Value.class)
+        .isEqualTo(Comparison.underOracle(job));
   }
 
   @Test
