@@ -17,6 +17,7 @@ import quarry.runtime.sandbox.JdkViews;
  * which keys a comparator is asked about, and so what one with a tolerance finds. As a text it has
  * one character for each node, in order: twice its depth, and one more if it is black.
  */
+@SuppressWarnings("NonApiType") // It reads the insides of that very class.
 final class TreeShapes {
   private static final char FIRST = '0';
   private static final Class<?> NODE =

@@ -53,6 +53,45 @@ class SharedObjectsTest {
   }
 
   @Test
+  void aMakerThatGetsDearerDoesNotHoldUpAnAny() throws IOException {
+    assertGives(
+        "true",
+        """
+        static long fib(int n) { return n < 2 ? n : fib(n - 1) + fib(n - 2); }
+        public Step<String> run() {
+          List<Integer> seen = list();
+          return text(Step.any(1000, i -> { if (i < 0) seen.add(i); return new Give<>(fib(i / 4) == 987); }));
+        }
+        """);
+  }
+
+  @Test
+  void aMakerThatMightChangeDoesNotHoldUpAnAny() throws IOException {
+    assertGives(
+        "[false, true, true]",
+        """
+        static Step<Boolean> find(List<Integer> seen, int count, int wanted) {
+          return Step.any(count, i -> { if (i < 0) seen.add(i); if (i == 700) throw new IllegalStateException(); return new Give<>(i + seen.size() == wanted); });
+        }
+        public Step<String> run() { return text(Step.allOf(List.of(find(list(), 700, -1), find(list(), 30_000, 29_999), find(list(), Integer.MAX_VALUE, 5_000)))); }
+        """);
+  }
+
+  /** For a job whose tasks would take the oracle too long to make. */
+  private void assertGives(String value, String members) throws IOException {
+    String source =
+        """
+        import java.util.*; import java.util.function.*; import java.util.stream.*; import quarry.api.*;
+        public record Job() implements Task<String> {
+          record Give<T>(T value) implements Task<T> { public Step<T> run() { return Step.done(value); } }
+          static <T> Step<String> text(Step<T> step) { return step.then(value -> Step.done("" + value)); }
+          static List<Integer> list(Integer... numbers) { return new ArrayList<>(Arrays.asList(numbers)); }
+        """;
+    Path job = Files.writeString(folder.resolve("Job.java"), source + members + "}");
+    assertThat(PlainJava.complaintAbout(job, members, value)).isEmpty();
+  }
+
+  @Test
   void aComparisonInASecondPackageCounts() throws IOException {
     Path job = Files.createDirectories(folder.resolve("job/graph")).getParent();
     Files.writeString(
