@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import quarry.runtime.oracle.Comparison;
-import quarry.runtime.oracle.Ending;
+import quarry.runtime.job.TestJobs;
+import quarry.runtime.oracle.Runs;
 
 /** Jobs that pass objects between tasks, and that do not fit the form of {@link CorpusTest}. */
 class SharedObjectsTest {
@@ -43,13 +43,10 @@ class SharedObjectsTest {
               }
             }
             """);
-    var everyCut = new Comparison.Cuts(IntStream.rangeClosed(1, 40).boxed().toList(), 8);
-    Comparison runs = Comparison.of(job, everyCut);
+    var everyCut = new Runs.Ways(IntStream.rangeClosed(1, 40).boxed().toList(), 8, true);
 
-    assertThat(runs.otherwise()).isEmpty();
-    assertThat(runs.underRun())
-        .isInstanceOf(Ending.Value.class)
-        .isEqualTo(Comparison.underOracle(job));
+    assertThat(Runs.of(TestJobs.jarOf(job), everyCut).otherwise()).isEmpty();
+    assertThat(PlainJava.complaintAbout(job, "a tolerance")).isEmpty();
   }
 
   @Test
