@@ -90,10 +90,10 @@ public record Cases(String name, int n) implements Task<Object> {
 
   record Numeral(Digits digits) {}
 
-  static final class Digits extends AbstractList<Integer> {
+  static final class Digits extends ArrayList<Integer> {
     public Integer get(int index) { return index; }
     public int size() { return count; }
-    transient int count = 10;
+    int count = 10;
   }
 
   record Leaf(int n) implements Task<Integer> {

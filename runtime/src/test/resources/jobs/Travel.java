@@ -52,7 +52,6 @@ public record Travel(String name) implements Task<String> {
   static final List<Node> NODES = new ArrayList<>(List.of(new Node(new double[1]), new Node(new double[1])));
   static final Map<String, List<Integer>> GROUPS = new HashMap<>(Map.of("a", new ArrayList<>(List.of(1))));
   static final int[] WEIGHTS = {3, 1, 2};
-  static final int[] PUZZLE = {1, 0};
   static int[] weights() { return WEIGHTS; }
   static Node origin() { return ORIGIN; }
   static List<Node> nodes() { return NODES; }
@@ -104,7 +103,7 @@ public record Travel(String name) implements Task<String> {
       case "equal lists": return after(List.of(List.of(1), List.of(1), new ArrayList<>(List.of(1))), Travel::pairs);
       case "equal numbers": return after(List.of(BigInteger.TEN.pow(9), BigInteger.TEN.pow(9), new BigDecimal("1.5"), new BigDecimal("1.5")), Travel::pairs);
       case "small boxes": return after(List.of(1, 1, 'c', 'c', true, true), Travel::pairs);
-      case "literals": return after(List.of("wide", new String("wide"), Suit.CLUBS.name()), l -> (l.get(0) == "wide") + " " + (l.get(1) == "wide") + " " + (l.get(1).intern() == "wide") + (l.get(2) == "CLUBS"));
+      case "literals": return after(List.of("wide", new String("wide"), Suit.CLUBS.name()), l -> (l.get(0) == "wide") + " " + (l.get(1) == "wide") + (l.get(2) == "CLUBS"));
       case "one literal": return after("wide", s -> s == "wide");
       case "one built string": return after(new String("wide"), s -> s == "wide");
       case "sentinel": return after(NONE, item -> item == NONE);
@@ -160,7 +159,7 @@ public record Travel(String name) implements Task<String> {
       }
       case "sorted map": return after(new TreeMap<>(Map.of(10, "a", 20, "b")), m -> m.put(5, "c") + " " + m + m.headMap(15));
       case "natural orders": return after(List.of(new TreeSet<>(List.of(new BigDecimal("0.25"), BigDecimal.TEN, new BigDecimal("-3.5"))),
-          new TreeSet<>(List.of(new Fraction(1, 2), new Fraction(1, 3), new Fraction(2, 7))), new TreeSet<>(List.of(3, 1, 2)).descendingSet()), l -> l);
+          new TreeSet<>(List.of(new Fraction(1, 2), new Fraction(1, 3), new Fraction(2, 7))), new TreeMap<>(Map.of(3, 0, 1, 0)).descendingKeySet()), l -> l);
       case "comparators": {
         int pivot = 4;
         List<Comparator<String>> orders = List.of(String.CASE_INSENSITIVE_ORDER, Comparator.reverseOrder(), Comparator.naturalOrder(),
@@ -182,17 +181,6 @@ public record Travel(String name) implements Task<String> {
         return after(List.of(list, list.subList(1, 3), list.reversed(), Collections.unmodifiableList(list)), l -> l);
       }
       case "view without its original": return after(new ArrayList<>(words).subList(1, 3), l -> l.add("x") + " " + l);
-      case "bounds of maps": {
-        Supplier<TreeMap<Integer, Integer>> map = () -> new TreeMap<>(Map.of(2, 0, 4, 0, 6, 0));
-        return after(List.<SortedMap<Integer, Integer>>of(map.get().subMap(2, 6), map.get().headMap(4, true), map.get().tailMap(4, false), map.get().descendingMap().headMap(4),
-            map.get().subMap(2, false, 6, true).descendingMap(), Collections.unmodifiableSortedMap(map.get().headMap(5))),
-            maps -> maps.stream().map(m -> IntStream.range(1, 8).mapToObj(k -> attempt(() -> m.tailMap(k)) + attempt(() -> m.put(k, 1))).toList() + "" + m).toList());
-      }
-      case "bounds of sets": {
-        Supplier<TreeSet<String>> set = () -> with(new TreeSet<>(String.CASE_INSENSITIVE_ORDER), words);
-        return after(List.of(set.get().subSet("b", "L"), set.get().headSet("g"), set.get().descendingSet().tailSet("kiwi"), new TreeMap<>(Map.of("b", 1, "x", 2)).headMap("k", true).navigableKeySet()),
-            sets -> sets.stream().map(s -> Stream.of("a", "G", "k", "z").map(k -> attempt(() -> s.headSet(k)) + attempt(() -> s.add(k))).toList() + "" + s).toList());
-      }
       case "views that cannot grow": return after(List.<Collection<Integer>>of(new HashMap<>(Map.of(1, 2)).keySet(), new TreeMap<>(Map.of(1, 2)).values(), Arrays.asList(1, 2).subList(0, 1), List.of(1, 2).reversed()),
           views -> views.stream().map(v -> (v instanceof List) + attempt(() -> v.add(3)) + v + attempt(() -> v.removeIf(_ -> true)) + v).toList());
       case "picked": return Step.forward(new Give<>(five)).then(picked -> Step.done("" + (picked == five)));
@@ -219,18 +207,16 @@ public record Travel(String name) implements Task<String> {
         int[] cells = {1};
         return Step.both(Step.done(cells), Step.forward(new Give<>(cells)), (a, b) -> Step.done(++a[0] + " " + b[0]));
       }
-      case "parts of a slot's value": {
-        Slot<Edges> slot = new Slot<>("edges");
-        Step.forward(new Give<>(new Edges(new long[1], new long[] {5}))).to(slot);
-        return text(Step.allOf(List.of(slot.then(e -> Step.forward(new Fill(e.down, 0))), slot.then(e -> Step.forward(new Fill(e.right, 0))))));
-      }
       case "a row for each task": {
         long[][] rows = new long[900][700];
         return text(Step.all(rows.length, i -> new Fill(rows[i], 0)));
       }
       case "static object with an array": return after(List.of(origin(), nodes().get(1), weights()), l -> (l.get(0) == origin()) + " " + nodes().indexOf(l.get(1)) + (l.get(2) == weights()));
       case "static collections": return after(List.of(nodes(), group()), l -> (l.get(0) == nodes()) + " " + (l.get(1) == group()) + l.get(1));
-      case "static array of the root's": return after(PUZZLE, p -> ++p[1]);
+      case "keys that came back first": {
+        Map<Integer, Integer> map = new TreeMap<>();
+        return Step.both(Step.forward(new Keys(map)), Step.done(map), (keys, back) -> Step.done(back.put(1, 2) + "" + keys));
+      }
       case "entry comparators": return after(List.<Comparator<Map.Entry<Integer, String>>>of(Map.Entry.comparingByKey(), Map.Entry.comparingByValue(),
           Map.Entry.comparingByKey(Comparator.reverseOrder()), Map.Entry.comparingByValue(Comparator.reverseOrder())),
           l -> l.stream().map(order -> order.compare(Map.entry(1, "b"), Map.entry(2, "a"))).toList());
@@ -282,7 +268,6 @@ public record Travel(String name) implements Task<String> {
         return text(Step.any(100, i -> new Try(next[0]++, 5)));
       }
       case "maker throws right of the first": return text(Step.first(100, i -> new Give<>(Optional.of(10 / (2 - i)))));
-      case "change that no waiter reads": return Step.forward(new Boss(new long[1], 2));
       case "change that is undone": {
         List<Integer> path = new ArrayList<>();
         return Step.all(3, i -> new Use<>(path, p -> p.add(i) + " " + p + p.removeLast())).then(v -> Step.done("" + v + path));
@@ -304,7 +289,7 @@ public record Travel(String name) implements Task<String> {
     TreeMap<Integer, Integer> tree = new TreeMap<>(map);
     TreeSet<Integer> set = new TreeSet<>(list);
     List<Object> views = List.of(list.subList(0, 2).subList(0, 1), list.reversed(), Collections.unmodifiableList(list), linked.subList(0, 1), linked.reversed(),
-        map.keySet(), map.values(), map.entrySet(), Collections.unmodifiableMap(map), tree.headMap(5), tree.descendingKeySet(), tree.values(), set.headSet(2));
+        map.keySet(), map.values(), map.entrySet(), Collections.unmodifiableMap(map), tree.descendingMap(), tree.descendingKeySet(), tree.values(), Collections.unmodifiableSortedSet(set));
     Integer[] array = {1};
     return after(List.of(list, linked, map, tree, set, array, which < views.size() ? views.get(which) : Arrays.asList(array)), all -> {
       for (Object each : all.subList(0, 6)) {
@@ -340,9 +325,20 @@ public record Travel(String name) implements Task<String> {
         Step.forward(new Give<List<Integer>>(new ArrayList<>(List.of(2, 1)))).to(slot);
         yield text(Step.allOf(List.of(slot.then(l -> Step.done(l.removeFirst())), slot.then(l -> Step.done(l.getFirst())))));
       }
-      case "keys that came back first" -> {
-        Map<Integer, Integer> map = new TreeMap<>();
-        yield Step.both(Step.forward(new Keys(map)), Step.done(map), (keys, back) -> Step.done(back.put(1, 2) + "" + keys));
+      case "parts of a slot's value" -> {
+        Slot<Edges> slot = new Slot<>("edges");
+        Step.forward(new Give<>(new Edges(new long[1], new long[] {5}))).to(slot);
+        yield text(Step.allOf(List.of(slot.then(e -> Step.forward(new Fill(e.down, 0))), slot.then(e -> Step.forward(new Fill(e.right, 0))))));
+      }
+      case "change that no waiter reads" -> Step.forward(new Boss(new long[1], 2));
+      case "range of a map" -> after(new TreeMap<>(Map.of(2, 0)).headMap(4).keySet(), keys -> keys);
+      case "set in reverse" -> after(new TreeSet<>(List.of(1)).descendingSet(), set -> set);
+      case "live entry" -> after(new HashMap<>(Map.of(1, 2)).entrySet().iterator().next(), entry -> entry);
+      case "iterator" -> after(List.of(1).iterator(), Iterator::next);
+      case "outdated sublist" -> {
+        List<Integer> list = new ArrayList<>(List.of(1)), part = list.subList(0, 1);
+        list.add(2);
+        yield after(part, p -> p);
       }
       case "static array" -> after(weights(), w -> w[0]++);
       case "static list" -> after(group(), g -> g.add(2));

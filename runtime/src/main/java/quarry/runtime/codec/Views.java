@@ -1,6 +1,7 @@
 package quarry.runtime.codec;
 
 import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -34,6 +36,15 @@ final class Views {
   private static final Class<?> SUB_MAP = DESCENDING_MAP.getSuperclass();
   private static final MethodHandle FROM_START = JdkFields.getter(SUB_MAP, "fromStart");
   private static final MethodHandle TO_END = JdkFields.getter(SUB_MAP, "toEnd");
+
+  /** No public call makes a {@code subList} of a reversed list from the list that it shows. */
+  private static final String REVERSED_PART = "reversedPart";
+
+  private static final Class<?> REVERSED_LIST =
+      new ArrayList<>().reversed().subList(0, 0).getClass();
+  private static final MethodHandle IS_MODIFIABLE = JdkFields.getter(REVERSED_LIST, "modifiable");
+  private static final MethodHandle NEW_REVERSED_LIST =
+      JdkFields.makerOf(REVERSED_LIST).asType(MethodType.methodType(Object.class, Object.class));
 
   /** Each level counts towards the limit on nesting, so a longer chain of sublists is cut. */
   private static final int MAX_PARENTS = 32;
@@ -107,6 +118,8 @@ final class Views {
       boolean isWhole =
           (boolean) JdkFields.read(FROM_START, view) && (boolean) JdkFields.read(TO_END, view);
       return isWhole ? REVERSED : null;
+    } else if (view.getClass() == REVERSED_LIST) {
+      return REVERSED_PART + " " + JdkFields.read(IS_MODIFIABLE, view);
     } else if (REVERSE_VIEW.matcher(name).matches()) {
       return REVERSED;
     } else if (read(OFFSETS, view) instanceof Integer from) {
@@ -158,6 +171,12 @@ final class Views {
           case "keySet" -> ((Map<?, ?>) shown).keySet();
           case "values" -> ((Map<?, ?>) shown).values();
           case ENTRY_SET -> ((Map<?, ?>) shown).entrySet();
+          case REVERSED_PART ->
+              JdkFields.read(
+                  NEW_REVERSED_LIST,
+                  new Object[] {
+                    (List<?>) Objects.requireNonNull(shown), Boolean.valueOf(words[1])
+                  });
           case REVERSED -> shown;
           default -> throw new IllegalArgumentException("no such view");
         };

@@ -42,7 +42,7 @@ public final class Handover {
       type.methods.values().stream().filter(reach::isReached).forEach(this::read);
     }
     frozen.objects().stream()
-        .filter(object -> !object.getClass().isArray() || types.guards(object))
+        .filter(object -> !object.getClass().isArray() || types.guards(object.getClass()))
         .forEach(constants::add);
   }
 

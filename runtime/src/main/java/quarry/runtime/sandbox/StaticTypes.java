@@ -48,10 +48,11 @@ final class StaticTypes {
     return tableKinds.contains(element);
   }
 
-  /** Whether each store that could reach this array is guarded. */
-  boolean guards(Object array) {
-    Class<?> element = array.getClass().componentType();
-    return mayHaveTables(element == boolean.class ? TypeKind.BYTE : TypeKind.from(element));
+  /** Whether each store that could reach an array of this class, or one of its rows, is guarded. */
+  boolean guards(Class<?> array) {
+    Class<?> element = array.componentType();
+    return mayHaveTables(element == boolean.class ? TypeKind.BYTE : TypeKind.from(element))
+        && (!element.isArray() || guards(element));
   }
 
   /** Whether a value of this type may hold anything but arrays and immutable objects. */

@@ -73,9 +73,15 @@ class TravelTest {
           task passed on | changes .* .in Fill.out at Travel.java:\\d+.* return the data
           changed between two tasks | was changed after one task was made .* a copy
           waiters of one slot | changes .* continuation at Travel.java:\\d+.* change a copy
-          keys that came back first | changes .*Travel.java:\\d+.* make the view in the task that uses it
-          static array  | Travel.java:\\d+. writes to an array that a static field holds.* clone
-          static list   | Travel.java:\\d+. changes Travel.GROUPS.* Pass the data
+          parts of a slot's value | changes .* .in Fill.out at Travel.java:\\d+.* a waiter all of a slot's value
+          change that no waiter reads | changes .* .in Fill.out at Travel.java:\\d+.* a lambda all that it captures
+          range of a map | Travel.java:\\d+. cannot travel.* a range of a sorted set or map.* a copy
+          set in reverse | Travel.java:\\d+. cannot travel.* a sorted set in reverse.* a copy
+          live entry    | Travel.java:\\d+. cannot travel.* Map.Entry.copyOf
+          iterator      | Travel.java:\\d+. cannot travel.* the collection and an index
+          outdated sublist | Travel.java:\\d+. cannot travel.* changed in size
+          static array  | Travel.java:\\d+. changes an array in Travel.WEIGHTS.* read-only
+          static list   | Travel.java:\\d+. changes .* in Travel.GROUPS.* read-only
           late maker    | changes what it captures.* make the tasks in a loop
           evicting map  | Travel.\\d+ .in Give.value at Travel.java:\\d+. cannot travel
           tally         | changes .* .in Use.value at Travel.java:\\d+.* return the data
@@ -103,36 +109,6 @@ class TravelTest {
     assertThat(failure.getMessage()).isEqualTo("out of range");
     Replay replay = Replay.run(job.jar(), job.inputs(), failure.getTask(), SILENT);
     assertThat(replay.thrown().getFirst().message()).isEqualTo("out of range");
-  }
-
-  /** Each is a job of its own, since what it does elsewhere decides how a job's objects travel. */
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          ROW.clear(); ROW.add(n); return Step.done(ROW); | pass on a copy
-          return Step.done(MEMO.computeIfAbsent(0, k -> new ArrayList<>())); | a static memo table
-          """)
-  void whatAStaticFieldKeepsForLaterTasksIsNotPassedOffAsACopy(String leaf, String message)
-      throws Exception {
-    JobPackage source =
-        TestJobs.source(
-            """
-            public record Job() implements Task<Integer> {
-              static final List<Integer> ROW = new ArrayList<>();
-              static final Map<Integer, List<Integer>> MEMO = new HashMap<>();
-              record Leaf(int n) implements Task<List<Integer>> {
-                public Step<List<Integer>> run() { %s }
-              }
-              public Step<Integer> run() {
-                return Step.all(2, Leaf::new).then(v -> Step.done(v.get(0).add(1) ? v.get(1).size() : 0));
-              }
-            }
-            """
-                .formatted(leaf));
-    assertThat(SequentialRun.run(source, SILENT).outcome().getFailure().getMessage())
-        .contains(message, "Job.java:");
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
+import quarry.runtime.oracle.Ending;
 import quarry.runtime.sandbox.Corpus.Judgement;
 import quarry.runtime.sandbox.Corpus.Marking;
 
@@ -18,7 +19,8 @@ import quarry.runtime.sandbox.Corpus.Marking;
  * Programs with static state, most of them written to show a difference from plain Java. Each must
  * have the oracle's value, unless its heading gives another {@link Verdict}: for it as it stands,
  * as in {@code // unmarked: WRITE}, or with {@code @PerTask}, as in {@code marked: TRAVEL}. {@code
- * by field:} is for a verdict that differs from that with the marks on classes.
+ * by field:} is for a verdict that differs from that with the marks on classes. A job whose value
+ * the manual lets differ ends its heading with {@code gives:} and that value.
  */
 class CorpusTest {
   private static final Map<Marking, List<String>> LABELS =
@@ -80,5 +82,9 @@ class CorpusTest {
             .orElse(Verdict.VALUE);
     Judgement found = corpus.judge(name, marking, title);
     assertThat(found.verdict()).as("%s: %s", title, found.detail()).isEqualTo(expected);
+    String[] gives = corpus.comments().get(name).split("gives: ", 2);
+    if (gives.length > 1) {
+      assertThat(found.detail()).as(title).startsWith(new Ending.Value(gives[1]).toString());
+    }
   }
 }

@@ -8,7 +8,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Jobs whose tasks, continuations and slots pass objects and their views around, look at them,
- * change them and put them back. Those that change nothing must run.
+ * change them and put them back. Those that change nothing, and pass on only what travels, must
+ * run.
  */
 final class SharingPrograms implements Programs {
   private static final List<String> OBJECTS =
@@ -24,7 +25,6 @@ final class SharingPrograms implements Programs {
           "filled(new LinkedHashMap<>())",
           "filled(new TreeMap<>(Comparator.comparingInt(k -> k % 10))).keySet()",
           "added(new TreeSet<>(Comparator.comparingInt(k -> k % 10)))",
-          "added(Collections.newSetFromMap(new TreeMap<>(Comparator.comparingInt(k -> k % 10))))",
           "added(new LinkedHashSet<>())",
           "new Counting()",
           "new Pair(new int[] {1}, new int[] {2})",
@@ -63,13 +63,14 @@ final class SharingPrograms implements Programs {
             case int[] cells -> new Cells(cells);
             case Integer[] array -> Arrays.asList(array);
             case Pair pair -> k % 2 == 0 ? pair.a : pair.b;
+            case Vector<?> vector when k < 7 -> vector.reversed().reversed();
             case List<?> list -> k == 0 ? list.reversed() : k == 1 ? Collections.unmodifiableList(list)
                 : k == 2 ? Collections.unmodifiableCollection(list) : list.subList(k % 2 * list.size() / 2, (k % 2 + 1) * list.size() / 2);
-            case NavigableMap map when k > 4 -> k == 5 ? map.headMap(3, true) : map.descendingMap();
+            case NavigableMap map when k > 4 && k < 8 -> k == 7 ? map.headMap(3, true) : map instanceof TreeMap ? map.descendingMap() : map;
             case Map<?, ?> map -> k == 0 ? map.keySet() : k == 1 ? map.values() : k == 2 ? map.entrySet()
-                : k == 3 ? Collections.unmodifiableMap(map) : map.entrySet().iterator().next();
-            case NavigableSet set when k > 4 -> k == 5 ? set.tailSet(2, true) : set.descendingSet();
-            case Set<?> set -> k < 2 ? Collections.unmodifiableSet(set) : set.iterator().next();
+                : k < 7 ? Collections.unmodifiableMap(map) : map.entrySet().iterator().next();
+            case NavigableSet set when k > 6 -> k == 7 ? set.tailSet(2, true) : set.descendingSet();
+            case Set<?> set -> k < 2 || (k < 7 && set.iterator().next() instanceof Map.Entry) ? Collections.unmodifiableSet(set) : set.iterator().next();
             default -> o;
           };
         } catch (IllegalArgumentException outOfRange) { return o; }
@@ -128,14 +129,14 @@ final class SharingPrograms implements Programs {
     Writer writer = new Writer(random, random.nextInt(3) * 12);
     String same = SAME.replace("TEST", random.nextBoolean() ? "a == b" : "a.equals(b)");
     String run = "public Step<String> run() {\n" + writer.root() + "\n}\n";
-    return new Sample(run + same + MEMBERS, writer.changesNothing);
+    return new Sample(run + same + MEMBERS, writer.mustRun);
   }
 
   private static final class Writer {
     private final RandomGenerator random;
     private final int percentOfChanges;
     private int names;
-    boolean changesNothing = true;
+    boolean mustRun = true;
 
     Writer(RandomGenerator random, int percentOfChanges) {
       this.random = random;
@@ -223,7 +224,10 @@ final class SharingPrograms implements Programs {
     }
 
     private String view(List<String> objects) {
-      return "view(%s, %d)".formatted(pick(random, objects), random.nextInt(7));
+      // From 7 on they are ranges and live entries, which cannot travel.
+      int which = random.nextInt(percentOfChanges > 0 && random.nextInt(4) == 0 ? 9 : 7);
+      mustRun &= which < 7;
+      return "view(%s, %d)".formatted(pick(random, objects), which);
     }
 
     private String value(List<String> objects) {
@@ -239,7 +243,7 @@ final class SharingPrograms implements Programs {
     }
 
     private String change(List<String> objects) {
-      changesNothing = false;
+      mustRun = false;
       return random.nextInt(3) == 0
           ? "during(%s, %s)".formatted(pick(random, objects), pick(random, objects))
           : "change(%s, 1)".formatted(pick(random, objects));

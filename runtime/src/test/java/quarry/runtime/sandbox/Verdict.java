@@ -15,7 +15,7 @@ enum Verdict {
   /** It has another value, which only the manual's table of differences can excuse. */
   DIFFERS(null),
   /** It makes a call that is not on the allow-list. */
-  FORBIDDEN("tasks cannot read the clock"),
+  FORBIDDEN("tasks cannot read the clock|String.intern"),
   /** An initialiser changes another class, or forms a cycle with one. */
   INITIALISER("initialiser may not change another class|In such a cycle"),
   /** A static field holds a generator, a builder or another object that cannot be frozen. */
@@ -27,7 +27,9 @@ enum Verdict {
   /** It passes on an object that cannot travel. */
   TRAVEL("cannot travel|cannot vouch"),
   /** It leaves changed what another task holds too. */
-  SHARED("another task holds");
+  SHARED("another task holds|changed after one task was made|changes what it captures"),
+  /** A search's problem is written to, or holds what can change. */
+  PROBLEM("search's problem.*read-only");
 
   private final Optional<Pattern> complaint;
 
