@@ -239,7 +239,10 @@ final class JobClasses {
       }
       for (ClassModel plain : Desugar.of(UnusedGenerators.deferClock(model))) {
         var type = new JobClass(plain);
-        PerTaskFields.apply(type, jar.perTaskClasses().contains(type.name));
+        PerTaskFields.apply(
+            type,
+            jar.perTaskClasses().contains(type.name)
+                || ReviewedLibraries.isPerTask(type.displayName()));
         if (parsed.put(type.name, type) != null) {
           throw new IllegalArgumentException(name + " makes a class that exists already");
         }

@@ -253,6 +253,14 @@ final class Reach {
       call.typeSymbol().parameterList().forEach(this::mention);
       if (use instanceof Checker.OwnCall(JobClass.Method callee)) {
         reach(callee);
+        if (ReviewedLibraries.leaksCache(callee)) {
+          complain(
+              method,
+              line,
+              "calls "
+                  + callee.name
+                  + ", which hands out a table that all of the library's users share: work those values out yourself");
+        }
       }
       String signature = call.name().stringValue() + call.type().stringValue();
       if (call.opcode() != Opcode.INVOKESTATIC && calledVirtually.add(signature)) {

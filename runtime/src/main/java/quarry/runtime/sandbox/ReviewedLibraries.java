@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** The libraries whose static state has been reviewed, from {@code per-task.txt}. */
@@ -15,6 +16,12 @@ final class ReviewedLibraries {
   private static final Set<String> LINES = read();
   private static final List<String> PACKAGES =
       LINES.stream().filter(line -> line.endsWith(".")).toList();
+  private static final Pattern PER_TASK =
+      Pattern.compile(
+          LINES.stream()
+              .filter(line -> !line.endsWith(".") && !line.endsWith("()"))
+              .map(line -> line.replaceAll("[.$]", "\\\\$0").replace("*", "\\w*"))
+              .collect(Collectors.joining("|")));
 
   private ReviewedLibraries() {}
 
@@ -24,9 +31,14 @@ final class ReviewedLibraries {
         && PACKAGES.stream().anyMatch(type.displayName()::startsWith);
   }
 
-  /** {@code field} is such as {@code com.google.common.collect.ImmutableMap.keySet}. */
-  static boolean isPerTask(String field) {
-    return LINES.contains(field);
+  /** Takes a class, or a field such as {@code com.google.common.collect.ImmutableMap.keySet}. */
+  static boolean isPerTask(String name) {
+    return PER_TASK.matcher(name).matches();
+  }
+
+  /** Whether the method hands out a part of a listed cache, which its caller could change. */
+  static boolean leaksCache(JobClass.Method method) {
+    return LINES.contains(method.owner.displayName() + "." + method.name + "()");
   }
 
   private static Set<String> read() {

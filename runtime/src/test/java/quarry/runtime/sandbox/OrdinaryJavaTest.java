@@ -55,6 +55,15 @@ class OrdinaryJavaTest {
     }
     JobCode code = Jobs.load(Jobs.jar(classes));
     List<DynamicTest> tests = compare(source, Jobs.plain(classes), code);
+    tests.add(
+        dynamicTest(
+            "no listed cache lets a task change a library's static object",
+            () -> {
+              assertThat(Jobs.run(code, "lazy").text())
+                  .contains("Job.UNMARKED, which is read-only");
+              assertThat(Jobs.run(code, "write").text())
+                  .contains("Job.SQUARES, which is read-only");
+            }));
     for (String name : Jobs.cases(source)) {
       tests.add(
           dynamicTest(
