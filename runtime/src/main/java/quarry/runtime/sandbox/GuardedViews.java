@@ -52,7 +52,9 @@ public final class GuardedViews {
   }
 
   public static Iterator<Object> of(Iterator<Object> iterator, Object root) {
-    return needsGuard(iterator, root) ? new Elements(iterator, root) : iterator;
+    return iterator instanceof ListIterator<Object> both
+        ? of(both, root)
+        : needsGuard(iterator, root) ? new Elements(iterator, root) : iterator;
   }
 
   public static ListIterator<Object> of(ListIterator<Object> iterator, Object root) {
@@ -96,7 +98,9 @@ public final class GuardedViews {
   private static Object entry(Object entry, Object root) {
     return entry instanceof AbstractMap.SimpleEntry
         ? FrozenCollections.adopt(entry)
-        : needsGuard(entry, root) ? new LiveEntry((Map.Entry<Object, Object>) entry, root) : entry;
+        : needsGuard(entry, root) && !(entry instanceof AbstractMap.SimpleImmutableEntry)
+            ? new LiveEntry((Map.Entry<Object, Object>) entry, root)
+            : entry;
   }
 
   private record Elements(Iterator<Object> shown, Object root)
@@ -323,8 +327,23 @@ public final class GuardedViews {
     }
 
     @Override
+    public SequencedSet<Object> shown() {
+      return (SequencedSet<Object>) super.shown();
+    }
+
+    @Override
+    public Object getFirst() {
+      return entry(shown().getFirst(), root());
+    }
+
+    @Override
+    public Object getLast() {
+      return entry(shown().getLast(), root());
+    }
+
+    @Override
     public SequencedSet<Object> reversed() {
-      return (SequencedSet<Object>) ofEntries(((SequencedSet<Object>) shown()).reversed(), root());
+      return (SequencedSet<Object>) ofEntries(shown().reversed(), root());
     }
   }
 }

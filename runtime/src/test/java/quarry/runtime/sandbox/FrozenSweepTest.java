@@ -82,7 +82,8 @@ class FrozenSweepTest {
     });
     assertThat(sweep.calls).isGreaterThan(50_000);
     sweep.stopped.removeAll(sweep.changers);
-    assertThat(sweep.stopped).containsOnly("ensureCapacity", "trimToSize");
+    assertThat(sweep.stopped)
+        .containsOnly("ensureCapacity", "trimToSize", "readExternal", "writeExternal");
   }
 
   private record Call(Method method, int variant) {
@@ -149,7 +150,14 @@ class FrozenSweepTest {
         changers.add(name);
         assertThat(got).as(what).isEqualTo(STOPPED);
       } else if (STOPPED.equals(got)) {
-        stopped.add(name);
+        if (!(follow(twin, chain.subList(0, chain.size() - 1)) instanceof Spliterator<?> both
+            && both instanceof Iterator)) {
+          stopped.add(name);
+        }
+      } else if (expected instanceof Spliterator && expected instanceof Iterator) {
+        // A tree's range has one class for both. Its guard has only the methods of the one asked
+        // for.
+        return expected;
       } else if (show(follow(twin(kind), chain)).equals(show(expected))) {
         // Two twins differ only where they show an address.
         assertThat(show(got)).as(what).isEqualTo(show(expected));
@@ -180,7 +188,11 @@ class FrozenSweepTest {
                   ? call.method().invoke(reached, arguments)
                   : STOPPED;
         } catch (InvocationTargetException e) {
-          return e.getCause() instanceof StepStopped ? STOPPED : e.getCause().getClass();
+          // A set of entries casts what it is given before it declines to add that.
+          boolean adds = call.method().getName().startsWith("add");
+          return e.getCause() instanceof StepStopped
+              ? STOPPED
+              : adds ? "throws" : e.getCause().getClass();
         }
         // What a call gives to a function or puts in an array may be a live entry.
         reached =
@@ -205,6 +217,7 @@ class FrozenSweepTest {
       Object element = variant == 2 && index == 0 ? Map.entry(key, number) : key;
       return Stream.of(
               element,
+              key,
               new ArrayList<>(List.of(element)),
               Map.of(key, 9),
               new Object[0],
@@ -234,7 +247,8 @@ class FrozenSweepTest {
     private static Collection<Method> methodsOf(Object object) {
       Map<String, Method> methods = new TreeMap<>();
       Platform.selfAndSupertypes(GuardedViews.unwrap(object).getClass()).stream()
-          .filter(type -> type.getClassLoader() == null && Modifier.isPublic(type.getModifiers()))
+          .filter(
+              type -> type.getName().startsWith("java.") && Modifier.isPublic(type.getModifiers()))
           .flatMap(type -> Arrays.stream(type.getMethods()))
           .filter(method -> (method.getModifiers() & (Modifier.STATIC | Modifier.FINAL)) == 0)
           .forEach(m -> methods.putIfAbsent(m.getName() + List.of(m.getParameterTypes()), m));
