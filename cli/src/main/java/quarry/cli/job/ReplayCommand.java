@@ -14,7 +14,7 @@ import quarry.cli.UserFolders;
 import quarry.core.keepers.Chain;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
-import quarry.runtime.engine.Mending;
+import quarry.runtime.engine.MendedTasks;
 import quarry.runtime.job.MendedRun;
 import quarry.runtime.job.RefusedJob;
 import quarry.runtime.job.Replay;
@@ -76,7 +76,7 @@ public final class ReplayCommand implements Callable<Integer> {
     byte[] jar = MendedRun.compile(source, perTask.classes, code.jar(), UserFolders.cache());
     Outcome outcome = MendedRun.run(code.jar(), jar, code.inputs(), failure.getTask(), System.err);
     if (outcome.hasValue()) {
-      output.note("Computed here, and not certified: " + Mending.meaningOf(failure) + ".");
+      output.note("Computed here, and not certified: " + MendedTasks.meaningOf(failure) + ".");
     }
     Failures.Code mendedCode = new Failures.Code(jar, code.inputs());
     return Results.show(
