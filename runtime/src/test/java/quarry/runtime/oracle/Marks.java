@@ -113,10 +113,13 @@ public final class Marks {
       if (hasMark(field.getModifiers()) && !isConstant(type, field) && value != null) {
         String name = OracleLoader.INITIALISER + field.getName();
         String text = source.substring(startOf(value), endOf(value));
-        editsByStart.put(startOf(value), new Edit(endOf(value), name + "()"));
+        int from = startOfLocalsFor(type, value).orElse(startOf(value));
+        String before = source.substring(from, startOf(value));
+        String store = before.isEmpty() ? "" : field.getName() + " = ";
+        editsByStart.put(from, new Edit(endOf(value), store + name + "()"));
         methods.add(
-            "private static %1$s %2$s() { %1$s %2$s = %3$s; return %2$s; }"
-                .formatted(field.getType(), name, text));
+            "private static %1$s %2$s() { %4$s %1$s %2$s = %3$s; return %2$s; }"
+                .formatted(field.getType(), name, text, before.replaceFirst("\\w+\\s*=\\s*$", "")));
       }
     }
     if (!methods.isEmpty()) {
@@ -137,6 +140,17 @@ public final class Marks {
               }
             });
     return Stream.concat(Stream.ofNullable(field.getInitializer()), assigned).findFirst();
+  }
+
+  /** A static block that starts with a local variable and ends with the value is all for it. */
+  private Optional<Integer> startOfLocalsFor(ClassTree type, ExpressionTree value) {
+    return staticBlocks(type)
+        .map(BlockTree::getStatements)
+        .filter(all -> !all.isEmpty() && all.getFirst() instanceof VariableTree)
+        .filter(
+            all -> startOf(all.getLast()) < startOf(value) && endOf(value) < endOf(all.getLast()))
+        .map(all -> startOf(all.getFirst()))
+        .findAny();
   }
 
   /** The parser gives an enum's constant no type that has an end. */

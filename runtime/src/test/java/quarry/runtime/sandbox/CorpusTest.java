@@ -31,7 +31,8 @@ class CorpusTest {
 
   @TestFactory
   Stream<DynamicTest> staticFields() {
-    return Stream.of("statics", "never-read", "scratch", "roots", "edges").flatMap(this::testsIn);
+    return Stream.of("statics", "never-read", "scratch", "roots", "edges", "rules")
+        .flatMap(this::testsIn);
   }
 
   @TestFactory

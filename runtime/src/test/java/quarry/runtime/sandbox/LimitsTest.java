@@ -184,8 +184,10 @@ class LimitsTest {
 
   @Test
   void viewsOfConstantTablesAreReadOnly() {
-    assertThat(Jobs.run(code, "views").text()).contains("UnsupportedOperationException");
-    assertThat(Jobs.run(code, "buffers").text()).contains("ReadOnlyBufferException");
+    assertThat(Jobs.run(code, "views").text()).startsWith("FORBIDDEN: ").contains("Job.WORDS");
+    assertThat(Jobs.run(code, "buffers").text())
+        .startsWith("FORBIDDEN: ")
+        .contains("read-only array");
   }
 
   @Test

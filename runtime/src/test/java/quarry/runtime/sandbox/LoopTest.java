@@ -81,7 +81,7 @@ class LoopTest {
   void flatPricesDoNotCompound(String method) throws Refusal {
     String members =
         """
-        static int rounds = 0;
+        @quarry.api.PerTask static int rounds = 0;
         static void a(int n) { for (int i = 0; i < n; i++) rounds++; }
         static void b(int n) { for (int i = 0; i < n; i++) a(n); }
         static void c(int n) { for (int i = 0; i < n; i++) b(n); }
