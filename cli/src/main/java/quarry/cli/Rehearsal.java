@@ -20,8 +20,8 @@ import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Invitation;
-import quarry.runtime.sandbox.Meter;
-import quarry.runtime.sandbox.StepThread;
+import quarry.runtime.sandbox.support.Meter;
+import quarry.runtime.sandbox.support.StepThread;
 import quarry.runtime.worker.WarmUp;
 
 /**

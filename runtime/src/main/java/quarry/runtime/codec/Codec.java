@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.api.SharedTask;
 import quarry.model.Malformed;
 import quarry.runtime.sandbox.JobCode;
-import quarry.runtime.sandbox.JobRecord;
+import quarry.runtime.sandbox.support.JobRecord;
 
 /**
  * The encoding of one job's tasks and values. It keeps all that the job's code can see of a graph

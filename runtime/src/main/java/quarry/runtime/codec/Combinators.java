@@ -26,7 +26,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.sandbox.JdkFields;
+import quarry.runtime.sandbox.support.JdkFields;
 
 /**
  * Takes apart a lambda that one of the JDK's function interfaces made, as {@code andThen} does: the

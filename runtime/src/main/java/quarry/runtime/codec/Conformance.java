@@ -11,8 +11,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.sandbox.JobRecord;
-import quarry.runtime.sandbox.Shape;
+import quarry.runtime.sandbox.support.JobRecord;
+import quarry.runtime.sandbox.support.Shape;
 
 /**
  * Compares a decoded value with a generic type. The JVM erases type arguments, so without this a

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.sandbox.Identity;
+import quarry.runtime.sandbox.support.Identity;
 
 /**
  * The elements of a task's large collection, if none of them can change, are encoded by themselves

@@ -25,9 +25,9 @@ import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Witnessed;
 import quarry.runtime.codec.Arrivals.Arrival;
-import quarry.runtime.sandbox.GuardedViews;
-import quarry.runtime.sandbox.HashTables;
-import quarry.runtime.sandbox.JobRecord;
+import quarry.runtime.sandbox.support.GuardedViews;
+import quarry.runtime.sandbox.support.HashTables;
+import quarry.runtime.sandbox.support.JobRecord;
 
 /** Writes one value. Whatever it accepts, the {@link Decoder} can build again. */
 final class Encoder {

@@ -13,7 +13,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.sandbox.Identity;
+import quarry.runtime.sandbox.support.Identity;
 
 /**
  * Tells whether one object may stand for another, without running any of the job's code. Equal

@@ -4,7 +4,7 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import quarry.runtime.sandbox.GuardedViews;
+import quarry.runtime.sandbox.support.GuardedViews;
 
 /** Tells an author what to write in place of an object that cannot travel. */
 final class Hints {

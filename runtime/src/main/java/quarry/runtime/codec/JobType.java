@@ -7,7 +7,7 @@ import java.util.Set;
 import quarry.api.CheckedTask;
 import quarry.api.SharedTask;
 import quarry.runtime.sandbox.Handover;
-import quarry.runtime.sandbox.Shape;
+import quarry.runtime.sandbox.support.Shape;
 
 /** What the codec keeps about one of a job's records. */
 final class JobType {

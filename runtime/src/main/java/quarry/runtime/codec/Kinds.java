@@ -36,12 +36,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.api.BestMove;
 import quarry.api.Solution;
-import quarry.runtime.sandbox.FrozenCollections;
-import quarry.runtime.sandbox.GuardedView;
-import quarry.runtime.sandbox.HashTables;
-import quarry.runtime.sandbox.JdkFields;
-import quarry.runtime.sandbox.JdkViews;
-import quarry.runtime.sandbox.JobFields;
+import quarry.runtime.sandbox.support.FrozenCollections;
+import quarry.runtime.sandbox.support.GuardedView;
+import quarry.runtime.sandbox.support.HashTables;
+import quarry.runtime.sandbox.support.JdkFields;
+import quarry.runtime.sandbox.support.JdkViews;
+import quarry.runtime.sandbox.support.JobFields;
 
 /** Finds an object's {@link Kind} by its exact class. A subclass has none, and so cannot travel. */
 final class Kinds {

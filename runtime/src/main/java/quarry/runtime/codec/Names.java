@@ -11,8 +11,8 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.sandbox.JobRecord;
-import quarry.runtime.sandbox.Shape;
+import quarry.runtime.sandbox.support.JobRecord;
+import quarry.runtime.sandbox.support.Shape;
 
 /** Short text for tasks and values. It runs no job code, and is the same on every peer. */
 public final class Names {

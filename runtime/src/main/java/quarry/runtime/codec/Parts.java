@@ -34,9 +34,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.api.BestMove;
 import quarry.api.Solution;
-import quarry.runtime.sandbox.HashTables;
-import quarry.runtime.sandbox.JobFields;
-import quarry.runtime.sandbox.Ordered;
+import quarry.runtime.sandbox.support.HashTables;
+import quarry.runtime.sandbox.support.JobFields;
+import quarry.runtime.sandbox.support.Ordered;
 
 /** Takes an object of each {@link Kind} apart, and builds one of the same class from the parts. */
 @SuppressWarnings({

@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
-import quarry.runtime.sandbox.JobRecord;
+import quarry.runtime.sandbox.support.JobRecord;
 
 /**
  * A search's problem, as one step has it. Its objects cannot change, so a node holds them by

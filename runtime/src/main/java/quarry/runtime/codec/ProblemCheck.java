@@ -7,7 +7,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.sandbox.HashTables;
+import quarry.runtime.sandbox.support.HashTables;
 
 /** Finds all that could change in a search's problem, which many calls share. */
 final class ProblemCheck {

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 import quarry.api.Form;
 import quarry.api.Slot;
 import quarry.api.Witnessed;
-import quarry.runtime.sandbox.JobFields;
-import quarry.runtime.sandbox.JobRecord;
+import quarry.runtime.sandbox.support.JobFields;
+import quarry.runtime.sandbox.support.JobRecord;
 
 /** Finds what code can reach through the objects that it has. */
 final class Reachable {

@@ -16,7 +16,7 @@ import quarry.api.Witnessed;
 import quarry.model.Malformed;
 import quarry.runtime.sandbox.Handover;
 import quarry.runtime.sandbox.JobCode;
-import quarry.runtime.sandbox.JobRecord;
+import quarry.runtime.sandbox.support.JobRecord;
 
 /**
  * The classes and constants of one job, by the names and numbers that its bytes give them. Any

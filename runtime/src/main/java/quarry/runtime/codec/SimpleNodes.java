@@ -4,7 +4,7 @@ import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.sandbox.JobRecord;
+import quarry.runtime.sandbox.support.JobRecord;
 
 /**
  * Copies the usual node of a search without encoding it: a record of numbers, enums, small arrays

@@ -2,7 +2,7 @@ package quarry.runtime.codec;
 
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.sandbox.JobRecord;
+import quarry.runtime.sandbox.support.JobRecord;
 
 /**
  * The short cut for tiny tasks and values: a small tree of records, optionals and strings cannot

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
-import quarry.runtime.sandbox.JobRecord;
+import quarry.runtime.sandbox.support.JobRecord;
 
 /**
  * Unpacks what one run of the job's code is given, and packs what it gives. A job cannot tell

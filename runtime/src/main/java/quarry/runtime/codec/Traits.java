@@ -5,8 +5,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.sandbox.Identity;
-import quarry.runtime.sandbox.JobRecord;
+import quarry.runtime.sandbox.support.Identity;
+import quarry.runtime.sandbox.support.JobRecord;
 
 /** What a job's code could tell of an object, in any job: whether it changes, and which it is. */
 public final class Traits {

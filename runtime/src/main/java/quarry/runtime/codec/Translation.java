@@ -12,9 +12,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
-import quarry.runtime.sandbox.Counterparts;
-import quarry.runtime.sandbox.JobFields;
-import quarry.runtime.sandbox.LambdaSite;
+import quarry.runtime.sandbox.support.JobFields;
 
 /**
  * Carries a task or a value over to an edited version of its job. The bytes number classes, fields

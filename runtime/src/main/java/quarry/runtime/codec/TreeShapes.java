@@ -8,9 +8,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.sandbox.GuardedViews;
-import quarry.runtime.sandbox.JdkFields;
-import quarry.runtime.sandbox.JdkViews;
+import quarry.runtime.sandbox.support.GuardedViews;
+import quarry.runtime.sandbox.support.JdkFields;
+import quarry.runtime.sandbox.support.JdkViews;
 
 /**
  * Keeps the shape of a {@code TreeMap}'s or {@code TreeSet}'s red-black tree. The shape decides

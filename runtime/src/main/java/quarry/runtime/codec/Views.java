@@ -19,9 +19,9 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.sandbox.GuardedViews;
-import quarry.runtime.sandbox.JdkFields;
-import quarry.runtime.sandbox.JdkViews;
+import quarry.runtime.sandbox.support.GuardedViews;
+import quarry.runtime.sandbox.support.JdkFields;
+import quarry.runtime.sandbox.support.JdkViews;
 
 /**
  * Takes one of the JDK's views apart, into what it shows and the call that makes it of that, such

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.sandbox.JobFields;
+import quarry.runtime.sandbox.support.JobFields;
 
 /**
  * Finds writes that would be lost. In plain Java a task sees what the tasks before it did to an

@@ -2,7 +2,7 @@ package quarry.runtime.engine;
 
 import java.util.function.IntFunction;
 import quarry.model.Rope;
-import quarry.runtime.sandbox.Meter;
+import quarry.runtime.sandbox.support.Meter;
 import quarry.wire.Vertex;
 
 /**

@@ -19,7 +19,7 @@ import quarry.runtime.codec.PlainValues;
 import quarry.runtime.codec.Style;
 import quarry.runtime.codec.TaskCodec;
 import quarry.runtime.codec.TaskFailure;
-import quarry.runtime.sandbox.Meter;
+import quarry.runtime.sandbox.support.Meter;
 import quarry.wire.Vertex;
 
 /**

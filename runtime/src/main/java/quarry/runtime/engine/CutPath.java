@@ -2,7 +2,7 @@ package quarry.runtime.engine;
 
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.sandbox.Meter;
+import quarry.runtime.sandbox.support.Meter;
 import quarry.runtime.search.Paths;
 
 /**

@@ -7,7 +7,7 @@ import quarry.wire.Payload;
 
 /**
  * Where a step's payloads come from and go to. One that is missing says nothing about the task, so
- * reading it throws a cancelling {@link quarry.runtime.sandbox.StepStopped}.
+ * reading it throws a cancelling {@link quarry.runtime.sandbox.support.StepStopped}.
  */
 public interface Depot extends PayloadReader {
   /** Called before the report that names it. */

@@ -10,9 +10,9 @@ import quarry.model.Piece;
 import quarry.model.Rope;
 import quarry.runtime.codec.Names;
 import quarry.runtime.codec.TaskFailure;
-import quarry.runtime.sandbox.JobCode;
-import quarry.runtime.sandbox.MachineErrors;
-import quarry.runtime.sandbox.StepStopped;
+import quarry.runtime.sandbox.support.MachineErrors;
+import quarry.runtime.sandbox.support.StepStopped;
+import quarry.runtime.sandbox.support.Thrown;
 import quarry.wire.Failure;
 import quarry.wire.Graph;
 import quarry.wire.Outcome;
@@ -76,7 +76,7 @@ final class Failures {
       return String.valueOf(thrown.getMessage());
     }
     try {
-      return JobCode.messageOf(thrown);
+      return Thrown.messageOf(thrown);
     } catch (RuntimeException | Error inGetMessage) {
       rethrowIfLocal(inGetMessage);
       return "";

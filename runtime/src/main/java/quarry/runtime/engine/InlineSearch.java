@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.model.Piece;
 import quarry.model.Rope;
 import quarry.runtime.codec.PayloadCache;
-import quarry.runtime.sandbox.StepStopped;
+import quarry.runtime.sandbox.support.StepStopped;
 import quarry.runtime.search.Incumbents;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;

@@ -15,7 +15,7 @@ import quarry.runtime.codec.Names;
 import quarry.runtime.codec.Parcel;
 import quarry.runtime.codec.Style;
 import quarry.runtime.codec.TaskFailure;
-import quarry.runtime.sandbox.Meter;
+import quarry.runtime.sandbox.support.Meter;
 import quarry.wire.Failure;
 import quarry.wire.Vertex;
 

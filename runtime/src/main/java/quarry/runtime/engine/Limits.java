@@ -1,7 +1,7 @@
 package quarry.runtime.engine;
 
 import quarry.model.Values;
-import quarry.runtime.sandbox.Meter;
+import quarry.runtime.sandbox.support.Meter;
 
 /**
  * Where a step ends whatever its order says, and when a task fails for its size. Peers must agree

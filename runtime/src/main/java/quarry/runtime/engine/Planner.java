@@ -18,7 +18,7 @@ import quarry.runtime.codec.Style;
 import quarry.runtime.codec.TaskCodec;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.codec.Traits;
-import quarry.runtime.sandbox.JobRecord;
+import quarry.runtime.sandbox.support.JobRecord;
 import quarry.wire.Vertex;
 
 /**

@@ -15,9 +15,9 @@ import quarry.runtime.codec.ByteOrderMark;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.sandbox.JobCode;
-import quarry.runtime.sandbox.Meter;
-import quarry.runtime.sandbox.Refusal;
-import quarry.runtime.sandbox.StepStopped;
+import quarry.runtime.sandbox.classes.Refusal;
+import quarry.runtime.sandbox.support.Meter;
+import quarry.runtime.sandbox.support.StepStopped;
 import quarry.runtime.search.Memory;
 import quarry.wire.Task;
 
@@ -74,8 +74,7 @@ public record Program(JobCode code, Codec codec, SortedMap<String, byte[]> input
 
   private static void setupMeter(JobCode code) {
     Meter meter =
-        Meter.install(
-            code,
+        code.installMeter(
             used -> {
               throw new StepStopped(StepStopped.Reason.FUEL, "setting the job up takes too long");
             },

@@ -13,7 +13,7 @@ import quarry.model.Packing;
 import quarry.model.Rope;
 import quarry.model.Values;
 import quarry.runtime.codec.Parcel;
-import quarry.runtime.sandbox.StepStopped;
+import quarry.runtime.sandbox.support.StepStopped;
 import quarry.runtime.search.Tabling;
 import quarry.wire.Graph;
 import quarry.wire.Outcome;

@@ -8,7 +8,7 @@ import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Fingerprint;
 import quarry.runtime.codec.Style;
 import quarry.runtime.codec.TaskCodec;
-import quarry.runtime.sandbox.Meter;
+import quarry.runtime.sandbox.support.Meter;
 import quarry.runtime.search.Memory;
 import quarry.runtime.search.Results;
 import quarry.runtime.search.Table;

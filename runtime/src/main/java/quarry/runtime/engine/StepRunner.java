@@ -9,8 +9,8 @@ import quarry.model.Piece;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Names;
 import quarry.runtime.codec.Parcel;
-import quarry.runtime.sandbox.Meter;
-import quarry.runtime.sandbox.StepStopped;
+import quarry.runtime.sandbox.support.Meter;
+import quarry.runtime.sandbox.support.StepStopped;
 import quarry.runtime.search.Fixpoint.Verdict;
 import quarry.runtime.search.Incumbents;
 import quarry.wire.StepOrder;
@@ -26,7 +26,7 @@ import quarry.wire.Vertex;
  * <p>An inlined task that turns out to be long cannot be paused and sent away. Instead the cut
  * before it is reported from inside it, naming it as begun, and it carries on as the next step.
  *
- * <p>It is made and run on one {@link quarry.runtime.sandbox.StepThread}.
+ * <p>It is made and run on one {@link quarry.runtime.sandbox.support.StepThread}.
  */
 public final class StepRunner {
   /** A failure's path is rewritten at each task that it passes. */
@@ -110,7 +110,7 @@ public final class StepRunner {
     this.codec = program.codec();
     this.limits = limits;
     this.host = host;
-    meter = Meter.install(program.code(), this::allowanceSpent, printed);
+    meter = program.code().installMeter(this::allowanceSpent, printed);
     caller = new Caller(codec, meter, limits);
     pace = new Pace(host);
     wire = new WireTasks(codec, depot);

@@ -1,7 +1,7 @@
 package quarry.runtime.engine;
 
 import quarry.model.Cuts;
-import quarry.runtime.sandbox.Meter;
+import quarry.runtime.sandbox.support.Meter;
 
 /**
  * A step's try at its outcome, once its stack is too large for a frontier. A cut there leaves each

@@ -11,8 +11,8 @@ import quarry.api.Measured;
 import quarry.runtime.codec.Names;
 import quarry.runtime.engine.LargeRoot;
 import quarry.runtime.engine.Program;
-import quarry.runtime.sandbox.MachineErrors;
-import quarry.runtime.sandbox.Refusal;
+import quarry.runtime.sandbox.classes.Refusal;
+import quarry.runtime.sandbox.support.MachineErrors;
 import quarry.wire.Task;
 
 /**

@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import quarry.runtime.codec.PayloadCache;
 import quarry.runtime.engine.Depot;
-import quarry.runtime.sandbox.StepStopped;
+import quarry.runtime.sandbox.support.StepStopped;
 import quarry.wire.Payload;
 
 /** The payloads of a run that has no peer. */

@@ -7,12 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import quarry.model.Malformed;
+import quarry.runtime.codec.LambdaSite;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.codec.Translation;
 import quarry.runtime.engine.Limits;
 import quarry.runtime.engine.MendedTasks;
 import quarry.runtime.engine.Program;
-import quarry.runtime.sandbox.LambdaSite;
 import quarry.wire.Outcome;
 import quarry.wire.Task;
 

@@ -2,9 +2,9 @@ package quarry.runtime.job;
 
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
-import quarry.runtime.sandbox.MachineErrors;
-import quarry.runtime.sandbox.Refusal;
-import quarry.runtime.sandbox.StepThread;
+import quarry.runtime.sandbox.classes.Refusal;
+import quarry.runtime.sandbox.support.MachineErrors;
+import quarry.runtime.sandbox.support.StepThread;
 
 /** Runs job code for a caller on an ordinary thread, and waits for it. */
 final class OnStepThread {

@@ -5,8 +5,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.sandbox.JobCode;
-import quarry.runtime.sandbox.StepStopped;
+import quarry.runtime.sandbox.support.AddedNames;
+import quarry.runtime.sandbox.support.StepStopped;
 
 /**
  * An exception from job code, as text. The exception itself must stay on the step thread: its
@@ -80,7 +80,7 @@ public record Trace(String type, String message, List<String> frames) {
   private static String withoutLoader(StackTraceElement frame) {
     return new StackTraceElement(
             frame.getClassName(),
-            JobCode.sourceName(frame.getMethodName()),
+            AddedNames.sourceName(frame.getMethodName()),
             frame.getFileName(),
             frame.getLineNumber())
         .toString();

@@ -15,6 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import quarry.runtime.sandbox.classes.Checker;
+import quarry.runtime.sandbox.classes.DataFlow;
+import quarry.runtime.sandbox.classes.JobClass;
+import quarry.runtime.sandbox.classes.Reach;
+import quarry.runtime.sandbox.classes.Rule;
 
 /**
  * Finds the methods that may write to an array of primitives that their task was given. A write to

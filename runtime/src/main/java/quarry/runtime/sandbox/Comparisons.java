@@ -8,6 +8,12 @@ import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
 import java.util.List;
 import java.util.Set;
+import quarry.runtime.sandbox.classes.Conversions;
+import quarry.runtime.sandbox.classes.JobClass;
+import quarry.runtime.sandbox.classes.JobClasses;
+import quarry.runtime.sandbox.classes.Reach;
+import quarry.runtime.sandbox.support.AddedNames;
+import quarry.runtime.sandbox.support.Platform;
 
 /**
  * Finds out whether any code that a job reaches may tell two equal, immutable objects apart. Most
@@ -27,7 +33,7 @@ final class Comparisons {
   /** A lambda's own {@code equals} does not count: lambdas keep their identity in any job. */
   static boolean anyOfObjects(Reach reach) {
     return reach.present().stream()
-        .filter(type -> !type.name.contains(Lambdas.NAME_PART))
+        .filter(type -> !type.name.contains(AddedNames.LAMBDA))
         .flatMap(type -> type.methods.values().stream())
         .filter(reach::isReached)
         .anyMatch(method -> isOwnEquals(method) || comparesObjects(method, reach.classes));
@@ -49,7 +55,7 @@ final class Comparisons {
     return !(method.owner.isRecord()
         && code.size() == 3 + method.type.parameterCount()
         && code.get(code.size() - 2) instanceof InvokeInstruction call
-        && call.name().stringValue().startsWith(Desugar.HELPER));
+        && call.name().stringValue().startsWith(AddedNames.HELPER));
   }
 
   private static boolean comparesObjects(JobClass.Method method, JobClasses classes) {

@@ -10,6 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import quarry.api.Step;
+import quarry.runtime.sandbox.classes.Checker;
+import quarry.runtime.sandbox.classes.JobClass;
+import quarry.runtime.sandbox.classes.Reach;
+import quarry.runtime.sandbox.support.Platform;
 
 /** Finds the arrays that each record's code may write to, over the graph of possible calls. */
 final class Footprints {

@@ -12,6 +12,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import quarry.runtime.sandbox.classes.JobClass;
+import quarry.runtime.sandbox.classes.Reach;
+import quarry.runtime.sandbox.rewrite.StaticTypes;
+import quarry.runtime.sandbox.support.AddedNames;
+import quarry.runtime.sandbox.support.Frozen;
 
 /** What the codec needs to know of a job's code, to hand objects from one task to another. */
 public final class Handover {
@@ -63,7 +68,7 @@ public final class Handover {
         }
       } else if (element instanceof InvokeInstruction call
           && line > 0
-          && call.owner().asInternalName().contains(Lambdas.NAME_PART)) {
+          && call.owner().asInternalName().contains(AddedNames.LAMBDA)) {
         lines.putIfAbsent(call.owner().asInternalName().replace('/', '.'), file + line);
       } else if (element instanceof ConstantInstruction.LoadConstantInstruction load
           && load.constantEntry() instanceof StringEntry text) {

@@ -3,11 +3,17 @@ package quarry.runtime.sandbox;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import quarry.runtime.sandbox.classes.Refusal;
+import quarry.runtime.sandbox.classes.UnpackedJar;
+import quarry.runtime.sandbox.support.Frozen;
+import quarry.runtime.sandbox.support.Meter;
+import quarry.runtime.sandbox.support.StepThread;
 
 /** A job's classes: checked, rewritten and initialised. Any number of threads may share it. */
 public final class JobCode {
-  final Frozen frozen;
+  private final Frozen frozen;
   private final Handover handover;
   private final Class<?> mainClass;
   private final List<Class<?>> classes;
@@ -44,6 +50,15 @@ public final class JobCode {
     }
   }
 
+  /**
+   * Gives the calling {@link StepThread} a new meter for this job, in place of its last one.
+   *
+   * @param printed receives what the job writes to {@code System.out} and {@code System.err}
+   */
+  public Meter installMeter(Meter.Hook hook, Consumer<String> printed) {
+    return Meter.install(frozen, null, hook, printed);
+  }
+
   /** All of the job's classes that its main class can reach, lambdas included, in name order. */
   public List<Class<?>> classes() {
     return classes;
@@ -62,23 +77,8 @@ public final class JobCode {
     return Optional.ofNullable(byName.get(name));
   }
 
-  /** The name that a running method has in the source. A copy of a recursive one has another. */
-  public static String sourceName(String method) {
-    return method.equals(JobClass.PER_TASK_INITIALISER)
-        ? "<clinit>"
-        : method.replace(JobClass.RESERVED, "");
-  }
-
   /** Whether the class is one of this job's own. */
   public boolean owns(Class<?> type) {
     return type.equals(byName.get(type.getName()));
-  }
-
-  /**
-   * The part of an exception's message that is the same on every peer; empty if there is none. This
-   * may run job code, so it needs a meter, and may stop the step.
-   */
-  public static String messageOf(Throwable thrown) {
-    return Thrown.messageOf(thrown);
   }
 }

@@ -7,7 +7,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.sandbox.StepStopped.Reason;
+import quarry.runtime.sandbox.classes.Callees;
+import quarry.runtime.sandbox.classes.Checker;
+import quarry.runtime.sandbox.classes.JobClasses;
+import quarry.runtime.sandbox.classes.PerTaskFields;
+import quarry.runtime.sandbox.classes.Reach;
+import quarry.runtime.sandbox.classes.Refusal;
+import quarry.runtime.sandbox.classes.UnpackedJar;
+import quarry.runtime.sandbox.rewrite.ClassRewriter;
+import quarry.runtime.sandbox.support.EnumHashes;
+import quarry.runtime.sandbox.support.Frozen;
+import quarry.runtime.sandbox.support.Initialisers;
+import quarry.runtime.sandbox.support.JobClassLoader;
+import quarry.runtime.sandbox.support.MachineErrors;
+import quarry.runtime.sandbox.support.Meter;
+import quarry.runtime.sandbox.support.StepStopped;
+import quarry.runtime.sandbox.support.StepStopped.Reason;
+import quarry.runtime.sandbox.support.StepThread;
+import quarry.runtime.sandbox.support.Thrown;
 
 /** Takes a jar through check, rewrite and initialisation. It needs a {@link StepThread}. */
 final class Loading {
@@ -150,7 +167,7 @@ final class Loading {
     boolean isRuntimes = Loading.class.getClassLoader().equals(thrown.getClass().getClassLoader());
     return isRuntimes || thrown instanceof LinkageError
         ? firstLine(thrown)
-        : (thrown.getClass().getName() + " " + JobCode.messageOf(thrown)).strip();
+        : (thrown.getClass().getName() + " " + Thrown.messageOf(thrown)).strip();
   }
 
   private static String firstLine(Throwable thrown) {

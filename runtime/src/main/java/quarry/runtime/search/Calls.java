@@ -11,10 +11,10 @@ import quarry.runtime.codec.SimpleNodes;
 import quarry.runtime.codec.Style;
 import quarry.runtime.codec.TaskCodec;
 import quarry.runtime.codec.TaskFailure;
-import quarry.runtime.sandbox.JobRecord;
-import quarry.runtime.sandbox.MachineErrors;
-import quarry.runtime.sandbox.Meter;
-import quarry.runtime.sandbox.StepStopped;
+import quarry.runtime.sandbox.support.JobRecord;
+import quarry.runtime.sandbox.support.MachineErrors;
+import quarry.runtime.sandbox.support.Meter;
+import quarry.runtime.sandbox.support.StepStopped;
 
 /**
  * Runs the author's code on one node at a time. Each visit is like a task: it has its own fuel,

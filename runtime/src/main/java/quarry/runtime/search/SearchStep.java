@@ -17,7 +17,7 @@ import quarry.runtime.codec.Problem;
 import quarry.runtime.codec.Style;
 import quarry.runtime.codec.TaskCodec;
 import quarry.runtime.codec.TaskFailure;
-import quarry.runtime.sandbox.Meter;
+import quarry.runtime.sandbox.support.Meter;
 import quarry.wire.Outcome;
 import quarry.wire.SearchTask;
 import quarry.wire.StepOrder;

@@ -38,7 +38,7 @@ public final class CompilerFlags {
           engine.WireTasks::task engine.Held::open engine.Held::rope engine.JoinMaker::ofJoin
           engine.JoinMaker::ofRange engine.Planner::buildRarer engine.Planner::encode engine.Planner::label
           engine.Planner::node engine.Planner::plan engine.OpenSharedTasks::find engine.OpenSharedTasks::keep
-          engine.StepRunner::allowanceSpent engine.StepRunner::report sandbox.Meter::refill\
+          engine.StepRunner::allowanceSpent engine.StepRunner::report sandbox.support.Meter::refill\
           """
               .split("\\s"));
 
@@ -46,20 +46,15 @@ public final class CompilerFlags {
   private static final List<String> ENTRIES =
       List.of("*::run()Lquarry/api/Step;", "*::resume(Ljava/lang/Object;)Lquarry/api/Step;");
 
-  /** Patterns for the loader's larger classes. They must match none that job code calls. */
-  private static final String LOADER =
-      """
-      AddedMembers* ArrayWrites* Checker* ClassRewriter* CountedLoop* DataFlow* Desugar* Flow*
-      Footprints* FuelPlan* Handover* InstructionRewriter* JobClass* Lambdas* MethodRewriter*
-      PlatformCall* Reach* StateBarriers* StaticTypes* Support* Tab\
-      """;
+  /** The code that loads a job. Job code calls none of it. */
+  private static final List<String> LOADER =
+      List.of("classes.*", "rewrite.*", "ArrayWrites*", "Footprints*", "Handover*");
 
   private CompilerFlags() {}
 
   /** With no room for nodes, the optimising compiler leaves the loader to the quick one. */
   public static List<String> all() {
-    Stream<String> own =
-        Stream.of(LOADER.split("\\s")).map(name -> "quarry.runtime.sandbox." + name);
+    Stream<String> own = LOADER.stream().map(name -> "quarry.runtime.sandbox." + name);
     Stream<String> unoptimised =
         Stream.concat(own, Stream.of("jdk.internal.classfile.*", "java.lang.classfile.*"))
             .map(type -> "-XX:CompileCommand=MaxNodeLimit," + type + "::*,1");

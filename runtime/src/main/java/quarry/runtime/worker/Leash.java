@@ -8,7 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import quarry.runtime.sandbox.StepStopped;
+import quarry.runtime.sandbox.support.StepStopped;
 
 /**
  * Pauses and cancels a thread that runs job code. One long library call heeds neither, and only

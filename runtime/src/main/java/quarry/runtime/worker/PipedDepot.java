@@ -5,7 +5,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import quarry.runtime.codec.PayloadCache;
 import quarry.runtime.engine.Depot;
-import quarry.runtime.sandbox.StepStopped;
+import quarry.runtime.sandbox.support.StepStopped;
 import quarry.wire.FromWorker;
 import quarry.wire.Payload;
 

@@ -15,8 +15,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.engine.Program;
-import quarry.runtime.sandbox.Refusal;
-import quarry.runtime.sandbox.StepStopped;
+import quarry.runtime.sandbox.classes.Refusal;
+import quarry.runtime.sandbox.support.StepStopped;
 import quarry.wire.FromWorker;
 import quarry.wire.ToWorker;
 

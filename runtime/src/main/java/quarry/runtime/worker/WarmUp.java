@@ -12,7 +12,7 @@ import java.util.jar.Manifest;
 import quarry.runtime.engine.Limits;
 import quarry.runtime.engine.Program;
 import quarry.runtime.job.SequentialRun;
-import quarry.runtime.sandbox.Refusal;
+import quarry.runtime.sandbox.classes.Refusal;
 import quarry.warmup.Practice;
 import quarry.wire.Task;
 

@@ -29,7 +29,7 @@ import quarry.model.Malformed;
 import quarry.runtime.engine.Program;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.TestJobs;
-import quarry.runtime.sandbox.Shape;
+import quarry.runtime.sandbox.support.Shape;
 
 class CodecTest {
   private static JobPackage job;

@@ -18,7 +18,7 @@ import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.Replay;
 import quarry.runtime.job.SequentialRun;
 import quarry.runtime.job.TestJobs;
-import quarry.runtime.sandbox.Meter;
+import quarry.runtime.sandbox.support.Meter;
 import quarry.wire.Failure;
 import quarry.wire.Outcome;
 import quarry.wire.StepReport;

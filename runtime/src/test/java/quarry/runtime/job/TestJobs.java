@@ -14,7 +14,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import quarry.runtime.codec.PlainValues;
 import quarry.runtime.engine.Program;
-import quarry.runtime.sandbox.Shape;
+import quarry.runtime.sandbox.support.Shape;
 import quarry.wire.Outcome;
 import quarry.wire.Task;
 

@@ -21,6 +21,10 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import quarry.runtime.sandbox.classes.AllowList;
+import quarry.runtime.sandbox.classes.Refusal;
+import quarry.runtime.sandbox.classes.Rule;
+import quarry.runtime.sandbox.support.Platform;
 
 /** Holds the allow-list against the JDK that runs the tests. */
 class AllowListTest {

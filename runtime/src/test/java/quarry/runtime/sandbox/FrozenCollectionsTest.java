@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import quarry.runtime.sandbox.classes.Refusal;
 
 /** Static collections as authors write them. {@link FrozenSweepTest} tries each method. */
 class FrozenCollectionsTest {

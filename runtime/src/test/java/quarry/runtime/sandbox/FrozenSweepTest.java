@@ -24,6 +24,10 @@ import java.util.stream.BaseStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import quarry.runtime.sandbox.support.GuardedViews;
+import quarry.runtime.sandbox.support.Meter;
+import quarry.runtime.sandbox.support.Platform;
+import quarry.runtime.sandbox.support.StepStopped;
 
 /** Tries every way that the JDK offers to change a frozen collection or array. */
 class FrozenSweepTest {
@@ -47,7 +51,7 @@ class FrozenSweepTest {
   void noAllowedCallChangesWhatIsFrozen() {
     Set<String> stopped = new TreeSet<>();
     Jobs.onStepThread(() -> {
-      Meter meter = Meter.install(code, Jobs::outOfFuel, _ -> {});
+      Meter meter = code.installMeter(Jobs::outOfFuel, _ -> {});
       meter.begin(Jobs.FUEL);
       String before = show(frozen);
       for (int n = 0; n < SOURCE.calls.size(); n++) {
@@ -74,7 +78,7 @@ class FrozenSweepTest {
   void eachMethodOfACollectionOrItsViewsStopsOrDoesWhatItDoesUnfrozen() {
     var sweep = new Sweep();
     Jobs.onStepThread(() -> {
-      Meter.install(code, Jobs::outOfFuel, _ -> {});
+      code.installMeter(Jobs::outOfFuel, _ -> {});
       for (int kind = 0; !(frozen.get(kind) instanceof EnumSet); kind++) {
         sweep.explore(kind, List.of());
       }

@@ -28,6 +28,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import quarry.runtime.sandbox.classes.Refusal;
+import quarry.runtime.sandbox.support.Meter;
 
 /** Class files that javac would never write. */
 @Timeout(60)
@@ -82,7 +84,7 @@ class HandMadeClassTest {
   @Test
   void aJarCannotReplaceTheSandboxOrTheJdk() throws Refusal {
     Map<String, byte[]> classes = new HashMap<>(job(code -> code.goto_(code.startLabel())));
-    for (String name : new String[] {"quarry/runtime/sandbox/Meter", "java/lang/Object"}) {
+    for (String name : new String[] {"quarry/runtime/sandbox/support/Meter", "java/lang/Object"}) {
       classes.put(name, ClassFile.of().build(ClassDesc.ofInternalName(name), _ -> {}));
     }
     assertThat(run(classes)).startsWith("FUEL");

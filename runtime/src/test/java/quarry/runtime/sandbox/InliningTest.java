@@ -13,6 +13,7 @@ import quarry.runtime.engine.Limits;
 import quarry.runtime.engine.Program;
 import quarry.runtime.job.SequentialRun;
 import quarry.runtime.job.TestJobs;
+import quarry.runtime.sandbox.support.Meter;
 import quarry.wire.Outcome;
 
 /**

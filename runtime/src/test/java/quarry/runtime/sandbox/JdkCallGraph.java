@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import quarry.runtime.sandbox.support.Platform;
 
 /**
  * What some calls can reach in the running JDK, by rapid type analysis: a virtual call goes to each

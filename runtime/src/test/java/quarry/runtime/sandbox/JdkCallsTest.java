@@ -16,6 +16,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.runtime.job.RefusedJob;
 import quarry.runtime.job.TestJobs;
+import quarry.runtime.sandbox.classes.Refusal;
+import quarry.runtime.sandbox.support.MachineErrors;
+import quarry.runtime.sandbox.support.Meter;
+import quarry.runtime.sandbox.support.TableMath;
 
 /** Calls to the JDK whose meaning or price shows only in a longer program. */
 @Timeout(120)

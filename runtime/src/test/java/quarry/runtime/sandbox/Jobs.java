@@ -27,6 +27,11 @@ import javax.tools.JavaFileObject;
 import javax.tools.SimpleJavaFileObject;
 import javax.tools.StandardJavaFileManager;
 import javax.tools.ToolProvider;
+import quarry.runtime.sandbox.classes.Refusal;
+import quarry.runtime.sandbox.support.Meter;
+import quarry.runtime.sandbox.support.StepStopped;
+import quarry.runtime.sandbox.support.StepThread;
+import quarry.runtime.sandbox.support.Thrown;
 
 /**
  * Builds and runs jobs for the sandbox's tests. Each has a main class {@code Job}, which is a
@@ -80,14 +85,13 @@ final class Jobs {
   }
 
   static Run run(JobCode code, String name, long fuel) {
-    return onStepThread(
-        () -> step(code, Meter.install(code, Jobs::outOfFuel, _ -> {}), name, fuel));
+    return onStepThread(() -> step(code, code.installMeter(Jobs::outOfFuel, _ -> {}), name, fuel));
   }
 
   /** As one of many tasks, where {@link #run} is the job's only one. */
   static Run runAmongOthers(JobCode code, String name, long fuel) {
     return onStepThread(() -> {
-      Meter meter = Meter.install(code, Jobs::outOfFuel, _ -> {});
+      Meter meter = code.installMeter(Jobs::outOfFuel, _ -> {});
       meter.begin(fuel);
       return finish(code, meter, name);
     });
@@ -106,7 +110,7 @@ final class Jobs {
     } catch (StepStopped e) {
       return new Run(e.reason() + ": " + e.getMessage(), meter.used());
     } catch (RuntimeException e) {
-      return new Run(e.getClass().getName() + ": " + JobCode.messageOf(e), meter.used());
+      return new Run(e.getClass().getName() + ": " + Thrown.messageOf(e), meter.used());
     }
   }
 

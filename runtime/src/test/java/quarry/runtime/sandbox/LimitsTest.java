@@ -11,6 +11,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.runtime.sandbox.classes.Refusal;
+import quarry.runtime.sandbox.support.Meter;
 
 @Timeout(60)
 class LimitsTest {
@@ -201,7 +203,7 @@ class LimitsTest {
         };
     Jobs.Run run =
         Jobs.onStepThread(
-            () -> Jobs.step(code, Meter.install(code, extend, printed::append), "print", 1));
+            () -> Jobs.step(code, code.installMeter(extend, printed::append), "print", 1));
     assertThat(run).isEqualTo(Jobs.run(code, "print"));
     assertThat(asked).hasSizeGreaterThan(3).isSorted();
     assertThat(printed.toString()).isEqualToNormalizingNewlines("a1\n2");
@@ -221,8 +223,7 @@ class LimitsTest {
     CompletableFuture<Void> cancelled = running.thenAcceptAsync(Meter::cancel);
     Jobs.Run run =
         Jobs.onStepThread(() -> {
-          Meter meter =
-              Meter.install(code, Jobs::outOfFuel, _ -> running.complete(Meter.current()));
+          Meter meter = code.installMeter(Jobs::outOfFuel, _ -> running.complete(Meter.current()));
           return Jobs.step(code, meter, name, Long.MAX_VALUE);
         });
     cancelled.join();

@@ -9,6 +9,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import quarry.runtime.sandbox.classes.Refusal;
+import quarry.runtime.sandbox.support.Meter;
 
 /**
  * Damaged class files must be refused, or else load as code that is safe and repeatable. For a long
@@ -83,7 +85,7 @@ class LoaderFuzzTest {
 
   private static String outcome(JobCode code) {
     return Jobs.onStepThread(() -> {
-      Meter meter = Meter.install(code, Jobs::outOfFuel, _ -> {});
+      Meter meter = code.installMeter(Jobs::outOfFuel, _ -> {});
       try {
         return Jobs.step(code, meter, "", Meter.FUEL_PER_MILLI).toString();
       } catch (LinkageError e) {

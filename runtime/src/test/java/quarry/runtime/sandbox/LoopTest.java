@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.runtime.sandbox.classes.Refusal;
 
 /** Rewritten loops compute what plain Java does, and pay for every round. */
 @Timeout(120)

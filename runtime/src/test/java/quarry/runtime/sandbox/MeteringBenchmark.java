@@ -20,6 +20,7 @@ import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.PlainRun;
 import quarry.runtime.job.RefusedJob;
 import quarry.runtime.job.SequentialRun;
+import quarry.runtime.sandbox.support.Meter;
 import quarry.runtime.worker.CompilerFlags;
 
 /**
@@ -122,7 +123,7 @@ final class MeteringBenchmark {
   private static LongSupplier metered(String[] arguments) throws Exception {
     if (isKernel(arguments)) {
       JobCode code = JobCode.load(Jobs.jar(kernels(arguments)));
-      Meter meter = Meter.install(code, Jobs::outOfFuel, _ -> {});
+      Meter meter = code.installMeter(Jobs::outOfFuel, _ -> {});
       return () -> Jobs.step(code, meter, arguments[1], Jobs.FUEL).fuel();
     }
     JobPackage job = example(arguments);

@@ -16,6 +16,11 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import quarry.runtime.sandbox.JdkCallGraph.Member;
+import quarry.runtime.sandbox.classes.AllowList;
+import quarry.runtime.sandbox.classes.Refusal;
+import quarry.runtime.sandbox.classes.Rule;
+import quarry.runtime.sandbox.support.Platform;
+import quarry.runtime.sandbox.support.Ziggurat;
 
 /** No allowed call may lead, inside the JDK, to a result that differs between processors. */
 class PlatformBitsTest {

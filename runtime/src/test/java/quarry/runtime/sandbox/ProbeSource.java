@@ -13,6 +13,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import quarry.runtime.sandbox.classes.AllowList;
+import quarry.runtime.sandbox.classes.Rule;
+import quarry.runtime.sandbox.support.Platform;
 
 /** Writes a job that can call each method of the allow-list, with arguments from a pool. */
 final class ProbeSource {

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import quarry.runtime.sandbox.classes.Refusal;
+import quarry.runtime.sandbox.classes.UnpackedJar;
 
 class RefusalTest {
   @ParameterizedTest
@@ -44,7 +46,7 @@ class RefusalTest {
           name.wait(); return 0; | wait() | one thread
           return System.in; | java.lang.System.in | --input
           return secret(); | native method secret | write it in Java
-          return quarry.runtime.sandbox.Meter.current(); | quarry.runtime.sandbox.Meter | not in the job's jar
+          return quarry.runtime.sandbox.support.Meter.current(); | quarry.runtime.sandbox.support.Meter | not in the job's jar
           return new Thread() {}; | extends java.lang.Thread | Step.all
           """)
   void aRefusalNamesThePlaceTheCallAndWhatToDo(String statement, String call, String advice) {

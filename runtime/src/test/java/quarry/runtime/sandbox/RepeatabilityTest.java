@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.runtime.ChildJvm;
+import quarry.runtime.sandbox.support.Meter;
 
 class RepeatabilityTest {
   private static final List<String> JOBS =
@@ -79,7 +80,7 @@ class RepeatabilityTest {
     List<String> cases = List.of("state", "hashes", "depth", "fuel", "state", "hashes");
     List<Jobs.Run> together =
         Jobs.onStepThread(() -> {
-          Meter meter = Meter.install(code, Jobs::outOfFuel, _ -> {});
+          Meter meter = code.installMeter(Jobs::outOfFuel, _ -> {});
           return cases.stream().map(name -> Jobs.step(code, meter, name, FUEL)).toList();
         });
     assertThat(together)

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import quarry.runtime.sandbox.classes.Refusal;
+import quarry.runtime.sandbox.support.Shape;
 
 class ShapeTest {
   @Test
@@ -30,7 +32,7 @@ class ShapeTest {
     assertThat(Shape.isLambda(lambda)).isTrue();
     Object value =
         Jobs.onStepThread(() -> {
-          Meter.install(code, Jobs::outOfFuel, _ -> {}).begin(Jobs.FUEL);
+          code.installMeter(Jobs::outOfFuel, _ -> {}).begin(Jobs.FUEL);
           Object[] captures = Shape.of(lambda).read(Jobs.instantiate(code.mainClass()).apply("ab"));
           assertThat(captures).containsExactly("ab", 2L);
           return ((Supplier<?>) Shape.of(lambda).build(new Object[] {"c", 3L})).get();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.runtime.sandbox.classes.Refusal;
 
 /** To read a static field leaves no trace that a later step could see. */
 class StaticsTest {

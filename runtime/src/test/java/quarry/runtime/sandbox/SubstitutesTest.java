@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import quarry.runtime.sandbox.classes.Rule;
+import quarry.runtime.sandbox.support.Meter;
 
 /**
  * Holds each overload that the sandbox replaces, changes or prices by its result against the JDK's
@@ -50,7 +52,7 @@ class SubstitutesTest {
   /** The first difference, if there is one. */
   private static List<String> compare(
       ProbeSource.Call call, int number, JobCode code, Function<String, Object> plain) {
-    Meter meter = Meter.install(code, Jobs::outOfFuel, _ -> {});
+    Meter meter = code.installMeter(Jobs::outOfFuel, _ -> {});
     for (int seed = 0; seed < SEEDS; seed++) {
       String name = number + " " + seed;
       String expected = plainly(plain, name);

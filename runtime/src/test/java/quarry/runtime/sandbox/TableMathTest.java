@@ -8,6 +8,9 @@ import java.math.MathContext;
 import java.util.SplittableRandom;
 import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
+import quarry.runtime.sandbox.classes.Refusal;
+import quarry.runtime.sandbox.support.TableMath;
+import quarry.runtime.sandbox.support.TableSines;
 
 /**
  * Holds it to what {@link Math} promises. For a long run: {@code -Dquarry.mathSamples=50000000}.

@@ -1,0 +1,54 @@
+package quarry.runtime.sandbox.classes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** The libraries whose static state has been reviewed, from {@code per-task.txt}. */
+public final class ReviewedLibraries {
+  private static final Set<String> LINES = read();
+  private static final List<String> PACKAGES =
+      LINES.stream().filter(line -> line.endsWith(".")).toList();
+  private static final Pattern PER_TASK =
+      Pattern.compile(
+          LINES.stream()
+              .filter(line -> !line.endsWith(".") && !line.endsWith("()"))
+              .map(line -> line.replaceAll("[.$]", "\\\\$0").replace("*", "\\w*"))
+              .collect(Collectors.joining("|")));
+
+  private ReviewedLibraries() {}
+
+  /** Whether the class's initialiser is known only to set its own fields, alike in any order. */
+  public static boolean include(JobClass type, JobClasses classes) {
+    return !classes.isAuthors(type.name)
+        && PACKAGES.stream().anyMatch(type.displayName()::startsWith);
+  }
+
+  /** Takes a class, or a field such as {@code com.google.common.collect.ImmutableMap.keySet}. */
+  static boolean isPerTask(String name) {
+    return PER_TASK.matcher(name).matches();
+  }
+
+  /** Whether the method hands out a part of a listed cache, which its caller could change. */
+  static boolean leaksCache(JobClass.Method method) {
+    return LINES.contains(method.owner.displayName() + "." + method.name + "()");
+  }
+
+  private static Set<String> read() {
+    try (InputStream in = ReviewedLibraries.class.getResourceAsStream("per-task.txt")) {
+      return new String(Objects.requireNonNull(in).readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> !line.isEmpty() && !line.startsWith("#"))
+          .collect(Collectors.toUnmodifiableSet());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package quarry.runtime.sandbox.rewrite;
+
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+import static java.lang.constant.ConstantDescs.MTD_void;
+
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassBuilder;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Label;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.AccessFlag;
+import java.util.List;
+import quarry.runtime.sandbox.classes.JobClass;
+import quarry.runtime.sandbox.classes.JobClasses;
+import quarry.runtime.sandbox.classes.PerTaskFields;
+import quarry.runtime.sandbox.support.AddedNames;
+import quarry.runtime.sandbox.support.PerTaskState;
+
+/**
+ * The generated class that has one class's {@code PerTask} static fields as instance fields. A task
+ * makes its one object on first use, and {@link PerTaskState} keeps that.
+ */
+final class Holder {
+  private static final int STATIC = ClassFile.ACC_PUBLIC | ClassFile.ACC_STATIC;
+
+  final ClassDesc type;
+  final int index;
+  private final JobClass owner;
+  private final List<JobClass.Field> fields;
+
+  Holder(JobClass owner, int index, JobClasses classes) {
+    this.owner = owner;
+    this.index = index;
+    type = ClassDesc.ofInternalName(owner.name + PerTaskFields.HOLDER_SUFFIX);
+    fields =
+        owner.perTask.statics().stream()
+            .filter(field -> classes.problemWith(field.type()) == null)
+            .toList();
+  }
+
+  String nameOf(JobClass.Field field) {
+    return "field" + fields.indexOf(field);
+  }
+
+  /** Pushes the running task's object. */
+  CodeBuilder load(CodeBuilder code) {
+    return code.invokestatic(type, "current", MethodTypeDesc.of(type));
+  }
+
+  /** Pushes an object whose initialiser has not run. */
+  CodeBuilder loadBlank(CodeBuilder code) {
+    return code.new_(type).dup().invokespecial(type, INIT_NAME, MTD_void);
+  }
+
+  void write(ClassBuilder out) {
+    out.withVersion(ClassFile.JAVA_25_VERSION, 0)
+        .withFlags(ClassFile.ACC_PUBLIC | ClassFile.ACC_FINAL | ClassFile.ACC_SYNTHETIC);
+    fields.forEach(field -> out.withField(nameOf(field), field.type(), ClassFile.ACC_PUBLIC));
+    out.withMethodBody(INIT_NAME, MTD_void, ClassFile.ACC_PUBLIC, this::writeConstructor);
+    out.withMethodBody("current", MethodTypeDesc.of(type), STATIC, this::writeCurrent);
+    out.withMethodBody("make", MethodTypeDesc.of(type), STATIC, this::writeMake);
+  }
+
+  private void writeConstructor(CodeBuilder code) {
+    code.aload(0).invokespecial(CD_Object, INIT_NAME, MTD_void);
+    for (JobClass.Field field : fields) {
+      field
+          .model()
+          .findAttribute(Attributes.constantValue())
+          .ifPresent(value ->
+              code.aload(0)
+                  .ldc(value.constant().constantValue())
+                  .putfield(type, nameOf(field), field.type()));
+    }
+    code.return_();
+  }
+
+  private void writeCurrent(CodeBuilder code) {
+    Label absent = code.newLabel();
+    SupportCalls.call(code.loadConstant(index), PerTaskState.class, "holder").dup().ifnull(absent);
+    code.checkcast(type).areturn();
+    code.labelBinding(absent).invokestatic(type, "make", MethodTypeDesc.of(type)).areturn();
+  }
+
+  private void writeMake(CodeBuilder code) {
+    loadBlank(code).dup().loadConstant(index).ldc(owner.displayName()).loadConstant(fields.size());
+    SupportCalls.call(code, PerTaskState.class, "begins").astore(0);
+    if (owner.perTaskInitialiser() != null) {
+      code.trying(
+          body ->
+              body.invokestatic(
+                  owner.type(),
+                  AddedNames.PER_TASK_INITIALISER,
+                  MTD_void,
+                  owner.is(AccessFlag.INTERFACE)),
+          catches ->
+              catches.catchingAll(handler ->
+                  SupportCalls.call(handler.ldc(owner.displayName()), PerTaskState.class, "failed")
+                      .athrow()));
+    }
+    SupportCalls.call(code, PerTaskState.class, "ends").aload(0).areturn();
+  }
+}

@@ -1,0 +1,123 @@
+package quarry.runtime.sandbox.support;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a job gets for {@code HashMap} and {@code HashSet}. They keep insertion order, because the
+ * JDK's order can show an address, but do not say so to {@code instanceof} or {@code getClass}.
+ */
+@SuppressWarnings("serial")
+public final class HashTables {
+  /** A job's {@code HashMap}. */
+  public static class OfKeys<K, V> extends LinkedHashMap<K, V> {
+    public OfKeys() {}
+
+    public OfKeys(int capacity) {
+      super(capacity);
+    }
+
+    public OfKeys(Map<? extends K, ? extends V> entries) {
+      super(entries);
+    }
+  }
+
+  /** A job's {@code HashSet}. */
+  public static class OfElements<E> extends LinkedHashSet<E> {
+    public OfElements() {}
+
+    public OfElements(int capacity) {
+      super(capacity);
+    }
+
+    public OfElements(Collection<? extends E> elements) {
+      super(elements);
+    }
+  }
+
+  /** What lies behind a job's {@code Map.of}, which may not be asked about null. */
+  public static class WithoutNullKeys<K, V> extends LinkedHashMap<K, V> {
+    @Override
+    public @Nullable V get(Object key) {
+      return super.get(Objects.requireNonNull(key));
+    }
+
+    @Override
+    public V getOrDefault(Object key, V absent) {
+      return super.getOrDefault(Objects.requireNonNull(key), absent);
+    }
+
+    @Override
+    public boolean containsKey(Object key) {
+      return super.containsKey(Objects.requireNonNull(key));
+    }
+
+    @Override
+    public boolean containsValue(Object value) {
+      return super.containsValue(Objects.requireNonNull(value));
+    }
+  }
+
+  /** The same for {@code Set.of}. */
+  public static class WithoutNulls<E> extends LinkedHashSet<E> {
+    @Override
+    public boolean contains(Object element) {
+      return super.contains(Objects.requireNonNull(element));
+    }
+  }
+
+  private HashTables() {}
+
+  @SuppressWarnings("NonApiType") // It stands in for the JDK's method.
+  public static HashMap<?, ?> newHashMap(int entries) {
+    return new OfKeys<>(notNegative(entries, "mappings"));
+  }
+
+  @SuppressWarnings("NonApiType")
+  public static HashSet<?> newHashSet(int elements) {
+    return new OfElements<>(notNegative(elements, "elements"));
+  }
+
+  private static int notNegative(int count, String what) {
+    if (count < 0) {
+      throw new IllegalArgumentException("Negative number of " + what + ": " + count);
+    }
+    return count;
+  }
+
+  public static Class<?> getClass(Object object) {
+    Class<?> type =
+        object instanceof Identity.Plain
+            ? Object.class
+            : FrozenCollections.jdkClassOf(GuardedViews.unwrap(object).getClass());
+    return type == OfKeys.class ? HashMap.class : type == OfElements.class ? HashSet.class : type;
+  }
+
+  public static boolean isInstance(Class<?> type, @Nullable Object object) {
+    return type.isInstance(object) && (unlessUnordered(object) != null || !isOnlyLinked(type));
+  }
+
+  /** For rewritten code: a constructor checks the capacity first, and is not given the factor. */
+  public static void checkLoadFactor(int capacity, float factor) {
+    if (capacity >= 0 && (Float.isNaN(factor) || factor <= 0)) {
+      throw new IllegalArgumentException("Illegal load factor: " + factor);
+    }
+  }
+
+  /** For rewritten code: precedes a test for one of the types that only the linked tables have. */
+  public static @Nullable Object unlessUnordered(@Nullable Object object) {
+    return object instanceof OfKeys || object instanceof OfElements ? null : object;
+  }
+
+  public static boolean isOnlyLinked(@Nullable Class<?> type) {
+    return type != null
+        && ((type.isAssignableFrom(OfKeys.class) && !type.isAssignableFrom(HashMap.class))
+            || (type.isAssignableFrom(OfElements.class) && !type.isAssignableFrom(HashSet.class)));
+  }
+}

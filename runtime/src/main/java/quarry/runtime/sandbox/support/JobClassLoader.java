@@ -1,0 +1,43 @@
+package quarry.runtime.sandbox.support;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Defines one job's rewritten classes. Beside them it shows only what rewritten code calls. */
+public final class JobClassLoader extends ClassLoader {
+  static final String NAME = "job";
+
+  private static final String SUPPORT_PREFIX = JobClassLoader.class.getPackageName() + ".";
+
+  private final Map<String, byte[]> classFiles;
+
+  /** {@code classFiles} are by {@link Class#getName() name}. */
+  public JobClassLoader(Map<String, byte[]> classFiles) {
+    super(NAME, null);
+    this.classFiles = classFiles;
+  }
+
+  /** Whether the class belongs to a job. An array class does not. */
+  static boolean defined(@Nullable Class<?> type) {
+    return type != null && type.getClassLoader() instanceof JobClassLoader && !type.isArray();
+  }
+
+  @Override
+  protected synchronized Class<?> loadClass(String name, boolean resolve)
+      throws ClassNotFoundException {
+    Class<?> found = findLoadedClass(name);
+    byte[] bytes = found == null ? classFiles.remove(name) : null;
+    if (bytes != null) {
+      found = defineClass(name, bytes, 0, bytes.length);
+    } else if (found == null) {
+      found =
+          name.startsWith(SUPPORT_PREFIX)
+              ? Platform.load(name)
+              : Platform.find(name.replace('.', '/'));
+    }
+    if (found == null) {
+      throw new ClassNotFoundException(name);
+    }
+    return found;
+  }
+}

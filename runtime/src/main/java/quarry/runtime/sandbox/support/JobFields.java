@@ -1,0 +1,88 @@
+package quarry.runtime.sandbox.support;
+
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and writes the fields of a job's objects and classes, by reflection. */
+public final class JobFields {
+  private static final ClassValue<List<Field>> INSTANCE_FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected List<Field> computeValue(Class<?> type) {
+          List<Field> fields = new ArrayList<>();
+          for (Class<?> c = type; JobClassLoader.defined(c); c = c.getSuperclass()) {
+            fields.addAll(declaredFields(c));
+          }
+          return fields.stream().filter(f -> !Modifier.isStatic(f.getModifiers())).toList();
+        }
+      };
+
+  private JobFields() {}
+
+  /** Without those that the sandbox adds. Sorted, because the JVM promises no order. */
+  static List<Field> declaredFields(Class<?> type) {
+    Field[] fields = type.getDeclaredFields();
+    Field.setAccessible(fields, true);
+    return Arrays.stream(fields)
+        .filter(field -> !field.getName().contains(AddedNames.RESERVED))
+        .sorted(Comparator.comparing(Field::toString))
+        .toList();
+  }
+
+  static List<Field> instanceFields(Object object) {
+    return INSTANCE_FIELDS.get(object.getClass());
+  }
+
+  /** In the order of {@link #fieldValues}. */
+  public static List<String> fieldNames(Class<?> type) {
+    return INSTANCE_FIELDS.get(type).stream().map(Field::getName).toList();
+  }
+
+  /** Whether {@link #objectOf} can make objects of this class. */
+  public static boolean canMake(Class<?> type) {
+    return JobClassLoader.defined(type)
+        && Arrays.stream(type.getDeclaredConstructors())
+            .anyMatch(it -> Arrays.equals(it.getParameterTypes(), new Class<?>[] {Shape.class}));
+  }
+
+  /**
+   * An object of a job's comparator or collection class with these fields, made without its
+   * author's code.
+   *
+   * @throws IllegalArgumentException if it is no such class, or they do not fit
+   */
+  public static Object objectOf(Class<?> type, List<@Nullable Object> values) {
+    try {
+      Constructor<?> blank = type.getDeclaredConstructor(Shape.class);
+      blank.setAccessible(true);
+      Object object = blank.newInstance((Object) null);
+      List<Field> fields = instanceFields(object);
+      for (int i = 0; i < fields.size(); i++) {
+        fields.get(i).set(object, values.get(i));
+      }
+      return object;
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalArgumentException(type.getName() + " cannot be made from its fields", e);
+    }
+  }
+
+  public static List<@Nullable Object> fieldValues(Object object) {
+    List<@Nullable Object> values = new ArrayList<>();
+    instanceFields(object).forEach(field -> values.add(read(field, object)));
+    return values;
+  }
+
+  static @Nullable Object read(Field field, @Nullable Object owner) {
+    try {
+      return field.get(owner);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("cannot read " + field, e);
+    }
+  }
+}
