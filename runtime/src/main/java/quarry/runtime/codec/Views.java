@@ -49,8 +49,10 @@ final class Views {
   /** Each level counts towards the limit on nesting, so a longer chain of sublists is cut. */
   private static final int MAX_PARENTS = 32;
 
+  @SuppressWarnings("JdkObsolete") // Jobs may use it.
   private static final List<Object> SUB_LISTS =
       List.of(new ArrayList<>().subList(0, 0), new LinkedList<>().subList(0, 0));
+
   private static final Map<Class<?>, MethodHandle> OFFSETS = getters(SUB_LISTS, "offset");
   private static final Map<Class<?>, MethodHandle> PARENTS = getters(SUB_LISTS, "parent");
   private static final Map<Class<?>, MethodHandle> IS_REVERSED =

@@ -130,12 +130,16 @@ public final class Initialisers {
   /** For rewritten code: precedes a use that makes plain Java initialise that class. */
   public static void using(boolean isInitialised, String className) {
     if (!isInitialised && !current().isInnermost(className)) {
-      throw Guards.forbiddenHere(
-          "uses "
-              + className
-              + ", whose own initialiser leads here. In such a cycle, the values depend on which"
-              + " class is used first: move what both need into one class");
+      throw refuseCycle(className);
     }
+  }
+
+  static StepStopped refuseCycle(String className) {
+    return Guards.forbiddenHere(
+        "uses "
+            + className
+            + ", whose own initialiser leads here. In such a cycle, the values depend on which class"
+            + " is used first: move what both need into one class");
   }
 
   /** For rewritten code: a JDK method made {@code result}, which holds on to {@code parts}. */

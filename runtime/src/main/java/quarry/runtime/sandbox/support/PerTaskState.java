@@ -1,8 +1,10 @@
 package quarry.runtime.sandbox.support;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quarry.api.PerTask;
@@ -20,6 +22,14 @@ public final class PerTaskState {
 
   /** What the task has assigned to the listed fields of frozen objects, by the field's name. */
   private @Nullable IdentityHashMap<Object, Map<String, @Nullable Object>> overlay;
+
+  /**
+   * The holders whose initialisers are running, innermost last. Only that one is in {@link
+   * #holders}, so a use of another leads to {@link #begins}, which finds the cycle.
+   */
+  private final List<Running> running = new ArrayList<>();
+
+  private record Running(int index, Object holder) {}
 
   private PerTaskState() {}
 
@@ -51,7 +61,15 @@ public final class PerTaskState {
     if (meter.initialisers != null) {
       meter.initialisers.holderBegins(className);
     }
-    current().setHolder(index, holder);
+    PerTaskState state = current();
+    for (Running outer : state.running) {
+      if (outer.index == index) {
+        throw Initialisers.refuseCycle(className);
+      }
+      state.setHolder(outer.index, null);
+    }
+    state.running.add(new Running(index, holder));
+    state.setHolder(index, holder);
   }
 
   /** For rewritten code: it has returned. */
@@ -59,6 +77,11 @@ public final class PerTaskState {
     Initialisers initialisers = Meter.current().initialisers;
     if (initialisers != null) {
       initialisers.holderEnds();
+    }
+    PerTaskState state = current();
+    state.running.removeLast();
+    if (!state.running.isEmpty()) {
+      state.setHolder(state.running.getLast().index, state.running.getLast().holder);
     }
   }
 
