@@ -4,8 +4,8 @@ Five known bugs had one cause: an unsigned field was believed with no budget and
 and asked how one member can get a wrong value certified, fail a good job, get an honest member shunned, or stall a job without bound.
 It found no way to the first three at f of 1 or more. [The table](../docs/protocol/loans.md#hearsay) has each field and its limit.
 
-It found these stalls: [endless loans](bug-endless-loans.md), [a hidden solution](bug-hidden-solution.md), [stolen tickets](bug-stolen-tickets.md),
-[returned loans](bug-returned-loans.md), [stranded checks](bug-stranded-checks-stop-other-jobs.md) and [old certificates of lost bytes](bug-false-losses.md).
+It found these stalls: [endless loans](bugs/endless-loans.md), [a hidden solution](bugs/hidden-solution.md), [stolen tickets](bugs/stolen-tickets.md),
+[returned loans](bugs/returned-loans.md), [stranded checks](bugs/stranded-checks-stop-other-jobs.md) and [old certificates of lost bytes](bugs/false-losses.md).
 A checker also remembered long answers by their basis alone, which two jobs of one researcher can share. It now adds the task's ID.
 
 ## The backstop
@@ -29,7 +29,7 @@ which soon passes the time that the task takes. The ledgers of a large value sta
 |---|---|---|
 | false hints | 40 s | a hint that work rests on is certified after 10 s, and any other by its age. Each hand-over comes 40% later than the last, so a step and its check come to fit between two |
 | false suspects | under 1 s | a peer believes one name for each 16 members, and the backstop forgets those |
-| needless loans | 42 s | nothing did. Now [turns](bug-endless-loans.md) do |
+| needless loans | 42 s | nothing did. Now [turns](bugs/endless-loans.md) do |
 | long batches | 32 s | rations |
 | false losses, false merges | 30 s | one fetch, and six merges for each member |
 

@@ -86,7 +86,7 @@ puzzle in place was everyday code that had its plain value.
 
 ## Where there is no plain value
 
-The silent cases of this section were mended later: see [lost writes](bug-lost-writes.md).
+The silent cases of this section were mended later: see [lost writes](bugs/lost-writes.md).
 
 Two machines cannot share one object, so a task that leaves a shared one changed fails. That refuses two kinds of job whose plain value it would have
 had: siblings that sort disjoint ranges of one array, and siblings that are passed one memo map. Telling them from a tally needs each task's reads,
@@ -94,7 +94,7 @@ which would be a guard on every array load. The message says what to write.
 
 The task model defines three things that plain Java has no reading of:
 
-- **Shared tasks, checked tasks and searches know only contents.** Equal ones are one task, and a liar must not pick a sharing that a check accepts. ([Mended since](bug-search-copies-the-problem.md).)
+- **Shared tasks, checked tasks and searches know only contents.** Equal ones are one task, and a liar must not pick a sharing that a check accepts. ([Mended since](bugs/search-copies-the-problem.md).)
 - **`any` has no order.** A sibling that fails for its write does not stop a true one, which is the plain run that takes that one first.
 - **A slot sends its value to each waiter,** in no order. A bare array or collection is watched all the same. A record of several is not: the
   wavefront among the real jobs works on its edges in place, each neighbour on another, and one lambda reads them all. Two waiters that change

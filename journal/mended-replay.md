@@ -12,6 +12,6 @@ lambda's captures by first use: after `a - b` becomes `-b + a`, the old bytes wo
 | Decode with the old code, building the new code's objects, and encode again | chosen. The decoder needs three hooks |
 
 Only the last was built. Records and constants match by name. A lambda has none, so it matches by its method, its interface and
-[its code](bug-replay-takes-another-lambda.md), and its captures match by the names in the local variable table. In doubt the command refuses.
+[its code](bugs/replay-takes-another-lambda.md), and its captures match by the names in the local variable table. In doubt the command refuses.
 
 **Limits.** A failure carries at most 256 KiB of task: a join of 10,000 pairs of doubles replays, and one of 100,000 does not.

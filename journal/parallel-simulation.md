@@ -79,7 +79,7 @@ Leases, checks and snapshots stayed level, and snapshots are half of a busy peer
 
 **One lying board can load its children.** At 10,000 peers, 16 honest peers each had 2,400 messages a second and 4,000
 links, with offers from all over the grid. Without liars nobody had over 1,900 messages or 240 links. The 16 match the
-children of one root, and a lying board names its acquaintances as idle; that the root was a liar was not checked. [Fixed later](bug-lying-board-aims-a-crowd.md).
+children of one root, and a lying board names its acquaintances as idle; that the root was a liar was not checked. [Fixed later](bugs/lying-board-aims-a-crowd.md).
 
 **A liar held two jobs for minutes.** On 10,000 peers (8e819c0, seed 1) the last job ended at 1,192 s, and all but two by
 330 s. A dump of every loan at 390 and 450 s showed the same in both: the last open task was lent, as adopted, to one

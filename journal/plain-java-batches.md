@@ -24,12 +24,12 @@ the sandbox and the codec and wrote programs aimed at each rule.
 | the JDK's views, what static fields hold | 131 | 8 | 5 | 2 are shared and checked tasks; 1 is an `ArrayStoreException` that is not thrown |
 | putting back, a job's own collections | 50 | 14 | 6 | Java leaves 2 open; 1 is `any`; 5 see the class of a view or of a flattened collection |
 | ordinary programs that should run | 39 | 0 | | 6 failed that 0.2.0 had run; 3 of those run again, and 3 have an `==` that shows no types |
-| static objects that are put back around a miss | 5 | 2 | 2 | [mended later](bug-undone-changes-unseen.md) |
+| static objects that are put back around a miss | 5 | 2 | 2 | [mended later](bugs/undone-changes-unseen.md) |
 
-Later, [shared and checked tasks](bug-search-copies-the-problem.md) were mended, as were [the exception and the classes](bug-collections-arrive-as-others.md).
+Later, [shared and checked tasks](bugs/search-copies-the-problem.md) were mended, as were [the exception and the classes](bugs/collections-arrive-as-others.md).
 
 `PlainRun` calls a join's function between the tasks, as it must to time a search over a billion of them. A job takes each task as it is then, which
-[comes to the same](bug-function-of-a-join.md). `PlainRun` also ran a step once for each use, which was its own mistake.
+[comes to the same](bugs/function-of-a-join.md). `PlainRun` also ran a step once for each use, which was its own mistake.
 
 ## An independent tester's programs
 
@@ -48,10 +48,10 @@ Another model then wrote 422 programs with an interpreter of its own as the orac
 | scratch space | 23 | 0 | 17 | 0 | 5 |
 
 One more program of the last batch differed by the oracle's mistake.
-For memos, see [keys](bug-memo-keys-lost-something.md), [undone changes](bug-undone-changes-unseen.md), [twins](bug-memo-twins-compared.md) and [false refusals](bug-memos-refused.md).
+For memos, see [keys](bugs/memo-keys-lost-something.md), [undone changes](bugs/undone-changes-unseen.md), [twins](bugs/memo-twins-compared.md) and [false refusals](bugs/memos-refused.md).
 
 After those fixes a third model wrote 217 more: 101 had the same value, 63 failed fairly, 29 failed but should run, 20 differed silently, and 4 were too large for the oracle. Five of its eight finds came
-from the fixes themselves. What was left is mended: [the order of a key](bug-order-of-a-key.md) and [casts of views](bug-cast-of-a-travelled-view.md).
+from the fixes themselves. What was left is mended: [the order of a key](bugs/order-of-a-key.md) and [casts of views](bugs/cast-of-a-travelled-view.md).
 
 Three more models each wrote ordinary programs first, and then programs aimed at the newest fixes. The first had read six of those fixes before it began.
 
@@ -71,11 +71,11 @@ Two more models did the same. The second aimed at the fixes for the first, and i
 | Commit | Batch | Programs | Same value | Failed at a line or refused | Silent differences |
 |---|---|---|---|---|---|
 | 00019a0a | ordinary | 164 | 140 | 22 | 2: a cost of -0.0, and `== Map.of()`, which Java leaves open |
-| | aimed | 224 | 48 | 124 | 52, most from [tables of things seen](bug-seen-tables-passed-for-memos.md) |
+| | aimed | 224 | 48 | 124 | 52, most from [tables of things seen](bugs/seen-tables-passed-for-memos.md) |
 | 6184dc8e to 0977fe80 | ordinary | 234 | 154 | 80, of which 21 ran at 00019a0a | **0** |
 | | aimed | 145 | 23 | 114 | 8 |
 | | generated | 4,600 | 2,309 | 2,291 | **0**, against 116 at 00019a0a |
 | 82df473d | ordinary | 67 | 52 | 15, of which 1 wrong one ran at 00019a0a | **0** |
-| | aimed | 146 | 21 | 95 | 30, most from [locals that are made alike](bug-locals-made-alike.md) |
+| | aimed | 146 | 21 | 95 | 30, most from [locals that are made alike](bugs/locals-made-alike.md) |
 
 A third model wrote the last two. The fixes of their finds were run against all these programs, and not against a fresh batch.

@@ -126,7 +126,7 @@ It passed 1,800 more from 4,000,000 at 27d2326d, and 1,200 from 4,100,000 at 9b4
 It passed 3,000 more from 6,000,000 at e3bf1a4a, and 500 from 6,100,000 at b30ac9a4, which has the last change to a protocol.
 
 In the split, nine keepers left in turn, and all three first contacts were among them. They joined again with new keys and empty folders, and met only each other.
-For the five minutes until the run ended, neither half could read the other's jobs. [The bug's entry](bug-replaced-contacts-split-the-grid.md) has the cause and the fix.
+For the five minutes until the run ended, neither half could read the other's jobs. [The bug's entry](bugs/replaced-contacts-split-the-grid.md) has the cause and the fix.
 A seed does not fix the keys, and so not the keepers. `new_contacts` therefore replaces the three contacts on purpose.
 
 ## After the last testers' finds
@@ -246,7 +246,7 @@ All 20 lines ran, but no one commit had them all. Twelve ran on e3bf1a4a, and fi
 | A recursion 99,000 deep does not end in 150 s, and a formula of 90,000 tasks not in 90 | seen up to 060dc036. Each took 1 s at e0a40d86 |
 | On seven members, a blackout with two lost disks strands jobs. By reading, each of the three keepers that are left needs three others | seen in two runs of two up to 0f532a49, and in none of those at 060dc036, 28b7b4f6 and 81b58466 |
 | If all first contacts are replaced at once, newcomers form a second grid, which the first does not find for minutes | mended by ce57c613. `new_contacts` fails at 3dc8db27 and passes at 81b58466 |
-| A date that jumps ahead by over a day [erases a peer's idempotency keys](bug-wrong-date-forgets-keys.md) | mended by 9b4e1a41. `wrong_date` with its retry fails at ad30d457 and passes there |
+| A date that jumps ahead by over a day [erases a peer's idempotency keys](bugs/wrong-date-forgets-keys.md) | mended by 9b4e1a41. `wrong_date` with its retry fails at ad30d457 and passes there |
 
 ## Changes to the check after a run
 
@@ -261,7 +261,7 @@ No time limit was raised.
 | `stuck` | Removed. Its initialiser passed the limit of 10 s, so the job was rightly refused |
 | `slow_leave`, `overfill` | Each gained a control |
 | `new_contacts` | Added, since `desertion` replaces all first contacts only by chance |
-| `second_leave` | Added for [a tester's find](bug-second-leave-loses-a-result.md) that the check had missed |
+| `second_leave` | Added for [a tester's find](bugs/second-leave-loses-a-result.md) that the check had missed |
 | `clocks`, `wrong_date` | Each retries a key from before the jumps. Under load the keys may be pruned before the jump, so this is sure only with `--no-load` |
 | The cancel after each wait for work | A peer counts as working if it has five samples, or over 5 ms of CPU time, in the same second as before. A lone sample had counted, but only if no earlier one hid it. With no cancel, the new rule names all 8 peers of 8 (seed 4243) |
 | `revoke` | Likewise, and the CPU time that the revoked peer books to researchers must not change. Before the revocation the rule must name that peer. `wake` still counts a lone sample |

@@ -3,7 +3,7 @@
 A step that sees what an earlier step wrote makes honest peers disagree. Yet jobs need tables in
 static fields, and those are arrays, which anyone can write.
 
-Where the analysis below guessed, a task is now [checked as it runs](bug-static-fields-guessed-harmless.md).
+Where the analysis below guessed, a task is now [checked as it runs](bugs/static-fields-guessed-harmless.md).
 
 ## Options
 

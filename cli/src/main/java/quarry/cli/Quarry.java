@@ -54,7 +54,7 @@ import quarry.peer.keys.Contact;
     name = "quarry",
     description = "Runs recursive jobs on a grid of volunteers' machines, with no server.",
     mixinStandardHelpOptions = true,
-    version = "Quarry Commons 0.3.0",
+    version = "Quarry Commons 0.4.0",
     scope = ScopeType.INHERIT,
     sortOptions = false,
     sortSynopsis = false,

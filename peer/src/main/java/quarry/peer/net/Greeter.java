@@ -20,7 +20,7 @@ import quarry.wire.Signature;
 /** Writes this machine's hello, and decides from the other side's who it is and whether to talk. */
 final class Greeter {
   /** The protocol that this release speaks. */
-  static final int VERSION = 3;
+  static final int VERSION = 4;
 
   private final Identity self;
   private final ByteString binding;

@@ -1,0 +1,304 @@
+# Bugs
+
+Each file says how a bug showed, its cause, its fix, its test and its cost. See also [the promise check](../promise-check-0.3.md), [jobs against plain Java](../plain-java-batches.md),
+[the review of changed tests](../changed-tests-0.3.md), [the limits on hearsay](../hearsay.md) and [what the fixes cost](../cost-0.3.md).
+
+## Wrong answers
+
+- [One member could change a certified result through the table of shared tasks](poisoned-table.md)
+- [With several slots, the search table gave another task's value](torn-table-entry.md)
+- [bestMove gave a losing move](losing-best-move.md)
+- [One job could read and change another's exceptions](exceptions-reach-other-jobs.md)
+- [Tasks wrote to one array through a static buffer](static-buffer-is-shared.md)
+- [A job got two ends](second-end.md)
+- [Restored backups gave a job two ends (open for images of whole drives)](two-backups-on-five-keepers.md)
+- [The hash codes of the JDK's enums differed between peers](enum-hashes-show-addresses.md)
+- [A job's own stream class ran the JDK's streams in parallel](streams-run-on-real-threads.md)
+- [Python ran another root task than the command](python-runs-another-root.md)
+- [Python's `[""]` arrived as `[]`](python-empty-item.md)
+- [Text changed on its way to the user](misprinted-text.md)
+- [A BitSet was printed as its words](bitset-printed-as-words.md)
+- [One liar could overwrite a job's static table](liar-overwrites-a-table.md)
+- [A stack overflow made other jobs fail, and was called a bug in Quarry](overflow-spoils-other-jobs.md)
+- [Two jobs with one nonce shared a table, and steps raced for a number's text](jobs-share-a-memory.md)
+- [A comparator with fields changed a search's problem](comparator-changes-a-problem.md)
+- [A shunned host failed a good job as unrepeatable](shunned-host-fails-a-good-job.md)
+- [HTTP gave a cut-off value as whole and certified](cut-value-passes-for-whole.md)
+- [A root's public constructor was ignored if the record had as many components](wrong-constructor.md)
+- [A cheat with a hundred false values went uncaught at f = 0](frequent-cheat-goes-uncaught.md)
+- [A game with a cycle failed at a position that its score did not depend on](needless-position-fails-a-game.md)
+- [What 0.2.0 got wrong would have outlived it](old-shunnings.md)
+- [`replay --with` ran the wrong lambda](replay-takes-another-lambda.md)
+- [HTTP and Python gave a doubtful result with no warning](convicted-left-out-of-results.md)
+- [Python changed some arguments silently](python-text-arguments.md)
+- [`replay --with` lost identities and orders](replay-loses-identity-and-order.md)
+- [A job at f = 0 ended with a false value while the audit that exposed it still ran](job-ends-before-its-audit.md)
+- [With two HTTP servers for one profile, a job could run another's code](two-servers-for-one-profile.md)
+- [`replay --with` gave wrong answers for constants and for an own collection's fields](replay-takes-a-copy-for-a-constant.md)
+- [One submission from a clock that was ahead kept its name for good](wrong-clock-keeps-a-name.md)
+- [A name meant an older job as the holders of a list took turns to sleep (partly open)](list-holders-take-turns.md)
+
+## Plain Java
+
+- [The analysis of static fields guessed "harmless"](static-fields-guessed-harmless.md)
+- [A read-only sorted map lost its comparator](read-only-map-loses-its-order.md)
+- [An object did not stay one object](one-object-became-two.md)
+- [Writes were lost with no failure](lost-writes.md)
+- [Some substitutes were not the JDK's methods](substitutes-differ-from-the-jdk.md)
+- [Static state that the manual allows was refused](harmless-statics-refused.md)
+- [A step's fuel depended on the worker's history](fuel-depends-on-history.md)
+- [A task of 13 seconds failed for running ten minutes](quick-calls-are-overpriced.md)
+- [A constructor's `List` parameter was refused](list-argument-is-refused.md)
+- [A search gave a wrong optimum when a node held one of the problem's objects](search-copies-the-problem.md)
+- [Collections arrived as others that behave differently](collections-arrive-as-others.md)
+- [The manual misdescribed the function that makes a join's tasks](function-of-a-join.md)
+- [Right programs with memos were refused](memos-refused.md)
+- [A memo's key could lose what its value depends on](memo-keys-lost-something.md)
+- [A change that was put back went unseen](undone-changes-unseen.md)
+- [Two tasks' copies of a memo's array could be told apart](memo-twins-compared.md)
+- [A static field that counted as never read lost tasks' writes](never-read-fields-showed.md)
+- [Backtracking, and graphs that each task resets, were refused](scratch-space-refused.md)
+- [Initialisers saw other values than in plain Java, and libraries' collections were trusted](late-initialisers-unseen.md)
+- [A search gave a wrong optimum when its data was set on first use](memos-arrays-in-searches.md)
+- [A checked task that gave back a static array lost writes to it](checked-task-gives-a-static.md)
+- [A travelled view could be cast to `ArrayList`](cast-of-a-travelled-view.md)
+- [Commons Math's polynomials, Stirling numbers and derivatives failed](commons-math-caches.md)
+- [`Function.identity()` and `f.andThen(g)` could not travel](composed-functions-stay-behind.md)
+- [A library's class ran without the changes of its failed initialiser](failed-initialiser-registers-nothing.md)
+- [A list that grows on demand showed how far earlier tasks had taken it](growing-list-shows-its-length.md)
+- [Initialisers that plain Java runs amid a task gave other values](initialisers-amid-a-task.md)
+- [A library's `clear` was trusted to forget everything](library-clear-trusted.md)
+- [A set that was never read showed its old keys by an `equals` that threw](old-keys-shown-by-equals.md)
+- [A memo's value showed the order of the set that was its key](order-of-a-key.md)
+- [Any `groupingBy` or `distinct` refused a job that passed on a memo's arrays](streams-seemed-to-compare-everything.md)
+- [Commons Math's tests and distributions failed for a generator that they never used](unused-generators-read-the-clock.md)
+- [A change was lost to a continuation that read only a range or an entry](range-or-entry-hides-its-original.md)
+- [`any` said true for a task that plain Java never makes](any-of-tasks-that-are-never-made.md)
+- [A shared task could not give back its list of arrays](lent-collection-seemed-changed.md)
+- [A change to a memo's list was lost if a join's function had handed it out](maker-hands-out-memos-values.md)
+- [A cleared hash table of a library's showed how far it had grown](cleared-table-shows-its-capacity.md)
+- [A memo's key was taken to keep what it had lost](keys-that-seemed-whole.md)
+- [An `==` in `compareTo` was taken for a short cut, though it decided](short-cut-that-decides.md)
+- [A static table of things seen passed for a memo](seen-tables-passed-for-memos.md)
+- [Two methods, rows or objects filled one memo table differently](one-table-two-meanings.md)
+- [Two locals that were made alike passed for one](locals-made-alike.md)
+- [A job caught an exception that only its empty memo threw](caught-memo-exception.md)
+- [A memo's object had another hash code in each task](identity-hash-of-a-memos-object.md)
+- [A helper package was trusted like a library](other-packages-were-trusted.md)
+- [A constant that the root's constructor passed on arrived as a copy](roots-constructor-hands-on-a-copy.md)
+- [A lone root read a stale view of a static list](lone-root-reads-a-stale-view.md)
+- [A search's cost of -0.0 came back as 0.0](sign-of-a-zero-cost.md)
+- [Textbook uses of static fields, and Commons Math's field matrices, failed](textbook-statics-refused.md)
+- [A tree whose comparator has a tolerance answers otherwise once it has travelled (open)](tree-with-a-tolerance.md)
+
+## Lost jobs and results
+
+- [A busy grid stopped replacing keepers](busy-heirs.md)
+- [Keepers left before their heirs had heard](whole-committee-leaves.md)
+- [A result was not copied past full peers](results-stop-at-full-peers.md)
+- [An emptied holder still counted as a copy](emptied-holder-still-counts.md)
+- [Renewed members lost their seats](renewed-keepers.md)
+- [A failed job's inputs were fetched only once](failed-jobs-inputs.md)
+- [A job ended as done with a value that nothing could read](unreadable-result.md)
+- [Output was lost with status 0](lost-output.md)
+- [A failed export emptied the file that was there](spoilt-files.md)
+- [Two lying keepers could erase a saved job](liars-erase-a-job.md)
+- [One restart stranded a job whose committee was down to five](last-five-keepers.md)
+- [A failed fsync was tried again and believed](failed-fsync.md)
+- [Invitations made at once were not recorded](lost-invitations.md)
+- [A moved local grid came up empty](moved-grid.md)
+- [Damaged copies of a result still counted](damaged-copies-count.md)
+- [`quarry leave` lost every result](leave-loses-results.md)
+- [`quarry leave` went when it should stay, and stayed when it could go](leave-misjudges.md)
+- [One peer with no room kept newcomers from getting a result](full-peer-delays-copies.md)
+- [On a small grid, a blackout with two lost disks stranded jobs](blackout-with-lost-keepers.md)
+- [A result could not be read although good copies existed](good-copies-out-of-reach.md)
+- [`leave` erased a machine that had signed for a seat](leave-erases-a-promised-heir.md)
+- [Revocations in a row lost other members' jobs](revocations-at-once.md)
+- [A committee that was down to its quorum was stranded by its next restart](bare-quorum.md)
+- [Jobs on small grids lost their spare seat, or never got it](spare-seat-missing.md)
+- [A second `leave` could erase the last copies of a result](second-leave-loses-a-result.md)
+- [A refused `leave` succeeded at the second try, and lost the job](second-leave-forgets-a-hand-over.md)
+- [A loop of `revoke` lost a result on a large grid](revoke-misses-the-holders.md)
+- [A sleeper lost its seat, and a keeper that was gone kept its own](wrong-seat-vacated.md)
+- [A power cut could make a sound folder look restored](power-cut-looks-like-a-restore.md)
+- [A peer that could not vote still took seats](seats-without-votes.md)
+- [Members who left at once could count on each other](leavers-trust-stale-words.md)
+- [Two losses, a restored folder and a restart stranded jobs](two-losses-a-backup-and-a-restart.md)
+- [Two keepers whose disks hung stopped every hand-over](hung-disks-stop-hand-overs.md)
+- [A crowd of unfinished jobs kept its keepers too busy to end any](crowd-of-jobs.md)
+- [`revoke` took the last copy of a result when nobody had room for it](revoke-takes-the-last-copy.md)
+- [`revoke` took a holder's silence for "all has moved"](silent-holder-counts-as-settled.md)
+- [A slow or full heir kept a large job short of keepers](slow-heir-holds-a-seat-open.md)
+- [On two members, `leave` was refused beside an idle peer](lone-holder-cannot-leave.md)
+
+## Security and crashes
+
+- [A library ran its own code while a job was compiled](compiler-plugin.md)
+- [One message ended a peer](one-message-ends-a-peer.md)
+- [A hint of 299 bytes ended a peer](hint-ends-a-peer.md)
+- [A revocation from a copy of the operator's folder did nothing](stale-copy-revoke.md)
+- [After a restored folder had rotated its key, revoke revoked nobody](revoke-after-rotating-a-copy.md)
+- [A step in an initialiser could not be cancelled or paused](initialisers-cannot-be-stopped.md)
+- [A job within the limits filled the peers' own heaps](job-fills-the-peers-heap.md)
+- [A stranger's loans and ledgers filled a holder's heap](strangers-fill-a-heap.md)
+- [A peer announced whatever address its prober named](false-address.md)
+- [An honest relay was named for another member's bad frame](blamed-relay.md)
+- [A forged task ended the worker](short-hash-ends-the-worker.md)
+- [A sweep of jobs with large roots ended the peer that took them over HTTP](large-roots-end-the-peer.md)
+- [A revocation was undone by a copy of the operator's folder](rival-charters.md)
+- [`rotate` from a copy of the folder readmitted a revoked member](rotation-forgets-a-rival.md)
+
+## Jobs that a liar held up
+
+- [One liar kept a job from starting](liar-keeps-a-root-idle.md)
+- [One burst of long checks stopped every job](long-checks-stop-the-grid.md)
+- [One false hint hung a checked task for good](false-hint-hangs-a-checked-task.md)
+- [One keeper stalled a job for as long as it liked](keeper-stalls-a-job.md)
+- [Any member kept voiding a job's large results](false-losses.md)
+- [Two honest workers and one wrong one never ended a job](few-workers-never-end.md)
+- [One needless loan held a job for ever](endless-loans.md)
+- [Catching a faulty machine stalled a job at f = 0](caught-cheat-stalls-a-job.md)
+- [A false "no solution" stood until all else was searched](hidden-solution.md)
+- [A backup could end the loan that it backed up](stolen-tickets.md)
+- [A thief could live on new deadlines](returned-loans.md)
+- [A host that backdated its lies was not shunned](backdated-lies.md)
+- [A lying board could still aim the whole grid at one peer](lying-board-aims-a-crowd.md)
+- [One request for endless checks stopped other people's jobs](endless-checks.md)
+- [A long false item that claimed to be quick was run by the whole grid](long-lie-claims-to-be-quick.md)
+- [A witness that called every date too old held its hosts for ever](witness-keeps-a-host-asking.md)
+- [One member's endless checks kept the memory that other jobs needed](checks-keep-their-memory.md)
+- [A member can hide finished work from a recovery with another cut (open)](rival-cut-hides-finished-work.md)
+
+## Searches that did not end
+
+- [A search whose problem held a large map was never certified](large-problem-never-certified.md)
+- [With a long shared task, any and first stopped cancelling](rounds-do-not-cancel.md)
+- [Cycles among shared tasks could keep a job from ending](cycles-never-end.md)
+- [One exception under any took exponential time](failure-under-any.md)
+- [A deep chain of shared tasks took a round for each call](deep-shared-chain.md)
+- [Games with cycles did not end, or failed though one side wins](drawn-games.md)
+- [Advice walked the whole proof again in every step](advice-walks-the-proof.md)
+- [Long cycles and chains were given up and started again for ever](long-cycles-start-again.md)
+- [Shared tasks above a search took exponential time under `quarry run`](shared-tasks-above-a-search.md)
+- [A cycle through a search or a checked task did not end](cycles-through-searches.md)
+- [A cycle that took more fuel than one task may was started again for ever](longest-cycles-never-end.md)
+- [The second walk of an endless probe could fill the heap](retrace-fills-the-heap.md)
+- [A long search in a cycle hid a true task after it](long-search-in-a-cycle-hides-siblings.md)
+- [Games below shared tasks began each step with an empty table](inlined-games-start-cold.md)
+- [An `any` waits for long searches to the left of a true task (open)](any-waits-for-long-searches.md)
+
+## Other jobs and calls that did not end, or were late
+
+- [A job whose step left a graph of over 4 MiB never ended](large-graph-never-ends.md)
+- [A job whose tasks fit no worker stopped other researchers' jobs](hungry-job-stops-others.md)
+- [The cache dropped values that joins waited for](waiting-values-are-evicted.md)
+- [A recursion 99,000 deep and a formula of 90,000 kept losing their progress](huge-jobs-lose-their-progress.md)
+- [A large submission never answered](submit-never-answers.md)
+- [A job could neither end nor be cancelled](locked-value.md)
+- [Cached inputs kept a result out](idle-inputs-keep-results-out.md)
+- [One researcher's results filled the keepers](results-overfill-keepers.md)
+- [A revoked member's job ran for ever](revoked-job-never-ends.md)
+- [Python callbacks that waited for jobs hung the client](python-callback-hang.md)
+- [Each late reply started another polling loop](polls-multiply.md)
+- [A long job with `--memory 400m` starved every job that needed 1g](large-memory-jobs-starve.md)
+- [A job with `--memory` stood still for two minutes at a time](paused-orphans-keep-the-memory.md)
+- [A peer that was cut off listed most of the grid as dead for good](cut-off-peer-lists-the-grid-as-dead.md)
+- [A hidden peer kept relays that nobody could dial](hidden-relays.md)
+- [Peers with full disks held jobs up, and flooded their logs](full-disks-hold-jobs-up.md)
+- [A job that found no checkers stopped other jobs](stranded-checks-stop-other-jobs.md)
+- [A peer with hung workers held an old task for most of a minute](hung-peer-holds-an-old-task.md)
+- [A check waited a minute on an idle peer](check-waits-out-a-ration.md)
+- [Idle peers waited far longer than two seconds for work](idle-peers-wait-too-long.md)
+- [With thousands of jobs, list and names stopped working](long-list-fails.md)
+- [A reader that stalled kept every large result from the others](stalled-reader.md)
+- [Finished rounds sometimes ran again after a blackout](rounds-run-again.md)
+- [A job that had waited for disk room took minutes to end](lost-data-is-made-again-late.md)
+- [A holder that awaited its checks was backed up too soon](early-backups-of-checked-tasks.md)
+- [A recursion 99,000 deep and a formula of 90,000 took minutes on a grid](tiny-tasks-of-huge-jobs.md)
+- [Two peers each waited for the other to do one task](holders-wait-for-each-other.md)
+- [Two large values kept each other out](values-split-the-room.md)
+- [A large result could not be read over a slow link](slow-link-cannot-read-a-result.md)
+- [A job with a large input was never saved over a slow uplink](slow-uplink-never-saves-a-job.md)
+- [A peer on a slow link flooded it, and gave up its fetches](slow-link-floods-a-peers-fetch.md)
+- [On two members, long checks held other jobs up while cores idled](checks-wait-while-cores-idle.md)
+- [Frozen relays held jobs up for half a minute](frozen-relays.md)
+- [A stall of 9 to 12 s in mid-upload ended a submission](stall-in-mid-upload.md)
+- [Python went on watching handles that were dropped](python-watches-dropped-handles.md)
+
+## Other broken promises
+
+- [The release archive lacked the Python package](archive-lacks-the-python-package.md)
+- [A saved job was told "busy"](busy-but-saved.md)
+- [Python cut callbacks off at exit, and `verify` refused keys that collide](callbacks-cut-off-and-colliding-keys.md)
+- [A cancel did not stop an audit](cancel-does-not-stop-an-audit.md)
+- [The Java client could not do without its first contacts](clients-learn-no-peers.md)
+- [A volunteer who gave one core had two busy for minutes](core-limit-is-passed.md)
+- [Nothing could mend a damaged charter](damaged-charter-cannot-be-mended.md)
+- [0.2.0's export of a retired job no longer verified](earlier-export-of-a-retired-job.md)
+- [A project as an editor saves it was busy for ever, or a bug in Quarry](editors-projects.md)
+- [A failed `service install` forgot the service's options](failed-install-forgets-options.md)
+- [Status and profiles showed false figures](false-figures.md)
+- [`status` said "a long task is running" when none was](false-long-task.md)
+- [Other programs' files stopped a peer and `leave`](foreign-files-in-a-profile.md)
+- [A peer that stopped on a full drive raised the alarm for bugs](full-drive-called-a-bug.md)
+- [A member with no room stopped `quarry leave`](full-heir-stops-leave.md)
+- [A full list of jobs took no new ones](full-list-hides-new-jobs.md)
+- [A client waited on the same few silent gateways](gateways-behind-firewalls.md)
+- [A half-saved job keeps its keepers from leaving (open)](half-saved-job-blocks-leave.md)
+- [A new job's input took a folder past `disk_mb`](inputs-pass-the-disk-limit.md)
+- [`status` said that no keeper answered while most did](keepers-said-not-to-answer.md)
+- [After an upgrade, a retry with the same Idempotency-Key got 409 (partly open)](key-reused-after-upgrade.md)
+- [`submit` refused a root task that `run` accepted](large-root-refused.md)
+- [The Java client threw on the status of a job with a large value](large-value-in-status.md)
+- [`leave` hung if the peer was just starting](leave-at-a-start-hangs.md)
+- [`quarry limits` erased comments and did not know "none"](limits-file.md)
+- [One silent gateway left a researcher's list to a liar](list-rests-on-one-gateway.md)
+- [A local grid did not start after a revocation, and its copy joined it](local-grid-with-a-revoked-peer.md)
+- [A name of 64 hex digits found no job](name-like-an-id.md)
+- [After a blackout, a stale ledger could still send a job back by several rounds](named-holder-outranks-progress.md)
+- [A researcher who is revoked and invited again has an empty list (partly open)](new-invitation-loses-the-list.md)
+- [An offline peer logged every dial](offline-peer-floods-its-log.md)
+- [An old copy of the operator's folder gave out a revoked key](old-copy-gives-a-revoked-key.md)
+- [Release 0.2.0 opened data that it could not read](old-release-opens-new-data.md)
+- [One thread's mistake failed the other calls of a shared Java client](one-thread-fails-a-shared-client.md)
+- [Two taps cancelled a job, and the page showed false things](page-cancels-by-accident.md)
+- [A full disk made a valid job "refused", and bad jobs gave 500](passing-trouble-refused.md)
+- [An ended job's profile differed between peers](profiles-differ.md)
+- [The Python client waited 180 s for a frozen peer](python-waits-for-a-frozen-peer.md)
+- [`status` showed the same figures after 5 s, with no reason](regained-work-without-a-reason.md)
+- [Peers kept relays inside their own campus firewall](relays-inside-the-firewall.md)
+- [The release failed in an accented folder, and lacked its debugger](release-does-not-start.md)
+- [A client forgot good peers for a short list](remembered-peers-run-short.md)
+- [A restored folder that was then rotated cannot renew later members](renewal-after-restore-and-rotation.md)
+- [Following the upgrade steps took away the right to submit](renewal-drops-terms.md)
+- [Replacing all first contacts split the grid for half an hour](replaced-contacts-split-the-grid.md)
+- [`replay --with` crashed if the task held an `Arrays.asList`](replay-crashes-on-an-arrays-list.md)
+- [`replay --with` could not run a failure inside a search](replay-of-a-search.md)
+- [A retired or revoked job was called certified](retired-job-called-certified.md)
+- [A keyed retry of a resumption was refused though its job was saved](retried-resumption-refused.md)
+- [submit said "refused" of a saved job if its ticket did not fit the disk](saved-but-refused.md)
+- [The profile of a search showed almost no span](searches-have-no-span.md)
+- [A peer that sent large values over a slow link was taken for dead (partly open)](sender-on-a-slow-link-is-taken-for-dead.md)
+- [Slow bytes that came through a relay counted as the relay's](slow-bytes-through-a-relay.md)
+- [A few holders on slow links held up a fast peer's fetch](slow-holders-hold-up-a-fast-peer.md)
+- [`status` called a live job stranded while large values crossed slow links](slow-links-look-stranded.md)
+- [Four small faults of the clients](small-faults-of-the-clients.md)
+- [A peer with many jobs threw while it sorted them](sort-by-a-moving-clock.md)
+- [A frozen gateway made a waiting client leak threads](threads-wait-for-a-frozen-gateway.md)
+- [A crash forgot ten minutes of traffic](traffic-forgotten-in-a-crash.md)
+- [A failed fetch was called a result that does not repeat](unfetched-checks.md)
+- [An upload waited up to 40 s for a frozen gateway](upload-to-a-frozen-gateway.md)
+- [`result --wait` did not wait for a silent grid](wait-gives-up-at-once.md)
+- [A job's figures stood still with no reason given](wait-without-a-reason.md)
+- [A wrong date made one Idempotency-Key two jobs](wrong-date-forgets-keys.md)
+
+## Tests
+
+- [Runs passed although promises were broken](judges-that-could-not-see.md)
+- [`chaos` drew few of the faults that the promises cover](chaos-drew-too-little.md)
+- [The measure of waits for work reported waits that nobody had](false-waits-for-work.md)
+- [Fault tests that were changed or deleted with no second reader](tests-changed-after-a-failure.md)
+- [Tests that passed only on some seeds](tests-that-passed-by-their-seed.md)
+- [The worker's tests hung or timed out on a busy machine](worker-tests-hang.md)
+- [A search's test passed or failed by the garbage collector](budget-depended-on-the-collector.md)
