@@ -221,6 +221,14 @@ public final class Chain {
     return record.hasEnd();
   }
 
+  /** Whether both have ended, and in the same way. Two decisions may differ in who signed them. */
+  public boolean endsAs(Chain other) {
+    return hasEnded()
+        && other.hasEnded()
+        && Statements.motion(record.getEnd().getMotion())
+            .equals(Statements.motion(other.record.getEnd().getMotion()));
+  }
+
   /** What the end names and does not hold: the large parts of a value, or of a failure's task. */
   public List<Payload> payloads() {
     return Vault.payloadsOf(record.getEnd().getMotion()).stream().distinct().toList();
