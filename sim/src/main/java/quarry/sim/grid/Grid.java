@@ -42,6 +42,7 @@ public final class Grid {
   private final SplittableRandom random;
   private final SyntheticEngine engine = new SyntheticEngine();
   private final History history = History.empty();
+  private final Noise noise = new Noise();
   private final OfferedCores offered;
   private final List<Host> hosts = new ArrayList<>();
   private final List<Order> orders = new ArrayList<>();
@@ -258,6 +259,10 @@ public final class Grid {
       report.put("wait_for_work_s", waits.spread(world.nowUs()));
     }
     return report.put("trace", Long.toHexString(world.traceHash()));
+  }
+
+  Noise noise() {
+    return noise;
   }
 
   void add(Order order) {

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quarry.core.blobs.Chunks;
 import quarry.core.client.Answer;
 import quarry.core.client.Client;
 import quarry.core.client.JobStatus;
@@ -19,6 +18,7 @@ import quarry.sim.history.History;
 import quarry.sim.history.History.Reply;
 import quarry.sim.history.History.State;
 import quarry.sim.jobs.Books;
+import quarry.sim.jobs.JobFiles;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Oracle;
 import quarry.sim.world.World;
@@ -44,7 +44,6 @@ public final class Order {
   private final JobSpec spec;
   private final Oracle.Answer answer;
   private final String name;
-  private final ByteString code;
   private final Submission.Body draft;
   private final List<Hash> signedIds = new ArrayList<>();
   private final long startMs;
@@ -70,18 +69,19 @@ public final class Order {
     startMs = world.nowMs();
     answer = spec.answer();
     name = spec.shape() + "-" + history.plans().size();
-    code =
-        ancestor != null && ancestor.sameCode()
-            ? ancestor.order().code
-            : ByteString.copyFromUtf8(name.repeat(CODE_BYTES / name.length()));
     Submission.Body.Builder body =
         Submission.Body.newBuilder()
             .setName(name)
             .setRuntimeVersion(1)
-            .setCode(Chunks.split("job.jar", code).blob())
             .setRoot(spec.root())
             .setMemoryMib(researcher.memoryMib())
             .setCollusion(collusion);
+    if (ancestor != null && ancestor.sameCode()) {
+      Submission.Body earlier = ancestor.order().draft;
+      body.setCode(earlier.getCode()).addAllInputs(earlier.getInputsList());
+    } else {
+      addFiles(body, researcher.files());
+    }
     if (ancestor != null) {
       Job resumed = ancestor.order().chain().job();
       body.setResumes(resumed.id().bytes()).setLineage(resumed.body().getLineage());
@@ -99,6 +99,19 @@ public final class Order {
                 answer.cpuUs() / 1000,
                 answer.criticalPathUs() / 1000,
                 0));
+  }
+
+  private void addFiles(Submission.Body.Builder body, @Nullable JobFiles files) {
+    Noise noise = grid.noise();
+    if (files == null) {
+      ByteString code = ByteString.copyFromUtf8(name.repeat(CODE_BYTES / name.length()));
+      body.setCode(noise.blobOf("job.jar", code));
+      return;
+    }
+    body.setCode(noise.newBlob("job.jar", files.codeBytes()));
+    if (files.inputBytes() > 0) {
+      body.addInputs(noise.newBlob("data", files.inputBytes()));
+    }
   }
 
   public JobSpec spec() {
@@ -178,7 +191,7 @@ public final class Order {
           ticket = record;
           signedIds.add(id());
         };
-    client.submit(draft, _ -> code, signed, this::answered);
+    client.submit(draft, grid.noise()::chunk, signed, this::answered);
   }
 
   /**
@@ -238,7 +251,7 @@ public final class Order {
 
   private void retry() {
     openAttemptMs = world.nowMs();
-    anyClient().retry(ticket(), _ -> code, this::answered);
+    anyClient().retry(ticket(), grid.noise()::chunk, this::answered);
   }
 
   private void follow() {

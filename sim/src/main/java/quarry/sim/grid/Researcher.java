@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.client.Client;
 import quarry.core.client.Gateways;
 import quarry.core.kernel.Env;
+import quarry.sim.jobs.JobFiles;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.world.Machine;
 import quarry.sim.world.SimNetwork;
@@ -20,6 +21,7 @@ public final class Researcher {
   private final Grid grid;
   private final Machine machine;
   private int memoryMib;
+  private @Nullable JobFiles files;
 
   Researcher(Grid grid, Machine machine) {
     this.grid = grid;
@@ -35,6 +37,16 @@ public final class Researcher {
   public Researcher needing(int mib) {
     memoryMib = mib;
     return this;
+  }
+
+  /** Its jobs have files of these sizes from now on, in place of 4 KB of code. */
+  public Researcher shipping(JobFiles files) {
+    this.files = files;
+    return this;
+  }
+
+  @Nullable JobFiles files() {
+    return files;
   }
 
   int memoryMib() {

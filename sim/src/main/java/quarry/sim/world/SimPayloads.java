@@ -235,7 +235,7 @@ public final class SimPayloads implements PayloadDisk {
 
   @Override
   public void hash(ByteString chunk, Consumer<Hash> done) {
-    later(chunk.size(), () -> done.accept(PayloadHash.ofChunk(chunk)));
+    later(chunk.size(), () -> done.accept(machine.world().chunkHashes.of(chunk)));
   }
 
   private void keep(Payload payload, File file) {

@@ -29,6 +29,8 @@ public final class World {
   /** A window with fewer takes less time than waking the threads does. */
   private static final int EVENTS_WORTH_THREADS = 10;
 
+  final ChunkHashes chunkHashes = new ChunkHashes();
+
   private final long seed;
   private final SplittableRandom random;
   private final Cooperative cooperative;

@@ -1,0 +1,24 @@
+package quarry.sim.grid;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import quarry.sim.jobs.JobFiles;
+import quarry.sim.jobs.JobSpec;
+import quarry.sim.jobs.Shape;
+
+class JobFilesTest {
+  @Test
+  void everyPeerThatWorksOnAJobPaysForItsFiles() {
+    Grid grid = new Grid(1, Fleet.uniform(10)).start();
+    JobFiles files = new JobFiles(3_000_000, 20_000_000);
+    grid.newResearcher(0).shipping(files).submit(JobSpec.of(Shape.BINARY, 200, 1000), 1);
+
+    assertThat(grid.finish(600_000)).isTrue();
+    assertThat(grid.hosts())
+        .filteredOn(host -> host.machine().startedSteps() > 0)
+        .filteredOn(host -> grid.world().network().traffic(host.machine()).bytes() > 23_000_000)
+        .hasSizeGreaterThanOrEqualTo(9);
+    assertThat(grid.report("files").ok()).isTrue();
+  }
+}
