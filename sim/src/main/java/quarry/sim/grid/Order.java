@@ -262,7 +262,10 @@ public final class Order {
 
   private void noteAttempt(Reply reply) {
     String id = ticket == null ? null : id().hex();
-    history.attempts().add(new History.Attempt(name, openAttemptMs, world.nowMs(), reply, id));
+    long bytes = draft.getCode().getSize() + Job.bytesOf(draft.getInputsList());
+    history
+        .attempts()
+        .add(new History.Attempt(name, openAttemptMs, world.nowMs(), reply, id, bytes));
     openAttemptMs = -1;
   }
 

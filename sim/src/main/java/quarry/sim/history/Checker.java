@@ -25,6 +25,11 @@ import quarry.sim.history.Violation.Kind;
 public final class Checker {
   private static final long ANSWER_LIMIT_MS = 10_000;
 
+  /** The promise adds the time to carry what a job has beyond a megabyte: here, at 2 Mbit/s. */
+  private static final long FREE_BYTES = 1 << 20;
+
+  private static final long CARRIED_BYTES_PER_MS = 250;
+
   /** A plan that came to its right result, from its first attempt to the first sight of that. */
   public record Finished(Plan plan, long startMs, long endMs) {}
 
@@ -64,7 +69,8 @@ public final class Checker {
 
   private void checkAnswered(Attempt attempt) {
     long tookMs = attempt.answeredMs() - attempt.sentMs();
-    if (tookMs > ANSWER_LIMIT_MS) {
+    long carryingMs = Math.max(0, attempt.fileBytes() - FREE_BYTES) / CARRIED_BYTES_PER_MS;
+    if (tookMs > ANSWER_LIMIT_MS + carryingMs) {
       report(Kind.LATE, attempt.plan(), attempt.reply() + " after " + tookMs + " ms");
     }
   }

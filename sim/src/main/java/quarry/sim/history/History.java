@@ -57,9 +57,18 @@ public record History(
     NONE
   }
 
-  /** One try at submitting a plan. It has an ID if it got as far as being signed. */
+  /**
+   * One try at submitting a plan. It has an ID if it got as far as being signed.
+   *
+   * @param fileBytes of the job's code and inputs
+   */
   public record Attempt(
-      String plan, long sentMs, long answeredMs, Reply reply, @Nullable String id) {}
+      String plan, long sentMs, long answeredMs, Reply reply, @Nullable String id, long fileBytes) {
+    /** For a job whose files take no time to carry. */
+    public Attempt(String plan, long sentMs, long answeredMs, Reply reply, @Nullable String id) {
+      this(plan, sentMs, answeredMs, reply, id, 0);
+    }
+  }
 
   /** The owner asked for the job to be cancelled. */
   public record Cancel(String id, long sentMs) {}

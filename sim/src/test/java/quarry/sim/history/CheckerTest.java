@@ -137,4 +137,12 @@ class CheckerTest {
     // Two runs of 8 s on four cores, and half a second.
     assertThat(report.spread("slowdown").max()).isCloseTo(4 / 4.5, within(1e-4));
   }
+
+  @Test
+  void anAnswerMayBeLaterByTheTimeToCarryLargeFiles() {
+    long bytes = (1 << 20) + 2_500_000;
+    history.attempts().add(new Attempt("sum", 0, 20_000, Reply.BUSY, null, bytes));
+    history.attempts().add(new Attempt("sum", 0, 20_001, Reply.BUSY, null, bytes));
+    assertThat(new Checker(history).violations()).hasSize(1);
+  }
 }
