@@ -2,6 +2,7 @@ package quarry.core.client;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Conviction;
 import quarry.core.facts.Facts;
 import quarry.core.facts.Sources;
@@ -20,12 +21,16 @@ final class Following extends Errand<Answer<JobStatus>> {
   private static final long POLL_MS = 3_000;
   private static final long SHORTEST_POLL_MS = 250;
 
+  /** How long other gateways get to show the end, once one has offered an outcome without it. */
+  private static final long SECOND_OPINIONS_MS = 4_500;
+
   private final Trust trust;
   private final OwnerId self;
   private final ClientRequest.Find request;
   private final Hash id;
   private final long untilMs;
   private boolean unanswered;
+  private @Nullable SecondOpinions opinions;
 
   Following(
       Rotation rotation,
@@ -64,7 +69,9 @@ final class Following extends Errand<Answer<JobStatus>> {
 
   @Override
   Answer<JobStatus> giveUp(String lastTrouble) {
-    return new Answer.Unknown<>(lastTrouble);
+    return opinions == null
+        ? new Answer.Unknown<>(lastTrouble)
+        : new Answer.Got<>(opinions.verdict());
   }
 
   private void read(int gateway, int turn, ClientReply.Found found, long sentMs, boolean onlyEnd) {
@@ -99,16 +106,39 @@ final class Following extends Errand<Answer<JobStatus>> {
             found.getKeepersAnswering(),
             found.getKeepersCatchingUp(),
             found.getKeepersDelayed(),
-            List.of());
+            List.of(),
+            found.hasUndecided() && !request.hasCancellation()
+                ? NotFinal.verify(chain.job(), found.getUndecided(), trust.signatures())
+                : null);
     rotation.prefer(gateway + 1);
     long nowMs = clock.nowMs();
     if (nowMs >= untilMs && !onlyEnd) {
-      finish(new Answer.Got<>(latest));
+      conclude(gateway, turn, latest);
       return;
     }
-    allow(POLL_MS + LIMIT_MS);
+    if (opinions == null) {
+      allow(POLL_MS + LIMIT_MS);
+    }
     clock.after(
         Math.max(0, sentMs + SHORTEST_POLL_MS - nowMs),
         () -> moveOn(turn, "no peer answers any more"));
+  }
+
+  /** The wait is over, and the job has not ended as far as this gateway says. */
+  private void conclude(int gateway, int turn, JobStatus latest) {
+    if (opinions == null && latest.notFinal() == null) {
+      finish(new Answer.Got<>(latest));
+      return;
+    }
+    if (opinions == null) {
+      opinions = new SecondOpinions(latest, rotation.count());
+      allow(Math.clamp(untilMs + LIMIT_MS - clock.nowMs(), 0, SECOND_OPINIONS_MS));
+    }
+    opinions.hear(gateway, latest);
+    if (opinions.isSettled()) {
+      finish(new Answer.Got<>(opinions.verdict()));
+    } else {
+      moveOn(turn, "no other peer answers");
+    }
   }
 }

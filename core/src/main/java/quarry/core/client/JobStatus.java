@@ -1,6 +1,7 @@
 package quarry.core.client;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Conviction;
 import quarry.core.keepers.Chain;
 import quarry.wire.Progress;
@@ -15,6 +16,8 @@ import quarry.wire.Progress;
  * @param keepersDelayed others, which seem alive behind a link that is full
  * @param convicted verified proofs against members who may be the only voters on a part of its
  *     result
+ * @param notFinal verified; null unless the job has not ended, and its keepers have been unable to
+ *     decide on its certified outcome for half a minute or more
  */
 public record JobStatus(
     Chain chain,
@@ -22,9 +25,25 @@ public record JobStatus(
     int keepersAnswering,
     int keepersCatchingUp,
     int keepersDelayed,
-    List<Conviction> convicted) {
+    List<Conviction> convicted,
+    @Nullable NotFinal notFinal) {
   public JobStatus(Chain chain, Progress progress, int keepersAnswering) {
     this(chain, progress, keepersAnswering, 0, 0, List.of());
+  }
+
+  public JobStatus(
+      Chain chain,
+      Progress progress,
+      int keepersAnswering,
+      int keepersCatchingUp,
+      int keepersDelayed,
+      List<Conviction> convicted) {
+    this(chain, progress, keepersAnswering, keepersCatchingUp, keepersDelayed, convicted, null);
+  }
+
+  public JobStatus withNotFinal(@Nullable NotFinal outcome) {
+    return new JobStatus(
+        chain, progress, keepersAnswering, keepersCatchingUp, keepersDelayed, convicted, outcome);
   }
 
   /** The names of those members. */
@@ -43,6 +62,8 @@ public record JobStatus(
    * What a search that is running, or was cancelled, has found. It is unchecked, and may be empty.
    */
   public String bestSoFar() {
-    return chain.outcome() == null ? Errand.plain(progress.getBest().getText()) : "";
+    return chain.outcome() == null && notFinal == null
+        ? Errand.plain(progress.getBest().getText())
+        : "";
   }
 }

@@ -73,6 +73,16 @@ final class Courier {
     }
   }
 
+  /** These peers have the value, although they may no longer be close to the job. */
+  void expect(Hash id, List<PeerId> holders) {
+    for (PeerId holder : holders) {
+      if (!holder.equals(context.self())) {
+        search(id).asked.add(holder);
+        held(holder, id);
+      }
+    }
+  }
+
   void held(PeerId holder, Hash id) {
     Search search = searches.get(id);
     if (search != null && search.asked.contains(holder) && !search.holders.contains(holder)) {

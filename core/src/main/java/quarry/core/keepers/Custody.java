@@ -62,6 +62,9 @@ final class Custody implements Tenure.Holder {
   private final Store store;
   private final Vault vault;
   private final Patrol patrol;
+  private final Undecided undecided;
+  private final Runs runs;
+  private final StandIn standIn;
   private final Tokens tokens;
   private final Door door;
   private final Consumer<Hash> changed;
@@ -71,8 +74,6 @@ final class Custody implements Tenure.Holder {
   private final Map<Hash, Past> unseated = new HashMap<>();
 
   private final Set<Entry> saving = new HashSet<>();
-
-  private final Set<Hash> running = new HashSet<>();
 
   /** Replays that were given up, so that their keepers do not hand them back and forth. */
   private final Lru<Hash, Boolean> abandoned = new Lru<>(MAX_ABANDONED);
@@ -85,19 +86,29 @@ final class Custody implements Tenure.Holder {
 
   /** Tells {@code changed} of each job about which there is something new to say. */
   Custody(
-      Context context, Store store, Vault vault, Tokens tokens, Door door, Consumer<Hash> changed) {
+      Context context,
+      Store store,
+      Vault vault,
+      Undecided undecided,
+      Tokens tokens,
+      Door door,
+      Consumer<Hash> changed) {
     this.context = context;
     this.store = store;
     this.vault = vault;
     this.tokens = tokens;
     this.door = door;
     this.changed = changed;
+    this.undecided = undecided;
     patrol = new Patrol(context, vault, changed);
+    runs = new Runs(context, store, undecided, this::certified, changed);
+    standIn = new StandIn(context, store, vault, undecided, runs, this::releaseBlobs);
   }
 
   void start() {
     store.load();
     vault.start();
+    undecided.start();
     patrol.start();
     context.blobs().keepOnly(this::needsBlobs);
     for (Entry entry : List.copyOf(store.entries().values())) {
@@ -130,12 +141,36 @@ final class Custody implements Tenure.Holder {
 
   boolean needsBlobs(Hash id) {
     Entry entry = store.find(id);
-    return entry != null && (entry.keepsBlobs || entry.isPromised());
+    return entry != null && (entry.keepsBlobs || entry.isPromised() || standIn.has(id));
   }
 
   /** It stays true through a hand-over in which this peer keeps its seat. */
   boolean isRunning(Hash id) {
-    return running.contains(id);
+    return runs.has(id);
+  }
+
+  /** Whether this peer runs the job with no seat in it, or has an ending of it to show. */
+  boolean standsIn(Hash id) {
+    return !isSeated(id) && (runs.has(id) || undecided.overdue(id).findAny().isPresent());
+  }
+
+  /** A client asks for the job's result. */
+  void askedFor(Entry entry) {
+    entry.isAskedFor = true;
+    if (entry.chain != null && !entry.hasEnded() && !isSeated(entry.id)) {
+      standIn.consider(entry, entry.chain);
+    }
+  }
+
+  /** Moves an ending. Throws {@link Malformed} if it is not a valid one. */
+  void move(Hash id, Motion ending) {
+    Tenure tenure = tenures.get(id);
+    Entry entry = store.find(id);
+    if (tenure != null) {
+      tenure.move(ending);
+    } else if (entry != null && entry.chain != null && !entry.hasEnded() && standsIn(id)) {
+      standIn.receive(entry.chain, ending);
+    }
   }
 
   /** Whether this peer has dropped the job, and will not take it back at this rank. */
@@ -309,7 +344,8 @@ final class Custody implements Tenure.Holder {
 
   private void forget(Entry entry, int reached) {
     endTenure(entry.id);
-    stopRoot(entry.id);
+    runs.stop(entry.id);
+    undecided.forget(entry.id);
     store.remove(entry.id, reached);
     vault.tidy(entry.id);
     context.blobs().keepOnly(this::needsBlobs);
@@ -326,19 +362,15 @@ final class Custody implements Tenure.Holder {
   public void started(Chain chain, boolean resumed) {
     Hash id = chain.id();
     if (Retirement.appliesTo(chain.job())) {
-      context.env().clock().after(0, () -> move(id, Retirement.MOTION));
+      context.env().clock().after(0, () -> moveOwn(id, Retirement.MOTION));
       return;
     }
-    running.add(id);
-    context
-        .roots()
-        .keep(chain.job(), chain.committee().seatedPeers(), resumed, fact -> certified(id, fact));
-    changed.accept(id);
+    runs.start(chain, chain.committee().seatedPeers(), resumed);
   }
 
   @Override
   public void parked(Chain chain) {
-    stopRoot(chain.id());
+    runs.stop(chain.id());
   }
 
   @Override
@@ -355,15 +387,16 @@ final class Custody implements Tenure.Holder {
   }
 
   private void certified(Hash id, Fact outcome) {
-    move(id, Motion.newBuilder().setOutcome(outcome).build());
+    moveOwn(id, Motion.newBuilder().setOutcome(outcome).build());
   }
 
-  private void move(Hash id, Motion motion) {
-    Tenure tenure = tenures.get(id);
+  private void moveOwn(Hash id, Motion motion) {
+    unlessUnfit(id, () -> move(id, motion));
+  }
+
+  private void unlessUnfit(Hash id, Runnable move) {
     try {
-      if (tenure != null) {
-        tenure.move(motion);
-      }
+      move.run();
     } catch (Malformed e) {
       context.env().monitor().event("keepers_unfit_outcomes", id + ": " + e.getMessage());
     }
@@ -401,7 +434,7 @@ final class Custody implements Tenure.Holder {
     if (seated) {
       unseated.put(chain.id(), past);
     } else {
-      stopRoot(chain.id());
+      runs.stop(chain.id());
     }
     boolean onTrial = seated && chain.rank() == 1 && door.overload(chain.job().owner(), 1) != null;
     Entry entry = store.put(chain, sinceMs, seated || (chain.hasEnded() && chain.keepsBlobs()));
@@ -422,6 +455,9 @@ final class Custody implements Tenure.Holder {
     if (written) {
       releaseBlobs(chain.job());
       vault.tidy(entry.id);
+      if (entry.hasEnded()) {
+        undecided.forget(entry.id);
+      }
       if (entry.hasEnded() && entry.keepsBlobs && !context.blobs().isKept(entry.id)) {
         fetchBlobs(entry, source);
       }
@@ -442,7 +478,7 @@ final class Custody implements Tenure.Holder {
   }
 
   private void seat(Chain chain, @Nullable Votes stored, boolean fresh) {
-    Tenure tenure = new Tenure(context, store, vault, this, chain, stored, fresh);
+    Tenure tenure = new Tenure(context, store, vault, undecided, this, chain, stored, fresh);
     tenures.put(chain.id(), tenure);
     context.env().monitor().gauge("keepers_seats", tenures.size());
     if (!ticking) {
@@ -454,6 +490,9 @@ final class Custody implements Tenure.Holder {
     }
     Map<PeerId, Boolean> early = greetings.remove(chain.id());
     tenure.begin(early != null && fresh && chain.epoch() == 0 ? early.keySet() : List.of());
+    for (Undecided.Waiting waiting : undecided.overdue(chain.id()).toList()) {
+      unlessUnfit(chain.id(), () -> tenure.moveAgain(waiting.motion()));
+    }
   }
 
   private void tick() {
@@ -476,6 +515,8 @@ final class Custody implements Tenure.Holder {
       abandon(entry);
     } else if (entry != null && entry.onTrial && tenure.hasWaitedInVain()) {
       forget(entry);
+    } else if (entry != null) {
+      runs.review(entry, tenure);
     }
     return tenure.tick();
   }
@@ -491,12 +532,6 @@ final class Custody implements Tenure.Holder {
     if (tenure != null) {
       tenure.stop();
       context.env().monitor().gauge("keepers_seats", tenures.size());
-    }
-  }
-
-  private void stopRoot(Hash id) {
-    if (running.remove(id)) {
-      context.roots().drop(id);
     }
   }
 

@@ -33,10 +33,12 @@ final class Desk {
 
   private final Context context;
   private final Store store;
+  private final Undecided undecided;
   private final Custody custody;
   private final Lru<Hash, Lru<PeerId, Watch>> watches = new Lru<>(MAX_WATCHED_JOBS);
 
-  Desk(Context context, Store store, Custody custody) {
+  Desk(Context context, Store store, Undecided undecided, Custody custody) {
+    this.undecided = undecided;
     this.context = context;
     this.store = store;
     this.custody = custody;
@@ -47,9 +49,8 @@ final class Desk {
     if (ask.hasSave()) {
       custody.save(ask.getSave(), gateway);
     }
-    Tenure tenure = custody.tenure(id);
-    if (tenure != null && ask.hasCancellation()) {
-      tenure.move(Motion.newBuilder().setCancellation(ask.getCancellation()).build());
+    if (ask.hasCancellation()) {
+      custody.move(id, Motion.newBuilder().setCancellation(ask.getCancellation()).build());
     }
     Watch watch = new Watch();
     watch.untilMs = context.nowMs() + WATCH_MS;
@@ -59,6 +60,9 @@ final class Desk {
       watch.savesFor = OwnerId.from(ask.getSave().getSubmission().getBody().getOwnerKey());
     }
     Entry entry = store.find(id);
+    if (entry != null && ask.getForResult()) {
+      custody.askedFor(entry);
+    }
     if (entry != null && !entry.hasEnded()) {
       watches.computeIfAbsent(id, _ -> new Lru<>(MAX_WATCHERS)).put(gateway, watch);
     }
@@ -67,7 +71,7 @@ final class Desk {
         || !ask.hasSave()
         || !custody.isSaving(entry)
         || entry.bytes > Chunks.CHUNK_BYTES) {
-      tell(gateway, id, watch, ask.getPull());
+      tell(gateway, id, watch, ask);
     }
   }
 
@@ -81,7 +85,7 @@ final class Desk {
     for (Map.Entry<PeerId, Watch> watcher : watchers.entrySet()) {
       Watch watch = watcher.getValue();
       if (rank != watch.knownRank || !watch.toldReceipt) {
-        tell(watcher.getKey(), id, watch, false);
+        tell(watcher.getKey(), id, watch, KeepersMessage.Ask.getDefaultInstance());
       }
     }
     if (watchers.isEmpty() || rank == 0 || rank == Chain.ENDED) {
@@ -89,7 +93,7 @@ final class Desk {
     }
   }
 
-  private void tell(PeerId gateway, Hash id, Watch watch, boolean pull) {
+  private void tell(PeerId gateway, Hash id, Watch watch, KeepersMessage.Ask ask) {
     KeepersMessage.Tell.Builder tell = KeepersMessage.Tell.newBuilder().setJobId(id.bytes());
     Entry entry = store.find(id);
     Tenure tenure = custody.tenure(id);
@@ -98,7 +102,8 @@ final class Desk {
       if (watch.wantsAccount && entry.hasEnded()) {
         tell.setAccount(store.record(entry).getEnd().getMotion().getAccount());
       }
-      if (entry.rank > watch.knownRank && (pull || entry.recordBytes <= MAX_UNASKED_BYTES)) {
+      if (entry.rank > watch.knownRank
+          && (ask.getPull() || entry.recordBytes <= MAX_UNASKED_BYTES)) {
         tell.setRecord(store.record(entry));
       }
       watch.knownRank = entry.rank;
@@ -109,6 +114,17 @@ final class Desk {
     if (custody.isRunning(id)) {
       tell.setProgress(context.roots().progress(id));
     }
+    Undecided.Waiting outcome = undecided.outcome(id);
+    if (outcome != null) {
+      tell.setUndecidedMs(context.nowMs() - outcome.sinceMs());
+      if (ask.getPullUndecided()) {
+        tell.setUndecided(outcome.motion().getOutcome());
+      }
+      if (!tell.hasProgress()) {
+        tell.setProgress(outcome.motion().getAccount().getProgress());
+      }
+    }
+    tell.setCancelling(undecided.isCancelling(id));
     Busy hindrance = watch.savesFor == null ? null : custody.hindrance(id, watch.savesFor);
     if (hindrance != null) {
       tell.getRefusalBuilder().setReason(hindrance.getReason());

@@ -47,6 +47,12 @@ final class Entry {
    */
   boolean onTrial;
 
+  /** A client has asked for the job's result in this run. */
+  boolean isAskedFor;
+
+  /** Its keeper has found no quorum in this run, and does not wait for one to have it run. */
+  boolean goesOnAlone;
+
   /** It is being saved for an invitation to the next committee. */
   boolean accepting;
 

@@ -8,6 +8,7 @@ import quarry.model.Malformed;
 import quarry.wire.Busy;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
+import quarry.wire.Fact;
 import quarry.wire.KeepersMessage.Ask;
 import quarry.wire.KeepersMessage.Tell;
 import quarry.wire.Motion;
@@ -20,15 +21,30 @@ final class FindInquiry extends Inquiry {
   /** How long after a quorum the other keepers may answer, and still be counted. */
   private static final long STRAGGLERS_MS = 400;
 
+  /** How long after its time an inquiry waits for an undecided outcome that is on its way. */
+  private static final long PULL_MS = 3_000;
+
   private final ClientRequest.Find request;
+  private final Courier courier;
+  private final OutcomeOffers offers;
+  private boolean hasStandIn;
+  private boolean isCancelling;
+  private boolean isPullOver;
   private boolean counting;
   private boolean counted;
   private boolean waited;
   private boolean timeIsUp;
 
-  FindInquiry(Context context, Call call, ClientRequest.Find request, @Nullable Chain known) {
+  FindInquiry(
+      Context context,
+      Courier courier,
+      Call call,
+      ClientRequest.Find request,
+      @Nullable Chain known) {
     super(context, call, Hash.from(request.getJobId()), known);
     this.request = request;
+    this.courier = courier;
+    offers = new OutcomeOffers(context);
   }
 
   void begin(boolean inCrowd) {
@@ -46,15 +62,34 @@ final class FindInquiry extends Inquiry {
           timeIsUp = true;
           conclude();
         });
+    call.after(
+        Math.max(waitMs, LIMIT_MS) + PULL_MS,
+        () -> {
+          isPullOver = true;
+          conclude();
+        });
     call.after(LONGEST_MS, () -> call.busy(Busy.Cause.OVERLOAD, "the result is slow to arrive"));
     round();
   }
 
   @Override
-  void complete(Ask.Builder ask, Chain known, int seat) {
+  void complete(Ask.Builder ask, Chain known, PeerId peer) {
+    ask.setForResult(true).setPullUndecided(offers.isPulling(peer));
     if (request.hasCancellation() && mayCancel(known)) {
       ask.setCancellation(request.getCancellation());
     }
+  }
+
+  @Override
+  boolean hear(Chain known, PeerId from, Tell tell) {
+    boolean isSeated = known.committee().seatOf(from) >= 0;
+    hasStandIn |=
+        !isSeated && tell.getRank() == known.rank() && (tell.hasProgress() || tell.getCancelling());
+    isCancelling |= tell.getCancelling();
+    return !known.hasEnded()
+        && !request.getOnlyEnd()
+        && !request.hasCancellation()
+        && offers.hear(known, from, tell);
   }
 
   /** One honest keeper tells of the end as soon as all would. */
@@ -77,6 +112,8 @@ final class FindInquiry extends Inquiry {
       return;
     } else if (known == null || !isHeld(known)) {
       concludeUnknown();
+    } else if (!isPullOver && offers.isAwaited(known, hasQuorum(known))) {
+      return;
     } else if (timeIsUp) {
       found(known);
     } else if (serving.size() >= known.committee().shape().quorum()) {
@@ -98,10 +135,22 @@ final class FindInquiry extends Inquiry {
     }
   }
 
-  /** A record that none of its keepers vouches for may be long out of date. */
+  /** A record that no keeper or stand-in vouches for may be long out of date. */
   private boolean isHeld(Chain known) {
-    return known.committee().peers().stream()
-        .anyMatch(keeper -> ranks.getOrDefault(keeper, 0) >= known.rank());
+    return hasStandIn
+        || known.committee().peers().stream()
+            .anyMatch(keeper -> ranks.getOrDefault(keeper, 0) >= known.rank());
+  }
+
+  /** Whether enough keepers could vote for the job's outcome, if need be over full links. */
+  private boolean hasQuorum(Chain known) {
+    long able = serving.values().stream().filter(it -> !it.getCramped() && !it.getMute()).count();
+    return able + delayed(known) >= known.committee().shape().quorum();
+  }
+
+  private int delayed(Chain known) {
+    return (int)
+        awaited(known.committee()).stream().filter(context.env().network()::isCrowded).count();
   }
 
   /** No peer can know that a job does not exist: it may be kept beyond a split. */
@@ -133,7 +182,8 @@ final class FindInquiry extends Inquiry {
       if (serving.size() < shape.quorum()) {
         progress.setWaitReason(
             serving.size() + awaited.size() < shape.quorum()
-                ? Stranding.explain(context, known, serving.size(), catchingUp.values())
+                ? Stranding.explain(
+                    context, known, serving.size(), catchingUp.values(), isCancelling)
                 : Stranding.explainDoubt(shape, serving.size() + catchingUp.size()));
       } else if (serving.values().stream().filter(tell -> !tell.getCramped()).count()
           < shape.quorum()) {
@@ -149,8 +199,14 @@ final class FindInquiry extends Inquiry {
           .setProgress(progress)
           .setKeepersAnswering(serving.size() + catchingUp.size())
           .setKeepersCatchingUp(catchingUp.size())
-          .setKeepersDelayed(
-              (int) awaited.stream().filter(context.env().network()::isCrowded).count());
+          .setKeepersDelayed(delayed(known));
+      Fact outcome = offers.due(known, hasQuorum(known));
+      if (outcome != null) {
+        found.setUndecided(outcome);
+        if (outcome.getOutcome().getPayloadsCount() > 0) {
+          courier.expect(id, offers.holders());
+        }
+      }
     }
     call.answer(ClientReply.newBuilder().setFound(found));
   }

@@ -230,7 +230,8 @@ final class Gateway {
       return;
     }
     FindInquiry inquiry =
-        new FindInquiry(context, call, request, entry != null ? entry.chain : followed.get(id));
+        new FindInquiry(
+            context, courier, call, request, entry != null ? entry.chain : followed.get(id));
     register(inquiry);
     inquiry.begin(calls > CROWD_OF_CALLS);
   }

@@ -69,8 +69,13 @@ abstract class Inquiry {
     this.chain = chain;
   }
 
-  /** Adds to the question for a keeper of the latest committee. */
-  abstract void complete(Ask.Builder ask, Chain chain, int seat);
+  /** Adds to the question for a peer, once the job's record is known. */
+  abstract void complete(Ask.Builder ask, Chain chain, PeerId peer);
+
+  /** Takes in what a holder of the job says. Returns whether to ask it again at once. */
+  boolean hear(Chain chain, PeerId from, Tell tell) {
+    return false;
+  }
 
   /** Answers the call if enough is known. */
   abstract void conclude();
@@ -142,6 +147,9 @@ abstract class Inquiry {
     int seat = chain == null ? -1 : chain.committee().seatOf(from);
     if (chain != null && seat >= 0) {
       note(chain, seat, tell);
+    }
+    if (chain != null && tell.getRank() > 0 && hear(chain, from, tell)) {
+      ask(from, false);
     }
     conclude();
   }
@@ -260,9 +268,8 @@ abstract class Inquiry {
 
   private void ask(PeerId peer, boolean pull) {
     Ask.Builder ask = Ask.newBuilder().setJobId(id.bytes()).setKnownRank(rank()).setPull(pull);
-    int seat = chain == null ? -1 : chain.committee().seatOf(peer);
-    if (chain != null && seat >= 0) {
-      complete(ask, chain, seat);
+    if (chain != null) {
+      complete(ask, chain, peer);
     }
     asked.add(peer);
     context.send(peer, KeepersMessage.newBuilder().setAsk(ask));

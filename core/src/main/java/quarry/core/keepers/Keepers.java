@@ -77,9 +77,10 @@ public final class Keepers {
     index = new Index(context);
     vault = new Vault(context, store);
     door = new Door(context, store, vault, tokens, limits);
-    custody = new Custody(context, store, vault, tokens, door, this::changed);
+    Undecided undecided = new Undecided(context, store, vault);
+    custody = new Custody(context, store, vault, undecided, tokens, door, this::changed);
     heir = new Heir(context, store, vault, tokens, door, custody);
-    desk = new Desk(context, store, custody);
+    desk = new Desk(context, store, undecided, custody);
     courier = new Courier(context, vault);
     exchange = new Exchange(context, store, index, door, custody, this::listed, this::declined);
     repair = new Repair(context, store, tokens, custody, exchange);

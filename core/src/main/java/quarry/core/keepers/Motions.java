@@ -76,6 +76,10 @@ final class Motions implements Agreement.Agenda {
     return known == null || !known.saved();
   }
 
+  void remove(Hash motion) {
+    entries.remove(motion);
+  }
+
   /** An account is not voted on, and a later one may have come since the motion was locked. */
   Decision withLatestAccount(Decision decision) {
     Motion tabled = find(Statements.motion(decision.getMotion()));

@@ -225,7 +225,7 @@ final class Repair {
       return;
     }
 
-    if (tenure != null && !tenure.hasStarted() && entry.rank == 1) {
+    if (tenure != null && !tenure.hasStarted() && entry.rank == 1 && !entry.goesOnAlone) {
       // It may never run, and the committee's own roll call spreads it.
       return;
     }
@@ -250,6 +250,7 @@ final class Repair {
       if (mayForget
           && !placement.belongsHere()
           && entry.nextToken.isEmpty()
+          && !custody.standsIn(entry.id)
           && placement.confirmed().size() >= enough) {
         custody.forget(entry);
       }

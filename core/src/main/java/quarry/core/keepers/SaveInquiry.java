@@ -31,8 +31,9 @@ final class SaveInquiry extends Inquiry {
   }
 
   @Override
-  void complete(Ask.Builder ask, Chain known, int seat) {
-    if (known.rank() == 1 && !serving.containsKey(seat)) {
+  void complete(Ask.Builder ask, Chain known, PeerId peer) {
+    int seat = known.committee().seatOf(peer);
+    if (known.rank() == 1 && seat >= 0 && !serving.containsKey(seat)) {
       ask.setSave(known.record());
     }
   }

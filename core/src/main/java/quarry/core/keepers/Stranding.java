@@ -19,14 +19,19 @@ final class Stranding {
   /**
    * @param voting how many keepers answer and have caught up
    * @param catchingUp the others that answer
+   * @param isCancelling whether its owner's cancellation waits for them
    */
-  static String explain(Context context, Chain chain, int voting, Collection<Tell> catchingUp) {
+  static String explain(
+      Context context, Chain chain, int voting, Collection<Tell> catchingUp, boolean isCancelling) {
     Committee committee = chain.committee();
     Shape shape = committee.shape();
     int needed = shape.withoutSpare().size();
     StringBuilder text =
-        new StringBuilder("it is stranded, and `quarry submit --resume ID` would finish it");
-    if (context.closest(chain.id().a(), needed).size() < needed) {
+        new StringBuilder(
+            isCancelling
+                ? "it is stranded, so it has stopped but is not cancelled yet"
+                : "it is stranded, so its result will not be final. `quarry submit --resume ID` would finish it");
+    if (!isCancelling && context.closest(chain.id().a(), needed).size() < needed) {
       text.append(" with " + needed + " members online");
     }
     text.append(catchingUp.isEmpty() ? ": only " : ": ")

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.identity.Identity;
@@ -28,7 +29,7 @@ final class Tenure {
   private static final long HURRY_MS = 50;
   private static final int SENT_BYTES_PER_TICK = 512 << 10;
   private static final int EAGER_TICKS = 20;
-  private static final int MAX_WANTED = 5;
+  private static final int MAX_WANTED = 7;
 
   /** The others may well end the job without a keeper that has no room for its value. */
   private static final int CRAMPED_TICKS = 20;
@@ -50,6 +51,7 @@ final class Tenure {
 
   private final Context context;
   private final Store store;
+  private final Undecided undecided;
   private final Holder holder;
   private final Chain chain;
   private final Question question;
@@ -101,12 +103,14 @@ final class Tenure {
       Context context,
       Store store,
       Vault vault,
+      Undecided undecided,
       Holder holder,
       Chain chain,
       @Nullable Votes stored,
       boolean fresh) {
     this.context = context;
     this.store = store;
+    this.undecided = undecided;
     this.holder = holder;
     this.chain = chain;
     question = new Question(Statements.question(chain.id(), chain.epoch()), chain.committee());
@@ -162,6 +166,21 @@ final class Tenure {
 
   boolean hasStarted() {
     return started;
+  }
+
+  /** Whether the first asks are over, and have found no quorum that holds the job. */
+  boolean findsNoQuorum() {
+    return !started && ticks > EAGER_TICKS;
+  }
+
+  /** Whether a quorum is known to have held the job at some time. */
+  boolean hasSeenQuorum() {
+    return chain.epoch() > 0 || agreement.hasSeenQuorum();
+  }
+
+  /** Whether more keepers than may lie say that the job has ended, or has long moved on. */
+  boolean isSaidToBeOver() {
+    return movedOn.cardinality() > chain.committee().shape().lying();
   }
 
   /** Empty until this keeper has caught up. */
@@ -245,8 +264,7 @@ final class Tenure {
         !started
             && status() == Stand.Status.BLANK
             && ticks * TICK_MS > context.charter().getRetentionMs();
-    return chain.epoch() == 0
-        && !agreement.hasSeenQuorum()
+    return !hasSeenQuorum()
         && (tired || lacking.cardinality() > chain.committee().voters() - question.quorum());
   }
 
@@ -274,6 +292,16 @@ final class Tenure {
     } else {
       anteroom.receive(self, proposal);
     }
+  }
+
+  /** Puts an ending before the committee as it was first moved, with its account. */
+  void moveAgain(Motion motion) {
+    anteroom.receive(self, Proposal.newBuilder().setMotion(motion).build());
+  }
+
+  /** Takes a motion off this keeper's agenda. A lock on it stays. */
+  void withdraw(Hash motion) {
+    motions.remove(motion);
   }
 
   void receive(Identity from, Proposal proposal) {
@@ -432,6 +460,7 @@ final class Tenure {
   private void consider(int sender, Proposal proposal, boolean stored) {
     if (motions.add(sender, proposal, stored)) {
       Motion motion = proposal.getMotion();
+      undecided.note(chain.job(), motion);
       if (motion.hasCancellation() || (sender == self && !motion.hasSuccessor())) {
         // An end is waited for by a person, whatever hand-overs have been failing.
         viewTimer.reset();
@@ -446,15 +475,17 @@ final class Tenure {
   /** Asks for the motions that the stand names. One keeper at a time, as a value may be large. */
   private void want(int seat, Stand stand) {
     List<ByteString> wanted =
-        List.of(
-                stand.getHeld(),
-                stand.getPrepare().getMotion(),
-                stand.getCommit().getMotion(),
-                stand.getLock().getMotion(),
-                stand.getEntry().getLock().getMotion())
-            .stream()
+        Stream.concat(
+                Stream.of(
+                    stand.getHeld(),
+                    stand.getPrepare().getMotion(),
+                    stand.getCommit().getMotion(),
+                    stand.getLock().getMotion(),
+                    stand.getEntry().getLock().getMotion()),
+                stand.getUndecidedList().stream())
             .distinct()
             .filter(motion -> !motion.isEmpty() && agreement.motion(motion) == null)
+            .limit(MAX_WANTED)
             .filter(this::isTimeToAsk)
             .toList();
     if (!wanted.isEmpty()) {
@@ -548,6 +579,7 @@ final class Tenure {
     Stand stand =
         own.setChallenge(own.getChallenge() != 0 ? own.getChallenge() : leaveChallenge)
             .setHeld(anteroom.held())
+            .addAllUndecided(undecided.overdue(chain.id()).map(it -> it.hash().bytes()).toList())
             .setLeaving(leaving)
             .setForGood(leaveChallenge != 0)
             .setUnstoredBytes(unstoredBytes())

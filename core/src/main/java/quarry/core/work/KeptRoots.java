@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import quarry.core.facts.Provenance;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Rounds;
@@ -21,10 +22,12 @@ final class KeptRoots implements Roots {
   private final Rounds<KeptRoot> rounds = new Rounds<>(MESSAGES_PER_TICK);
   private final Map<Hash, KeptRoot> roots = new LinkedHashMap<>();
   private final Function<Job, KeptRoot> newRoot;
+  private final Provenance provenance;
   private final Runnable wake;
 
   /** Keepers call from inside their own events, so {@code wake} ends this one later. */
-  KeptRoots(Function<Job, KeptRoot> newRoot, Runnable wake) {
+  KeptRoots(Function<Job, KeptRoot> newRoot, Provenance provenance, Runnable wake) {
+    this.provenance = provenance;
     this.newRoot = newRoot;
     this.wake = wake;
   }
@@ -65,5 +68,10 @@ final class KeptRoots implements Roots {
   public Progress progress(Hash jobId) {
     KeptRoot root = roots.get(jobId);
     return root == null ? Progress.getDefaultInstance() : root.progress();
+  }
+
+  @Override
+  public boolean isDiscredited(Job job, Fact outcome) {
+    return provenance.isDiscredited(job, outcome);
   }
 }

@@ -23,4 +23,7 @@ public interface Roots {
   void drop(Hash jobId);
 
   Progress progress(Hash jobId);
+
+  /** Whether a verified outcome may rest on convicted members alone, and should be made again. */
+  boolean isDiscredited(Job job, Fact outcome);
 }

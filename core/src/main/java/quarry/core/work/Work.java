@@ -121,6 +121,7 @@ public final class Work {
     roots =
         new KeptRoots(
             job -> new KeptRoot(services, provenance, holdings::isAccepting, arrivals, job),
+            provenance,
             this::wake);
     offers = new Offers(services, holdings, roots, certifier, library, this::wake);
     lies.onShun(() -> env.clock().after(0, this::doubt));

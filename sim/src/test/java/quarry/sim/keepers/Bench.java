@@ -15,6 +15,7 @@ import quarry.core.blobs.Chunks;
 import quarry.core.client.Answer;
 import quarry.core.client.Client;
 import quarry.core.client.JobStatus;
+import quarry.core.client.NotFinal;
 import quarry.core.client.Submitted;
 import quarry.core.identity.Signatures;
 import quarry.core.keepers.Chain;
@@ -40,6 +41,9 @@ final class Bench {
 
   /** What the root of each job comes to, once the test has let it finish. */
   final Map<Hash, Outcome> outcomes = new HashMap<>();
+
+  /** Outcomes whose voters have all been convicted. */
+  final Set<Outcome> discredited = new HashSet<>();
 
   /** Every job that any keeper has ever had run. */
   final Set<Hash> ran = new HashSet<>();
@@ -173,6 +177,24 @@ final class Bench {
 
   void assertAnswer(Hash id, Station... via) {
     assertThat(end(id, via).outcome()).isEqualTo(Outcome.newBuilder().setValue(ANSWER).build());
+  }
+
+  /** Waits for an outcome that is not final, which must come in place of an end. */
+  NotFinal notFinal(Hash id, Station... via) {
+    JobStatus status = got(await(done -> client(via).result(id, 60_000, done), 75_000));
+    assertThat(status.chain().hasEnded()).as("%s has ended", id).isFalse();
+    assertThat(status.notFinal()).as(status.progress().getWaitReason()).isNotNull();
+    return status.notFinal();
+  }
+
+  /** The answer is given through every peer that is up, and marked as not final. */
+  void assertAnswerIsNotFinal(Hash id) {
+    assertThat(notFinal(id).outcome().getValue()).isEqualTo(ANSWER);
+    for (Station via : up()) {
+      JobStatus status = got(await(done -> laptop.client(List.of(via)).status(id, done), 10_000));
+      assertThat(status.notFinal()).as("through %s", via).isNotNull();
+      assertThat(status.chain().outcome()).isNull();
+    }
   }
 
   List<Station> keepersOf(Chain chain) {

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.keepers.Chain;
 import quarry.core.keepers.Shape;
+import quarry.model.Hash;
 import quarry.sim.world.Machine;
 import quarry.sim.world.SimDisk;
 
@@ -138,6 +139,11 @@ class LastFiveTest {
   @CsvSource({"5, 2, 0, 0", "5, 2, 0, 1", "6, 1, 2, 0", "8, 3, 0, 0", "8, 3, 0, 1"})
   void aBareQuorumOutlivesALaterBlackout(int members, int first, int second, int newcomers) {
     Bench bench = new Bench(1, members).start();
+    bench.assertAnswer(finishAfterLossesAndABlackout(bench, first, second, newcomers));
+  }
+
+  private static Hash finishAfterLossesAndABlackout(
+      Bench bench, int first, int second, int newcomers) {
     Chain job = bench.save();
     for (int losses : new int[] {first, second}) {
       bench.up().subList(0, losses).forEach(it -> it.machine.powerOff());
@@ -151,7 +157,7 @@ class LastFiveTest {
     rest.forEach(it -> it.machine.powerOff());
     rest.forEach(it -> it.machine.restart());
     bench.finish(job.id());
-    bench.assertAnswer(job.id());
+    return job.id();
   }
 
   /** Two go home early and the rest at night. In the morning any one of the five is missing. */
@@ -268,27 +274,22 @@ class LastFiveTest {
     assertThat(bench.seated(job.id()).epoch()).isZero();
   }
 
+  /** Three keepers cannot vacate a seat and still outlive a sleeper and a loss. */
   @Test
-  @ExpectedToFail(
-      value = "three keepers cannot vacate a seat and still outlive a sleeper and a loss",
-      withExceptions = AssertionError.class)
-  void threeMembersOutliveALossAndALaterBlackout() {
-    aBareQuorumOutlivesALaterBlackout(3, 1, 0, 0);
+  void threeMembersGiveTheValueAfterALossAndALaterBlackout() {
+    Bench bench = new Bench(1, 3).start();
+    bench.assertAnswerIsNotFinal(finishAfterLossesAndABlackout(bench, 1, 0, 0));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "four keepers that have lost one are three",
-      withExceptions = AssertionError.class)
-  void fourMembersOutliveTwoLossesInTurnAndALaterBlackout() {
-    aBareQuorumOutlivesALaterBlackout(4, 1, 1, 0);
+  void fourMembersGiveItAfterTwoLossesInTurnAndALaterBlackout() {
+    Bench bench = new Bench(1, 4).start();
+    bench.assertAnswerIsNotFinal(finishAfterLossesAndABlackout(bench, 1, 1, 0));
   }
 
+  /** One of the two sleepers has lost its seat, and too few are left to give it back. */
   @Test
-  @ExpectedToFail(
-      value = "one of the two sleepers has lost its seat, and too few are left to give it back",
-      withExceptions = AssertionError.class)
-  void fiveMembersOutliveTwoLossesWhileTwoSleep() {
+  void fiveMembersGiveItAfterTwoLossesWhileTwoSleep() {
     Bench bench = new Bench(1, 5).start();
     Chain job = bench.save();
     List<Station> sleepers = bench.stations.subList(3, 5);
@@ -297,20 +298,18 @@ class LastFiveTest {
     bench.stations.subList(0, 2).forEach(it -> it.machine.powerOff());
     sleepers.forEach(it -> it.machine.resume());
     bench.finish(job.id());
-    bench.assertAnswer(job.id());
+    bench.assertAnswerIsNotFinal(job.id());
   }
 
+  /** A restored keeper counts as lost, since another's disk may be an old image. */
   @Test
-  @ExpectedToFail(
-      value = "a restored keeper counts as lost, since another's disk may be an old image",
-      withExceptions = AssertionError.class)
-  void fiveMembersOutliveALossABackupAndABlackout() {
+  void fiveMembersGiveItAfterALossABackupAndABlackout() {
     Bench bench = new Bench(1, 5).start();
     Chain job = bench.save();
     Machine restored = bench.keepersOf(job).getLast().machine;
     restored.crash();
     restored.disk().restoreFiles(restored.disk().snapshot());
-    loseKeepersInABlackout(bench, job, 1);
+    bench.assertAnswerIsNotFinal(finishAfterABlackout(bench, job, 1));
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -360,10 +359,9 @@ class LastFiveTest {
 
   /** The three cannot tell this from one backup, beside two who are cut off and know of an end. */
   @Test
-  @ExpectedToFail("with five members, two lost keepers leave too few to catch up from")
-  void fiveMembersOutliveTwoLossesAndABlackout() {
+  void fiveMembersGiveTheValueAfterTwoLossesAndABlackout() {
     Bench bench = new Bench(1, 5).start();
-    loseKeepersInABlackout(bench, bench.save(), 2);
+    bench.assertAnswerIsNotFinal(finishAfterABlackout(bench, bench.save(), 2));
   }
 
   @Test
@@ -424,23 +422,37 @@ class LastFiveTest {
   }
 
   private static void loseKeepersInABlackout(Bench bench, Chain job, int losses) {
+    bench.assertAnswer(finishAfterABlackout(bench, job, losses));
+  }
+
+  private static Hash finishAfterABlackout(Bench bench, Chain job, int losses) {
     List<Station> lost = bench.keepersOf(job).subList(0, losses);
     bench.stations.forEach(station -> station.machine.powerOff());
     bench.stations.stream().filter(it -> !lost.contains(it)).forEach(it -> it.machine.restart());
     bench.finish(job.id());
-    bench.assertAnswer(job.id());
+    return job.id();
+  }
+
+  @Test
+  void eightMembersGiveTheValueAfterThreeSilentKeepersAndARestart() {
+    Bench bench = new Bench(1, 8).start();
+    bench.assertAnswerIsNotFinal(finishAfterThreeSilentKeepersAndARestart(bench));
   }
 
   /** A keeper cannot tell this from a backup of its disk, beside a liar that hides an end. */
   @Test
   @ExpectedToFail("with three of eight keepers silent at once, one that restarts cannot vote again")
-  void eightMembersOutliveThreeSilentKeepersAndARestart() {
+  void andMakeItFinal() {
     Bench bench = new Bench(1, 8).start();
+    bench.assertAnswer(finishAfterThreeSilentKeepersAndARestart(bench));
+  }
+
+  private static Hash finishAfterThreeSilentKeepersAndARestart(Bench bench) {
     Chain job = bench.save();
     bench.stations.subList(0, 3).forEach(station -> station.machine.powerOff());
     bench.stations.getLast().machine.crash();
     bench.stations.getLast().machine.restart();
     bench.finish(job.id());
-    bench.assertAnswer(job.id());
+    return job.id();
   }
 }

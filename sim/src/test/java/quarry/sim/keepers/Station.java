@@ -209,6 +209,11 @@ final class Station implements Program, Roots {
   }
 
   @Override
+  public boolean isDiscredited(Job job, Fact outcome) {
+    return bench.discredited.contains(outcome.getOutcome());
+  }
+
+  @Override
   public String toString() {
     return machine.toString();
   }

@@ -1,0 +1,144 @@
+package quarry.core.keepers;
+
+import com.google.protobuf.ByteString;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quarry.core.job.Job;
+import quarry.core.kernel.Disk;
+import quarry.model.Hash;
+import quarry.wire.Motion;
+import quarry.wire.Motion.KindCase;
+import quarry.wire.UndecidedEnds;
+
+/**
+ * Each running job's certified outcome and its owner's cancellation, while no committee has decided
+ * on them. Both prove themselves, so they are no votes, and any old copy of them is true. Those
+ * that wait for long go to disk, and outlast restarts and hand-overs.
+ */
+final class Undecided {
+  private static final String TABLE = "keeper_undecided_1";
+
+  /** A sound committee decides well within this time, so it costs that no write. */
+  private static final long OVERDUE_MS = 5_000;
+
+  /** An ending, with the time since which this peer has had it in this run. */
+  record Waiting(Motion motion, Hash hash, long sinceMs, boolean isOverdue) {}
+
+  private final Context context;
+  private final Store store;
+  private final Vault vault;
+  private final Map<Hash, Map<KindCase, Waiting>> byJob = new HashMap<>();
+
+  Undecided(Context context, Store store, Vault vault) {
+    this.context = context;
+    this.store = store;
+    this.vault = vault;
+  }
+
+  /** After the store has loaded. */
+  void start() {
+    for (ByteString key : context.env().disk().keys(TABLE)) {
+      Hash id = Hash.from(key);
+      UndecidedEnds row = Store.read(context.env(), TABLE, key, UndecidedEnds.parser());
+      Entry entry = store.find(id);
+      if (row == null || entry == null || entry.hasEnded()) {
+        write(id);
+      } else {
+        row.getMotionsList().forEach(motion -> put(id, waiting(motion, true)));
+      }
+    }
+  }
+
+  /** Takes note of a verified motion, if it is the job's first outcome or cancellation. */
+  void note(Job job, Motion motion) {
+    boolean provesItself =
+        motion.hasCancellation()
+            || (motion.hasOutcome() && !context.roots().isDiscredited(job, motion.getOutcome()));
+    if (provesItself && !of(job.id()).containsKey(motion.getKindCase())) {
+      Waiting waiting = waiting(motion, false);
+      put(job.id(), waiting);
+      Hash id = job.id();
+      KindCase kind = motion.getKindCase();
+      context.env().clock().after(OVERDUE_MS, () -> keep(id, kind));
+    }
+  }
+
+  /** The endings that have waited for long. */
+  Stream<Waiting> overdue(Hash id) {
+    return of(id).values().stream().filter(Waiting::isOverdue);
+  }
+
+  /** The overdue outcome, if the bytes of its value are on this disk. */
+  @Nullable Waiting outcome(Hash id) {
+    Waiting waiting = of(id).get(KindCase.OUTCOME);
+    return waiting != null
+            && waiting.isOverdue()
+            && vault.has(id, Vault.payloadsOf(waiting.motion()))
+        ? waiting
+        : null;
+  }
+
+  boolean isCancelling(Hash id) {
+    return overdue(id).anyMatch(waiting -> waiting.motion().hasCancellation());
+  }
+
+  /** Drops the overdue outcome, and returns it, if it may rest on convicted members alone. */
+  @Nullable Waiting dropDiscredited(Job job) {
+    Waiting waiting = of(job.id()).get(KindCase.OUTCOME);
+    if (waiting == null
+        || !waiting.isOverdue()
+        || !context.roots().isDiscredited(job, waiting.motion().getOutcome())) {
+      return null;
+    }
+    of(job.id()).remove(KindCase.OUTCOME);
+    write(job.id());
+    context.env().monitor().event("keepers_outcomes_discredited", job.id().toString());
+    return waiting;
+  }
+
+  /** For when the job's end is on disk, or the job is dropped. */
+  void forget(Hash id) {
+    boolean isOnDisk = overdue(id).findAny().isPresent();
+    byJob.remove(id);
+    if (isOnDisk) {
+      write(id);
+    }
+  }
+
+  private void keep(Hash id, KindCase kind) {
+    Waiting waiting = of(id).get(kind);
+    if (waiting != null && store.rank(id) != Chain.ENDED) {
+      put(id, new Waiting(waiting.motion(), waiting.hash(), waiting.sinceMs(), true));
+      write(id);
+      context.env().monitor().event("keepers_ends_overdue", id.toString());
+    }
+  }
+
+  private Waiting waiting(Motion motion, boolean isOverdue) {
+    return new Waiting(motion, Statements.motion(motion), context.nowMs(), isOverdue);
+  }
+
+  private Map<KindCase, Waiting> of(Hash id) {
+    return byJob.getOrDefault(id, Map.of());
+  }
+
+  private void put(Hash id, Waiting waiting) {
+    byJob
+        .computeIfAbsent(id, _ -> new EnumMap<>(KindCase.class))
+        .put(waiting.motion().getKindCase(), waiting);
+  }
+
+  /** If the write fails, a restart costs the work again, or the owner has to cancel again. */
+  private void write(Hash id) {
+    List<Motion> motions = overdue(id).map(Waiting::motion).toList();
+    ByteString row =
+        motions.isEmpty()
+            ? null
+            : UndecidedEnds.newBuilder().addAllMotions(motions).build().toByteString();
+    context.env().disk().write(List.of(new Disk.Change(TABLE, id.bytes(), row)), _ -> {});
+  }
+}
