@@ -40,6 +40,7 @@ final class Gateway {
   private final Custody custody;
   private final Courier courier;
   private final Bailiff bailiff;
+  private final ReturnedEnds returnedEnds;
   private final Map<OwnerId, Integer> callsByOwner = new HashMap<>();
   private final Map<Long, Canvass> canvasses = new HashMap<>();
   private final Map<Long, ListInquiry> lists = new HashMap<>();
@@ -53,13 +54,20 @@ final class Gateway {
   private int calls;
 
   Gateway(
-      Context context, Store store, Door door, Custody custody, Courier courier, Bailiff bailiff) {
+      Context context,
+      Store store,
+      Door door,
+      Custody custody,
+      Courier courier,
+      Bailiff bailiff,
+      ReturnedEnds returnedEnds) {
     this.context = context;
     this.store = store;
     this.door = door;
     this.custody = custody;
     this.courier = courier;
     this.bailiff = bailiff;
+    this.returnedEnds = returnedEnds;
   }
 
   void serve(Identity client, ClientRequest request, Consumer<ClientReply> reply) {
@@ -89,6 +97,10 @@ final class Gateway {
         case GET_CHUNK -> getChunk(request.getGetChunk(), call);
         case GET_ARREARS -> bailiff.serve(request.getGetArrears(), call);
         case LIST_RIVALS -> listRivals(call);
+        case HAND_BACK -> {
+          returnedEnds.take(request.getHandBack());
+          call.answer(ClientReply.newBuilder());
+        }
         case LIST_LIES, KIND_NOT_SET ->
             throw new Malformed("this peer does not know that kind of request");
       }

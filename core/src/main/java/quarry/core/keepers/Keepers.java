@@ -85,7 +85,15 @@ public final class Keepers {
     exchange = new Exchange(context, store, index, door, custody, this::listed, this::declined);
     repair = new Repair(context, store, tokens, custody, exchange);
     bailiff = new Bailiff(context, custody, repair);
-    gateway = new Gateway(context, store, door, custody, courier, bailiff);
+    gateway =
+        new Gateway(
+            context,
+            store,
+            door,
+            custody,
+            courier,
+            bailiff,
+            new ReturnedEnds(context, store, vault, custody));
   }
 
   public void start() {
