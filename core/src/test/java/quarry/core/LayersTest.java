@@ -20,6 +20,7 @@ class LayersTest {
           "identity",
           "job",
           "kernel",
+          "transport",
           "members",
           "transfer",
           "blobs",

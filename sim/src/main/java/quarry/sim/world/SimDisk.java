@@ -10,12 +10,14 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import quarry.core.kernel.Disk;
+import quarry.core.transport.DefaultCaps;
 
 /** A machine's disk. A write takes a few milliseconds to sync, and nothing sees it until then. */
 public final class SimDisk implements Disk {
   private static final long MIN_SYNC_US = 500;
   private static final long MAX_SYNC_US = 5000;
   private static final long BYTES_PER_US = 200;
+  private static final long NO_QUOTA = Long.MAX_VALUE;
 
   /** The contents at one moment. */
   public static final class Snapshot {
@@ -41,6 +43,8 @@ public final class SimDisk implements Disk {
   private boolean stampless;
   private boolean hung;
   private long lineage;
+  private long usedBytes;
+  private long quotaBytes = NO_QUOTA;
 
   SimDisk(Machine machine, RandomGenerator random) {
     this.machine = machine;
@@ -89,12 +93,27 @@ public final class SimDisk implements Disk {
 
   @Override
   public boolean hasRoom() {
-    return !full;
+    return !full && spareBytes() >= 0;
   }
 
   @Override
   public long freeBytes() {
-    return payloads.roomBytes();
+    return quotaBytes == NO_QUOTA ? payloads.roomBytes() : quotaBytes - usedBytes;
+  }
+
+  /** Of the tables' values. */
+  public long usedBytes() {
+    return usedBytes;
+  }
+
+  /** A write that would grow the tables beyond it fails. */
+  public void setQuotaBytes(long quotaBytes) {
+    this.quotaBytes = quotaBytes;
+  }
+
+  /** What the tables leave for payloads, beside the reserve. */
+  public long spareBytes() {
+    return quotaBytes / 100 * (100 - DefaultCaps.RESERVED_DISK_PERCENT) - usedBytes;
   }
 
   @Override
@@ -132,6 +151,11 @@ public final class SimDisk implements Disk {
       throw new IllegalStateException(machine + " is running");
     }
     tables = copy(snapshot.tables);
+    usedBytes =
+        tables.values().stream()
+            .flatMap(rows -> rows.values().stream())
+            .mapToLong(SimDisk::size)
+            .sum();
     lineage = snapshot.lineage;
     payloads.loseAll();
   }
@@ -178,7 +202,13 @@ public final class SimDisk implements Disk {
     if (full && changes.stream().anyMatch(change -> change.value() != null)) {
       return false;
     }
+    long growth =
+        changes.stream().mapToLong(it -> size(it.value()) - size(get(it.table(), it.key()))).sum();
+    if (growth > 0 && growth > quotaBytes - usedBytes) {
+      return false;
+    }
     for (Change change : changes) {
+      usedBytes += size(change.value()) - size(get(change.table(), change.key()));
       Map<ByteString, ByteString> rows =
           tables.computeIfAbsent(
               change.table(), _ -> new TreeMap<>(ByteString.unsignedLexicographicalComparator()));
@@ -189,6 +219,10 @@ public final class SimDisk implements Disk {
       }
     }
     return true;
+  }
+
+  private static long size(@Nullable ByteString value) {
+    return value == null ? 0 : value.size();
   }
 
   private static Map<String, SortedMap<ByteString, ByteString>> copy(
