@@ -5,9 +5,10 @@ import codecs
 import json
 import os
 import zipfile
-from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import Future
 from decimal import Decimal
-from enum import Enum
+from numbers import Number
 from pathlib import Path
 from urllib.parse import unquote
 
@@ -129,9 +130,15 @@ def _argument(value: object) -> str:
     if isinstance(value, str):
         # An enum that is a string prints as its class and name.
         return str.__str__(value)
-    if value is None or isinstance(value, bytes | bytearray | Enum | Mapping | Set):
-        raise TypeError(f"a job's argument is a number, a string or a flat list, and not {value!r}")
-    return str(value)
+    if isinstance(value, Number):
+        return str(value)
+    if isinstance(value, os.PathLike):
+        return os.fsdecode(value)
+    # What any other object prints is a description of it, which may leave any part out.
+    advice = "; pass its result(), or its id" if isinstance(value, Future) else ""
+    raise TypeError(
+        f"a job's argument is a number, a string or a flat list, and not {value!r}{advice}"
+    )
 
 
 def _plain(value: object) -> object:

@@ -48,6 +48,7 @@ import quarry.cli.volunteer.ServiceCommand;
 import quarry.cli.volunteer.VolunteerCommand;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
+import quarry.peer.volunteer.Platform;
 
 /** The quarry command. */
 @Command(
@@ -66,7 +67,9 @@ public final class Quarry {
 
   public static void main(String[] args) {
     Startup.ownProcess();
-    System.exit(run(utf8(System.out), utf8(System.err), args));
+    boolean isWindows = Platform.current() == Platform.WINDOWS;
+    String[] typed = isWindows ? WindowsArguments.read(Quarry.class.getName()) : args;
+    System.exit(run(utf8(System.out), utf8(System.err), typed));
   }
 
   /** JSON is UTF-8 whatever the locale is. */
