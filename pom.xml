@@ -209,6 +209,8 @@
             <argLine>${test.tuning} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:-OmitStackTraceInFastThrow</argLine>
             <systemPropertyVariables>
               <quarry.root>${maven.multiModuleProjectDirectory}</quarry.root>
+              <!-- A client that remembers ends would hide a lost or changed one from a test. -->
+              <quarry.seen>off</quarry.seen>
             </systemPropertyVariables>
           </configuration>
         </plugin>

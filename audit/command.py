@@ -9,6 +9,9 @@ from typing import Any
 QUARRY = os.environ.get("QUARRY", str(Path(__file__).resolve().parent.parent / "quarry"))
 HUNG_AFTER_S = 400
 
+# A client that remembers the ends it has seen would hide a changed or lost one from the judge.
+os.environ["QUARRY_JAVA_OPTS"] = os.environ.get("QUARRY_JAVA_OPTS", "") + " -Dquarry.seen=off"
+
 
 def attempt(verb: str, *words: object) -> tuple[int, dict[str, Any], str]:
     """Returns the exit status, the reply and standard error. A command that hangs is killed."""

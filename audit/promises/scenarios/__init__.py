@@ -63,6 +63,7 @@ from audit.promises.scenarios.members import (
     revoke_busy,
     revoke_researcher,
 )
+from audit.promises.scenarios.memory import all_restored
 from audit.promises.scenarios.neighbours import comb, glutton, heavy, overflow, rivals, snoop
 from audit.promises.scenarios.networks import (
     bridge,
@@ -87,7 +88,14 @@ EXTRA: Scenarios = [long_idle, needle, wake, lids, flapping, bridge, star, sieve
 EXTRA += [clocks, wrong_date, full_restart, large, setback, stranded, flood, night, late_night]
 EXTRA += [curfew, rot, cramped, no_room, shutdown, amnesia, queued_retry, stubborn]
 EXTRA += [crowded, exodus, desertion, slow_leave, slow_desertion, last_five, forgetful]
-EXTRA += [leave_and_crash, second_leave, emptied_cancel, restored_cancel, faded_cancel]
+EXTRA += [
+    leave_and_crash,
+    second_leave,
+    emptied_cancel,
+    restored_cancel,
+    faded_cancel,
+    all_restored,
+]
 EXTRA += [evictions, cached_inputs, overfill, locked, roomless]
 EXTRA += [revoke, revoke_busy, revoke_researcher, renewal, new_contacts]
 EXTRA += [snoop, overflow, glutton, comb, rivals, heavy]

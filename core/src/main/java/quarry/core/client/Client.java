@@ -50,16 +50,31 @@ public final class Client {
   private final Clock clock;
   private final Dates dates;
   private final RandomGenerator random;
+  private final SeenEnds ends;
+  private final GivenNames names;
   private long saveLimitMs = Errand.LIMIT_MS;
 
+  /** A client with no {@link Memory}, which reports only what the grid says now. */
   public Client(
       Signer signer, Trust trust, Gateways gateways, Clock clock, RandomGenerator random) {
+    this(signer, trust, gateways, Memory.NONE, clock, random);
+  }
+
+  public Client(
+      Signer signer,
+      Trust trust,
+      Gateways gateways,
+      Memory memory,
+      Clock clock,
+      RandomGenerator random) {
     this.signer = signer;
     this.trust = trust;
     this.rotation = new Rotation(gateways, clock);
     this.clock = clock;
     this.dates = new Dates(clock);
     this.random = random;
+    names = new GivenNames(memory, trust);
+    ends = new SeenEnds(memory, trust, rotation, this::askGrid);
   }
 
   /** Takes the time that the user has already waited out of later submissions' 10 seconds. */
@@ -197,7 +212,9 @@ public final class Client {
 
   /** This member's jobs, the newest first. The cards are verified; the states are as reported. */
   public void list(Consumer<Answer<List<JobListing>>> done) {
-    list(ListPart.getDefaultInstance(), done);
+    list(
+        ListPart.getDefaultInstance(),
+        answer -> answer.then(done, jobs -> ends.correct(jobs, done)));
   }
 
   private void list(ListPart first, Consumer<Answer<List<JobListing>>> done) {
@@ -219,21 +236,17 @@ public final class Client {
       clock.after(0, () -> done.accept(new Answer.Got<>(Hash.fromHex(wanted))));
       return;
     }
-    list(
-        ListPart.newBuilder().setMatching(wanted).build(),
-        answer -> {
-          Answer<Hash> found =
-              switch (answer) {
-                case Answer.Got<List<JobListing>> got -> pick(wanted, got.value());
-                case Answer.Refused<List<JobListing>> no -> new Answer.Refused<>(no.reason());
-                case Answer.Unknown<List<JobListing>> no -> new Answer.Unknown<>(no.reason());
-              };
+    Consumer<Answer<Hash>> explain =
+        found -> {
           boolean isMistyped = Hash.isHex(wanted) && !(found instanceof Answer.Got);
           done.accept(
               isMistyped
                   ? new Answer.Refused<>(mistyped(wanted) + ". No peer in reach lists it as a name")
                   : found);
-        });
+        };
+    list(
+        ListPart.newBuilder().setMatching(wanted).build(),
+        answer -> answer.then(explain, jobs -> pick(wanted, jobs, explain)));
   }
 
   /** The live peers, as one gateway reports them. */
@@ -343,7 +356,15 @@ public final class Client {
       refuse(e, done);
       return;
     }
-    begin.accept(new Saving(rotation, trust, dates, chain, chunks, done));
+    Consumer<Submitted> remember =
+        outcome -> {
+          if (outcome instanceof Submitted.Saved) {
+            names.give(record.getCard(), () -> done.accept(outcome));
+          } else {
+            done.accept(outcome);
+          }
+        };
+    begin.accept(new Saving(rotation, trust, dates, chain, chunks, remember));
   }
 
   private void refuse(Malformed why, Consumer<Submitted> done) {
@@ -356,24 +377,44 @@ public final class Client {
       clock.after(0, () -> done.accept(new Answer.Refused<>(mistyped(id.hex()))));
       return;
     }
-    long boundedMs = Math.clamp(waitMs, 0, LONGEST_WAIT_MS);
-    new Following(rotation, trust, signer.identity().owner(), request, boundedMs, done)
-        .start(Errand.LIMIT_MS);
+    ends.follow(request, Math.clamp(waitMs, 0, LONGEST_WAIT_MS), done);
+  }
+
+  private void askGrid(
+      ClientRequest.Find request, long waitMs, long limitMs, Consumer<Answer<JobStatus>> done) {
+    new Following(rotation, trust, signer.identity().owner(), request, waitMs, done).start(limitMs);
   }
 
   private static String mistyped(String id) {
     return "no job can have the ID " + id + ": check it for a mistyped digit";
   }
 
-  private static Answer<Hash> pick(String wanted, List<JobListing> newestFirst) {
-    List<JobCard.Body> cards = newestFirst.stream().map(job -> job.getCard().getBody()).toList();
-    for (JobCard.Body card : cards) {
-      if (ListParts.isNamed(card, wanted)) {
-        return new Answer.Got<>(Hash.from(card.getJobId()));
-      }
-    }
+  private void pick(String wanted, List<JobListing> newestFirst, Consumer<Answer<Hash>> done) {
+    JobCard listed =
+        newestFirst.stream()
+            .map(JobListing::getCard)
+            .filter(card -> ListParts.isNamed(card.getBody(), wanted))
+            .findFirst()
+            .orElse(null);
+    names.newest(
+        wanted,
+        listed,
+        answer ->
+            answer.then(
+                done,
+                named ->
+                    done.accept(
+                        named.hasBody()
+                            ? new Answer.Got<>(Hash.from(named.getBody().getJobId()))
+                            : pickByStartOfId(wanted, newestFirst))));
+  }
+
+  private static Answer<Hash> pickByStartOfId(String wanted, List<JobListing> jobs) {
     List<JobCard.Body> ids =
-        cards.stream().filter(it -> ListParts.startsItsId(it, wanted)).toList();
+        jobs.stream()
+            .map(job -> job.getCard().getBody())
+            .filter(it -> ListParts.startsItsId(it, wanted))
+            .toList();
     if (ids.size() == 1) {
       return new Answer.Got<>(Hash.from(ids.getFirst().getJobId()));
     }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.client.Answer;
 import quarry.core.client.Client;
 import quarry.core.client.JobStatus;
+import quarry.core.client.Memory;
 import quarry.core.client.Submitted;
 import quarry.core.facts.Conviction;
 import quarry.core.identity.OwnerId;
@@ -44,6 +45,9 @@ import quarry.wire.Submission;
  * GridException}, within about ten seconds.
  */
 public final class GridClient implements AutoCloseable {
+  /** Off only for those who judge the grid itself: see journal/profile-memory.md. */
+  private static final boolean REMEMBERS = !"off".equals(System.getProperty("quarry.seen"));
+
   private final ClientLoop loop = new ClientLoop();
   private final Transport connections;
   private final Client client;
@@ -54,24 +58,28 @@ public final class GridClient implements AutoCloseable {
    * those too, and remembers them in the profile.
    */
   public GridClient(Profile profile, List<Contact> gateways) {
-    this(profile, loop -> new Connections(profile, gateways, loop));
+    this(profile, loop -> new Connections(profile, gateways, loop), REMEMBERS);
     loop.execute(new KnownPeers(profile, client, loop, connections::learn)::start);
   }
 
-  /** Uses these gateways and no others. */
+  /** Uses these gateways and no others, and reports what they say whatever the profile has seen. */
   public static GridClient only(Profile profile, List<Contact> gateways) {
-    return new GridClient(profile, loop -> new Connections(profile, gateways, loop));
+    return new GridClient(profile, loop -> new Connections(profile, gateways, loop), false);
   }
 
   /** Uses a peer in this process as its only gateway, which saves every handshake. */
   public static GridClient inside(Profile profile, Daemon daemon) {
-    return new GridClient(profile, loop -> new OwnPeer(profile.identity(), daemon, loop));
+    return new GridClient(
+        profile, loop -> new OwnPeer(profile.identity(), daemon, loop), REMEMBERS);
   }
 
-  private GridClient(Profile profile, Function<Executor, Transport> transport) {
+  private GridClient(Profile profile, Function<Executor, Transport> transport, boolean remembers) {
     self = profile.identity().owner();
     connections = transport.apply(loop);
-    client = new Client(profile.signer(), profile.trust(), connections, loop, new SecureRandom());
+    Memory memory = remembers ? new FolderMemory(profile.folder(), loop) : Memory.NONE;
+    client =
+        new Client(
+            profile.signer(), profile.trust(), connections, memory, loop, new SecureRandom());
   }
 
   /** Dials the two gateways that a submission needs, while the caller compiles the job. */

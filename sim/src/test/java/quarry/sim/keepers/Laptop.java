@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import quarry.core.client.Client;
 import quarry.core.client.Gateways;
+import quarry.core.client.Memory;
 import quarry.core.kernel.Env;
 import quarry.sim.world.Machine;
 import quarry.sim.world.SimNetwork;
@@ -17,6 +18,9 @@ final class Laptop {
 
   /** A gateway that it reaches without crossing that gateway's slow link. */
   Station ownPeer;
+
+  /** None by default, so that a test sees what the grid itself says. */
+  Memory memory = Memory.NONE;
 
   private final SimNetwork network;
   private final SlowLink slowLink;
@@ -51,7 +55,7 @@ final class Laptop {
           }
         };
     Env env = machine.env();
-    return new Client(env.signer(), env.trust(), gateways, env.clock(), env.random());
+    return new Client(env.signer(), env.trust(), gateways, memory, env.clock(), env.random());
   }
 
   void call(Station gateway, ClientRequest request, Consumer<ClientReply> reply) {

@@ -1,0 +1,76 @@
+package quarry.core.client;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.core.identity.Trust;
+import quarry.core.keepers.Statements;
+import quarry.model.Hash;
+import quarry.model.Hasher;
+import quarry.model.Incoming;
+import quarry.model.Malformed;
+import quarry.wire.JobCard;
+
+/**
+ * Keeps a name from going back to an older job. The grid's list may lack its newest line for a
+ * while, so the profile remembers the card of the newest job that it saved or found by each name.
+ */
+final class GivenNames {
+  private final Memory memory;
+  private final Trust trust;
+
+  GivenNames(Memory memory, Trust trust) {
+    this.memory = memory;
+    this.trust = trust;
+  }
+
+  /** For a job that is saved, whether or not its name can be remembered. */
+  void give(JobCard card, Runnable then) {
+    if (card.getBody().getName().isEmpty()) {
+      then.run();
+    } else {
+      newest(card.getBody().getName(), card, _ -> then.run());
+    }
+  }
+
+  /** The newer of the offered card and the remembered one, or the default card if neither is. */
+  void newest(String name, @Nullable JobCard offered, Consumer<Answer<JobCard>> done) {
+    Hash key = Hasher.of("name 1").add(ByteString.copyFromUtf8(name)).hash();
+    memory.read(key, read -> read.then(done, stored -> settle(key, stored, offered, done)));
+  }
+
+  private void settle(
+      Hash key, ByteString stored, @Nullable JobCard offered, Consumer<Answer<JobCard>> done) {
+    JobCard known = decode(stored);
+    if (offered == null || offered.getBody().getCreatedMs() <= known.getBody().getCreatedMs()) {
+      done.accept(new Answer.Got<>(offered != null && !known.hasBody() ? offered : known));
+      return;
+    }
+    ByteString value = offered.toByteString();
+    memory.compareAndSet(
+        key,
+        stored,
+        value,
+        set -> {
+          if (set instanceof Answer.Got<ByteString>(ByteString latest) && !latest.equals(value)) {
+            settle(key, latest, offered, done);
+          } else {
+            done.accept(new Answer.Got<>(offered));
+          }
+        });
+  }
+
+  /** The default card if nothing is stored, or it is damaged or of another cooperative. */
+  private JobCard decode(ByteString stored) {
+    try {
+      JobCard card = Incoming.parse(JobCard.parser(), stored);
+      if (card.hasBody()) {
+        trust.signatures().signer(Statements.card(card.getBody()), card.getSignature());
+      }
+      return card;
+    } catch (InvalidProtocolBufferException | Malformed damaged) {
+      return JobCard.getDefaultInstance();
+    }
+  }
+}

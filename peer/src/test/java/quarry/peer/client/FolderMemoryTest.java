@@ -1,0 +1,64 @@
+package quarry.peer.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.core.client.Answer;
+import quarry.model.Hash;
+
+class FolderMemoryTest {
+  private static final Hash KEY = new Hash(1, 2, 3, 4);
+
+  @TempDir Path profile;
+
+  @Test
+  void ofClientsThatRaceAllGetTheFirstValue() {
+    List<CompletableFuture<Answer<ByteString>>> racing =
+        IntStream.range(0, 20).mapToObj(i -> setIfAbsent("value " + i)).toList();
+    Answer<ByteString> first = new Answer.Got<>(ByteString.copyFromUtf8("value 0"));
+    assertThat(racing).map(CompletableFuture::join).containsOnly(first);
+    assertThat(read()).isEqualTo(first);
+  }
+
+  @Test
+  void aMissingFileIsEmptyAndAnUnreadableOneIsNot() throws IOException {
+    assertThat(read()).isEqualTo(new Answer.Got<>(ByteString.EMPTY));
+    Files.createDirectories(file());
+    assertThat(read()).isInstanceOf(Answer.Unknown.class);
+    assertThat(setIfAbsent("value").join()).isInstanceOf(Answer.Unknown.class);
+  }
+
+  @Test
+  void aReadThatHangsGivesNoAnswer() throws IOException, InterruptedException {
+    Files.createDirectories(file().getParent());
+    assertThat(new ProcessBuilder("mkfifo", file().toString()).start().waitFor()).isZero();
+    assertThat(read()).isInstanceOf(Answer.Unknown.class).asString().contains("does not answer");
+    // A writer frees the thread that waits for one.
+    Files.write(file(), new byte[0]);
+  }
+
+  private Path file() {
+    return profile.resolve(FolderMemory.FOLDER_NAME).resolve(KEY.hex() + ".1");
+  }
+
+  private CompletableFuture<Answer<ByteString>> setIfAbsent(String value) {
+    CompletableFuture<Answer<ByteString>> done = new CompletableFuture<>();
+    new FolderMemory(profile, Runnable::run)
+        .compareAndSet(KEY, ByteString.EMPTY, ByteString.copyFromUtf8(value), done::complete);
+    return done;
+  }
+
+  private Answer<ByteString> read() {
+    CompletableFuture<Answer<ByteString>> done = new CompletableFuture<>();
+    new FolderMemory(profile, Runnable::run).read(KEY, done::complete);
+    return done.join();
+  }
+}
