@@ -22,7 +22,7 @@ public final class ProfileOption {
     return UserFolders.profile();
   }
 
-  public Path existingFolder() {
+  public Path existingFolder() throws IOException {
     if (!Profile.exists(folder())) {
       throw Problem.usage(
           folder()

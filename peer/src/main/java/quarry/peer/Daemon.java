@@ -24,6 +24,7 @@ import quarry.peer.disk.NativeSha256;
 import quarry.peer.disk.PayloadFiles;
 import quarry.peer.disk.SqliteDisk;
 import quarry.peer.keys.Address;
+import quarry.peer.keys.DiskWait;
 import quarry.peer.keys.Profile;
 import quarry.peer.net.Host;
 import quarry.peer.net.Limits;
@@ -116,8 +117,9 @@ public final class Daemon implements AutoCloseable {
   public static Daemon start(Path folder, DaemonOptions options) throws IOException {
     Profile profile = Profile.open(folder);
     FolderLock lock = FolderLock.acquire(folder);
-    Metrics metrics = new Metrics(new EventLog(folder));
-    Deque<AutoCloseable> parts = new ArrayDeque<>(List.of(lock));
+    EventLog log = new EventLog(folder);
+    Metrics metrics = new Metrics(log);
+    Deque<AutoCloseable> parts = new ArrayDeque<>(List.of(log, lock));
     Daemon daemon;
     try {
       daemon = new Daemon(profile, options, metrics, parts);
@@ -165,6 +167,11 @@ public final class Daemon implements AutoCloseable {
     return loop.call(() -> function.apply(peer));
   }
 
+  /** The same for a reply, which must not wait for a thread that hangs in a read of the disk. */
+  public <T> T ask(Function<Peer, T> function) throws IOException {
+    return DiskWait.get(DiskWait.FOR_A_REPLY, profile.folder(), () -> call(function));
+  }
+
   /** Runs the action on the peer's thread, and does not wait. */
   public void execute(Consumer<Peer> action) {
     loop.execute(() -> action.accept(peer));
@@ -172,12 +179,12 @@ public final class Daemon implements AutoCloseable {
 
   /**
    * Blocks until the peer has stopped, and makes SIGTERM and Ctrl-C stop it gracefully. Returns
-   * whether it stopped only because its database is damaged, and should be started again.
+   * whether it stopped only to open its database afresh, and should be started again.
    */
   public boolean runUntilStopped() {
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     stopped.join();
-    return stopWanted.getCount() > 0 && disk.isDamaged();
+    return stopWanted.getCount() > 0 && disk.needsReopening();
   }
 
   /** Hands over loans and jobs, and stops. */
@@ -191,9 +198,9 @@ public final class Daemon implements AutoCloseable {
     try {
       do {
         loop.guard(this::tick);
-        if (disk.isDamaged()) {
+        if (disk.needsReopening()) {
           // It can hand nothing over, and to the others this is a crash.
-          metrics.event("peer_stopped", "its database is damaged");
+          metrics.event("peer_stopped", "its database has to be opened again");
           return;
         }
       } while (!awaits(stopWanted, 1));
@@ -238,6 +245,7 @@ public final class Daemon implements AutoCloseable {
       loop.execute(() -> hosted.apply(next));
     }
     payloadDisk.setQuotaBytes(disk.spareBytes());
+    payloadDisk.tick();
     metrics.gauge("peer_slots", next.slots());
     warnings.note(status.getWarningsList(), warning -> metrics.event("peer_warnings", warning));
     try {
@@ -256,6 +264,7 @@ public final class Daemon implements AutoCloseable {
         }
       }
       if (hosted.charter().getBody().getSerial() > profile.charter().getBody().getSerial()) {
+        profile.requirePresent();
         profile.adopt(hosted.charter());
       }
       volunteer.saveIfDue();

@@ -15,11 +15,13 @@ import quarry.peer.client.KnownPeers;
 import quarry.peer.client.Ticket;
 import quarry.peer.disk.FolderLock;
 import quarry.peer.disk.PayloadFiles;
+import quarry.peer.disk.SetAside;
 import quarry.peer.disk.SqliteDisk;
 import quarry.peer.disk.Stamps;
 import quarry.peer.http.Access;
 import quarry.peer.http.Retries;
 import quarry.peer.http.WebServer;
+import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
 import quarry.peer.keys.Profile;
 import quarry.peer.volunteer.Controls;
@@ -36,8 +38,6 @@ public final class DataFolder {
           SqliteDisk.FILE_NAME,
           SqliteDisk.FILE_NAME + "-wal",
           SqliteDisk.FILE_NAME + "-shm",
-          SqliteDisk.DAMAGED_FILE_NAME,
-          SqliteDisk.DAMAGED_FILE_NAME + "-wal",
           EventLog.FILE_NAME,
           EventLog.OLDER_FILE_NAME,
           Volunteer.STATUS_FILE_NAME,
@@ -70,7 +70,7 @@ public final class DataFolder {
   /** Why the last peer could not start, if it could not. */
   public static Optional<String> startFailure(Path folder) throws IOException {
     Path file = folder.resolve(START_FAILURE_NAME);
-    return Files.exists(file) ? Optional.of(PrivateFiles.read(file)) : Optional.empty();
+    return Presence.exists(file) ? Optional.of(PrivateFiles.read(file)) : Optional.empty();
   }
 
   public static void clearStartFailure(Path folder) throws IOException {
@@ -128,6 +128,7 @@ public final class DataFolder {
    */
   public static List<String> erase(Path folder) throws IOException {
     List<String> names = new ArrayList<>(PEER_FILE_NAMES);
+    SetAside.files(folder).forEach(file -> names.add(String.valueOf(file.getFileName())));
     names.addAll(Profile.FILE_NAMES);
     for (String name :
         List.of(

@@ -5,10 +5,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
-/** A peer's events, one a line, in two files of bounded size. */
-public final class EventLog implements Consumer<Metrics.Event> {
+/**
+ * A peer's events, one a line, in two files of bounded size. A thread of its own writes them, since
+ * the event may be that the disk hangs.
+ */
+public final class EventLog implements Consumer<Metrics.Event>, AutoCloseable {
   public static final String FILE_NAME = "peer.log";
   static final String OLDER_FILE_NAME = "peer.log.1";
   static final long MAX_FILE_BYTES = 1 << 20;
@@ -16,10 +23,22 @@ public final class EventLog implements Consumer<Metrics.Event> {
   /** So that a flood can neither keep the disk busy nor wipe the log in a moment. */
   private static final int MAX_LINES_PER_SECOND = 50;
 
+  private static final int MAX_WAITING_LINES = 1024;
+  private static final long LAST_LINES_S = 5;
+
   private final Path file;
+  private final AtomicLong linesLost = new AtomicLong();
+  private final ThreadPoolExecutor writer =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          30,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(MAX_WAITING_LINES),
+          Thread.ofPlatform().daemon().name("quarry-log").factory(),
+          (_, _) -> linesLost.incrementAndGet());
   private long second;
   private int linesThisSecond;
-  private long linesLost;
 
   EventLog(Path folder) {
     file = folder.resolve(FILE_NAME);
@@ -30,19 +49,30 @@ public final class EventLog implements Consumer<Metrics.Event> {
     linesThisSecond = event.time().getEpochSecond() == second ? linesThisSecond + 1 : 1;
     second = event.time().getEpochSecond();
     if (linesThisSecond > MAX_LINES_PER_SECOND) {
-      linesLost++;
-      return;
+      linesLost.incrementAndGet();
+    } else {
+      long missing = linesLost.getAndSet(0);
+      writer.execute(() -> append(event, missing));
     }
-    String gap = linesLost == 0 ? "" : "(" + linesLost + " lines are missing here)\n";
+  }
+
+  /** Waits a moment for the last lines. */
+  @Override
+  public void close() throws InterruptedException {
+    writer.shutdown();
+    boolean _ = writer.awaitTermination(LAST_LINES_S, TimeUnit.SECONDS);
+  }
+
+  private void append(Metrics.Event event, long missing) {
+    String gap = missing == 0 ? "" : "(" + missing + " lines are missing here)\n";
     String line = event.time() + " " + event.name() + " " + event.detail() + "\n";
     try {
       if (Files.exists(file) && Files.size(file) > MAX_FILE_BYTES) {
         Files.move(file, file.resolveSibling(OLDER_FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
       }
       Files.writeString(file, gap + line, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-      linesLost = 0;
     } catch (IOException diskFull) {
-      linesLost++;
+      linesLost.addAndGet(missing + 1);
     }
   }
 }

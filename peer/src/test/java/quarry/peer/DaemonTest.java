@@ -323,12 +323,13 @@ class DaemonTest {
   }
 
   @Test
-  void theLogStaysWithinTwoFilesAndOneLineAnEvent() throws IOException {
+  void theLogStaysWithinTwoFilesAndOneLineAnEvent() throws Exception {
     EventLog log = new EventLog(folder);
     for (int second = 0; second < 1000; second++) {
       log.accept(new Metrics.Event(Instant.ofEpochSecond(second), "noise", "x".repeat(4000)));
     }
     new Metrics(log).event("quoted", "one\n\u001b[2Jforged");
+    log.close();
     for (String name : List.of("peer.log", "peer.log.1")) {
       assertThat(Files.size(folder.resolve(name))).isLessThan(EventLog.MAX_FILE_BYTES + 5000);
     }

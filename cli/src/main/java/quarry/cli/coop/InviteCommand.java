@@ -3,7 +3,6 @@ package quarry.cli.coop;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -21,6 +20,7 @@ import quarry.cli.Output;
 import quarry.cli.Problem;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
+import quarry.peer.keys.Presence;
 import quarry.wire.MemberCertificate;
 
 /** {@code quarry invite}. */
@@ -74,7 +74,7 @@ public final class InviteCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Cooperative cooperative = Cooperative.open(folder.dir);
     Path file = target != null ? target : Path.of(fileName(name));
-    if (Files.exists(file)) {
+    if (Presence.exists(file)) {
       throw Problem.usage(file + " exists; delete it, or name another file with --output");
     }
     if (!contacts.isEmpty()) {

@@ -21,6 +21,7 @@ import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Invitation;
+import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
 import quarry.peer.keys.Profile;
 import quarry.peer.net.ClientConnection;
@@ -70,7 +71,7 @@ public final class LocalGrid {
 
   public static LocalGrid open(Path dir) throws IOException {
     Path file = dir.resolve("peers.json");
-    if (!Files.exists(file)) {
+    if (!Presence.exists(file)) {
       throw Problem.usage(dir + " holds no grid; `quarry grid up` makes one");
     }
     try {
@@ -98,7 +99,8 @@ public final class LocalGrid {
   /** Makes a grid, or starts a stopped one again, and returns when it takes jobs. */
   public static LocalGrid up(Path dir, int size, int slots)
       throws IOException, InterruptedException {
-    LocalGrid grid = Files.exists(dir.resolve("peers.json")) ? open(dir) : create(dir, size, slots);
+    LocalGrid grid =
+        Presence.exists(dir.resolve("peers.json")) ? open(dir) : create(dir, size, slots);
     if (grid.peers.stream().anyMatch(peer -> peer.process().isPresent())) {
       throw Problem.usage("the grid in " + dir + " is running; `quarry grid down` stops it");
     }

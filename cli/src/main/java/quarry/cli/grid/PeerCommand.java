@@ -1,10 +1,13 @@
 package quarry.cli.grid;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -21,6 +24,7 @@ import quarry.peer.Daemon;
 import quarry.peer.DaemonOptions;
 import quarry.peer.DataFolder;
 import quarry.peer.Hooks;
+import quarry.peer.disk.UnreadableDisk;
 import quarry.peer.http.WebServer;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Profile;
@@ -30,6 +34,11 @@ import quarry.runtime.worker.HeapTrimmer;
 @Command(description = "Run this machine's peer until Ctrl-C, which hands its work over.")
 public final class PeerCommand implements Callable<Integer> {
   public static final int MAX_SLOTS = 1024;
+
+  private static final long MAX_PAUSE_S = 30;
+
+  /** About an hour's worth. The folder may be gone because the machine has left. */
+  private static final int MAX_FAILED_STARTS = 120;
 
   @Mixin private ProfileOption profile;
 
@@ -78,6 +87,9 @@ public final class PeerCommand implements Callable<Integer> {
 
   @Mixin private Output output;
 
+  private long pauseS;
+  private int failedStarts;
+
   /** Throws what `quarry peer` would say of these options. */
   public static void checkOptions(List<String> options) {
     PeerCommand command = new PeerCommand();
@@ -102,8 +114,8 @@ public final class PeerCommand implements Callable<Integer> {
       DaemonOptions options = options();
       Path folder = profile.open(output).folder();
       HeapTrimmer.start();
-      for (boolean first = true; run(folder, options, first); first = false) {
-        output.note("Its database is damaged, so it starts again and catches up from the others.");
+      for (boolean again = run(folder, options, true); again; again = rerun(folder, options)) {
+        output.note("It cannot use its database, so it starts again and checks it.");
       }
     } catch (IOException | RuntimeException | Error e) {
       DataFolder.recordStartFailure(profile.folder(), Errors.reason(e));
@@ -117,6 +129,27 @@ public final class PeerCommand implements Callable<Integer> {
       Problem.requireRange("--slots", slots, 0, MAX_SLOTS);
     }
     return new DaemonOptions(listen, advertise, slots, dedicated, Hooks.NONE);
+  }
+
+  /** A disk that has failed may take a while to come back, and nobody may be there to see it. */
+  private boolean rerun(Path folder, DaemonOptions options) throws IOException {
+    LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(pauseS));
+    long beganNanos = System.nanoTime();
+    try {
+      boolean again = run(folder, options, false);
+      failedStarts = 0;
+      return again;
+    } catch (IOException | UncheckedIOException | UnreadableDisk e) {
+      if (++failedStarts == MAX_FAILED_STARTS) {
+        throw e;
+      }
+      output.note(Errors.reason(e));
+      DataFolder.recordStartFailure(folder, Errors.reason(e));
+      return true;
+    } finally {
+      boolean lasted = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - beganNanos) > MAX_PAUSE_S;
+      pauseS = lasted ? 0 : Math.clamp(2 * pauseS, 1, MAX_PAUSE_S);
+    }
   }
 
   /** Returns whether to run again. */

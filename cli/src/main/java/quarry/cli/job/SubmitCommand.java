@@ -2,7 +2,6 @@ package quarry.cli.job;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -24,6 +23,7 @@ import quarry.peer.client.GridClient;
 import quarry.peer.client.GridException;
 import quarry.peer.client.JobOptions;
 import quarry.peer.client.Ticket;
+import quarry.peer.keys.Presence;
 import quarry.runtime.job.RefusedJob;
 
 /** {@code quarry submit}. */
@@ -155,7 +155,7 @@ public final class SubmitCommand implements Callable<Integer> {
   private Hash settle(GridClient client, String text) throws IOException {
     Hash id = client.resolve(text);
     Path file = ticketFile(id);
-    if (!Files.exists(file)) {
+    if (!Presence.exists(file)) {
       return client.retry(id);
     }
     Ticket ticket = Ticket.read(file);

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import javax.net.ssl.SSLException;
 import picocli.CommandLine.Command;
@@ -24,7 +25,7 @@ import quarry.cli.ProfileOption;
 import quarry.cli.Table;
 import quarry.peer.DataFolder;
 import quarry.peer.disk.FolderLock;
-import quarry.peer.disk.SqliteDisk;
+import quarry.peer.disk.SetAside;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Profile;
 import quarry.peer.net.ClientConnection;
@@ -86,12 +87,12 @@ public final class DoctorCommand implements Callable<Integer> {
   }
 
   private void checkFolder(Path folder) throws IOException {
-    Path damaged = folder.resolve(SqliteDisk.DAMAGED_FILE_NAME);
-    if (Files.exists(damaged)) {
+    List<Path> aside = SetAside.files(folder);
+    if (!aside.isEmpty()) {
       add(
           Level.NOTE,
-          "The peer once found its database damaged, and began a new one. You may delete the old one: "
-              + damaged);
+          "The peer once set its database aside, and began a new one. The old one may hold the only copy of a job or a result, so keep it until no researcher misses one: "
+              + aside.stream().map(Path::toString).collect(Collectors.joining(", ")));
     }
     Drive.shortage(folder)
         .ifPresent(full -> add(Level.PROBLEM, "It cannot work, because " + full + "."));

@@ -19,6 +19,7 @@ import quarry.peer.DataFolder;
 import quarry.peer.JvmFlags;
 import quarry.peer.NativeLibraries;
 import quarry.peer.disk.FolderLock;
+import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
 import quarry.peer.volunteer.Volunteer;
 import quarry.runtime.worker.ClassPath;
@@ -73,7 +74,7 @@ final class Service {
   /** Those that it was installed with, if it is. */
   List<String> peerOptions() throws IOException {
     Path options = folder.resolve(OPTIONS_NAME);
-    return Files.exists(options) ? PrivateFiles.read(options).lines().toList() : List.of();
+    return Presence.exists(options) ? PrivateFiles.read(options).lines().toList() : List.of();
   }
 
   String definition(List<String> peerOptions) {

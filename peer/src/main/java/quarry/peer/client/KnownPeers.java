@@ -13,6 +13,7 @@ import quarry.core.client.Answer;
 import quarry.core.client.Client;
 import quarry.core.kernel.Clock;
 import quarry.peer.keys.Contact;
+import quarry.peer.keys.DiskWait;
 import quarry.peer.keys.PrivateFiles;
 import quarry.peer.keys.Profile;
 import quarry.wire.PeerListing;
@@ -23,6 +24,9 @@ public final class KnownPeers {
 
   private static final long FRESH_MS = Duration.ofHours(6).toMillis();
   private static final long AGAIN_MS = Duration.ofMinutes(1).toMillis();
+
+  /** The client's thread waits meanwhile. */
+  private static final Duration DISK_TIME = Duration.ofSeconds(1);
 
   private final Profile profile;
   private final Client client;
@@ -53,7 +57,8 @@ public final class KnownPeers {
   void start() {
     List<Contact> known = remembered(profile);
     learner.accept(known);
-    long ageMs = Math.abs(clock.wallMs() - file(profile).toFile().lastModified());
+    long ageMs =
+        Math.abs(clock.wallMs() - (known.isEmpty() ? 0 : file(profile).toFile().lastModified()));
     if (ageMs > freshMs(known)) {
       refresh();
     } else {
@@ -82,8 +87,14 @@ public final class KnownPeers {
 
   private void store(List<Contact> sample) {
     try {
-      PrivateFiles.write(
-          file(profile), sample.stream().map(it -> it + "\n").collect(Collectors.joining()));
+      String lines = sample.stream().map(it -> it + "\n").collect(Collectors.joining());
+      DiskWait.run(
+          DISK_TIME,
+          file(profile),
+          () -> {
+            profile.requirePresent();
+            PrivateFiles.write(file(profile), lines);
+          });
     } catch (IOException e) {
       // This client has them anyway, and the next one asks again.
     }
@@ -91,7 +102,10 @@ public final class KnownPeers {
 
   private static List<Contact> remembered(Profile profile) {
     try {
-      return Files.readAllLines(file(profile)).stream().map(Contact::parse).toList();
+      return DiskWait.get(DISK_TIME, file(profile), () -> Files.readAllLines(file(profile)))
+          .stream()
+          .map(Contact::parse)
+          .toList();
     } catch (IOException | IllegalArgumentException missingOrDamaged) {
       return List.of();
     }

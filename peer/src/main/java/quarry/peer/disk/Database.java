@@ -14,19 +14,28 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.JDBC;
+import org.sqlite.SQLiteErrorCode;
 import quarry.core.kernel.Disk;
 
 /** One connection to a peer's SQLite file, for one thread. All the SQL is here. */
 final class Database implements AutoCloseable {
+  static final int PAGE_BYTES = 4096;
+
   private static final int SCHEMA_VERSION = 3;
   private static final int LAST_LIKELY_VERSION = 31;
-  private static final int PAGE_BYTES = 4096;
   private static final int SPARE_PAGES = 1024;
   private static final String SELECT_ROWS = "SELECT name, key, value, checksum FROM entries";
+
+  private static final int TRIES = 3;
+
+  interface Query<T> {
+    T run() throws SQLException;
+  }
 
   private final Connection connection;
   private final Map<String, PreparedStatement> statements = new HashMap<>();
@@ -40,6 +49,10 @@ final class Database implements AutoCloseable {
       connection.close();
       throw e;
     }
+  }
+
+  static Path logOf(Path file) {
+    return Path.of(file + "-wal");
   }
 
   /** Makes the schema or brings it up to date, and sets this connection up to write. */
@@ -92,6 +105,10 @@ final class Database implements AutoCloseable {
   }
 
   @Nullable ByteString get(String table, ByteString key) throws SQLException {
+    return retrying(() -> Optional.ofNullable(getOnce(table, key))).orElse(null);
+  }
+
+  private @Nullable ByteString getOnce(String table, ByteString key) throws SQLException {
     try (ResultSet row =
         bind(SELECT_ROWS + " WHERE name = ? AND key = ?", table, key).executeQuery()) {
       return row.next() ? valueOf(row) : null;
@@ -122,11 +139,19 @@ final class Database implements AutoCloseable {
   }
 
   List<ByteString> keys(String table) throws SQLException {
+    return retrying(() -> keysOnce(table));
+  }
+
+  private List<ByteString> keysOnce(String table) throws SQLException {
     List<ByteString> keys = new ArrayList<>();
     try (ResultSet rows =
         bind("SELECT key FROM entries WHERE name = ? ORDER BY key", table).executeQuery()) {
       while (rows.next()) {
-        keys.add(ByteString.copyFrom(rows.getBytes(1)));
+        byte[] key = rows.getBytes(1);
+        if (key == null) {
+          throw Damage.found("a row is cut short");
+        }
+        keys.add(ByteString.copyFrom(key));
       }
     }
     return keys;
@@ -134,6 +159,10 @@ final class Database implements AutoCloseable {
 
   /** One transaction. False if it would grow the data beyond the quota. */
   boolean commit(List<Disk.Change> changes, long quotaBytes) throws SQLException {
+    return retrying(() -> commitOnce(changes, quotaBytes));
+  }
+
+  private boolean commitOnce(List<Disk.Change> changes, long quotaBytes) throws SQLException {
     execute("BEGIN IMMEDIATE");
     try {
       long before = usedBytes();
@@ -149,12 +178,44 @@ final class Database implements AutoCloseable {
       } catch (SQLException rolledBackAlready) {
         e.addSuppressed(rolledBackAlready);
       }
-      // A failed statement may have been closed by the driver.
-      for (PreparedStatement statement : statements.values()) {
+      throw e;
+    }
+  }
+
+  /** The smallest commit that reaches the disk. */
+  void touch() throws SQLException {
+    execute("PRAGMA user_version = " + SCHEMA_VERSION);
+  }
+
+  static boolean isFull(SQLException failure) {
+    return failure.getErrorCode() == SQLiteErrorCode.SQLITE_FULL.code;
+  }
+
+  /** Tries again after an error that may pass. */
+  private <T> T retrying(Query<T> query) throws SQLException {
+    for (int tries = 1; ; tries++) {
+      try {
+        return query.run();
+      } catch (SQLException e) {
+        forgetCached(e);
+        if (tries == TRIES || isFull(e)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** The driver may have closed a statement, and a page in memory may be half read. */
+  private void forgetCached(SQLException failure) {
+    List<PreparedStatement> stale = List.copyOf(statements.values());
+    statements.clear();
+    try {
+      for (PreparedStatement statement : stale) {
         statement.close();
       }
-      statements.clear();
-      throw e;
+      execute("PRAGMA shrink_memory");
+    } catch (SQLException e) {
+      failure.addSuppressed(e);
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,8 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
 
   /** Workers write before the cache can evict, so it leaves them room for two largest values. */
   private static final long WORKERS_BYTES = 2 * PayloadHash.MAX_BYTES;
+
+  private static final long MAX_REREAD_TICKS = 32;
 
   /** A payload that is being fetched. */
   private static final class Draft {
@@ -67,6 +70,9 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
   private final ExecutorService syncs = threads("quarry-payloads-sync", 1);
   private final ExecutorService urgentSyncs = threads("quarry-payloads-keep", 4);
 
+  private final AtomicBoolean rereading = new AtomicBoolean();
+  private long unreadableTicks;
+
   // For the peer's thread.
   private final Map<Payload, Draft> drafts = new HashMap<>();
   private @Nullable Listener listener;
@@ -83,6 +89,22 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
     files.setQuotaBytes(quotaBytes);
     if (roomBytes() < before && files.usedBytes() > roomBytes()) {
       tell(Listener::roomShrank);
+    }
+  }
+
+  /**
+   * Once a second, from one thread. It tries the files that could not be read, ever more rarely.
+   */
+  public void tick() {
+    unreadableTicks = files.hasUnreadable() ? unreadableTicks + 1 : 0;
+    boolean isDue =
+        unreadableTicks > 0
+            && (Long.bitCount(unreadableTicks) == 1 || unreadableTicks % MAX_REREAD_TICKS == 0);
+    if (isDue && rereading.compareAndSet(false, true)) {
+      checks.execute(() -> {
+        files.rereadUnreadable();
+        rereading.set(false);
+      });
     }
   }
 

@@ -3,13 +3,14 @@ package quarry.peer.disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import quarry.peer.keys.DiskWait;
+import quarry.peer.keys.Presence;
 
 /** Keeps a second peer out of a data folder. The system frees the lock if the process dies. */
 public final class FolderLock implements AutoCloseable {
@@ -43,10 +44,12 @@ public final class FolderLock implements AutoCloseable {
     try {
       FileChannel channel =
           FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-      if (channel.tryLock() == null) {
-        channel.close();
-      } else {
-        lock = new FolderLock(file, channel);
+      try {
+        lock = channel.tryLock() == null ? null : new FolderLock(file, channel);
+      } finally {
+        if (lock == null) {
+          channel.close();
+        }
       }
       return lock;
     } finally {
@@ -58,11 +61,18 @@ public final class FolderLock implements AutoCloseable {
 
   /** Whether a peer is running there. */
   public static boolean isHeld(Path folder) {
-    if (!Files.exists(folder.resolve(FILE_NAME))) {
-      return false;
-    }
-    try (FolderLock lock = tryAcquire(folder)) {
-      return lock == null;
+    try {
+      if (!Presence.exists(folder.resolve(FILE_NAME))) {
+        return false;
+      }
+      return DiskWait.get(
+          DiskWait.PATIENT,
+          folder,
+          () -> {
+            try (FolderLock lock = tryAcquire(folder)) {
+              return lock == null;
+            }
+          });
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -90,7 +100,10 @@ public final class FolderLock implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    channel.close();
-    HELD_HERE.remove(file);
+    try {
+      channel.close();
+    } finally {
+      HELD_HERE.remove(file);
+    }
   }
 }

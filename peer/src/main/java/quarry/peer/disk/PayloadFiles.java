@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.ReadableByteChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -29,12 +30,16 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.kernel.PayloadDisk.Found;
 import quarry.model.Hash;
 import quarry.model.PayloadHash;
+import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
 import quarry.wire.Payload;
 
 /**
  * Payloads on the disk, for any thread. A file holds a payload's bytes and then any index. It gets
  * its lasting name only once it is synced, so a start can delete all that may be torn.
+ *
+ * <p>Only a file that is twice read whole and found wrong is deleted. One that cannot be read
+ * counts as lost too, so that it is fetched again, but it stays, and counts again once it can be.
  */
 public final class PayloadFiles {
   public static final String FOLDER_NAME = "payloads";
@@ -48,6 +53,8 @@ public final class PayloadFiles {
   private static final long CHECK_LASTS_NANOS = 2_000_000_000;
 
   private static final long CHECK_LASTS_NANOS_PER_BYTE = 125;
+
+  private static final int READS = 2;
 
   /** A whole payload. Its monitor is held while it is synced. */
   private static final class Stored {
@@ -66,7 +73,9 @@ public final class PayloadFiles {
   }
 
   private final Path folder;
+  private final FileStore drive;
   private final Map<Payload, Stored> stored = new ConcurrentHashMap<>();
+  private final Map<Payload, Path> unreadable = new ConcurrentHashMap<>();
   private final AtomicLong drafts = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
   private volatile long limitBytes = Long.MAX_VALUE;
@@ -76,6 +85,7 @@ public final class PayloadFiles {
 
   public PayloadFiles(Path dataFolder) throws IOException {
     folder = Files.createDirectories(dataFolder.toAbsolutePath().resolve(FOLDER_NAME));
+    drive = Files.getFileStore(folder);
     try (Stream<Path> files = Files.list(folder)) {
       for (Path file : files.toList()) {
         Matcher name = LASTING_NAME.matcher(String.valueOf(file.getFileName()));
@@ -88,16 +98,22 @@ public final class PayloadFiles {
           stored.put(payload, new Stored(file));
           usedBytes.addAndGet(payload.getSize());
         } else if (isOwn(file)) {
-          Files.delete(file);
+          // On a disk that refuses, it only takes room.
+          boolean _ = file.toFile().delete();
+          drafts.accumulateAndGet(numberOf(file), Math::max);
         }
       }
     }
   }
 
+  private static long numberOf(Path draft) {
+    return Long.parseLong(String.valueOf(draft.getFileName()).replace(".draft", ""));
+  }
+
   /** Other programs leave files and folders here too. */
   public static boolean isOwn(Path file) {
     String name = String.valueOf(file.getFileName());
-    return LASTING_NAME.matcher(name).matches() || name.matches("[0-9]+\\.draft");
+    return LASTING_NAME.matcher(name).matches() || name.matches("[0-9]{1,18}\\.draft");
   }
 
   public boolean has(Payload payload) {
@@ -147,7 +163,7 @@ public final class PayloadFiles {
 
   /**
    * A channel that begins with the payload's bytes, and stays good if the payload is evicted. The
-   * caller closes it. Throws {@link NoSuchFileException} if the payload is not here or is damaged.
+   * caller closes it. Throws {@link NoSuchFileException} if the payload is not here, or is lost.
    */
   public FileChannel open(Payload payload) throws IOException {
     return open(payload, true);
@@ -159,27 +175,99 @@ public final class PayloadFiles {
   }
 
   private FileChannel open(Payload payload, boolean mustCheck) throws IOException {
-    Stored found;
+    Stored found = stored.get(payload);
+    if (found == null) {
+      throw new NoSuchFileException(lastingName(payload));
+    }
+    IOException failure = null;
+    for (int read = 0; read < READS; read++) {
+      boolean checks = mustCheck || System.nanoTime() - found.checkedUntilNanos >= 0 || read > 0;
+      try {
+        FileChannel file = openIfWhole(found, payload, checks);
+        if (file != null) {
+          return file;
+        }
+      } catch (ClosedByInterruptException stopping) {
+        throw stopping;
+      } catch (IOException e) {
+        failure = e;
+      }
+    }
+    throw failure == null ? lose(payload, found) : shelve(payload, found, failure);
+  }
+
+  /** Null if it was read, and is wrong. */
+  private @Nullable FileChannel openIfWhole(Stored found, Payload payload, boolean checks)
+      throws IOException {
     FileChannel file;
     synchronized (this) {
-      found = stored.get(payload);
-      if (found == null) {
-        throw new NoSuchFileException(lastingName(payload));
+      file = FileChannel.open(found.file);
+    }
+    boolean isWhole = false;
+    try {
+      if (!checks || isWhole(file, payload)) {
+        file.position(0);
+        isWhole = true;
       }
-      try {
-        file = FileChannel.open(found.file);
-      } catch (NoSuchFileException e) {
-        throw lose(payload);
+    } finally {
+      if (!isWhole) {
+        file.close();
       }
     }
-    if (mustCheck || System.nanoTime() - found.checkedUntilNanos >= 0) {
-      if (!isWhole(file, payload)) {
-        file.close();
-        throw lose(payload);
-      }
+    if (isWhole && checks) {
       found.checked(payload);
     }
-    return file.position(0);
+    return isWhole ? file : null;
+  }
+
+  boolean hasUnreadable() {
+    return !unreadable.isEmpty();
+  }
+
+  /** Takes back the files that can be read again, and forgets those that are gone or replaced. */
+  void rereadUnreadable() {
+    unreadable.forEach((payload, file) -> {
+      try {
+        if (has(payload) || !Presence.exists(file, folder)) {
+          forget(payload, file);
+        } else if (adoptIfWhole(payload, file)) {
+          onMade.accept(payload);
+        }
+      } catch (IOException stillFails) {
+        // Its next turn comes.
+      }
+    });
+  }
+
+  private boolean adoptIfWhole(Payload payload, Path file) throws IOException {
+    Stored found = new Stored(file);
+    for (int read = 0; read < READS; read++) {
+      try (FileChannel whole = openIfWhole(found, payload, true)) {
+        if (whole != null) {
+          return adopt(payload, file) && unreadable.remove(payload, file);
+        }
+      }
+    }
+    forget(payload, file);
+    return false;
+  }
+
+  /** A new copy may have taken its name. */
+  private synchronized void forget(Payload payload, Path file) throws IOException {
+    Stored current = stored.get(payload);
+    if (current == null || !(current.file.equals(file) || isLasting(payload, file))) {
+      Files.deleteIfExists(file);
+    }
+    unreadable.remove(payload, file);
+  }
+
+  private boolean isLasting(Payload payload, Path file) {
+    return file.endsWith(lastingName(payload));
+  }
+
+  /** Throws unless the folder takes a new file. */
+  void tryWrite() throws IOException {
+    TrialWrite.make(newDraft());
   }
 
   /** Throws unless all of them are whole, and would be found after a power cut. */
@@ -207,7 +295,7 @@ public final class PayloadFiles {
         return;
       }
       try (FileChannel file = FileChannel.open(found.file, WRITE)) {
-        force(file, payload);
+        force(file, payload, found);
       }
       synchronized (this) {
         if (found.equals(stored.get(payload))) {
@@ -222,13 +310,13 @@ public final class PayloadFiles {
   }
 
   /** Linux reports a failed write once, and then takes the pages for clean. */
-  private void force(FileChannel file, Payload payload) throws IOException {
+  private void force(FileChannel file, Payload payload, Stored found) throws IOException {
     try {
       file.force(false);
     } catch (ClosedByInterruptException stopping) {
       throw stopping;
     } catch (IOException e) {
-      e.addSuppressed(lose(payload));
+      e.addSuppressed(lose(payload, found));
       throw e;
     }
   }
@@ -242,7 +330,13 @@ public final class PayloadFiles {
   }
 
   void setQuotaBytes(long quotaBytes) {
-    long driveBytes = usedBytes.get() + folder.toFile().getUsableSpace() - RESERVED_DRIVE_BYTES;
+    long driveBytes;
+    try {
+      driveBytes = usedBytes.get() + drive.getUsableSpace() - RESERVED_DRIVE_BYTES;
+    } catch (IOException e) {
+      // "No room" would have the cache evicted.
+      driveBytes = limitBytes;
+    }
     limitBytes = Math.max(0, Math.min(quotaBytes, driveBytes));
   }
 
@@ -285,23 +379,41 @@ public final class PayloadFiles {
     return found.file;
   }
 
-  private NoSuchFileException lose(Payload payload) throws IOException {
-    Path file = remove(payload);
-    if (file != null) {
-      Files.deleteIfExists(file);
+  private NoSuchFileException lose(Payload payload, Stored found) {
+    if (withdraw(payload, found)) {
+      // One that stays is found wrong again after the next start.
+      boolean _ = found.file.toFile().delete();
       onLost.accept(payload);
     }
     return new NoSuchFileException(lastingName(payload), null, "it was damaged");
   }
 
-  private static boolean isWhole(FileChannel file, Payload payload) {
+  private NoSuchFileException shelve(Payload payload, Stored found, IOException failure) {
+    if (withdraw(payload, found)) {
+      unreadable.put(payload, found.file);
+      onLost.accept(payload);
+    }
+    return new NoSuchFileException(lastingName(payload), null, "it cannot be read: " + failure);
+  }
+
+  /** False if it has been evicted, or another copy has taken its place. */
+  private synchronized boolean withdraw(Payload payload, Stored found) {
+    boolean removed = stored.remove(payload, found);
+    usedBytes.addAndGet(removed ? -payload.getSize() : 0);
+    return removed;
+  }
+
+  private static boolean isWhole(FileChannel file, Payload payload) throws IOException {
     try {
       PayloadHash hash = pass(file, payload.getSize(), _ -> {});
       ByteBuffer index = ByteBuffer.allocate(storedIndex(hash).size());
       fill(file, index);
       return hash.payload().equals(payload)
           && storedIndex(hash).equals(ByteString.copyFrom(index.flip()));
-    } catch (IOException unreadable) {
+    } catch (EOFException e) {
+      if (file.position() < file.size()) {
+        throw e;
+      }
       return false;
     }
   }

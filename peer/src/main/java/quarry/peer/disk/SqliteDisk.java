@@ -2,31 +2,41 @@ package quarry.peer.disk;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.kernel.Disk;
 import quarry.core.kernel.Monitor;
+import quarry.peer.keys.Presence;
+import quarry.peer.keys.PrivateFiles;
 
 /**
  * A peer's tables in one SQLite file. Reads run on the peer's thread. Writes run on a thread of
  * their own, where all that queued up during one fsync share the next.
  *
- * <p>A file that is found damaged, on opening or later, is set aside whole. The protocols recover
- * from an empty disk, but not from one that has lost some rows and kept others.
+ * <p>A file that is proven damaged on opening is set aside whole. The protocols recover from an
+ * empty disk, but not from one that has lost some rows and kept others. Later trouble proves
+ * nothing, and at worst has the peer {@linkplain #needsReopening open the file again}.
  */
 public final class SqliteDisk implements Disk, AutoCloseable {
   public static final String FILE_NAME = "peer.db";
-  public static final String DAMAGED_FILE_NAME = "damaged.db";
 
   private static final long MAX_QUEUED_BYTES = 128 << 20;
   private static final long MAX_GROUP_BYTES = 4 << 20;
@@ -37,6 +47,15 @@ public final class SqliteDisk implements Disk, AutoCloseable {
 
   private static final long RESERVED_DRIVE_BYTES = 64 << 20;
 
+  /** A rehearsal asks for so much room, since a row that is only replaced needs none. */
+  private static final long REHEARSED_BYTES = 64 << 10;
+
+  private static final int OPENINGS = 3;
+  private static final Duration BETWEEN_OPENINGS = Duration.ofMillis(500);
+  private static final long HUNG_READ_S = 15;
+
+  private record Opened(Database writer, Database reader, Stamps stamps, long usedBytes) {}
+
   private enum Kind {
     PLAIN,
     REHEARSAL,
@@ -46,6 +65,7 @@ public final class SqliteDisk implements Disk, AutoCloseable {
   private record Write(List<Change> changes, long bytes, Kind kind, Consumer<Boolean> done) {}
 
   private final Path folder;
+  private final FileStore drive;
   private final Database reader;
   private final Database writer;
   private final Stamps stamps;
@@ -56,29 +76,30 @@ public final class SqliteDisk implements Disk, AutoCloseable {
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("quarry-disk").factory());
   private volatile long quotaBytes;
   private volatile boolean hasRoom = true;
-  private volatile boolean damaged;
+  private volatile boolean needsReopening;
+  private volatile long driveBytes = Long.MAX_VALUE;
   private volatile long usedBytes;
   private long queuedBytes;
 
   public SqliteDisk(Path folder, long quotaBytes, Executor loop, Monitor monitor)
+      throws IOException {
+    this(folder, quotaBytes, loop, monitor, BETWEEN_OPENINGS);
+  }
+
+  SqliteDisk(Path folder, long quotaBytes, Executor loop, Monitor monitor, Duration pause)
       throws IOException {
     this.folder = folder;
     this.quotaBytes = quotaBytes;
     this.loop = loop;
     this.monitor = monitor;
     SqliteLibrary.load();
-    Path file = folder.resolve(FILE_NAME);
-    try {
-      checkOrSetAside(file);
-      writer = new Database(file);
-      writer.prepareToWrite();
-      reader = new Database(file);
-      stamps = new Stamps(folder, writer);
-      usedBytes = writer.usedBytes();
-      monitor.gauge("disk_bytes", usedBytes);
-    } catch (SQLException e) {
-      throw new IOException("cannot open " + file + ": " + e.getMessage(), e);
-    }
+    drive = Files.getFileStore(folder);
+    Opened opened = openPatiently(pause);
+    writer = opened.writer();
+    reader = opened.reader();
+    stamps = opened.stamps();
+    usedBytes = opened.usedBytes();
+    monitor.gauge("disk_bytes", usedBytes);
     if (stamps.isRestored()) {
       monitor.event("disk_restored", FILE_NAME + " is a copy, or has taken another's place");
     }
@@ -88,52 +109,78 @@ public final class SqliteDisk implements Disk, AutoCloseable {
   /** How many rows a table has, in a folder whose peer is not running. */
   public static int countRows(Path folder, String table) throws IOException {
     Path file = folder.resolve(FILE_NAME);
-    if (!Files.exists(file)) {
+    if (!Presence.exists(file, folder)) {
       return 0;
     }
     SqliteLibrary.load();
-    try (Database database = new Database(file)) {
-      return database.keys(table).size();
+    AtomicInteger rows = new AtomicInteger();
+    Damage.Examination count =
+        () -> {
+          try (Database database = new Database(file)) {
+            rows.set(database.keys(table).size());
+          }
+        };
+    try {
+      // A peer would set a damaged one aside too.
+      return Damage.prove(file, count).isPresent() ? 0 : rows.get();
     } catch (SQLException e) {
-      if (Damage.preventsOpening(e)) {
-        // A peer would set it aside too.
-        return 0;
-      }
       throw new IOException("cannot read " + file + ": " + e.getMessage(), e);
     }
   }
 
+  private Opened openPatiently(Duration pause) throws IOException {
+    Path file = folder.resolve(FILE_NAME);
+    for (int tries = 1; ; tries++) {
+      try {
+        checkOrSetAside(file);
+        return open(file);
+      } catch (IOException | UncheckedIOException | SQLException e) {
+        if (tries == OPENINGS) {
+          throw new IOException(
+              "cannot open " + file + ", which is left as it is: " + e.getMessage(), e);
+        }
+        LockSupport.parkNanos(pause.toNanos());
+      }
+    }
+  }
+
   private void checkOrSetAside(Path file) throws SQLException, IOException {
+    SetAside.strayLog(file);
+    Optional<String> damage =
+        Damage.prove(
+            file,
+            () -> {
+              try (Database database = new Database(file)) {
+                database.prepareToWrite();
+                database.check();
+              }
+            });
+    if (damage.isPresent()) {
+      Path aside = SetAside.database(file);
+      monitor.event(
+          "disk_damaged", FILE_NAME + " becomes " + aside.getFileName() + ": " + damage.get());
+    }
+  }
+
+  private Opened open(Path file) throws SQLException, IOException {
+    Database writing = new Database(file);
     try {
-      Damage.checkHeader(file);
-      try (Database database = new Database(file)) {
-        database.prepareToWrite();
-        database.check();
-      }
-    } catch (SQLException e) {
-      if (!Damage.preventsOpening(e)) {
-        throw e;
-      }
-      report(e);
-      Damage.setAside(folder);
+      writing.prepareToWrite();
+      Stamps found = new Stamps(folder, writing);
+      long bytes = writing.usedBytes();
+      return new Opened(writing, new Database(file), found, bytes);
+    } catch (IOException | UncheckedIOException | SQLException e) {
+      writing.close();
+      throw e;
     }
   }
 
-  private void report(SQLException damage) {
-    monitor.event(
-        "disk_damaged", FILE_NAME + " becomes " + DAMAGED_FILE_NAME + ": " + damage.getMessage());
-  }
-
-  private void note(SQLException failure) {
-    if (Damage.caused(failure) && !damaged) {
-      damaged = true;
-      report(failure);
-    }
-  }
-
-  /** Once it is, no write succeeds, and the peer must start again. Closing sets the file aside. */
-  public boolean isDamaged() {
-    return damaged;
+  /**
+   * Whether the file may be damaged, or its handles have gone stale. No write succeeds then, and
+   * the peer must start again, since a failed read leaves an event half handled.
+   */
+  public boolean needsReopening() {
+    return needsReopening;
   }
 
   /** Writes that would take the data beyond this fail. Deleting always works. */
@@ -148,22 +195,32 @@ public final class SqliteDisk implements Disk, AutoCloseable {
 
   @Override
   public @Nullable ByteString get(String table, ByteString key) {
-    try {
-      return reader.get(table, key);
-    } catch (SQLException e) {
-      note(e);
-      // Null would say "never written", and a keeper might then vote twice.
-      throw new UnreadableDisk(e);
-    }
+    return read(() -> Optional.ofNullable(reader.get(table, key))).orElse(null);
   }
 
   @Override
   public List<ByteString> keys(String table) {
+    return read(() -> reader.keys(table));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Raising an alarm cannot fail.
+  private <T> T read(Database.Query<T> query) {
+    CompletableFuture<Boolean> returned = new CompletableFuture<>();
+    returned.completeOnTimeout(false, HUNG_READ_S, TimeUnit.SECONDS).thenAccept(this::alarmUnless);
     try {
-      return reader.keys(table);
+      return query.run();
     } catch (SQLException e) {
-      note(e);
+      needsReopening = true;
+      // Null would say "never written", and a keeper might then vote twice.
       throw new UnreadableDisk(e);
+    } finally {
+      returned.complete(true);
+    }
+  }
+
+  private void alarmUnless(boolean readReturned) {
+    if (!readReturned) {
+      monitor.event("disk_reads_failed", "a read has not returned in " + HUNG_READ_S + " s");
     }
   }
 
@@ -217,14 +274,11 @@ public final class SqliteDisk implements Disk, AutoCloseable {
   @Override
   public void close() throws IOException {
     thread.close();
-    try {
-      reader.close();
-      writer.close();
+    try (writer;
+        reader) {
+      // Both close, even if one fails.
     } catch (SQLException e) {
       throw new IOException(e);
-    }
-    if (damaged) {
-      Damage.setAside(folder);
     }
   }
 
@@ -250,6 +304,9 @@ public final class SqliteDisk implements Disk, AutoCloseable {
         problem = stamp(write.kind());
         stamped = together && problem == null && write.kind() == Kind.PLEDGE;
       }
+      if (problem == null && write.kind() == Kind.REHEARSAL) {
+        problem = problemWithGrowth();
+      }
       if (problem != null) {
         monitor.event("disk_writes_failed", problem);
       }
@@ -265,15 +322,13 @@ public final class SqliteDisk implements Disk, AutoCloseable {
   /** Replaces the stamp, or says why it could not. The last one then holds, and no pledge does. */
   private @Nullable String stamp(Kind kind) {
     try {
-      if (damaged) {
-        return null;
-      } else if (kind == Kind.PLEDGE) {
+      if (kind == Kind.PLEDGE) {
         stamps.renew();
       } else {
         stamps.rehearse();
       }
       return null;
-    } catch (IOException | SQLException e) {
+    } catch (IOException | UncheckedIOException | SQLException e) {
       monitor.count("disk_tidying_failed", 1);
       return "a new stamp cannot be made: " + e;
     }
@@ -281,19 +336,61 @@ public final class SqliteDisk implements Disk, AutoCloseable {
 
   /** Commits the changes, or says why it could not. */
   private @Nullable String problemWith(List<Change> changes) {
-    if (damaged) {
-      return "the database is damaged";
+    if (needsReopening) {
+      return "the database has to be opened again";
     }
     try {
       monitor.count("disk_commits", 1);
       boolean fits = writer.commit(changes, quotaBytes);
-      hasRoom =
-          writer.usedBytes() <= quotaBytes / 100 * (100 - RESERVED_PERCENT)
-              && folder.toFile().getUsableSpace() >= RESERVED_DRIVE_BYTES;
-      return fits ? null : "the data folder has reached its limit of " + (quotaBytes >> 20) + " MB";
+      measure();
+      return fits ? null : overLimit();
     } catch (SQLException e) {
-      note(e);
+      if (Damage.isSuspected(e) || hasStaleHandles(e)) {
+        needsReopening = true;
+      }
       return String.valueOf(e.getMessage());
+    }
+  }
+
+  /** The last figures stand if it fails, since "no room" has caches emptied. */
+  private void measure() {
+    try {
+      usedBytes = writer.usedBytes();
+      driveBytes = drive.getUsableSpace();
+    } catch (IOException | SQLException e) {
+      monitor.count("disk_tidying_failed", 1);
+    }
+    hasRoom = spareBytes() >= 0 && driveBytes >= RESERVED_DRIVE_BYTES;
+    monitor.gauge("disk_bytes", usedBytes);
+  }
+
+  private @Nullable String problemWithGrowth() {
+    if (freeBytes() < REHEARSED_BYTES) {
+      return overLimit();
+    }
+    return driveBytes < REHEARSED_BYTES ? "the drive is full" : null;
+  }
+
+  private String overLimit() {
+    return "the data folder has reached its limit of " + (quotaBytes >> 20) + " MB";
+  }
+
+  /**
+   * Whether the folder takes a new file, but this connection not the least commit. So it is after a
+   * remount, and when SQLite has fallen back on opening the file read-only.
+   */
+  private boolean hasStaleHandles(SQLException failure) {
+    if (Database.isFull(failure)) {
+      return false;
+    }
+    try {
+      TrialWrite.make(folder.resolve(PrivateFiles.DRAFT_PREFIX + 0));
+      writer.touch();
+      return false;
+    } catch (IOException diskFails) {
+      return false;
+    } catch (SQLException e) {
+      return !Database.isFull(e);
     }
   }
 
@@ -303,10 +400,7 @@ public final class SqliteDisk implements Disk, AutoCloseable {
         writer.emptyLog();
       }
       writer.giveSpaceBack();
-      usedBytes = writer.usedBytes();
-      monitor.gauge("disk_bytes", usedBytes);
     } catch (SQLException e) {
-      note(e);
       monitor.count("disk_tidying_failed", 1);
     }
   }

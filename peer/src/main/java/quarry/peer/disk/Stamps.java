@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import quarry.core.kernel.Disk;
+import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
 
 /**
@@ -40,6 +41,7 @@ public final class Stamps {
 
   private final SecureRandom random = new SecureRandom();
   private final Path folder;
+  private final Path databaseFile;
   private final Database database;
   private final boolean restored;
   private final long lineage;
@@ -48,6 +50,7 @@ public final class Stamps {
 
   Stamps(Path profile, Database database) throws IOException, SQLException {
     folder = profile.resolve(FOLDER_NAME);
+    databaseFile = profile.resolve(SqliteDisk.FILE_NAME);
     this.database = database;
     ByteString row = database.get(TABLE, ByteString.EMPTY);
     if (row == null) {
@@ -60,7 +63,9 @@ public final class Stamps {
       Path stamp = file(fields.getLong());
       long madeAtNanos = fields.getLong();
       long noted = fields.getLong();
-      restored = !Files.exists(stamp) || !isOriginal(stamp, madeAtNanos, fields.getLong());
+      restored =
+          !Presence.exists(stamp, databaseFile)
+              || !isOriginal(stamp, madeAtNanos, fields.getLong());
       lineage = restored ? random.nextLong() : noted;
       next = random.nextLong();
     }
@@ -97,7 +102,7 @@ public final class Stamps {
   }
 
   private void replace() throws IOException, SQLException {
-    if (!Files.isDirectory(folder)) {
+    if (!Presence.exists(folder, databaseFile)) {
       PrivateFiles.createFolder(folder);
       PrivateFiles.syncName(folder);
     }
@@ -136,7 +141,7 @@ public final class Stamps {
   }
 
   private List<Path> files() throws IOException {
-    if (!Files.isDirectory(folder)) {
+    if (!Presence.exists(folder, databaseFile)) {
       return List.of();
     }
     try (Stream<Path> files = Files.list(folder)) {

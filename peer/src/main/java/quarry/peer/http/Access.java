@@ -1,11 +1,11 @@
 package quarry.peer.http;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import quarry.peer.keys.Address;
+import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
 
 /**
@@ -25,7 +25,7 @@ public record Access(String url, String token) {
   }
 
   public static Access read(Path folder) throws IOException {
-    if (!Files.exists(folder.resolve(URL_FILE_NAME))) {
+    if (!Presence.exists(folder.resolve(URL_FILE_NAME))) {
       throw new IOException("no peer serves HTTP for " + folder + "; `quarry peer` starts one");
     }
     return new Access(

@@ -1,6 +1,7 @@
 package quarry.peer.http;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -48,15 +49,20 @@ record GridRoutes(Daemon daemon, Function<Peer, Members> members, Campuses campu
 
   /** Null if this peer has never heard of that one. */
   @Nullable Map<String, Object> describe(ByteString peerKey) {
-    Member member =
-        peerKey.size() == Hash.BYTES
-            ? daemon.call(peer -> members.apply(peer).find(PeerId.from(peerKey)))
-            : null;
+    Member member;
+    try {
+      member =
+          peerKey.size() == Hash.BYTES
+              ? daemon.ask(peer -> members.apply(peer).find(PeerId.from(peerKey)))
+              : null;
+    } catch (IOException e) {
+      throw new Problem(Problem.Kind.NO_ANSWER, String.valueOf(e.getMessage()));
+    }
     return member == null ? null : describe(member.identity());
   }
 
-  private Reply grid() {
-    Map<String, Integer> sizes = daemon.call(peer -> campuses.look(members.apply(peer)));
+  private Reply grid() throws IOException {
+    Map<String, Integer> sizes = daemon.ask(peer -> campuses.look(members.apply(peer)));
     List<Conviction> liars = convictions();
     Map<String, Long> liarsByCampus =
         liars.stream()
@@ -81,13 +87,13 @@ record GridRoutes(Daemon daemon, Function<Peer, Members> members, Campuses campu
     return Reply.json(object);
   }
 
-  private Reply peers(Request request) {
+  private Reply peers(Request request) throws IOException {
     String campus = request.text("campus");
     String search = request.text("search").strip().toLowerCase(Locale.ROOT);
     Set<OwnerId> shunned =
         convictions().stream().map(it -> it.liar().owner()).collect(Collectors.toSet());
     List<Member> found =
-        daemon.call(peer -> members.apply(peer).all()).stream()
+        daemon.ask(peer -> members.apply(peer).all()).stream()
             .filter(it -> campus.isEmpty() || it.identity().campus().equals(campus))
             .filter(it -> search.isEmpty() || matches(it, search))
             .sorted(Comparator.comparing(it -> it.identity().ownerName()))

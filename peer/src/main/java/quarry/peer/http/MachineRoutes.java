@@ -6,7 +6,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import quarry.peer.Daemon;
+import quarry.peer.keys.DiskWait;
 import quarry.peer.keys.Profile;
+import quarry.peer.volunteer.Controls;
 import quarry.peer.volunteer.Ledger;
 import quarry.wire.VolunteerStatus;
 
@@ -28,21 +30,32 @@ record MachineRoutes(Daemon daemon, Profile member) {
         request.query().containsKey("seconds")
             ? Instant.now().plus(request.seconds("seconds", MAX_PAUSE_S))
             : Instant.MAX;
-    daemon.volunteer().controls().pauseUntil(end);
+    DiskWait.run(DiskWait.FOR_A_REPLY, controls().folder(), () -> controls().pauseUntil(end));
     return machine();
   }
 
   private Reply resume() throws IOException {
-    daemon.volunteer().controls().resume();
+    DiskWait.run(DiskWait.FOR_A_REPLY, controls().folder(), controls()::resume);
     return machine();
   }
 
-  private Reply machine() {
+  private Controls controls() {
+    return daemon.volunteer().controls();
+  }
+
+  private boolean isPaused() throws IOException {
+    return DiskWait.get(
+        DiskWait.FOR_A_REPLY,
+        controls().folder(),
+        () -> controls().pausedUntil(Instant.now()).isPresent());
+  }
+
+  private Reply machine() throws IOException {
     VolunteerStatus status = daemon.volunteer().status();
     Map<String, Object> object = GridRoutes.describe(daemon.profile().identity());
     object.put("member", member.identity().ownerName());
     object.put("updated_ms", status.getUpdatedMs());
-    object.put("paused", daemon.volunteer().controls().pausedUntil(Instant.now()).isPresent());
+    object.put("paused", isPaused());
     object.put("idle_because", status.getPausedBecause());
     object.put("slots", status.getSlots());
     object.put("running", status.getRunningSteps());

@@ -13,7 +13,9 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +27,11 @@ import quarry.peer.client.GridClient;
 import quarry.peer.client.JobOptions;
 import quarry.peer.client.Json;
 import quarry.peer.client.Ticket;
+import quarry.peer.keys.DiskWait;
 import quarry.peer.keys.MessageFile;
+import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
+import quarry.peer.keys.Profile;
 import quarry.runtime.codec.Names;
 import quarry.wire.JobRecord;
 import quarry.wire.Submission;
@@ -47,12 +52,18 @@ public final class Retries {
   private static final int ALWAYS_KEPT = 10_000;
   private static final int PRUNE_EVERY = 500;
 
+  private final Path profile;
   private final Path folder;
   private final Set<Path> inUse = new HashSet<>();
+
+  /** Keys with a change that the disk may yet make, which would undo a later one. */
+  private final Set<Path> unsettled = ConcurrentHashMap.newKeySet();
+
   private final List<Path> waiting = new ArrayList<>();
   private final AtomicLong signed = new AtomicLong();
 
   Retries(Path profile) {
+    this.profile = profile;
     folder = profile.resolve(FOLDER_NAME);
   }
 
@@ -67,12 +78,21 @@ public final class Retries {
     } finally {
       waiting.remove(file);
     }
+    if (unsettled.contains(file)) {
+      // Only a key that has saved nothing is ever changed.
+      release(file);
+      throw cannotWrite("an earlier write has not returned");
+    }
     return new Claim(file);
   }
 
   private synchronized void release(Path file) {
     inUse.remove(file);
     notifyAll();
+  }
+
+  private static Problem cannotWrite(String reason) {
+    return Problem.busy("this peer cannot write to its disk: " + reason, 30);
   }
 
   static Problem reused(Hash job) {
@@ -102,7 +122,9 @@ public final class Retries {
             .toList();
     // Age alone is not enough, since a date that leaps ahead makes every key old.
     for (int i = ALWAYS_KEPT; i < newestFirst.size(); i++) {
-      if (newestFirst.get(i).writtenMs() < oldestMs) {
+      long writtenMs = newestFirst.get(i).writtenMs();
+      // 0 stands for a time that could not be read.
+      if (writtenMs != 0 && writtenMs < oldestMs) {
         newestFirst.get(i).file().delete();
         new File(newestFirst.get(i).file() + ASKED).delete();
       }
@@ -126,29 +148,55 @@ public final class Retries {
     }
 
     /** The job that was signed under this key before, if one was. */
-    @Nullable Hash signed() throws IOException {
-      return Files.exists(file) ? Job.idOf(FILE.read(file).getSubmission().getBody()) : null;
+    @Nullable Hash signed() {
+      return kept().map(record -> Job.idOf(record.getSubmission().getBody())).orElse(null);
+    }
+
+    private Optional<JobRecord> kept() {
+      return look(() -> isThere(file) ? Optional.of(FILE.read(file)) : Optional.empty());
+    }
+
+    private boolean isThere(Path one) throws IOException {
+      return Presence.exists(one, Profile.keyFile(profile));
+    }
+
+    /** A key that cannot be looked up may have saved a job, so the answer is never "busy". */
+    private <T> T look(DiskWait.Call<T> call) {
+      try {
+        return DiskWait.get(DiskWait.FOR_A_REPLY, file, call);
+      } catch (IOException e) {
+        throw new Problem(
+            Problem.Kind.NO_ANSWER, "this peer cannot read the key's file: " + e.getMessage());
+      }
+    }
+
+    private void change(DiskWait.Change change) throws IOException {
+      try {
+        DiskWait.run(DiskWait.FOR_A_REPLY, file, change);
+      } catch (DiskWait.Overdue e) {
+        unsettled.add(file);
+        e.whenOver(() -> unsettled.remove(file));
+        throw e;
+      }
     }
 
     /**
      * The resumption that was signed under this key for the same options, if one was. Its
      * ancestor's name cannot be looked up again: it may be another job's by now, or nobody's.
      */
-    Submission.@Nullable Body resumption(JobOptions options) throws IOException {
+    Submission.@Nullable Body resumption(JobOptions options) {
       boolean isSame =
           options.resume() != null
-              && Files.exists(file)
-              && Files.exists(asked)
-              && PrivateFiles.read(asked).equals(hash(options));
-      return isSame ? FILE.read(file).getSubmission().getBody() : null;
+              && look(() -> isThere(asked) && PrivateFiles.read(asked).equals(hash(options)));
+      return isSame ? kept().map(record -> record.getSubmission().getBody()).orElse(null) : null;
     }
 
     /** What was signed under this key before, if anything was. */
-    @Nullable Ticket earlier(Draft draft) throws IOException {
-      if (!Files.exists(file)) {
+    @Nullable Ticket earlier(Draft draft) {
+      JobRecord record = kept().orElse(null);
+      if (record == null) {
         return null;
       }
-      JobRecord record = FILE.read(file);
       Submission.Body.Builder body = Draft.unsigned(record.getSubmission().getBody());
       if (draft.body().getLineage().isEmpty()) {
         body.clearLineage();
@@ -173,23 +221,33 @@ public final class Retries {
 
     /** Call it between {@link GridClient#sign} and sending. */
     void keep(Ticket ticket, JobOptions options) {
-      if (signed.getAndIncrement() % PRUNE_EVERY == 0) {
-        prune();
-      }
       try {
-        if (options.resume() != null) {
-          PrivateFiles.write(asked, hash(options));
-        }
-        FILE.write(file, ticket.record());
+        change(() -> {
+          if (signed.getAndIncrement() % PRUNE_EVERY == 0) {
+            prune();
+          }
+          if (options.resume() != null) {
+            PrivateFiles.write(asked, hash(options));
+          }
+          try {
+            FILE.write(file, ticket.record());
+          } catch (IOException e) {
+            // A later try would trust it, though it may not outlast a power cut.
+            Files.deleteIfExists(file);
+            throw e;
+          }
+        });
       } catch (IOException e) {
-        throw Problem.busy("this peer cannot write to its disk: " + e.getMessage(), 30);
+        throw cannotWrite(String.valueOf(e.getMessage()));
       }
     }
 
     /** For a job that is known not to be saved, so that the next try signs afresh. */
     void forget() throws IOException {
-      Files.deleteIfExists(file);
-      Files.deleteIfExists(asked);
+      change(() -> {
+        Files.deleteIfExists(file);
+        Files.deleteIfExists(asked);
+      });
     }
 
     @Override

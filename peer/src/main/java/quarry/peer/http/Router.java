@@ -11,6 +11,7 @@ import java.util.Map;
 import quarry.core.kernel.Monitor;
 import quarry.peer.client.GridException;
 import quarry.peer.http.Problem.Kind;
+import quarry.peer.keys.DiskWait;
 
 /** Takes a request past the guard to its route, and turns every failure into a status. */
 record Router(Guard guard, List<Route> routes, Monitor monitor) implements HttpHandler {
@@ -45,6 +46,8 @@ record Router(Guard guard, List<Route> routes, Monitor monitor) implements HttpH
       return explain(e).reply();
     } catch (InterruptedException e) {
       return new Problem(Kind.NO_ANSWER, "the peer is stopping").reply();
+    } catch (DiskWait.Overdue e) {
+      return new Problem(Kind.NO_ANSWER, String.valueOf(e.getMessage())).reply();
     } catch (IOException e) {
       return new Problem(Kind.INTERNAL, e.toString()).reply();
     } catch (RuntimeException | StackOverflowError bug) {

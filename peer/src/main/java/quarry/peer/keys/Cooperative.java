@@ -8,7 +8,6 @@ import static java.util.function.Predicate.not;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.Normalizer;
 import java.time.Instant;
@@ -56,12 +55,13 @@ public final class Cooperative {
   /** Makes a new cooperative, whose default charter {@code settings} may change. */
   public static Cooperative create(
       Path folder, String name, Consumer<Charter.Body.Builder> settings) throws IOException {
-    if (Files.exists(folder.resolve(FILE_NAME))) {
-      throw new IOException(folder + " already holds a cooperative");
-    }
     Ed25519Key root = Ed25519Key.generate();
     Charter.Body.Builder body = Certificates.newCharter(root.publicKey(), plain(name, "name"));
     settings.accept(body);
+    PrivateFiles.createFolder(folder);
+    if (Presence.exists(folder.resolve(FILE_NAME), folder)) {
+      throw new IOException(folder + " already holds a cooperative");
+    }
     FILE.write(
         folder.resolve(FILE_NAME),
         CooperativeFile.newBuilder()
@@ -72,7 +72,7 @@ public final class Cooperative {
   }
 
   public static Cooperative open(Path folder) throws IOException {
-    if (!Files.exists(folder.resolve(FILE_NAME))) {
+    if (!Presence.exists(folder.resolve(FILE_NAME))) {
       throw new IOException(folder + " holds no cooperative; `quarry init` makes one");
     }
     return new Cooperative(folder, FILE.read(folder.resolve(FILE_NAME)));

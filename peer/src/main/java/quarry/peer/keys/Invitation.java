@@ -51,7 +51,8 @@ public final class Invitation {
     }
     Set<Contact> contacts =
         new LinkedHashSet<>(content.getContactsList().stream().map(Contact::parse).toList());
-    if (!Profile.exists(folder)) {
+    PrivateFiles.createFolder(folder);
+    if (!Presence.exists(Profile.keyFile(folder), folder)) {
       Ed25519Key key = Ed25519Key.generate();
       MachineFile machine =
           certify(TlsKey.generate(key).setMachineSeed(key.seed()), key.publicKey());

@@ -57,12 +57,24 @@ public record MessageFile<T extends MessageLite>(String kind, Parser<T> parser) 
     }
     if (bodies.size() != 1) {
       String several = "holds more than one " + kind + "; keep only the latest";
-      throw new IOException(file + " " + (bodies.isEmpty() ? problem : several));
+      throw new Unintelligible(file + " " + (bodies.isEmpty() ? problem : several));
     }
     try {
       return parser.parseFrom(bodies.iterator().next());
     } catch (InvalidProtocolBufferException e) {
-      throw new IOException(file + " " + DAMAGED, e);
+      throw new Unintelligible(file + " " + DAMAGED);
+    }
+  }
+
+  /**
+   * Empty if the file is missing beside its {@linkplain Presence#exists(Path, Path) witness}, or
+   * was read and is of no use. Throws if the disk fails.
+   */
+  public Optional<T> readIfSound(Path file, Path witness) throws IOException {
+    try {
+      return Presence.exists(file, witness) ? Optional.of(read(file)) : Optional.empty();
+    } catch (Unintelligible e) {
+      return Optional.empty();
     }
   }
 

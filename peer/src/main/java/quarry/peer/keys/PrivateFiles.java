@@ -2,12 +2,15 @@ package quarry.peer.keys;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -41,20 +44,23 @@ public final class PrivateFiles {
 
   public static void write(Path file, WholeFiles.Content content) throws IOException {
     Path folder = file.toAbsolutePath().resolveSibling("");
-    createFolder(folder);
-    // A temporary file is born with mode 600.
-    WholeFiles.replace(file, Files.createTempFile(folder, DRAFT_PREFIX, ""), content);
-  }
-
-  interface Change {
-    void make() throws IOException;
+    Path draft =
+        DiskWait.get(
+            DiskWait.PATIENT,
+            file,
+            () -> {
+              createFolder(folder);
+              // A temporary file is born with mode 600.
+              return Files.createTempFile(folder, DRAFT_PREFIX, "");
+            });
+    WholeFiles.replace(file, draft, content);
   }
 
   /**
    * Windows denies a rename while a reader or a virus scanner has either file open. Its sharing
    * violations have no exception class of their own.
    */
-  static void retryWhileDenied(Change change) throws IOException {
+  static void retryWhileDenied(DiskWait.Change change) throws IOException {
     for (long pauseMs = 1; ; pauseMs *= 2) {
       try {
         change.make();
@@ -71,9 +77,14 @@ public final class PrivateFiles {
   /** Makes the last {@link #write} of the file outlast a power cut. Windows has no such call. */
   public static void syncName(Path file) throws IOException {
     if (isPosix(file)) {
-      try (FileChannel folder = FileChannel.open(file.toAbsolutePath().resolveSibling(""))) {
-        folder.force(true);
-      }
+      DiskWait.run(
+          DiskWait.PATIENT,
+          file,
+          () -> {
+            try (FileChannel folder = FileChannel.open(file.toAbsolutePath().resolveSibling(""))) {
+              folder.force(true);
+            }
+          });
     }
   }
 
@@ -86,20 +97,43 @@ public final class PrivateFiles {
    * which does no harm in a comment or a greeting.
    */
   public static String read(Path file) throws IOException {
-    if (!Files.exists(file) || Files.isDirectory(file)) {
+    if (!Presence.exists(file)) {
       throw new IOException("there is no file " + file);
     }
-    byte[] bytes;
-    try (InputStream in = Files.newInputStream(file)) {
-      bytes = in.readNBytes(MAX_BYTES + 1);
+    BasicFileAttributes kind =
+        DiskWait.get(
+            DiskWait.PATIENT, file, () -> Files.readAttributes(file, BasicFileAttributes.class));
+    if (kind.isDirectory()) {
+      throw new IOException("there is no file " + file);
     }
+    // A pipe may wait for a person.
+    byte[] bytes =
+        kind.isRegularFile()
+            ? DiskWait.get(DiskWait.PATIENT, file, () -> readFile(file))
+            : readPipe(file);
     if (bytes.length > MAX_BYTES) {
-      throw new IOException(file + " is larger than 64 MB, so Quarry did not write it");
+      throw new Unintelligible(file + " is larger than 64 MB, so Quarry did not write it");
     }
     String text = new String(bytes, ByteOrderMark.charsetOf(bytes));
     if (ByteOrderMark.isMisread(text)) {
-      throw new IOException(file + " is damaged or is not UTF-8 text: save it as UTF-8");
+      throw new Unintelligible(file + " is damaged or is not UTF-8 text: save it as UTF-8");
     }
     return ByteOrderMark.strip(text);
+  }
+
+  private static byte[] readFile(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      byte[] bytes = Channels.newInputStream(channel).readNBytes(MAX_BYTES + 1);
+      if (bytes.length < Math.min(channel.size(), MAX_BYTES)) {
+        throw new EOFException("the disk gives only part of " + file);
+      }
+      return bytes;
+    }
+  }
+
+  private static byte[] readPipe(Path file) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      return in.readNBytes(MAX_BYTES + 1);
+    }
   }
 }

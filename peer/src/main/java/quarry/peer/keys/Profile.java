@@ -1,7 +1,6 @@
 package quarry.peer.keys;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -44,8 +43,13 @@ public final class Profile {
     signer = new Signer(new Ed25519Key(machine.getMachineSeed()), machine.getCredential());
   }
 
-  public static boolean exists(Path folder) {
-    return Files.exists(folder.resolve(MACHINE_NAME));
+  public static boolean exists(Path folder) throws IOException {
+    return Presence.exists(keyFile(folder));
+  }
+
+  /** It is there whenever the profile is. */
+  public static Path keyFile(Path folder) {
+    return folder.resolve(MACHINE_NAME);
   }
 
   public static Profile open(Path folder) throws IOException {
@@ -53,20 +57,29 @@ public final class Profile {
       throw new IOException(folder + " holds no profile; `quarry join FILE` makes one");
     }
     MachineFile machine = MACHINE.read(folder.resolve(MACHINE_NAME));
-    try {
-      return new Profile(folder, machine, CHARTER.read(folder.resolve(CHARTER_NAME)));
-    } catch (IOException e) {
-      throw new IOException(
-          e.getMessage() + ". `quarry join FILE`, with this member's invitation, replaces it", e);
-    }
+    Charter charter =
+        charterIn(folder)
+            .orElseThrow(() ->
+                new IOException(
+                    folder.resolve(CHARTER_NAME)
+                        + " is missing or damaged, or a newer Quarry wrote it. `quarry join FILE`, with this member's invitation, replaces it"));
+    return new Profile(folder, machine, charter);
   }
 
-  /** As {@link #open}, with that charter in place of one that cannot be read. */
+  /** As {@link #open}, with that charter in place of one that is missing or damaged. */
   static Profile openToRenew(Path folder, Charter spare) throws IOException {
-    try {
-      return open(folder);
-    } catch (IOException damaged) {
-      return new Profile(folder, MACHINE.read(folder.resolve(MACHINE_NAME)), spare);
+    MachineFile machine = MACHINE.read(folder.resolve(MACHINE_NAME));
+    return new Profile(folder, machine, charterIn(folder).orElse(spare));
+  }
+
+  private static Optional<Charter> charterIn(Path folder) throws IOException {
+    return CHARTER.readIfSound(folder.resolve(CHARTER_NAME), folder.resolve(MACHINE_NAME));
+  }
+
+  /** Throws if its folder is gone, as a drive or a file server may be for a while. */
+  public void requirePresent() throws IOException {
+    if (!exists(folder)) {
+      throw new IOException("the profile in " + folder + " is gone");
     }
   }
 

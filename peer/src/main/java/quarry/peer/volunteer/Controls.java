@@ -6,7 +6,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.Optional;
-import java.util.stream.Stream;
+import quarry.peer.keys.DiskWait;
+import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
 
 /**
@@ -27,17 +28,16 @@ public record Controls(Path folder) {
   }
 
   public void resume() throws IOException {
-    Files.deleteIfExists(folder.resolve(PAUSE_FILE_NAME));
+    delete(PAUSE_FILE_NAME);
   }
 
-  /** The end of the pause that is in force, if one is. */
+  /** The end of the pause that is in force, if one is, or may be for all that the disk says. */
   public Optional<Instant> pausedUntil(Instant now) {
     Path file = folder.resolve(PAUSE_FILE_NAME);
-    if (!Files.exists(file)) {
-      return Optional.empty();
-    }
     try {
-      return Optional.of(Instant.parse(PrivateFiles.read(file).strip())).filter(now::isBefore);
+      return Presence.exists(file, folder)
+          ? Optional.of(Instant.parse(PrivateFiles.read(file).strip())).filter(now::isBefore)
+          : Optional.empty();
     } catch (IOException | DateTimeParseException noEnd) {
       return Optional.of(Instant.MAX);
     }
@@ -55,8 +55,8 @@ public record Controls(Path folder) {
 
   /** Asks the peer to pass on all that it keeps, and to exit if it could. */
   public void requestLeave() throws IOException {
-    Files.deleteIfExists(folder.resolve(AGREED_FILE_NAME));
-    Files.deleteIfExists(folder.resolve(REFUSED_FILE_NAME));
+    delete(AGREED_FILE_NAME);
+    delete(REFUSED_FILE_NAME);
     PrivateFiles.write(folder.resolve(LEAVE_FILE_NAME), "");
   }
 
@@ -71,15 +71,20 @@ public record Controls(Path folder) {
   }
 
   /** Whether the peer could pass everything on, once it has said. */
-  public Optional<Boolean> leaveAnswer() {
-    return Stream.of(REFUSED_FILE_NAME, AGREED_FILE_NAME)
-        .filter(name -> Files.exists(folder.resolve(name)))
-        .findFirst()
-        .map(AGREED_FILE_NAME::equals);
+  public Optional<Boolean> leaveAnswer() throws IOException {
+    if (Presence.exists(folder.resolve(REFUSED_FILE_NAME))) {
+      return Optional.of(false);
+    }
+    return Presence.exists(folder.resolve(AGREED_FILE_NAME)) ? Optional.of(true) : Optional.empty();
+  }
+
+  private void delete(String name) throws IOException {
+    DiskWait.run(DiskWait.PATIENT, folder, () -> Files.deleteIfExists(folder.resolve(name)));
   }
 
   private boolean take(String name) throws IOException {
     Path file = folder.resolve(name);
-    return Files.exists(file) && Files.deleteIfExists(file);
+    return DiskWait.get(
+        DiskWait.PATIENT, file, () -> Files.exists(file) && Files.deleteIfExists(file));
   }
 }

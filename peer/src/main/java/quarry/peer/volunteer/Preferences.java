@@ -1,7 +1,6 @@
 package quarry.peer.volunteer;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
 import quarry.peer.keys.SettingLines;
 
@@ -59,7 +59,7 @@ public record Preferences(
     settings.putAll(changed);
     Preferences _ = volunteer(1).with(settings);
     Path file = folder.resolve(FILE_NAME);
-    String text = Files.exists(file) ? PrivateFiles.read(file) : "# quarry limits 1";
+    String text = Presence.exists(file, folder) ? PrivateFiles.read(file) : "# quarry limits 1";
     List<String> lines = new ArrayList<>(text.lines().toList());
     changed.forEach((name, value) -> put(name, value, lines));
     PrivateFiles.write(file, String.join("\n", lines) + "\n");
@@ -122,7 +122,7 @@ public record Preferences(
   private static Map<String, String> saved(Path folder) throws IOException {
     Path file = folder.resolve(FILE_NAME);
     Map<String, String> settings = new LinkedHashMap<>();
-    if (Files.exists(file)) {
+    if (Presence.exists(file, folder)) {
       SettingLines.read(file, Preferences::setting).forEach(settings::putAll);
     }
     return settings;

@@ -90,13 +90,10 @@ public final class Volunteer {
   }
 
   /** What the peer of that folder last saved; empty if it never ran, or the file is damaged. */
-  public static VolunteerStatus lastStatus(Path folder) {
-    try {
-      return STATUS_FILE.read(folder.resolve(STATUS_FILE_NAME));
-    } catch (IOException missingOrDamaged) {
-      // It holds only totals, and the peer's next save replaces it.
-      return VolunteerStatus.getDefaultInstance();
-    }
+  public static VolunteerStatus lastStatus(Path folder) throws IOException {
+    return STATUS_FILE
+        .readIfSound(folder.resolve(STATUS_FILE_NAME), folder)
+        .orElse(VolunteerStatus.getDefaultInstance());
   }
 
   /** At most a second old. */
@@ -133,7 +130,10 @@ public final class Volunteer {
     Instant now = sensors.clock().instant();
     VolunteerStatus.Builder next = VolunteerStatus.newBuilder().setUpdatedMs(now.toEpochMilli());
     try {
-      preferences = defaults.in(profile.folder());
+      Preferences read = defaults.in(profile.folder());
+      // In a folder that is gone, the limits only seem to be.
+      profile.requirePresent();
+      preferences = read;
     } catch (IOException e) {
       next.addWarnings(e.getMessage() + ". The earlier limits still hold.");
     }
@@ -195,6 +195,8 @@ public final class Volunteer {
 
   public synchronized void save() throws IOException {
     failedSaves++;
+    // Writing would make the folder anew, where the real one has to come back.
+    profile.requirePresent();
     STATUS_FILE.write(profile.folder().resolve(STATUS_FILE_NAME), status);
     failedSaves = 0;
     saved = status;

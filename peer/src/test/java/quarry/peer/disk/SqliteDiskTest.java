@@ -169,7 +169,25 @@ class SqliteDiskTest {
     disk.close();
     disk = new SqliteDisk(folder, 20 << 20, loop, metrics);
     assertThat(disk.keys("t")).isEmpty();
-    assertThat(folder.resolve(SqliteDisk.DAMAGED_FILE_NAME)).exists();
+    assertThat(folder.resolve("damaged.db")).exists();
+  }
+
+  @Test
+  void whatWasSetAsideIsNeverReplacedAndItsLogFollowsIt() throws IOException {
+    Path file = folder.resolve(SqliteDisk.FILE_NAME);
+    for (String text : List.of("first", "second")) {
+      disk.close();
+      Files.writeString(file, text.repeat(1000));
+      disk = new SqliteDisk(folder, 20 << 20, loop, metrics);
+    }
+    disk.close();
+    // A crash between the two moves.
+    Files.move(file, folder.resolve("damaged-3.db"));
+    Files.writeString(Database.logOf(file), "log");
+    disk = new SqliteDisk(folder, 20 << 20, loop, metrics);
+    assertThat(folder.resolve("damaged.db")).hasContent("first".repeat(1000));
+    assertThat(folder.resolve("damaged-2.db")).hasContent("second".repeat(1000));
+    assertThat(folder.resolve("damaged-3.db-wal")).hasContent("log");
   }
 
   @Test

@@ -1,0 +1,219 @@
+package quarry.peer.disk;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.core.kernel.Disk.Change;
+import quarry.peer.DiskFaults;
+import quarry.peer.Metrics;
+import quarry.wire.Payload;
+
+/** Whichever call fails, and however, a sound database or payload is there afterwards. */
+@EnabledOnOs(OS.LINUX)
+public class FailingDiskTest {
+  private static final ByteString KEY = ByteString.copyFromUtf8("key");
+  private static final byte[] BYTES = new byte[9000];
+
+  static {
+    new Random(1).nextBytes(BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      classes = {SoundDatabase.class, RestoredDatabase.class, Payloads.class, StaleHandles.class})
+  void nothingIsLostOrMistaken(Class<?> episode, @TempDir Path scratch) throws Exception {
+    DiskFaults.run(episode, scratch);
+  }
+
+  private static SqliteDisk open(Path folder) throws IOException {
+    return new SqliteDisk(folder, 1 << 30, Runnable::run, new Metrics(_ -> {}), Duration.ZERO);
+  }
+
+  private static boolean pledge(SqliteDisk disk, String table, ByteString value) {
+    CompletableFuture<Boolean> done = new CompletableFuture<>();
+    disk.pledge(List.of(new Change(table, KEY, value)), done::complete);
+    return done.join();
+  }
+
+  /** As after a crash: one row is only in the log. */
+  public static final class SoundDatabase implements DiskFaults.Episode {
+    private final Path folder;
+    private ByteString logged = KEY;
+    private boolean hasPledged;
+    private int round;
+
+    public SoundDatabase(Path folder) throws IOException {
+      this.folder = folder;
+      try (SqliteDisk disk = open(folder)) {
+        assertThat(pledge(disk, "old", ByteString.copyFrom(BYTES))).isTrue();
+        assertThat(pledge(disk, "logged", logged)).isTrue();
+      }
+    }
+
+    @Override
+    public void act() throws IOException {
+      try (FolderLock _ = requireNonNull(FolderLock.tryAcquire(folder));
+          SqliteDisk disk = open(folder)) {
+        check(disk);
+        hasPledged = pledge(disk, "pledged", logged);
+      }
+      assertThat(SqliteDisk.countRows(folder, "old")).isOne();
+    }
+
+    private void check(SqliteDisk disk) {
+      assertThat(disk.lineage()).isZero();
+      assertThat(disk.keys("old")).containsExactly(KEY);
+      assertThat(disk.get("old", KEY)).isEqualTo(ByteString.copyFrom(BYTES));
+      assertThat(disk.get("logged", KEY)).isEqualTo(logged);
+    }
+
+    @Override
+    public void verify() throws IOException {
+      Path file = folder.resolve(SqliteDisk.FILE_NAME);
+      byte[] pages;
+      byte[] log;
+      try (SqliteDisk disk = open(folder)) {
+        check(disk);
+        assertThat(!hasPledged || logged.equals(disk.get("pledged", KEY))).isTrue();
+        hasPledged = false;
+        logged = ByteString.copyFromUtf8("round " + round++);
+        assertThat(pledge(disk, "logged", logged)).isTrue();
+        pages = Files.readAllBytes(file);
+        log = Files.readAllBytes(Database.logOf(file));
+      }
+      Files.write(file, pages);
+      Files.write(Database.logOf(file), log);
+      assertThat(SetAside.files(folder)).isEmpty();
+    }
+  }
+
+  /** A backup must not pass for the original because its stamps could not be seen. */
+  public static final class RestoredDatabase implements DiskFaults.Episode {
+    private final Path folder;
+    private final byte[] backup;
+
+    public RestoredDatabase(Path folder) throws IOException {
+      this.folder = folder;
+      open(folder).close();
+      backup = Files.readAllBytes(folder.resolve(SqliteDisk.FILE_NAME));
+    }
+
+    @Override
+    public void act() throws IOException {
+      try (SqliteDisk disk = open(folder)) {
+        assertThat(disk.lineage()).isNotZero();
+      }
+    }
+
+    @Override
+    public void verify() throws IOException {
+      try (SqliteDisk disk = open(folder)) {
+        assertThat(pledge(disk, "vote", KEY)).isTrue();
+      }
+      assertThat(SetAside.files(folder)).isEmpty();
+      Files.write(folder.resolve(SqliteDisk.FILE_NAME), backup);
+    }
+  }
+
+  public static final class Payloads implements DiskFaults.Episode {
+    private static final byte[] OTHER = Arrays.copyOf(BYTES, 5000);
+
+    private final Path folder;
+    private final Payload kept;
+    private PayloadFiles files;
+    private List<Payload> synced = List.of();
+
+    public Payloads(Path folder) throws IOException {
+      this.folder = folder;
+      files = new PayloadFiles(folder);
+      kept = write(BYTES);
+      files.sync(kept);
+    }
+
+    private Payload write(byte[] bytes) throws IOException {
+      return files.write(Channels.newChannel(new ByteArrayInputStream(bytes)), bytes.length);
+    }
+
+    @Override
+    public void act() throws IOException {
+      files = new PayloadFiles(folder);
+      files.setQuotaBytes(1 << 20);
+      assertThat(files.list()).containsExactly(kept);
+      try {
+        assertReads(kept, BYTES);
+      } finally {
+        files.rereadUnreadable();
+      }
+      List<Payload> other = List.of(write(OTHER));
+      files.syncAll(other);
+      synced = other;
+    }
+
+    private void assertReads(Payload payload, byte[] bytes) throws IOException {
+      ByteBuffer read = ByteBuffer.allocate(bytes.length);
+      files.read(payload, 0, read);
+      assertThat(read.array()).isEqualTo(bytes);
+    }
+
+    @Override
+    public void verify() throws IOException {
+      // Without a restart, and then after one.
+      files.rereadUnreadable();
+      assertReads(kept, BYTES);
+      files = new PayloadFiles(folder);
+      assertReads(kept, BYTES);
+      for (Payload payload : synced) {
+        assertReads(payload, OTHER);
+      }
+      synced = List.of();
+      try (Stream<Path> all = Files.list(folder.resolve(PayloadFiles.FOLDER_NAME))) {
+        for (Path file : all.filter(it -> it.toString().endsWith("-5000.1")).toList()) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+
+  /** A disk that fails as a whole is waited for. Handles that fail alone are opened again. */
+  public static final class StaleHandles implements DiskFaults.Script {
+    private static final int EROFS = 30;
+    private static final int ESTALE = 116;
+
+    @Override
+    public void run(Path folder) throws Throwable {
+      try (SqliteDisk disk = open(folder)) {
+        DiskFaults.arm(folder, 0, DiskFaults.Spell.FOR_GOOD, EROFS);
+        assertThat(pledge(disk, "t", KEY)).isFalse();
+        DiskFaults.disarm();
+        assertThat(pledge(disk, "t", KEY)).isTrue();
+        assertThat(disk.needsReopening()).isFalse();
+
+        DiskFaults.arm(folder.resolve(SqliteDisk.FILE_NAME), 0, DiskFaults.Spell.FOR_GOOD, ESTALE);
+        assertThat(pledge(disk, "u", KEY)).isFalse();
+        assertThat(disk.needsReopening()).isTrue();
+        DiskFaults.disarm();
+      }
+      try (SqliteDisk disk = open(folder)) {
+        assertThat(disk.keys("t")).containsExactly(KEY);
+      }
+    }
+  }
+}
