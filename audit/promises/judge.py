@@ -17,6 +17,8 @@ RULES = {
     "setback": "P4",
     "result_gone": "P5",
     "wrong": "P16-P24, P29, P31",
+    "wrong_not_final": "P50",
+    "taken_for_the_end": "P50",
     "shunned_honest": "P26",
     "export": "P27",
     "changed": "P28, P29",
@@ -71,6 +73,11 @@ def judge(record: list[Event]) -> list[tuple[str, str]]:
         if e["end"]:
             ends[e["name"]].add(e["end"])
             paths[e["name"]].add(str(e["body"].get("path")))
+        if e.get("not_final"):
+            if e["not_final"] != expected[e["name"]]:
+                found.append(("wrong_not_final", f"{what}, not {expected[e['name']]}"))
+            if e["reply"] != "running" or e["end"] or {"value", "error"} & e["body"].keys():
+                found.append(("taken_for_the_end", what))
         if e["reply"] == "undocumented" or (e["reply"] == "silence" and not e["excused"]):
             found.append((e["reply"], what))
         if e["op"] != "submit":
@@ -152,8 +159,11 @@ def missed_plants(record: list[Event]) -> list[str]:
     job = {"op": "job", "name": "x", "expected": "done 1"}
     attempt = {**ack, "name": "x", "excused": False}
     export = {"op": "export", "name": name, "end": read["end"], "verified": True}
+    running = {**read, "reply": "running", "end": None, "body": {}}
     additions: dict[str, list[Event]] = {
         "wrong": [{**read, "end": "done 0"}],
+        "wrong_not_final": [{**running, "not_final": "done 0"}],
+        "taken_for_the_end": [{**running, "not_final": read["end"], "reply": "ok"}],
         "changed": [{**read, "op": "cancel", "end": "cancelled"}],
         "lost": [job, attempt],
         "denied": [{**read, "reply": "refused"}],
@@ -225,6 +235,7 @@ def report(record: list[Event]) -> int:
     tally("kinds", (jobs[name]["shape"][0] for name in acks))
     tally("f", (jobs[name]["shape"][4] for name in acks))
     tally("ends", states.values())
+    tally("not final, by client", (e["by"].split()[0] for e in calls if e.get("not_final")))
     tally("expectations met", (e["promise"] for e in select(record, "expect") if e["met"]))
     tally("other", (e["op"] for e in select(record, "export", "sweep", "shunned", "list")))
     stored = {name for e in select(record, "stored") for name in e["names"]}

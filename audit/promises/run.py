@@ -29,6 +29,7 @@ from audit.promises.answers import (
     answer,
     end_of,
     input_of,
+    not_final_of,
 )
 from audit.promises.judge import Event, select
 from audit.promises.machines import CHECKOUT, CONTACTS, Liar, Peer, each, sh, wait_for
@@ -66,6 +67,7 @@ class Job:
     id: str = ""
     saved: bool = False
     end: str | None = None
+    not_final: str | None = None
     pending: bool = True
 
 
@@ -289,6 +291,8 @@ class Run:
 
     def answered(self, op: str, job: Job, t0: float, by: str, **fields: Any) -> str:
         end = end_of(fields["body"])
+        fields["not_final"] = not_final_of(fields["body"])
+        job.not_final = job.not_final or fields["not_final"]
         if job.id and fields["body"].get("id", job.id) != job.id and op != "submit":
             fields["reply"] = "undocumented"
         if op == "submit" and not self.has_its_key(job):
@@ -340,7 +344,7 @@ class Run:
             return self.answered(op, job, t0, f"python {host.name}", excused=excused, **said)
 
         def finish() -> None:
-            if reply == "saved":
+            if reply == "saved" and hear("read", self.now()) == "running":
                 hear("read", self.now())
             process.wait()
 

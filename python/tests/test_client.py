@@ -76,6 +76,28 @@ class ClientTest(unittest.TestCase):
         with self.assertWarnsRegex(RuntimeWarning, "eve alone"):
             self.assertEqual(value_of(quarry.Job(peer, "ab")), 7)
 
+    def test_an_outcome_that_is_not_final_is_raised_and_never_returned(self):
+        def running(outcome):
+            peer = mock.Mock()
+            peer.call_once.return_value = {"state": "running", "not_final": outcome}
+            peer.call.return_value = {"state": "cancelled"}
+            return quarry.Job(peer, "ab")
+
+        job = running({"value": 7})
+        with self.assertRaisesRegex(quarry.NotFinal, "value 7 is not final") as raised:
+            value_of(job)
+        self.assertEqual((raised.exception.value, raised.exception.failure), (7, None))
+        self.assertTrue(job.cancel())
+        error = running({"error": "Oops", "path": ["Root"]}).exception(PATIENCE_S)
+        self.assertIsInstance(error, quarry.NotFinal)
+        self.assertEqual(error.failure.path, ["Root"])
+
+    def test_a_final_handle_asks_for_the_end_alone(self):
+        peer = mock.Mock()
+        peer.call_once.return_value = {"state": "done", "value": 7}
+        self.assertEqual(value_of(quarry.Job(peer, "ab", final=True)), 7)
+        self.assertIn("&not_final=false", peer.call_once.call_args.args[1])
+
     def test_a_dropped_handle_is_watched_only_if_it_has_a_callback(self):
         ended, called = threading.Event(), threading.Event()
 

@@ -5,6 +5,7 @@ import signal
 import time
 from contextlib import suppress
 
+from audit.promises.judge import select
 from audit.promises.machines import (
     Peer,
     each,
@@ -158,16 +159,58 @@ def setback(run: Run) -> None:
             again.pending = again.saved
 
 
+def has_no_keeper(run: Run, job: Job) -> bool:
+    """If all of its keepers were among the victims, no whole copy need exist."""
+    said = [peer.get(f"/v1/jobs/{job.id}")[1] for peer in run.live()]
+    return not any(it.get("keepers_answering") or it.get("assurance") for it in said)
+
+
+def expect_outcomes(run: Run, what: str, jobs: list[Job]) -> None:
+    """Each job gives an outcome, final or not, through every peer and through the command."""
+    if all(peer.laptop for peer in run.live()):
+        return run.note("no peer that takes calls is left, so the rest cannot meet")
+    t0 = run.now()
+    missing: list[str] = []
+
+    def was_given(job: Job, by: str) -> bool:
+        reads = [e for e in select(run.record, "read") if e["name"] == job.name and e["t0"] >= t0]
+        return any(e["end"] or e["not_final"] for e in reads if e["by"].split(">")[0] == by)
+
+    def read_everywhere(job: Job) -> None:
+        for peer in run.live():
+            while not was_given(job, f"http {peer.name}"):
+                if run.now() > t0 + 180:
+                    return missing.append(f"{job.name} through {peer.name}")
+                run.read(job, peer, wait=2)
+        host = next(peer for peer in run.live() if not peer.laptop)
+        run.by_command("read", job, host, "result", job.id, "--timeout=60s")
+        if not was_given(job, f"cli {host.name}"):
+            missing.append(f"{job.name} by the command")
+
+    each(jobs, read_everywhere)
+    run.expect("P50", what, not missing, missing or f"{run.now() - t0:.0f} s")
+
+
 def stranded(run: Run) -> None:
-    """More go at once than is promised. Their folders return, and so must the old job."""
+    """A quorum goes at once. Its jobs must give their outcomes, and end once it returns."""
     with run.quiet():
         job = run.job("tree", 200, 200, client="cli")
         if not run.submit(job):
             return run.note("the job to strand was not saved")
         time.sleep(4)
         victims = run.pick(len(run.live()) - 4)
+        left = [peer for peer in run.live() if peer not in victims]
+        each(run.live(), lambda peer: peer.get("/v1/machine/pause", {}))
+        others = [
+            run.job("tree", 40, 200, left[0], "python"),
+            run.job("text", 12, 400, left[1]),
+            run.job("fail", 14, 400, left[2]),
+        ]
+        each(others, run.submit)
+        saved = [it for it in [job, *others] if it.saved]
         run.fault("kill", victims)
         each(victims, Peer.kill)
+        run.resume(left)
         newcomers = [run.new_peer() for _ in range(4)]
         each(newcomers, Peer.join)
         for peer in newcomers:
@@ -176,12 +219,22 @@ def stranded(run: Run) -> None:
         run.peers += newcomers
         each(newcomers, Peer.start)
         time.sleep(15)
+        lasting = [it for it in saved if not has_no_keeper(run, it)]
+        run.expect("P50", "some stranded jobs have a keeper left", lasting, len(lasting))
         again = run.resumption(job)
         if job.end or not run.submit(again):
             again.pending = False
             run.note(f"no stranded job was resumed; it had the end {job.end}")
         wait_for(lambda: not again.pending, 60)
+        expect_outcomes(run, "jobs without a quorum give their outcomes", lasting)
+        survivors = run.live()
+        run.fault("kill and restart", survivors)
+        each(survivors, Peer.kill)
+        each(survivors, run.restart)
+        expect_outcomes(run, "and again once all that are left have restarted", lasting)
         each(victims, run.restart)
+        run.resume(victims)
+        run.expect_ends("P50", "they end when their keepers return", saved, 120)
         for peer in newcomers:
             time.sleep(5)
             stop(run, [peer])

@@ -1,7 +1,17 @@
 """A client for a Quarry Commons grid, through the HTTP API of a peer on this machine."""
 
 from .client import Client
-from .errors import Busy, JobFailed, NoAnswer, NotFound, QuarryError, Refused
+from .errors import Busy, JobFailed, NoAnswer, NotFinal, NotFound, QuarryError, Refused
 from .job import Job
 
-__all__ = ["Busy", "Client", "Job", "JobFailed", "NoAnswer", "NotFound", "QuarryError", "Refused"]
+__all__ = [
+    "Busy",
+    "Client",
+    "Job",
+    "JobFailed",
+    "NoAnswer",
+    "NotFinal",
+    "NotFound",
+    "QuarryError",
+    "Refused",
+]

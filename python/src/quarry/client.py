@@ -36,12 +36,14 @@ class Client:
         memory: str | None = None,
         resume: Job | str | None = None,
         key: str | None = None,
+        final: bool = False,
     ) -> Job:
         """Returns once the job is saved.
 
         `job` is a .java file, a folder or a jar. `inputs` are paths, or contents by file name.
         Submissions with the same `key` are one job. The other settings are those of
         `quarry submit`: `collusion` is 1 unless given, and `memory` is a size such as "2g".
+        With `final`, the handle waits for the job's end instead of raising `NotFinal`.
         """
         settings = {
             "name": name,
@@ -52,11 +54,12 @@ class Client:
         }
         body = _upload.body(job, args, inputs, settings)
         key = uuid.uuid4().hex if key is None else key
-        return Job(self._peer, self._peer.call("POST", "jobs", body, key)["id"])
+        return Job(self._peer, self._peer.call("POST", "jobs", body, key)["id"], final)
 
-    def job(self, reference: str) -> Job:
+    def job(self, reference: str, *, final: bool = False) -> Job:
         """An earlier job: by its ID, or one of yours by its name or the start of its ID."""
-        return Job(self._peer, self._peer.call("GET", f"jobs/{quote(reference, safe='')}")["id"])
+        found = self._peer.call("GET", f"jobs/{quote(reference, safe='')}")
+        return Job(self._peer, found["id"], final)
 
     def jobs(self) -> list[dict[str, Any]]:
         """Your jobs, the newest first."""

@@ -1,6 +1,7 @@
 """What can go wrong."""
 
 from collections.abc import Sequence
+from typing import Any
 
 
 class QuarryError(Exception):
@@ -38,3 +39,16 @@ class JobFailed(QuarryError):
     def __init__(self, message: str, path: Sequence[str] = ()) -> None:
         super().__init__(message)
         self.path = list(path)
+
+
+class NotFinal(QuarryError):
+    """The job has a certified outcome, but its keepers cannot decide its end for now.
+
+    `value` is the value, or `failure` says what the job threw. The job ends so when its keepers
+    can decide, unless it was cancelled. `Client.job(id, final=True)` waits for that.
+    """
+
+    def __init__(self, message: str, value: Any = None, failure: JobFailed | None = None) -> None:
+        super().__init__(message)
+        self.value = value
+        self.failure = failure

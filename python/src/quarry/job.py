@@ -1,6 +1,7 @@
 """The handle on a saved job."""
 
 import contextlib
+import reprlib
 import sys
 import threading
 import time
@@ -13,7 +14,7 @@ from typing import Any
 
 from . import _watchers
 from ._peer import Peer
-from .errors import Busy, JobFailed, NoAnswer
+from .errors import Busy, JobFailed, NoAnswer, NotFinal
 
 _WATCH_S = 2
 _PAUSE_AFTER_SILENCE_S = 1
@@ -37,8 +38,10 @@ class _Turns:
 class Job(Future[Any]):
     """A saved job. `concurrent.futures.wait` and `as_completed` take it like any future."""
 
-    def __init__(self, peer: Peer, job_id: str) -> None:
+    def __init__(self, peer: Peer, job_id: str, final: bool = False) -> None:
         self.id = job_id
+        self._final = final
+        self._is_not_final = False
         self._peer = peer
         self._watchers = _watchers.of_this_process()
         self._cancel_announced = False
@@ -47,20 +50,23 @@ class Job(Future[Any]):
         self._watch_anew()
 
     def __repr__(self) -> str:
-        return f"<Job {self.id[:12]} {'ended' if self.done() else 'running'}>"
+        state = "not final" if self._is_not_final else "ended" if self.done() else "running"
+        return f"<Job {self.id[:12]} {state}>"
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Job, (self._peer, self.id)
+        return Job, (self._peer, self.id, self._final)
 
     def cancel(self) -> bool:
         """Cancels the job on the grid, even if it runs. False if it had already finished."""
         # asyncio calls this whenever it stops waiting, at a timeout or on Ctrl-C. It offers no
         # hook, so only the caller tells that from a user's wish to end the job.
-        if not self.done() and sys._getframe(1).f_globals.get("__name__") != "asyncio.futures":
+        is_open = self._is_not_final or not self.done()
+        if is_open and sys._getframe(1).f_globals.get("__name__") != "asyncio.futures":
             reply = self._peer.call("POST", f"jobs/{self.id}/cancel?numbers=typed")
             if reply["state"] == "running":
                 raise NoAnswer("the keepers have not yet decided on the cancellation")
             self._settle(reply)
+            return bool(reply["state"] == "cancelled")
         return self.cancelled()
 
     def result(self, timeout: float | None = None) -> Any:
@@ -119,10 +125,9 @@ class Job(Future[Any]):
         if self.done():
             return True
         try:
-            reply = self._peer.call_once(
-                "GET", f"jobs/{self.id}/result?wait={_WATCH_S}&numbers=typed"
-            )
-            if reply["state"] == "running":
+            query = f"wait={_WATCH_S}&numbers=typed{'&not_final=false' if self._final else ''}"
+            reply = self._peer.call_once("GET", f"jobs/{self.id}/result?{query}")
+            if reply["state"] == "running" and "not_final" not in reply:
                 return False
             end = partial(self._settle, reply)
         except (Busy, NoAnswer):
@@ -144,11 +149,21 @@ class Job(Future[Any]):
         with contextlib.suppress(InvalidStateError):
             self.set_exception(error)
 
+    def _not_final(self, outcome: dict[str, Any]) -> NotFinal:
+        why = f"is not final, since the keepers of job {self.id} cannot decide its end for now"
+        if "error" in outcome:
+            failure = JobFailed(outcome["error"], outcome["path"])
+            return NotFinal(f"the failure {outcome['error']!r} {why}", failure=failure)
+        return NotFinal(f"the value {reprlib.repr(outcome['value'])} {why}", outcome["value"])
+
     def _settle(self, reply: dict[str, Any]) -> None:
         self._convicted = reply.get("convicted", [])
         # A watcher and cancel() may both bring the end.
         with contextlib.suppress(InvalidStateError):
-            if reply["state"] == "done":
+            if "not_final" in reply:
+                self._is_not_final = True
+                self.set_exception(self._not_final(reply["not_final"]))
+            elif reply["state"] == "done":
                 self.set_result(reply["value"])
             elif reply["state"] == "failed":
                 self.set_exception(JobFailed(reply["error"], reply["path"]))

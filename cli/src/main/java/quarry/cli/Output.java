@@ -49,6 +49,16 @@ public final class Output {
     out.flush();
   }
 
+  /** Prints a value for people on standard error, where no script takes it for the answer. */
+  public void noteValue(@Nullable Object value) {
+    if (value instanceof String text) {
+      note(text);
+    } else {
+      Json.write(value, err());
+      note("");
+    }
+  }
+
   /** Whether standard output has failed to take something. */
   public boolean isLost() {
     return command.commandLine().getOut().checkError();

@@ -21,6 +21,9 @@ public final class Follower {
   private static final long SHORTEST_GAP_MS = 2000;
   private static final long LONGEST_GAP_MS = 60_000;
 
+  /** An outcome that is not final is told only at the end of a wait. */
+  private static final long LONGEST_WAIT_MS = 15_000;
+
   /** Counted in tries of about nine seconds, not by a clock that leaps when a laptop sleeps. */
   private static final int SILENCES_BORNE = 10;
 
@@ -59,13 +62,28 @@ public final class Follower {
     }
   }
 
-  /** Returns the job's end, or where it stands when the time is up. */
+  /**
+   * Returns once the job has an outcome, final or not, or has been cancelled, or the time is up.
+   */
   public JobStatus follow(Hash id, Duration limit, Consumer<JobStatus> watcher) throws IOException {
+    return follow(id, limit, watcher, true);
+  }
+
+  /** Returns the job's end, or where it stands when the time is up. */
+  JobStatus followToItsEnd(Hash id, Duration limit) throws IOException {
+    return follow(id, limit, _ -> {}, false);
+  }
+
+  private JobStatus follow(
+      Hash id, Duration limit, Consumer<JobStatus> watcher, boolean takesNotFinal)
+      throws IOException {
     try {
       while (true) {
-        JobStatus status = patiently(() -> client.result(id, nextWait(limit)), limit);
-        if (status.chain().hasEnded() || elapsedMs() >= limit.toMillis()) {
-          return status;
+        JobStatus status = patiently(() -> client.status(id, nextWait(limit)), limit);
+        if (status.chain().hasEnded()
+            || (takesNotFinal && status.notFinal() != null)
+            || elapsedMs() >= limit.toMillis()) {
+          return patiently(() -> client.withValue(status), limit);
         }
         jobAgeMs = JobTimes.of(status).elapsedMs() - elapsedMs();
         watcher.accept(status);
@@ -80,10 +98,10 @@ public final class Follower {
     }
   }
 
-  /** Each answer asks all the keepers, so none is fetched that would not be shown. */
+  /** Each answer asks all the keepers, so few are fetched that would not be shown. */
   private Duration nextWait(Duration limit) {
     long gapMs = live ? 0 : Math.min(nextLineMs, limit.toMillis()) - elapsedMs();
-    return Duration.ofMillis(Math.max(POLL_MS, gapMs));
+    return Duration.ofMillis(Math.clamp(gapMs, POLL_MS, LONGEST_WAIT_MS));
   }
 
   private <T> T patiently(Question<T> question, Duration limit) throws IOException {

@@ -11,25 +11,27 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import quarry.cli.Exit;
 import quarry.cli.GridOptions;
 import quarry.cli.Output;
 import quarry.cli.Problem;
 import quarry.core.client.JobStatus;
 import quarry.core.keepers.Chain;
+import quarry.model.Hash;
 import quarry.peer.client.ExportedResult;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
 import quarry.peer.client.Json;
-import quarry.wire.Outcome;
 
 /** {@code quarry result}. */
-@Command(description = "Print a job's final result.")
+@Command(description = "Print a job's result.")
 public final class ResultCommand implements Callable<Integer> {
   @Mixin private JobReference job;
 
-  @Option(names = "--wait", description = "Follow the job until it ends.")
+  @Option(names = "--wait", description = "Follow the job until it has a result, final or not.")
   private boolean waits;
+
+  @Option(names = "--final", description = "Follow the job until its keepers have decided its end.")
+  private boolean waitsForEnd;
 
   @Option(
       names = "--timeout",
@@ -57,28 +59,42 @@ public final class ResultCommand implements Callable<Integer> {
     requireFolderOf(valueFile);
     requireFolderOf(exportFile);
     try (GridClient client = grid.connect(output)) {
-      Duration limit = Objects.requireNonNullElse(timeout, Follower.FOR_EVER);
-      Follower follower = new Follower(client, output);
-      JobStatus status =
-          waits || timeout != null
-              ? follower.follow(follower.find(job, limit), limit, _ -> {})
-              : client.result(job.resolve(client), Duration.ZERO);
+      JobStatus status = ask(client);
       Chain chain = status.chain();
       if (exportFile != null && chain.hasEnded()) {
         ExportedResult.write(client.whole(chain), grid.profile(output).charter(), exportFile);
+      } else if (exportFile != null) {
+        output.note("Nothing is exported, since the job has not ended.");
       }
-      Outcome outcome = chain.outcome();
-      if (valueFile == null || outcome == null || outcome.hasFailure()) {
+      if (valueFile == null || !status.hasValue()) {
         return Results.show(status, client, grid.profile(output), output);
       }
       Map<String, @Nullable Object> object = JobJson.result(status);
-      Json.write(object.remove("value"), valueFile);
-      object.put("file", valueFile.toString());
+      // A script may take the file itself for a sign that the job has ended.
+      Path file = chain.hasEnded() ? valueFile : Path.of(valueFile + ".not-final");
+      Json.write(JobJson.outcomeIn(object).remove("value"), file);
+      JobJson.outcomeIn(object).put("file", file.toString());
       output.note(Results.assurance(chain));
       Results.warnOfConvicted(status, output);
-      output.answer(object, "The value is in " + valueFile);
-      return Exit.OK;
+      if (chain.hasEnded()) {
+        output.answer(object, "The value is in " + file);
+      } else {
+        output.note("The value, which is not final, is in " + file);
+        Results.warnIfNotFinal(status, output);
+        output.answerScripts(object);
+      }
+      return Results.exitStatus(chain);
     }
+  }
+
+  private JobStatus ask(GridClient client) throws IOException {
+    if (!waits && !waitsForEnd && timeout == null) {
+      return client.result(job.resolve(client), Duration.ZERO);
+    }
+    Duration limit = Objects.requireNonNullElse(timeout, Follower.FOR_EVER);
+    Follower follower = new Follower(client, output);
+    Hash id = follower.find(job, limit);
+    return waitsForEnd ? follower.followToItsEnd(id, limit) : follower.follow(id, limit, _ -> {});
   }
 
   /** Before the wait, which may take a day. */

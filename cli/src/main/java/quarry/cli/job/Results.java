@@ -16,6 +16,7 @@ import quarry.core.keepers.Retirement;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
 import quarry.peer.keys.Profile;
+import quarry.runtime.codec.PlainValues;
 import quarry.runtime.job.Trace;
 import quarry.wire.Blob;
 import quarry.wire.Failure;
@@ -23,11 +24,17 @@ import quarry.wire.Outcome;
 
 /** Shows how a job ended. For people, standard output gets the value and nothing else. */
 public final class Results {
+  static final String NOT_FINAL =
+      "Not final: the job's keepers cannot decide its end for now. It ends with this outcome when they can, unless it was cancelled.";
+
   private Results() {}
 
   /** Returns the exit status. */
   public static int show(JobStatus status, GridClient client, Profile profile, Output output)
       throws InterruptedException {
+    if (status.notFinal() != null) {
+      return showNotFinal(status, status.notFinal().outcome(), output);
+    }
     Chain chain = status.chain();
     Outcome outcome = chain.outcome();
     if (outcome == null) {
@@ -47,6 +54,28 @@ public final class Results {
       output.answerScripts(JobJson.result(status));
     }
     return exitStatus(chain);
+  }
+
+  /** Standard output has only a final value, so that no script takes this one for the job's end. */
+  private static int showNotFinal(JobStatus status, Outcome outcome, Output output) {
+    if (outcome.hasFailure()) {
+      output.note("The job's failure, which is not final:");
+      output.note(Failures.describe(outcome.getFailure(), List.of()));
+    } else if (!output.isJson()) {
+      output.note("The job's value, which is not final:");
+      output.noteValue(PlainValues.decode(outcome.getValue()));
+    }
+    output.note(assurance(status.chain()));
+    warnIfNotFinal(status, output);
+    output.answerScripts(JobJson.result(status));
+    return Exit.RUNNING;
+  }
+
+  static void warnIfNotFinal(JobStatus status, Output output) {
+    if (status.notFinal() != null) {
+      output.note(
+          NOT_FINAL + "\nTo wait for that: quarry result --final " + status.chain().id().hex());
+    }
   }
 
   /** For a run on this machine. Returns the exit status. */

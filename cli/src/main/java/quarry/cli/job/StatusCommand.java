@@ -38,19 +38,24 @@ public final class StatusCommand implements Callable<Integer> {
       if (output.isJson()) {
         output.answerScripts(JobJson.status(client.withValue(status)));
       } else {
-        output.answer("", describe(isShown(status.chain()) ? client.withValue(status) : status));
+        output.answer(
+            "", describe(isShown(status.valueBytes()) ? client.withValue(status) : status));
       }
       return Results.exitStatus(status.chain());
     }
   }
 
-  private static boolean isShown(Chain chain) {
-    return chain.valueBytes() <= MAX_SHOWN_BYTES;
+  private static boolean isShown(int valueBytes) {
+    return valueBytes <= MAX_SHOWN_BYTES;
   }
 
   static Table describe(JobStatus status) {
     Chain chain = status.chain();
     Table table = describe(chain);
+    if (status.notFinal() != null) {
+      table.row("Not final", text(status.notFinal().outcome(), status.valueBytes()));
+      table.row("", Results.assurance(chain)).row("", Results.NOT_FINAL);
+    }
     Duration elapsed = JobTimes.of(status).elapsed();
     if (elapsed != null) {
       table.row(chain.hasEnded() ? "Took" : "Elapsed", Units.time(elapsed.toMillis()));
@@ -86,17 +91,18 @@ public final class StatusCommand implements Callable<Integer> {
     if (outcome == null) {
       return table;
     }
-    if (outcome.hasFailure()) {
-      table.row("Error", JobJson.headline(outcome.getFailure()));
-    } else if (!isShown(chain)) {
-      table.row("Value", (chain.valueBytes() >> 20) + " MiB");
-    } else {
-      Object plain = PlainValues.decode(outcome.getValue());
-      String value = plain instanceof String text ? text : Json.start(plain, MAX_VALUE_CHARS);
-      table.row(
-          "Value",
-          value.length() > MAX_VALUE_CHARS ? value.substring(0, MAX_VALUE_CHARS) + "..." : value);
-    }
+    table.row(outcome.hasFailure() ? "Error" : "Value", text(outcome, chain.valueBytes()));
     return chain.hasRunToItsEnd() ? table.row("", Results.assurance(chain)) : table;
+  }
+
+  private static String text(Outcome outcome, int valueBytes) {
+    if (outcome.hasFailure()) {
+      return JobJson.headline(outcome.getFailure());
+    } else if (!isShown(valueBytes)) {
+      return (valueBytes >> 20) + " MiB";
+    }
+    Object plain = PlainValues.decode(outcome.getValue());
+    String value = plain instanceof String text ? text : Json.start(plain, MAX_VALUE_CHARS);
+    return value.length() > MAX_VALUE_CHARS ? value.substring(0, MAX_VALUE_CHARS) + "..." : value;
   }
 }

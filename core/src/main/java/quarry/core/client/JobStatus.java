@@ -4,6 +4,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Conviction;
 import quarry.core.keepers.Chain;
+import quarry.wire.JobListing;
+import quarry.wire.Outcome;
+import quarry.wire.Payload;
 import quarry.wire.Progress;
 
 /**
@@ -46,7 +49,34 @@ public record JobStatus(
         chain, progress, keepersAnswering, keepersCatchingUp, keepersDelayed, convicted, outcome);
   }
 
-  /** The names of those members. */
+  /** The outcome of the job's end, or else the one that is not final; null if there is neither. */
+  public @Nullable Outcome outcomeFinalOrNot() {
+    return notFinal == null ? chain.outcome() : notFinal.outcome();
+  }
+
+  /** Whether that is a value. */
+  public boolean hasValue() {
+    return notFinal == null
+        ? chain.state() == JobListing.State.DONE
+        : !notFinal.fact().getOutcome().hasFailure();
+  }
+
+  /** What that value takes when encoded and whole; 0 if there is none. */
+  public int valueBytes() {
+    return notFinal == null ? chain.valueBytes() : notFinal.valueBytes();
+  }
+
+  /** What that outcome names and does not hold. */
+  public List<Payload> payloads() {
+    return notFinal == null ? chain.payloads() : notFinal.payloads();
+  }
+
+  /** Whether the bytes of those are at hand. */
+  public boolean isWhole() {
+    return notFinal == null ? chain.isWhole() : notFinal.isWhole();
+  }
+
+  /** The names of the convicted members. */
   public List<String> convictedNames() {
     return convicted.stream().map(it -> it.liar().ownerName()).toList();
   }

@@ -30,7 +30,7 @@ final class Stranding {
         new StringBuilder(
             isCancelling
                 ? "it is stranded, so it has stopped but is not cancelled yet"
-                : "it is stranded, so its result will not be final. `quarry submit --resume ID` would finish it");
+                : "it is stranded, so its result will come as not final. `quarry submit --resume ID` would finish it");
     if (!isCancelling && context.closest(chain.id().a(), needed).size() < needed) {
       text.append(" with " + needed + " members online");
     }

@@ -52,10 +52,10 @@ public record QuarryCommand(Profile profile, Contact via, History history, Timel
     return id == null ? null : Hash.fromHex(id);
   }
 
-  /** Runs {@code quarry result --wait}. A refusal counts as word that there is no such job. */
+  /** Runs {@code quarry result --final}. A refusal counts as word that there is no such job. */
   public void awaitResult(Hash id) throws IOException, InterruptedException {
     long askedMs = time.nowMs();
-    Printed printed = run("result", List.of(id.hex(), "--wait"));
+    Printed printed = run("result", List.of(id.hex(), "--final"));
     if (printed.status() != Exit.NO_ANSWER) {
       JsonNode json = printed.json();
       String state = json.path("state").asString("no_such_job").toUpperCase(Locale.ROOT);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.core.client.JobStatus;
 import quarry.core.keepers.Chain;
 import quarry.lab.fleet.Timeline;
 import quarry.model.Hash;
@@ -133,9 +134,12 @@ public final class Researcher implements AutoCloseable {
       long askedMs = time.nowMs();
       String result = "";
       try {
-        chain = asked.whole(asked.status(id, FOLLOW).chain());
-        Outcome outcome = chain.outcome();
-        state = State.valueOf(chain.state().name());
+        JobStatus status = asked.status(id, FOLLOW);
+        chain = asked.whole(status.chain());
+        boolean isNotFinal = status.notFinal() != null;
+        Outcome outcome =
+            isNotFinal ? asked.withValue(status).outcomeFinalOrNot() : chain.outcome();
+        state = isNotFinal ? State.NOT_FINAL : State.valueOf(chain.state().name());
         result = outcome == null ? "" : jobs.text(outcome);
       } catch (GridException.Refused e) {
         state = State.NO_SUCH_JOB;

@@ -21,6 +21,7 @@ import quarry.core.client.Answer;
 import quarry.core.client.Client;
 import quarry.core.client.JobStatus;
 import quarry.core.client.Memory;
+import quarry.core.client.NotFinal;
 import quarry.core.client.Submitted;
 import quarry.core.facts.Conviction;
 import quarry.core.identity.OwnerId;
@@ -47,6 +48,7 @@ import quarry.wire.Submission;
 public final class GridClient implements AutoCloseable {
   /** Off only for those who judge the grid itself: see journal/profile-memory.md. */
   private static final boolean REMEMBERS = !"off".equals(System.getProperty("quarry.seen"));
+  private static final long FOLLOW_POLL_MS = 10_000;
 
   private final ClientLoop loop = new ClientLoop();
   private final Transport connections;
@@ -180,6 +182,22 @@ public final class GridClient implements AutoCloseable {
     return withValue(status(id, wait));
   }
 
+  /**
+   * As {@link #result}, but also returns as soon as there is an outcome that is {@linkplain
+   * JobStatus#notFinal not final}.
+   */
+  public JobStatus follow(Hash id, Duration wait) throws IOException {
+    long waitMs = TimeUnit.MILLISECONDS.convert(wait);
+    long startMs = loop.nowMs();
+    while (true) {
+      long leftMs = waitMs - (loop.nowMs() - startMs);
+      JobStatus status = status(id, Duration.ofMillis(Math.clamp(leftMs, 0, FOLLOW_POLL_MS)));
+      if (status.chain().hasEnded() || status.notFinal() != null || leftMs <= FOLLOW_POLL_MS) {
+        return withValue(status);
+      }
+    }
+  }
+
   /** As {@link #result}, but leaves a large value on the grid. */
   public JobStatus status(Hash id, Duration wait) throws IOException {
     long waitMs = TimeUnit.MILLISECONDS.convert(wait);
@@ -190,8 +208,13 @@ public final class GridClient implements AutoCloseable {
     return status(id, Duration.ZERO);
   }
 
-  /** Fetches the job's value, if it has one that is not at hand. */
+  /** Fetches the job's value, final or not, if it has one that is not at hand. */
   public JobStatus withValue(JobStatus status) throws IOException {
+    NotFinal notFinal = status.notFinal();
+    if (notFinal != null && status.hasValue() && !notFinal.isWhole()) {
+      return status.withNotFinal(
+          notFinal.withContents(contents(status.chain().id(), notFinal.payloads())));
+    }
     return status.chain().state() == JobListing.State.DONE
         ? new JobStatus(whole(status.chain()), status.progress(), 0, 0, 0, status.convicted())
         : status;
@@ -199,20 +222,22 @@ public final class GridClient implements AutoCloseable {
 
   /** Fetches all that the job's end names, be it a value or a failure's task. */
   public Chain whole(Chain chain) throws IOException {
-    if (chain.isWhole()) {
-      return chain;
-    }
-    Map<Payload, ByteString> contents = new HashMap<>();
-    copyPayloads(chain, (payload, chunk) -> contents.merge(payload, chunk, ByteString::concat));
-    return chain.withContents(contents);
+    return chain.isWhole() ? chain : chain.withContents(contents(chain.id(), chain.payloads()));
   }
 
-  /** The same bytes in order, for a caller that will not hold them all. */
-  public void copyPayloads(Chain chain, ValueDownload.Sink sink) throws IOException {
+  private Map<Payload, ByteString> contents(Hash id, List<Payload> payloads) throws IOException {
+    Map<Payload, ByteString> contents = new HashMap<>();
+    copyPayloads(
+        id, payloads, (payload, chunk) -> contents.merge(payload, chunk, ByteString::concat));
+    return contents;
+  }
+
+  /** Payloads' bytes in order, for a caller that will not hold them all. */
+  public void copyPayloads(Hash id, List<Payload> payloads, ValueDownload.Sink sink)
+      throws IOException {
     ValueDownload.copy(
-        chain.payloads(),
-        (part, index, patienceMs) ->
-            answer(done -> client.part(chain.id(), part, index, patienceMs, done)),
+        payloads,
+        (part, index, patienceMs) -> answer(done -> client.part(id, part, index, patienceMs, done)),
         System::nanoTime,
         sink);
   }

@@ -23,6 +23,11 @@ import quarry.wire.Submission;
 
 /** The objects that scripts see, ready for {@link Json#write}. */
 public final class JobJson {
+  /**
+   * An outcome that is not final has its keys one level down, where no script takes it for an end.
+   */
+  public static final String NOT_FINAL = "not_final";
+
   /** Makes what stands under "value". */
   public interface Decoder {
     @Nullable Object decode(ByteString value);
@@ -35,18 +40,26 @@ public final class JobJson {
    * "value_bytes" in place of "value".
    */
   public static Map<String, @Nullable Object> result(Chain chain) {
-    return withValueAtHand(chain, decoder -> result(chain, decoder));
+    return result(new JobStatus(chain, Progress.getDefaultInstance(), 0));
   }
 
   private static Map<String, @Nullable Object> withValueAtHand(
-      Chain chain, Function<Decoder, Map<String, @Nullable Object>> describe) {
-    if (chain.isWhole() || chain.state() != JobListing.State.DONE) {
+      JobStatus status, Function<Decoder, Map<String, @Nullable Object>> describe) {
+    if (status.isWhole() || !status.hasValue()) {
       return describe.apply(PlainValues::decode);
     }
     Map<String, @Nullable Object> object = describe.apply(_ -> null);
-    object.remove("value");
-    object.put("value_bytes", chain.valueBytes());
+    outcomeIn(object).remove("value");
+    outcomeIn(object).put("value_bytes", status.valueBytes());
     return object;
+  }
+
+  /** The part of a result or a status that has its outcome's keys, final or not. */
+  @SuppressWarnings("unchecked")
+  public static Map<String, @Nullable Object> outcomeIn(Map<String, @Nullable Object> object) {
+    return object.get(NOT_FINAL) instanceof Map<?, ?> inner
+        ? (Map<String, @Nullable Object>) inner
+        : object;
   }
 
   private static Map<String, @Nullable Object> result(Chain chain, Decoder decoder) {
@@ -70,11 +83,16 @@ public final class JobJson {
 
   /** The result, and the members on whose word alone it may rest and who were convicted since. */
   public static Map<String, @Nullable Object> result(JobStatus status) {
-    return withValueAtHand(status.chain(), decoder -> result(status, decoder));
+    return withValueAtHand(status, decoder -> result(status, decoder));
   }
 
   public static Map<String, @Nullable Object> result(JobStatus status, Decoder decoder) {
     Map<String, @Nullable Object> object = result(status.chain(), decoder);
+    if (status.notFinal() != null) {
+      Map<String, @Nullable Object> notFinal = outcome(status.notFinal().outcome(), decoder);
+      notFinal.put("assurance", assurance(status.chain()));
+      object.put(NOT_FINAL, notFinal);
+    }
     if (!status.convicted().isEmpty()) {
       object.put("convicted", status.convictedNames());
     }
@@ -97,7 +115,7 @@ public final class JobJson {
   }
 
   public static Map<String, @Nullable Object> status(JobStatus status) {
-    return withValueAtHand(status.chain(), decoder -> status(status, decoder));
+    return withValueAtHand(status, decoder -> status(status, decoder));
   }
 
   public static Map<String, @Nullable Object> status(JobStatus status, Decoder decoder) {

@@ -31,7 +31,7 @@ public record JobTimes(
     // Two machines' clocks are compared, and the later one's may be behind.
     Duration elapsed = Duration.ofMillis(Math.max(0, untilMs - chain.job().body().getCreatedMs()));
     double total = chain.job().body().getWorkTotal();
-    if (chain.hasEnded() || !(total > 0)) {
+    if (chain.hasEnded() || status.notFinal() != null || !(total > 0)) {
       return new JobTimes(elapsed, null, null);
     }
     double done = status.progress().getWorkDone();

@@ -59,8 +59,8 @@ final class JobRoutes implements AutoCloseable {
         Route.post("/v1/jobs", this::submit),
         Route.get("/v1/jobs", this::list, "offset", "limit"),
         Route.get("/v1/jobs/{job}", this::status),
-        Route.get("/v1/jobs/{job}/result", this::result, "wait", "numbers"),
-        Route.get("/v1/jobs/{job}/value", this::value),
+        Route.get("/v1/jobs/{job}/result", this::result, "wait", "numbers", JobJson.NOT_FINAL),
+        Route.get("/v1/jobs/{job}/value", this::value, JobJson.NOT_FINAL),
         Route.get("/v1/jobs/{job}/profile", this::profile),
         Route.post("/v1/jobs/{job}/cancel", this::cancel, "numbers"));
   }
@@ -114,16 +114,25 @@ final class JobRoutes implements AutoCloseable {
   }
 
   private Reply result(Request request) throws IOException, InterruptedException {
-    return resultOf(request.numbers()::apply, find(request, request.seconds("wait", MAX_WAIT_S)));
+    return resultOf(
+        request.numbers()::apply, findOutcome(request, request.seconds("wait", MAX_WAIT_S), true));
   }
 
   private Reply value(Request request) throws IOException, InterruptedException {
-    return resultOf(it -> it.get("value"), done(find(request, Duration.ZERO)));
+    return resultOf(
+        it -> JobJson.outcomeIn(it).get("value"), done(findOutcome(request, Duration.ZERO, false)));
+  }
+
+  private JobStatus findOutcome(Request request, Duration wait, boolean notFinalByDefault)
+      throws IOException {
+    boolean takesNotFinal = request.flag(JobJson.NOT_FINAL, notFinalByDefault);
+    JobStatus status = find(request, wait);
+    return takesNotFinal ? status : status.withNotFinal(null);
   }
 
   private static JobStatus done(JobStatus status) {
     JobListing.State state = status.chain().state();
-    if (state != JobListing.State.DONE) {
+    if (!status.hasValue()) {
       throw new Problem(Kind.NOT_FOUND, "it has no value: its state is " + JobJson.state(state));
     }
     return status;

@@ -43,8 +43,8 @@ record Reply(
     return json(200, value);
   }
 
-  static Reply streamedJson(@Nullable Object value, Runnable sent) {
-    return new Reply(200, JSON, Map.of(), 0, out -> Json.write(value, out), sent);
+  static Reply streamedJson(int status, @Nullable Object value, Runnable sent) {
+    return new Reply(status, JSON, Map.of(), 0, out -> Json.write(value, out), sent);
   }
 
   Reply withHeaders(Map<String, String> headers) {

@@ -56,6 +56,14 @@ record Request(HttpExchange exchange, String job, Map<String, String> query) {
     };
   }
 
+  boolean flag(String name, boolean otherwise) {
+    return switch (query.getOrDefault(name, Boolean.toString(otherwise))) {
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw Problem.bad(name + " must be true or false");
+    };
+  }
+
   private int whole(String name, int otherwise, int max) {
     String text = query.getOrDefault(name, Integer.toString(otherwise));
     if (!text.matches("\\d{1,9}") || Integer.parseInt(text) > max) {

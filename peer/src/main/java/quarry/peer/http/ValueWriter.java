@@ -14,7 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import quarry.core.keepers.Chain;
+import quarry.core.client.JobStatus;
 import quarry.model.Named;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.GridException;
@@ -50,11 +50,12 @@ final class ValueWriter implements Json.Raw, AutoCloseable {
   }
 
   /** Returns once the value is decoded, so that a failure can still be the reply's status. */
-  void load(Chain chain, GridClient client) throws GridException {
+  void load(JobStatus status, GridClient client) throws GridException {
     OutputStream toChild = child.getOutputStream();
     try {
-      requireNonNull(chain.outcome()).writeDelimitedTo(toChild);
-      client.copyPayloads(chain, (_, chunk) -> chunk.writeTo(toChild));
+      requireNonNull(status.outcomeFinalOrNot()).writeDelimitedTo(toChild);
+      client.copyPayloads(
+          status.chain().id(), status.payloads(), (_, chunk) -> chunk.writeTo(toChild));
       toChild.flush();
       if (child.getInputStream().read() != READY) {
         throw new EOFException("it ended");

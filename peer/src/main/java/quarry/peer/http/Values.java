@@ -5,13 +5,11 @@ import java.io.IOException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quarry.core.client.JobStatus;
-import quarry.core.keepers.Chain;
 import quarry.model.Malformed;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
 import quarry.peer.client.Json;
 import quarry.runtime.codec.PlainValues;
-import quarry.wire.JobListing;
 
 /**
  * Gives jobs' values as JSON without exhausting the peer's heap. Decoded, a value can take a
@@ -36,28 +34,27 @@ final class Values {
   /** The job's status, with only the start of its value. */
   static Map<String, @Nullable Object> statusWithPreview(JobStatus status, GridClient client)
       throws IOException {
-    Chain chain = status.chain();
     Map<String, @Nullable Object> object =
-        isSmall(chain)
+        isSmall(status)
             ? JobJson.status(client.withValue(status), Values::preview)
-            : JobJson.status(status, _ -> "a value of " + (chain.valueBytes() >> 10) + " KiB");
-    if (object.containsKey("value")) {
-      String preview = String.valueOf(object.remove("value"));
-      object.put("preview", preview);
-      object.put("preview_is_whole", isSmall(chain) && !preview.endsWith("…"));
+            : JobJson.status(status, _ -> "a value of " + (status.valueBytes() >> 10) + " KiB");
+    Map<String, @Nullable Object> outcome = JobJson.outcomeIn(object);
+    if (outcome.containsKey("value")) {
+      String preview = String.valueOf(outcome.remove("value"));
+      outcome.put("preview", preview);
+      outcome.put("preview_is_whole", isSmall(status) && !preview.endsWith("…"));
     }
     return object;
   }
 
   Reply result(JobStatus status, GridClient client, Form form)
       throws IOException, InterruptedException {
-    Chain chain = status.chain();
-    if (chain.state() != JobListing.State.DONE) {
-      return Reply.json(chain.hasEnded() ? 200 : 202, form.of(JobJson.result(status)));
-    } else if (isSmall(chain)) {
+    if (!status.hasValue()) {
+      return Reply.json(codeOf(status), form.of(JobJson.result(status)));
+    } else if (isSmall(status)) {
       return decodedHere(status, client, form);
     }
-    return chain.valueBytes() > MEDIUM_BYTES
+    return status.valueBytes() > MEDIUM_BYTES
         ? largeTurns.take(() -> throughWriter(status, client, form))
         : mediumTurns.take(() -> decodedHere(status, client, form));
   }
@@ -65,23 +62,30 @@ final class Values {
   private static Reply decodedHere(JobStatus status, GridClient client, Form form)
       throws IOException {
     return Reply.streamedJson(
-        form.of(JobJson.result(client.withValue(status), Values::decode)), () -> {});
+        codeOf(status),
+        form.of(JobJson.result(client.withValue(status), Values::decode)),
+        () -> {});
   }
 
   private static Reply throughWriter(JobStatus status, GridClient client, Form form)
       throws IOException {
     ValueWriter writer = new ValueWriter();
     try {
-      writer.load(status.chain(), client);
-      return Reply.streamedJson(form.of(JobJson.result(status, _ -> writer)), writer::close);
+      writer.load(status, client);
+      return Reply.streamedJson(
+          codeOf(status), form.of(JobJson.result(status, _ -> writer)), writer::close);
     } catch (IOException | RuntimeException e) {
       writer.close();
       throw e;
     }
   }
 
-  private static boolean isSmall(Chain chain) {
-    return chain.valueBytes() <= SMALL_BYTES;
+  private static int codeOf(JobStatus status) {
+    return status.chain().hasEnded() ? 200 : 202;
+  }
+
+  private static boolean isSmall(JobStatus status) {
+    return status.valueBytes() <= SMALL_BYTES;
   }
 
   private static @Nullable Object decode(ByteString value) {

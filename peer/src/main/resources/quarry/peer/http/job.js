@@ -41,6 +41,7 @@ function drawJob(job, trouble) {
       "div",
       { id: "job-head" },
       html("span", { class: `badge ${job.state}` }, job.state),
+      job.not_final && html("span", { id: "job-not-final", class: "badge running" }, "not final"),
       html("h2", { id: "job-heading", tabindex: -1 }, job.name || job.title),
       isRunning && cancellation.step !== "sent" && button("cancel", "Cancel job", go("asked", "cancel-no"), "failed"),
     ),
@@ -56,6 +57,7 @@ function drawJob(job, trouble) {
       trouble && warning(hasStatus ? `This may be out of date: ${trouble}` : trouble),
     ),
     job.provisional_best && html("p", { id: "job-best" }, `Best so far (provisional): ${job.provisional_best}`),
+    job.not_final && html("div", { id: "not-final" }, drawNotFinal(job)),
     hasStatus && html("div", { id: `detail-${job.id}` }, isRunning ? drawProgress(job) : drawEnd(job)),
     job.profile && html("div", { id: "profile" }, drawProfile(job.profile)),
   ];
@@ -101,16 +103,30 @@ async function cancel() {
 
 function drawEnd(status) {
   if (status.state === "cancelled") return [html("p", { class: "outcome" }, `It was cancelled. To go on from its finished work: quarry submit --resume ${status.id.slice(0, 10)}`)];
-  const assurance = status.convicted
+  if (status.state === "done") return [...drawValue(status, redraw), note(assuranceOf(status))];
+  return [
+    drawFailure(status),
+    note(status.assurance ? `${assuranceOf(status)} To run the failed task on this machine: quarry replay ${status.id.slice(0, 10)}` : "Its keepers ended it."),
+  ];
+}
+
+function drawNotFinal(job) {
+  const status = { ...job, ...job.not_final };
+  return [
+    warning("Not final: the job's keepers cannot decide its end for now. It ends with this outcome when they can, unless it was cancelled."),
+    ...("error" in status ? [drawFailure(status)] : drawValue(status, redraw)),
+    note(assuranceOf(status)),
+  ];
+}
+
+const drawFailure = (status) => html("pre", { class: "failed", tabindex: 0 }, [status.error, ...status.path].join("\n  in "));
+
+function assuranceOf(status) {
+  return status.convicted
     ? `A part of this result may rest on the word of ${status.convicted.join(" and ")} alone, since convicted of a wrong answer. Submit the job again.`
     : status.assurance === "certified"
       ? `Certified: right unless ${status.collusion + 1} members agreed on a lie.`
       : "Audited, not certified.";
-  if (status.state === "done") return [...drawValue(status, redraw), note(assurance)];
-  return [
-    html("pre", { class: "failed", tabindex: 0 }, [status.error, ...status.path].join("\n  in ")),
-    note(status.assurance ? `${assurance} To run the failed task on this machine: quarry replay ${status.id.slice(0, 10)}` : "Its keepers ended it."),
-  ];
 }
 
 function drawProgress(status) {

@@ -11,7 +11,8 @@ const PATIENCE_MS = 3600000;
 let value = { id: null };
 
 function own(job) {
-  if (value.id !== job.id) value = { id: job.id, text: null, isWhole: false, busy: "", trouble: "" };
+  const isFinal = !job.not_final;
+  if (value.id !== job.id || value.isFinal !== isFinal) value = { id: job.id, isFinal, text: null, isWhole: false, busy: "", trouble: "" };
   return value;
 }
 
@@ -29,7 +30,8 @@ async function read(state, response) {
 
 async function download(state, response) {
   const href = URL.createObjectURL(await response.blob());
-  html("a", { href, download: `quarry-${state.id.slice(0, 10)}.json` }).click();
+  const mark = response.status === 200 ? "" : ".not-final";
+  html("a", { href, download: `quarry-${state.id.slice(0, 10)}${mark}.json` }).click();
   setTimeout(URL.revokeObjectURL, 60000, href);
 }
 
@@ -49,7 +51,7 @@ export function drawValue(status, redraw) {
     Object.assign(state, { busy: "Fetching the value…", trouble: "" });
     redraw();
     try {
-      await use(state, await request(`jobs/${state.id}/value`, "GET", AbortSignal.timeout(PATIENCE_MS)));
+      await use(state, await request(`jobs/${state.id}/value?not_final=${!state.isFinal}`, "GET", AbortSignal.timeout(PATIENCE_MS)));
     } catch (error) {
       state.trouble = `The value did not arrive: ${error.message}`;
     }

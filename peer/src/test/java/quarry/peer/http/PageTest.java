@@ -60,6 +60,10 @@ class PageTest {
     crowd = everyone;
     server = WebServer.start(daemon, daemon.profile(), WebServer.LOOPBACK, grid.cache, _ -> crowd);
     api = new Caller(server);
+    browser = newBrowser(folder);
+  }
+
+  static ChromeDriver newBrowser(Path downloads) {
     ChromeOptions options =
         new ChromeOptions()
             .setBinary("/usr/bin/chromium")
@@ -72,10 +76,11 @@ class PageTest {
                 "--disable-component-update",
                 "--no-proxy-server",
                 "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
-    options.setExperimentalOption("prefs", Map.of("download.default_directory", folder.toString()));
+    options.setExperimentalOption(
+        "prefs", Map.of("download.default_directory", downloads.toString()));
     ChromeDriverService.Builder driver =
         new ChromeDriverService.Builder().usingDriverExecutable(DRIVER);
-    browser = new ChromeDriver(driver.build(), options);
+    return new ChromeDriver(driver.build(), options);
   }
 
   @AfterAll

@@ -54,6 +54,7 @@ public final class Order {
   private long openAttemptMs = -1;
   private long endMs = -1;
   private boolean saved;
+  private boolean hasNotFinalOutcome;
   private boolean insists = true;
 
   /** A job to start from, with its code or with other bytes that do the same. */
@@ -148,6 +149,11 @@ public final class Order {
 
   public boolean isSaved() {
     return saved;
+  }
+
+  /** Whether the researcher has ever been given an outcome that was not final. */
+  public boolean hasNotFinalOutcome() {
+    return hasNotFinalOutcome;
   }
 
   /** Whether the researcher has seen its end, or has taken no for an answer. */
@@ -277,6 +283,10 @@ public final class Order {
         Outcome outcome = chain.outcome();
         State open = chain.hasEnded() ? State.CANCELLED : State.RUNNING;
         see(id, askedMs, outcome == null ? open : stateOf(outcome), textOf(outcome));
+        if (status.notFinal() != null) {
+          see(id, askedMs, State.NOT_FINAL, textOf(status.notFinal().outcome()));
+          hasNotFinalOutcome = true;
+        }
         if (saved && id.equals(id())) {
           latest = chain;
           if (chain.hasEnded()) {

@@ -78,7 +78,7 @@ public final class Checker {
   private void checkJob(String id, List<Attempt> tries, List<Sighting> seen) {
     Plan plan = Objects.requireNonNull(plans.get(tries.getFirst().plan()), "an attempt's plan");
     List<Sighting> ends = seen.stream().filter(sighting -> sighting.state().isFinal()).toList();
-    Optional<Sighting> wrong = ends.stream().filter(end -> !isRight(plan, end)).findFirst();
+    Optional<Sighting> wrong = seen.stream().filter(it -> !isRight(plan, it)).findFirst();
     wrong.ifPresent(
         end -> report(Kind.WRONG, id, text(end) + ", not " + plan.state() + " " + plan.result()));
     List<String> results = ends.stream().map(Checker::text).distinct().toList();
@@ -106,10 +106,13 @@ public final class Checker {
     }
   }
 
-  private boolean isRight(Plan plan, Sighting end) {
-    return end.state() == State.CANCELLED
-        ? cancelledMs.getOrDefault(end.id(), Long.MAX_VALUE) <= end.answeredMs()
-        : end.state() == plan.state() && end.result().equals(plan.result());
+  private boolean isRight(Plan plan, Sighting seen) {
+    return switch (seen.state()) {
+      case RUNNING, NO_SUCH_JOB -> true;
+      case CANCELLED -> cancelledMs.getOrDefault(seen.id(), Long.MAX_VALUE) <= seen.answeredMs();
+      case NOT_FINAL -> seen.result().equals(plan.result());
+      case DONE, FAILED -> seen.state() == plan.state() && seen.result().equals(plan.result());
+    };
   }
 
   private void report(Kind kind, String id, String detail) {

@@ -76,6 +76,8 @@ public record History(
   /** What a client was told about a job. */
   public enum State {
     RUNNING,
+    /** It runs, and has an outcome on which its keepers cannot decide. */
+    NOT_FINAL,
     DONE,
     FAILED,
     CANCELLED,
@@ -86,6 +88,6 @@ public record History(
     }
   }
 
-  /** One answer about a job. The result is empty unless it is done or has failed. */
+  /** One answer about a job. The result is empty unless it has an outcome. */
   public record Sighting(String id, long askedMs, long answeredMs, State state, String result) {}
 }

@@ -8,6 +8,8 @@ public record Violation(Kind kind, String id, String detail) {
     WRONG,
     /** A saved or running job never reached a result, or it or its result could not be read. */
     LOST,
+    /** A job that had a whole copy and enough workers, but no quorum, gave no outcome. */
+    STRANDED,
     /** Clients saw two different results. */
     CHANGED,
     /** A submission was turned away, and ran all the same. */

@@ -53,6 +53,18 @@ class CheckerTest {
   }
 
   @Test
+  void anOutcomeThatIsNotFinalIsNoEndAndMustBeRightToo() {
+    attempt(0, Reply.SAVED);
+    see(500, State.NOT_FINAL, "42");
+    assertThat(broken()).containsExactly(Kind.LOST);
+    history.cancels().add(new Cancel("id", 600));
+    see(900, State.CANCELLED, "");
+    assertThat(broken()).isEmpty();
+    see(700, State.NOT_FINAL, "43");
+    assertThat(broken()).containsExactly(Kind.WRONG);
+  }
+
+  @Test
   void aFailureInPlaceOfTheValueIsWrong() {
     attempt(0, Reply.SAVED);
     see(900, State.FAILED, "42");
