@@ -188,7 +188,7 @@ def expect_outcomes(run: Run, what: str, jobs: list[Job]) -> None:
             missing.append(f"{job.name} by the command")
 
     each(jobs, read_everywhere)
-    run.expect("P50", what, not missing, missing or f"{run.now() - t0:.0f} s")
+    run.expect("P51", what, not missing, missing or f"{run.now() - t0:.0f} s")
 
 
 def stranded(run: Run) -> None:
@@ -220,7 +220,7 @@ def stranded(run: Run) -> None:
         each(newcomers, Peer.start)
         time.sleep(15)
         lasting = [it for it in saved if not has_no_keeper(run, it)]
-        run.expect("P50", "some stranded jobs have a keeper left", lasting, len(lasting))
+        run.expect("P51", "some stranded jobs have a keeper left", lasting, len(lasting))
         again = run.resumption(job)
         if job.end or not run.submit(again):
             again.pending = False
@@ -234,7 +234,7 @@ def stranded(run: Run) -> None:
         expect_outcomes(run, "and again once all that are left have restarted", lasting)
         each(victims, run.restart)
         run.resume(victims)
-        run.expect_ends("P50", "they end when their keepers return", saved, 120)
+        run.expect_ends("P51", "they end when their keepers return", saved, 120)
         for peer in newcomers:
             time.sleep(5)
             stop(run, [peer])

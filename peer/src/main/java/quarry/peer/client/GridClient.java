@@ -48,6 +48,7 @@ import quarry.wire.Submission;
 public final class GridClient implements AutoCloseable {
   /** Off only for those who judge the grid itself: see journal/profile-memory.md. */
   private static final boolean REMEMBERS = !"off".equals(System.getProperty("quarry.seen"));
+
   private static final long FOLLOW_POLL_MS = 10_000;
 
   private final ClientLoop loop = new ClientLoop();

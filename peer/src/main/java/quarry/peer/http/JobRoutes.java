@@ -59,7 +59,7 @@ final class JobRoutes implements AutoCloseable {
         Route.post("/v1/jobs", this::submit),
         Route.get("/v1/jobs", this::list, "offset", "limit"),
         Route.get("/v1/jobs/{job}", this::status),
-        Route.get("/v1/jobs/{job}/result", this::result, "wait", "numbers", JobJson.NOT_FINAL),
+        Route.get("/v1/jobs/{job}/result", this::result, "wait", JobJson.NOT_FINAL, "numbers"),
         Route.get("/v1/jobs/{job}/value", this::value, JobJson.NOT_FINAL),
         Route.get("/v1/jobs/{job}/profile", this::profile),
         Route.post("/v1/jobs/{job}/cancel", this::cancel, "numbers"));
