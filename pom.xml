@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.quarrycommons</groupId>
   <artifactId>quarry</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <name>Quarry Commons</name>
 
@@ -209,6 +209,8 @@
             <argLine>${test.tuning} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:-OmitStackTraceInFastThrow</argLine>
             <systemPropertyVariables>
               <quarry.root>${maven.multiModuleProjectDirectory}</quarry.root>
+              <!-- A client that remembers ends would hide a lost or changed one from a test. -->
+              <quarry.seen>off</quarry.seen>
             </systemPropertyVariables>
           </configuration>
         </plugin>

@@ -1,8 +1,12 @@
 package quarry.core.client;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Conviction;
 import quarry.core.keepers.Chain;
+import quarry.wire.JobListing;
+import quarry.wire.Outcome;
+import quarry.wire.Payload;
 import quarry.wire.Progress;
 
 /**
@@ -15,6 +19,8 @@ import quarry.wire.Progress;
  * @param keepersDelayed others, which seem alive behind a link that is full
  * @param convicted verified proofs against members who may be the only voters on a part of its
  *     result
+ * @param notFinal verified; null unless the job has not ended, and its keepers have been unable to
+ *     decide on its certified outcome for half a minute or more
  */
 public record JobStatus(
     Chain chain,
@@ -22,12 +28,55 @@ public record JobStatus(
     int keepersAnswering,
     int keepersCatchingUp,
     int keepersDelayed,
-    List<Conviction> convicted) {
+    List<Conviction> convicted,
+    @Nullable NotFinal notFinal) {
   public JobStatus(Chain chain, Progress progress, int keepersAnswering) {
     this(chain, progress, keepersAnswering, 0, 0, List.of());
   }
 
-  /** The names of those members. */
+  public JobStatus(
+      Chain chain,
+      Progress progress,
+      int keepersAnswering,
+      int keepersCatchingUp,
+      int keepersDelayed,
+      List<Conviction> convicted) {
+    this(chain, progress, keepersAnswering, keepersCatchingUp, keepersDelayed, convicted, null);
+  }
+
+  public JobStatus withNotFinal(@Nullable NotFinal outcome) {
+    return new JobStatus(
+        chain, progress, keepersAnswering, keepersCatchingUp, keepersDelayed, convicted, outcome);
+  }
+
+  /** The outcome of the job's end, or else the one that is not final; null if there is neither. */
+  public @Nullable Outcome outcomeFinalOrNot() {
+    return notFinal == null ? chain.outcome() : notFinal.outcome();
+  }
+
+  /** Whether that is a value. */
+  public boolean hasValue() {
+    return notFinal == null
+        ? chain.state() == JobListing.State.DONE
+        : !notFinal.fact().getOutcome().hasFailure();
+  }
+
+  /** What that value takes when encoded and whole; 0 if there is none. */
+  public int valueBytes() {
+    return notFinal == null ? chain.valueBytes() : notFinal.valueBytes();
+  }
+
+  /** What that outcome names and does not hold. */
+  public List<Payload> payloads() {
+    return notFinal == null ? chain.payloads() : notFinal.payloads();
+  }
+
+  /** Whether the bytes of those are at hand. */
+  public boolean isWhole() {
+    return notFinal == null ? chain.isWhole() : notFinal.isWhole();
+  }
+
+  /** The names of the convicted members. */
   public List<String> convictedNames() {
     return convicted.stream().map(it -> it.liar().ownerName()).toList();
   }
@@ -43,6 +92,8 @@ public record JobStatus(
    * What a search that is running, or was cancelled, has found. It is unchecked, and may be empty.
    */
   public String bestSoFar() {
-    return chain.outcome() == null ? Errand.plain(progress.getBest().getText()) : "";
+    return chain.outcome() == null && notFinal == null
+        ? Errand.plain(progress.getBest().getText())
+        : "";
   }
 }

@@ -25,6 +25,11 @@ import quarry.sim.history.Violation.Kind;
 public final class Checker {
   private static final long ANSWER_LIMIT_MS = 10_000;
 
+  /** The promise adds the time to carry what a job has beyond a megabyte: here, at 2 Mbit/s. */
+  private static final long FREE_BYTES = 1 << 20;
+
+  private static final long CARRIED_BYTES_PER_MS = 250;
+
   /** A plan that came to its right result, from its first attempt to the first sight of that. */
   public record Finished(Plan plan, long startMs, long endMs) {}
 
@@ -64,7 +69,8 @@ public final class Checker {
 
   private void checkAnswered(Attempt attempt) {
     long tookMs = attempt.answeredMs() - attempt.sentMs();
-    if (tookMs > ANSWER_LIMIT_MS) {
+    long carryingMs = Math.max(0, attempt.fileBytes() - FREE_BYTES) / CARRIED_BYTES_PER_MS;
+    if (tookMs > ANSWER_LIMIT_MS + carryingMs) {
       report(Kind.LATE, attempt.plan(), attempt.reply() + " after " + tookMs + " ms");
     }
   }
@@ -72,7 +78,7 @@ public final class Checker {
   private void checkJob(String id, List<Attempt> tries, List<Sighting> seen) {
     Plan plan = Objects.requireNonNull(plans.get(tries.getFirst().plan()), "an attempt's plan");
     List<Sighting> ends = seen.stream().filter(sighting -> sighting.state().isFinal()).toList();
-    Optional<Sighting> wrong = ends.stream().filter(end -> !isRight(plan, end)).findFirst();
+    Optional<Sighting> wrong = seen.stream().filter(it -> !isRight(plan, it)).findFirst();
     wrong.ifPresent(
         end -> report(Kind.WRONG, id, text(end) + ", not " + plan.state() + " " + plan.result()));
     List<String> results = ends.stream().map(Checker::text).distinct().toList();
@@ -100,10 +106,13 @@ public final class Checker {
     }
   }
 
-  private boolean isRight(Plan plan, Sighting end) {
-    return end.state() == State.CANCELLED
-        ? cancelledMs.getOrDefault(end.id(), Long.MAX_VALUE) <= end.answeredMs()
-        : end.state() == plan.state() && end.result().equals(plan.result());
+  private boolean isRight(Plan plan, Sighting seen) {
+    return switch (seen.state()) {
+      case RUNNING, NO_SUCH_JOB -> true;
+      case CANCELLED -> cancelledMs.getOrDefault(seen.id(), Long.MAX_VALUE) <= seen.answeredMs();
+      case NOT_FINAL -> seen.result().equals(plan.result());
+      case DONE, FAILED -> seen.state() == plan.state() && seen.result().equals(plan.result());
+    };
   }
 
   private void report(Kind kind, String id, String detail) {

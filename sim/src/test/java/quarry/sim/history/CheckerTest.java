@@ -53,6 +53,18 @@ class CheckerTest {
   }
 
   @Test
+  void anOutcomeThatIsNotFinalIsNoEndAndMustBeRightToo() {
+    attempt(0, Reply.SAVED);
+    see(500, State.NOT_FINAL, "42");
+    assertThat(broken()).containsExactly(Kind.LOST);
+    history.cancels().add(new Cancel("id", 600));
+    see(900, State.CANCELLED, "");
+    assertThat(broken()).isEmpty();
+    see(700, State.NOT_FINAL, "43");
+    assertThat(broken()).containsExactly(Kind.WRONG);
+  }
+
+  @Test
   void aFailureInPlaceOfTheValueIsWrong() {
     attempt(0, Reply.SAVED);
     see(900, State.FAILED, "42");
@@ -136,5 +148,13 @@ class CheckerTest {
     assertThat(report.number("goodput")).isEqualTo(0.5);
     // Two runs of 8 s on four cores, and half a second.
     assertThat(report.spread("slowdown").max()).isCloseTo(4 / 4.5, within(1e-4));
+  }
+
+  @Test
+  void anAnswerMayBeLaterByTheTimeToCarryLargeFiles() {
+    long bytes = (1 << 20) + 2_500_000;
+    history.attempts().add(new Attempt("sum", 0, 20_000, Reply.BUSY, null, bytes));
+    history.attempts().add(new Attempt("sum", 0, 20_001, Reply.BUSY, null, bytes));
+    assertThat(new Checker(history).violations()).hasSize(1);
   }
 }
