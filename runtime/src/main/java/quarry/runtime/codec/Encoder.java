@@ -42,6 +42,7 @@ final class Encoder {
   private final Numbering written = new Numbering();
   private int depth;
   private int changeable;
+  private boolean numbersConstants = true;
 
   /** It writes a crate, and has found what cannot be in one. */
   private boolean inCrate;
@@ -69,6 +70,13 @@ final class Encoder {
     schema = run.schema;
     this.style = style;
     this.run = run;
+  }
+
+  /** The value's bytes as if the job had no constants, so that a constant has those of its copy. */
+  static ByteString unnumbered(Object value, Schema schema) {
+    Encoder encoder = new Encoder(Style.VALUE, new RunState(schema), null);
+    encoder.numbersConstants = false;
+    return encoder.encode(value).rope().bytes();
   }
 
   Parcel encode(@Nullable Object value) {
@@ -114,7 +122,7 @@ final class Encoder {
       contents(value, declared);
       return;
     }
-    int constant = schema.constants.numberOf(value);
+    int constant = numbersConstants ? schema.constants.numberOf(value) : -1;
     Problem problem = style == Style.TASK ? run.problem : null;
     int inProblem = problem == null ? -1 : problem.numberOf(value);
     if (inCrate && (inProblem >= 0 || (constant < 0 && !fitsInCrate(value)))) {

@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
+import quarry.runtime.sandbox.support.HashTables;
+import quarry.runtime.sandbox.support.Identity;
 import quarry.runtime.sandbox.support.JobFields;
 
 /**
@@ -167,7 +169,8 @@ public record Translation(Version from, Version to) {
 
     /**
      * A constant that was edited stays as it was, since the task was made with that. Code that
-     * could tell it by identity must find it unedited, and unlike any other.
+     * could tell it by identity must find it unedited: in its field as before, or else unlike any
+     * other.
      */
     @Override
     @Nullable Object namedConstant(int number, @Nullable Object contents) {
@@ -176,25 +179,47 @@ public record Translation(Version from, Version to) {
       }
       Object old = from.codec.schema.constants.at(number);
       List<Object> alike = constantsLike(contents, to.codec);
+      List<Object> rivals = constantsLike(old, from.codec);
+      String field = from.codec.schema.handover.fieldOf(old);
+      List<Object> before = inField(field, rivals, from.codec);
+      List<Object> now = inField(field, alike, to.codec);
+      for (int i = 0; before.size() == now.size() && i < now.size(); i++) {
+        if (Identity.same(before.get(i), old)) {
+          return now.get(i);
+        }
+      }
       Malformed.unless(
           contents instanceof String
               || (Kinds.of(old) == Kinds.of(contents)
                   && Reachable.from(contents, to.codec.schema.constants).stream()
                       .noneMatch(to.codec.schema::needsIdentity))
-              || (alike.size() == 1 && constantsLike(old, from.codec).size() == 1),
+              || (alike.size() == 1 && rivals.size() == 1),
           "the task holds a static "
               + Names.ofClass(contents.getClass())
               + " that was edited, or that only its identity tells from another");
       return alike.isEmpty() ? contents : alike.getFirst();
     }
 
-    private static List<Object> constantsLike(Object object, Codec codec) {
-      ByteString wanted = codec.encode(object, Style.CONTENTS);
-      return codec.schema.constants.stream()
-          .filter(constant ->
-              Kinds.of(constant) == Kinds.of(object) && object.getClass().isInstance(constant))
-          .filter(constant -> codec.encode(constant, Style.CONTENTS).equals(wanted))
+    private static List<Object> inField(String field, List<Object> constants, Codec codec) {
+      return constants.stream()
+          .filter(it -> codec.schema.handover.fieldOf(it).equals(field))
           .toList();
+    }
+
+    private static List<Object> constantsLike(Object object, Codec codec) {
+      ByteString wanted = Encoder.unnumbered(object, codec.schema);
+      return codec.schema.constants.stream()
+          .filter(it -> HashTables.getClass(it) == HashTables.getClass(object))
+          .filter(it -> hasBytes(it, wanted, codec))
+          .toList();
+    }
+
+    private static boolean hasBytes(Object constant, ByteString wanted, Codec codec) {
+      try {
+        return Encoder.unnumbered(constant, codec.schema).equals(wanted);
+      } catch (TaskFailure travelsOnlyByNumber) {
+        return false;
+      }
     }
 
     @Override

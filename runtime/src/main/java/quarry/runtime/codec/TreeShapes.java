@@ -4,13 +4,12 @@ import java.lang.invoke.MethodHandle;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.support.GuardedViews;
 import quarry.runtime.sandbox.support.JdkFields;
-import quarry.runtime.sandbox.support.JdkViews;
 
 /**
  * Keeps the shape of a {@code TreeMap}'s or {@code TreeSet}'s red-black tree. The shape decides
@@ -22,6 +21,7 @@ final class TreeShapes {
   private static final char FIRST = '0';
   private static final Class<?> NODE =
       new TreeMap<>(Map.of(0, 0)).entrySet().iterator().next().getClass();
+  private static final MethodHandle MAP_OF_SET = JdkFields.getter(TreeSet.class, "m");
   private static final MethodHandle PARENT = JdkFields.getter(NODE, "parent");
   private static final MethodHandle IS_BLACK = JdkFields.getter(NODE, "color");
   private static final MethodHandle SET_PARENT = JdkFields.setter(NODE, "parent");
@@ -67,8 +67,7 @@ final class TreeShapes {
   }
 
   private static TreeMap<?, ?> mapOf(Object tree) {
-    return (TreeMap<?, ?>)
-        (tree instanceof TreeMap ? tree : Objects.requireNonNull(JdkViews.inside(tree)));
+    return (TreeMap<?, ?>) (tree instanceof TreeMap ? tree : JdkFields.read(MAP_OF_SET, tree));
   }
 
   private static List<Object> nodesOf(TreeMap<?, ?> map) {

@@ -1,5 +1,6 @@
 package quarry.runtime.codec;
 
+import java.util.AbstractMap;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -67,9 +68,15 @@ final class Wrappers {
     if (number != ENTRIES) {
       return MAKERS.get(number).around(inner);
     }
-    return Views.shownBy(inner) instanceof Map<?, ?> map
-            && Views.ENTRY_SET.equals(Views.callOf(inner))
-        ? Collections.unmodifiableMap(map).entrySet()
-        : Collections.unmodifiableSet((Set<?>) inner);
+    // Only a read-only map makes such a set, and it asks its map for nothing else.
+    return Collections.unmodifiableMap(
+            new AbstractMap<>() {
+              @Override
+              @SuppressWarnings("unchecked")
+              public Set<Map.Entry<Object, Object>> entrySet() {
+                return (Set<Map.Entry<Object, Object>>) inner;
+              }
+            })
+        .entrySet();
   }
 }

@@ -28,9 +28,11 @@ public final class Handover {
   private final Set<String> changing = new HashSet<>();
 
   private final boolean comparesObjects;
+  private final Frozen frozen;
 
   /** The classes are initialised. */
   Handover(Reach reach, StaticTypes types, Frozen frozen) {
+    this.frozen = frozen;
     Footprints footprints = new Footprints(reach);
     boolean assumesTheWorst = reach.classes.assumesTheWorst();
     comparesObjects = assumesTheWorst || Comparisons.anyOfObjects(reach);
@@ -84,6 +86,11 @@ public final class Handover {
    */
   public List<Object> frozenObjects() {
     return constants;
+  }
+
+  /** See {@link Frozen#fieldOf}. */
+  public String fieldOf(Object constant) {
+    return frozen.fieldOf(constant);
   }
 
   /** Whether the job's code may write to a field of this class, once it is made. */

@@ -60,6 +60,11 @@ public final class Frozen {
     }
   }
 
+  /** The static field by which it was first reached, or nothing for a literal. */
+  public String fieldOf(Object object) {
+    return homes.getOrDefault(object, new Home("", "")).field;
+  }
+
   Home homeOf(Field field) {
     String className = field.getDeclaringClass().getName();
     if (!field.isEnumConstant()) {
