@@ -51,8 +51,8 @@ A prototype that generated the iterators too took 2.1 times as long to iterate. 
 
 **`EnumSet`** is sealed, and the design had given it up. But a static one is too ordinary to lose, and the JDK writes to a set that it is handed in few places. So in a job that uses enum sets, each call that could
 write to one or make its iterator is checked, by the same lists of names. The JDK's own ways in are `Collections.addAll`, `toCollection`, the views that a job's own map returns, and the groups in a map
-that `groupingBy` is given. That last one was a way into frozen arrays too: `counting()` adds to whatever `long[]` the map holds for the key.
+that `groupingBy` is given. That last one was a way into frozen arrays too: `counting()` adds to whatever `long[]` the map holds for the key. A write to a task's own enum set now costs a lookup by identity, which was not measured.
 
 **Tests.** `FrozenSweepTest` makes each allowed call 100 times with frozen collections and arrays as operands and as the results of lambdas, and then writes through the result. It also calls each public method of each
 collection, and of its views three deep, on a frozen object and on an unfrozen twin: over 58,000 calls, each of which must stop if the twin changed, and otherwise give the same. That found two differences: a sublist's iterator was no
-`ListIterator`, and a tree's first entry was live where the JDK gives a snapshot. `FrozenCollectionsTest` has the tables that authors write, also under eight threads.
+`ListIterator`, and a tree's first entry was live where the JDK gives a snapshot. Each of four barriers was removed in turn, and a sweep failed each time. `FrozenCollectionsTest` has the tables that authors write, also under eight threads.

@@ -101,13 +101,11 @@ public final class FrozenCollections {
 
   /** Precedes a write to a freezable collection, to an enum set, or to a list's array. */
   public static void writing(Object root) {
-    if (root instanceof Freezable collection ? collection.isFrozen$() : isFrozen(root)) {
+    if (root instanceof Object[] array) {
+      Guards.writing(array);
+    } else if (root instanceof Freezable collection ? collection.isFrozen$() : Frozen.holds(root)) {
       throw Frozen.refuseWrite(root);
     }
-  }
-
-  private static boolean isFrozen(Object root) {
-    return root.getClass().isArray() ? Frozen.isReadOnly(root) : Frozen.holds(root);
   }
 
   /** For rewritten code: an enum set cannot be subclassed, so its barrier is at the call. */
