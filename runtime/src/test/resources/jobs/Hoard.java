@@ -12,7 +12,7 @@ public record Hoard(boolean shares, int size) implements Task<String> {
   static final List<int[]> ROWS = List.of(new int[] {5, 6}, new int[] {7, 8});
   static final Map<String, int[]> BY_NAME = Map.of("a", new int[] {9, 10});
   static final BigDecimal RATE = new BigDecimal("1.0625");
-  static final Map<Integer, Long> MEMO = new HashMap<>();
+  @PerTask static final Map<Integer, Long> MEMO = new HashMap<>();
   static long total;
 
   static final class Dead extends RuntimeException {
@@ -33,7 +33,7 @@ public record Hoard(boolean shares, int size) implements Task<String> {
       parts.add(shares ? new Cell(0, i) : new Texts(i, Side.values()[i % 2]));
     }
     if (shares) parts.add(new Cell(n - 1, 0));
-    // This one fails, since only a job's first task may leave a static field changed.
+    // This one fails, since it writes to a static field.
     if (shares && n == 2) parts.add(new Cell(0, 9));
     return Step.all((List<Task<Object>>) (List<?>) parts).then(all -> Step.done(all + constants()));
   }
@@ -74,7 +74,7 @@ public record Hoard(boolean shares, int size) implements Task<String> {
   record Texts(int n, Side side) implements Task<List<Object>> {
     public Step<List<Object>> run() {
       int hash = Objects.hash(side, Comparator.naturalOrder(), new Object(), RoundingMode.UP);
-      return Step.done(List.of(RATE.toString(), RATE.toString(), hash, ("x" + n).intern(), BY_NAME.keySet() == BY_NAME.keySet()));
+      return Step.done(List.of(RATE.toString(), RATE.toString(), hash, "x" + n, BY_NAME.keySet() == BY_NAME.keySet()));
     }
   }
 
