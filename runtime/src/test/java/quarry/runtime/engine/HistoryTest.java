@@ -61,7 +61,7 @@ class HistoryTest {
         }
         public Step<Integer> run() {
           List<Object> kept = new ArrayList<>();
-          for (int i = 0; i < 20; i++) Collections.addAll(kept, new Probe(), ("x" + i).intern(), new Object().hashCode());
+          for (int i = 0; i < 20; i++) Collections.addAll(kept, new Probe(), "x" + i, new Object().hashCode());
           return Step.done(List.of(Comparator.naturalOrder(), Form.Gate.class.getEnumConstants()[0]).hashCode() + kept.size());
         }
       }

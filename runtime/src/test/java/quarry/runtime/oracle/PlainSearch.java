@@ -85,7 +85,8 @@ final class PlainSearch {
     }
 
     private Visit visit(Object node, double floor) {
-      double cost = Math.max(floor, sign * problem.bound(node));
+      double bound = sign * problem.bound(node);
+      double cost = bound >= floor ? bound : floor;
       if (cost > bestCost || (cost == bestCost && best.isPresent())) {
         return new Visit(cost, false, List.of());
       }

@@ -15,7 +15,9 @@ enum Verdict {
   /** It has another value, which only the manual's table of differences can excuse. */
   DIFFERS(null),
   /** It makes a call that is not on the allow-list. */
-  FORBIDDEN("tasks cannot read the clock|String.intern"),
+  FORBIDDEN("tasks cannot read the clock|hands out a table|String.intern"),
+  /** A marked initialiser throws, which no job may catch. */
+  UNCATCHABLE("in the @PerTask initialiser of"),
   /** An initialiser changes another class, or forms a cycle with one. */
   INITIALISER("initialiser may not change another class|In such a cycle"),
   /** A static field holds a generator, a builder or another object that cannot be frozen. */
