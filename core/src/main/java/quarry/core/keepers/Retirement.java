@@ -16,7 +16,7 @@ public final class Retirement {
   private static final int REVISIONS_PER_JDK = 1000;
 
   /** Raise it only with the protocol: every keeper must agree. */
-  private static final int LAST_RETIRED_REVISION = 2;
+  private static final int LAST_RETIRED_REVISION = 3;
 
   private Retirement() {}
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeSet;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -32,7 +33,7 @@ class TreeShapesTest {
     }
   }
 
-  private static void change(TreeSet<Integer> tree, int key) {
+  private static void change(Set<Integer> tree, int key) {
     boolean _ = key < 0 ? tree.remove(-key) : tree.add(key);
   }
 
