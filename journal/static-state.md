@@ -1,5 +1,7 @@
 # Static fields: constant tables, but no state between steps
 
+*Superseded by [frozen statics](frozen-statics.md). Only the frozen arrays remain.*
+
 A step that sees what an earlier step wrote makes honest peers disagree. Yet jobs need tables in
 static fields, and those are arrays, which anyone can write.
 

@@ -1,5 +1,7 @@
 # A job caught an exception that only its empty memo threw
 
+*Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
+
 **How it showed.** `MEMO.computeIfAbsent(n, k -> fib(k - 1) + fib(k - 2))` works in plain Java if the tasks come in rising order. In a job it throws `ConcurrentModificationException`, and a `catch` turned that into another value.
 
 **Found by** an independent tester (a model).

@@ -1,5 +1,7 @@
 # A checked task that gave back a static array lost writes to it
 
+*Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
+
 **How it showed.** `solve` gave a row of a static table, the continuation wrote to the value and read the table, and the write was missing. A memo's array got a wrong `indexOf`. An independent tester, a model, found these. It also found that a `check` with `Arrays.deepEquals` failed whenever a row of the value was like a row of the input.
 
 **Cause.** A checked value is only contents, and was tied only to the objects that the task was given. `deepEquals` counted as a comparison of arrays by identity, though it looks into them.

@@ -1,5 +1,7 @@
 # Commons Math's polynomials, Stirling numbers and derivatives failed
 
+*Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
+
 **How it showed.** A tester (a model) tried what the manual says runs. Jacobi polynomials, which 0.2.0 ran, failed with "the task then changes that value". The other polynomials, `stirlingS2` and every `DerivativeStructure` failed with "leaves it changed".
 
 **Cause.** The Jacobi cache was named as known, but was also taken for a memo, whose values must not grow. The others were not named, and only a map could be a known cache.

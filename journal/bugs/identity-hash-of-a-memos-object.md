@@ -1,5 +1,7 @@
 # A memo's object had another hash code in each task
 
+*Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
+
 **How it showed.** Tasks that gave `node(0).hashCode()` or `"" + node(0)` disagreed, and tasks that gave it for three different nodes agreed. Plain Java has one code for each. The same held for a memo whose value was such a code, and for a comparator that travelled.
 
 **Found by** reading, and then shown against plain Java.

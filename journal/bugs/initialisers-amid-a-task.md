@@ -1,5 +1,7 @@
 # Initialisers that plain Java runs amid a task gave other values
 
+*Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
+
 **How it showed.** A holder class reseeded the generator that tasks use, or sorted a lazy list, a memo's row, or an array that a third class handed it. Others formed a cycle through an interface, a stored lambda or a `toString`, or were first used inside a `try`. In 12 programs the job silently differed from plain Java. An independent tester, a model, found them.
 
 **Cause.** A job runs its initialisers first. Setting scratch space made an initialiser's own value safe, but not that of the task around it. Memos were not watched. The order of first use was read from the code, which left out interfaces, throws and what the JDK calls back.

@@ -1,5 +1,7 @@
 # A memo's key was taken to keep what it had lost
 
+*Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
+
 **How it showed.** A key's constructor put its two numbers in order, and the value was worked out from them as they were given. Each task got its own value, where plain Java gives all the first one's. An independent tester, a model, found it, with keys from `name()` of an interface, a base class or an enum, from `Integer.toString(n, radix)`, from the text of a `Number`, and of a subclass that inherits `equals`.
 
 **Cause.** `MemoKey` took any store of an argument for keeping it. It took a method that packs its own class's fields to tell the whole object, though a subclass, a superclass or an enum's identity may hold more.

@@ -1,5 +1,7 @@
 # Initialisers saw other values than in plain Java, and libraries' collections were trusted
 
+*Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
+
 **How it showed.** Of 45 model-written programs about initialisers, several packages and library jars, 21 silently differed from plain Java. For example, a holder class sorted a table by a comparator that read a sign which tasks set. Two classes took their numbers from a counter in another package, in the wrong order. A library's plugin never registered itself. Guava's `HashBiMap`, written and never read, did not throw on a repeated value.
 
 **Cause.** Plain Java may run an initialiser in the midst of a task, and a job runs all before the first. What an initialiser reads was found by reading its code, which left out libraries, stored functions and all that the JDK calls back. A class with no initialiser of its own never counted as ready, so changes to its fields were not watched. A library's refused class was merely left uninitialised, and its methods still ran. Any library's collection was taken to keep the JDK's contracts.

@@ -1,5 +1,7 @@
 # A library's `clear` was trusted to forget everything
 
+*Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
+
 **How it showed.** A tester (a model) had each task clear a static object of Commons Math or fastutil, and seven programs silently differed from plain Java. A cleared hash table keeps its capacity, and so sums its values in another order. `DescriptiveStatistics` keeps its window, and a generator's `clear` keeps the whole generator. The same tester found that a cleared Guava `Multimap` or `Table` failed, though 0.2.0 ran it. While fixing this I found that a task could pass on a view of such an object, which later tasks change in plain Java.
 
 **Cause.** Any class in four packages counted as forgetting, by its name. A `Multimap` did not, since it is no `Collection`.

@@ -1,5 +1,7 @@
 # Two locals that were made alike passed for one
 
+*Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
+
 **How it showed.** A memo whose key left out one of two flags, one of two swapped numbers or one of two `poll` results silently gave another value than plain Java. So did a growing list's helper that another class's initialiser calls, and a hit that changes its result through a part or a chain of calls. A right memo that writes `Optional.empty()` twice failed at the line.
 
 **Found by** an independent tester (a model).

@@ -1,5 +1,7 @@
 # A lone root read a stale view of a static list
 
+*Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
+
 **How it showed.** The constructor gave the root a `subList` of a static list, and `run` updated the list. The view kept the old elements, and a wrong value was certified. 0.2.0 did the same.
 
 **Found by** an independent tester (a model), against plain Java.

@@ -1,5 +1,7 @@
 # A change to a memo's list was lost if a join's function had handed it out
 
+*Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
+
 **How it showed.** `Step.all(2, i -> new T(memo(i)))`: the second task changed its list, and the memo did not show it, with no failure. Ranges of two static sets did the same.
 
 **Found by** an independent tester (a model) for the ranges, and a model that read their cause for the lists.

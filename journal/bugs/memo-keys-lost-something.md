@@ -1,5 +1,7 @@
 # A memo's key could lose what its value depends on
 
+*Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
+
 **How it showed.** An independent tester (a model) keyed a memo by `hand.toString()`, where a card printed only its rank. Plain Java and the job gave different values, and nothing failed. Seventeen more programs did the like.
 
 **Cause.** The proof trusted any `toString` that the JDK calls, any `valueOf`, and any `equals` that merely read each field. It ignored a write between making a key and using it, and watched a key's source only if that was a parameter.

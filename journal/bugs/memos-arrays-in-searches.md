@@ -1,5 +1,7 @@
 # A search gave a wrong optimum when its data was set on first use
 
+*Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
+
 **How it showed.** A travelling salesman whose cities hold arrays and are made by `if (all == null) all = ...` gave the tour A, A, A. A problem, a node or an answer that held a memo's array got a wrong `indexOf`. An independent tester, a model, found these.
 
 **Cause.** Each visit fills a memo anew, so the array in a node is not the one that the next visit finds. Tasks watch their comparisons for this as they run (`Twins`), and nothing did so for a search.

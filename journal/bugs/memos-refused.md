@@ -1,5 +1,7 @@
 # Right programs with memos were refused
 
+*Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
+
 **How it showed.** An independent tester (a model) found these. Release 0.2.0 ran the first three.
 
 | Program | Cause | Fix |

@@ -1,5 +1,7 @@
 # A static field that counted as never read lost tasks' writes
 
+*Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
+
 **How it showed.** The root did `found = mine`, its tasks did `found.add(…)`, and `mine` came back empty. With `log = new ArrayList<>()` in the root, tasks got a `NullPointerException` that plain Java does not throw. A `merge` function changed or threw on the old value. A tester, which was a model, found these.
 
 **Cause.** A field that is never read is the one kind with no check at run time, and its proof looked only at the results of calls. Old contents also show by which object a write goes to, by what is null, and by what throws. Reading the proof again showed more: a helper that adds one array to another and is called both ways round, an old count used as an index, `map.get(k) + 1` on an entry that the root made, and a lock that the root made.

@@ -1,5 +1,7 @@
 # A set that was never read showed its old keys by an `equals` that threw
 
+*Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
+
 **How it showed.** A tester (a model) added an `Integer` to a static set in one task, and in later ones a key whose `equals` casts without a test. Plain Java threw, and the job did not. The same tester found write-only counters that 0.2.0 ran and that now failed: beside an unrelated `equals` that calls a getter, with enum keys in a `TreeMap`, and with a `TreeSet` for each key.
 
 **Cause.** The sandbox asked whether any `equals` in the job might write. It asked neither whether one might throw, nor which keys the table gets.

@@ -1,5 +1,7 @@
 # Two methods, rows or objects filled one memo table differently
 
+*Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
+
 **How it showed.** One method stored `cost(a, b)` and another `cost(b, a)` under one key. Or all rows of a table were one array, or two static objects had one cache. Such a program has a collision in plain Java, and the job silently gave another value.
 
 **Found by** an independent tester (a model).

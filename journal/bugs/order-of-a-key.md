@@ -1,5 +1,7 @@
 # A memo's value showed the order of the set that was its key
 
+*Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
+
 **How it showed.** `FIRST.computeIfAbsent(set, key -> key.iterator().next())` gave 0 in one task and 16 in the next, for equal sets. Plain Java remembers the first. An independent tester, a model, found it, and it was a known issue.
 
 **Cause.** A job's hash tables iterate in insertion order, which `equals` ignores. Only linked sets were refused as keys, and those always, even where nothing looked at their order.

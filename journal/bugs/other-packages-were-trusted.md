@@ -1,5 +1,7 @@
 # A helper package was trusted like a library
 
+*Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
+
 **How it showed.** With the code in a package beside the root's, `==` on `Object`s was false for a memo's object or a checked task's value, `indexOf` gave -1 for a checked array, `instanceof RandomAccess` showed the class of a memo's key, keys whose `equals`, `compareTo` or `toString` left a field out gave other values, and a list lost its own `toString`. Guava's `Equivalence.identity`, `Predicates.instanceOf` and `indexOf` did the like. In the root's package all of these failed at the line.
 
 **Found by** reading, and then shown against plain Java.

@@ -1,5 +1,7 @@
 # A constant that the root's constructor passed on arrived as a copy
 
+*Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
+
 **How it showed.** With `Job() { this(AUTO); }`, `options == AUTO` in `run` was false, and a wrong value was certified. A write through the component did not show in the static array. 0.2.0 did the same.
 
 **Found by** an independent tester (a model), against plain Java.

@@ -1,5 +1,7 @@
 # Backtracking, and graphs that each task resets, were refused
 
+*Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
+
 **How it showed.** `board[r][c] = 'X'; …; board[r][c] = '.'` failed with "reads element 1 before this task has written it". `for (Node n : G) n.dist = -1` and `for (var b : BUCKETS) b.clear()` failed with advice to do what they did. The manual lists both kinds as running. A tester, which was a model, found them.
 
 **Cause.** An undo was seen only if it stored zero, in the method of the first store. Scratch space could only be a field's own variable, collection or array, and nothing within it.

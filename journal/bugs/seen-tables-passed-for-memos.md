@@ -1,5 +1,7 @@
 # A static table of things seen passed for a memo
 
+*Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
+
 **How it showed.** `if (unique) { if (SEEN[r]) continue; SEEN[r] = true; } count++;` gave [5, 5, 5] for plain Java's [5, 1, 1], and a grid certified it. So did a miss that copies one local variable to another, a hit that throws, a table of "seen once" and "seen often", and a mark that a miss leaves behind.
 
 **Found by** an independent tester (a model), who read the rule and wrote programs against it. The seeded test then found a value that goes round the test, and a hit that stores.

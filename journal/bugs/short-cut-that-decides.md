@@ -1,5 +1,7 @@
 # An `==` in `compareTo` was taken for a short cut, though it decided
 
+*Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
+
 **How it showed.** A `compareTo` gave 0 only for `this == other`, to keep ties in a `TreeSet`. Six tasks returned two objects from a memo, and the set had six elements where plain Java has two. An `equals` with a tolerance did the same for a checked task's infinite value. An independent tester, a model, found both.
 
 **Cause.** Any `==` in a method of those names counted as harmless, if the method also read a field of both sides.

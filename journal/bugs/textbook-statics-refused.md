@@ -1,5 +1,7 @@
 # Textbook uses of static fields, and Commons Math's field matrices, failed
 
+*Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
+
 **How it showed.** These failed at a line though the manual says that they run: a table filled by `sum[i] = i == 0 ? 0 : sum[i - 1] + x`, a growing list of primes whose `isPrime` reads it, `replaceAll` on the matcher of a memo's `Pattern`, `add` on a memo's matrix, and Commons Math's `FieldMatrix` and Adams integrators.
 
 **Found by** an independent tester (a model).

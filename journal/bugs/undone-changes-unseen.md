@@ -1,5 +1,7 @@
 # A change that was put back went unseen
 
+*Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
+
 **How it showed.** An independent tester (a model) gave each task an entry of a static map, to change, run a model, and put back. The model never saw the change. Ten more programs did so with views, or with a memo's value that had travelled. An earlier case was still open: a miss read a large static list that the task had changed for a while.
 
 **Cause.** Only listed calls on lists and maps counted as writes. A write to a copy was forgiven unless the task's own memo held its like, and a write to the original was not looked at. A large object was compared only now and then.
