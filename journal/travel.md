@@ -39,6 +39,10 @@ overwrite their input row. It names the line, and one `clone()` gives the old va
 **A checked value is a fresh copy by definition.** The plan was also to fail a `solve` that returns a constant or an argument in a job that compares objects.
 That was dropped: an analysis would then decide a result, and switching it off would change one.
 
+**One analysis can still turn a value into a failure.** In a job with no `==`, a task may put an equal record back into a shared collection. With the analyses off,
+2 of 3,836 runs of the corpora fail there. Demanding the very object was tried, and is worse: such a job's records keep no identity in a large
+collection, so `free.remove(at); ...; free.add(at)` would fail though it is right. Neither way gives another value.
+
 | | 0.3.0 | Now |
 |---|---|---|
 | Lines in `codec` | 8,752 | 6,900 |

@@ -151,6 +151,8 @@ final class Encoder {
     long wholeFrom = out.wholeSize();
     if (constant >= 0 && needsFace(value)) {
       face(value);
+    } else if (constant >= 0 && isLiveEntry(value)) {
+      parts(new AbstractMap.SimpleImmutableEntry<>((Map.Entry<?, ?>) value));
     } else {
       contents(value, declared);
     }
@@ -300,16 +302,16 @@ final class Encoder {
         && (kind == null || kind == Kind.VIEW || kind == Kind.OWN_COLLECTION);
   }
 
+  private static boolean isLiveEntry(@Nullable Object part) {
+    return part instanceof Map.Entry && !(part instanceof JobRecord) && Kinds.of(part) == null;
+  }
+
   /** Writes the plain list or map that a reader without the job shows for the object. */
   private void face(Object value) {
     List<@Nullable Object> parts = new ArrayList<>();
     Parts.addElements(value, parts);
     parts.replaceAll(part ->
-        part instanceof Map.Entry<?, ?> live
-                && !(part instanceof JobRecord)
-                && Kinds.of(live) == null
-            ? new AbstractMap.SimpleImmutableEntry<>(live)
-            : part);
+        isLiveEntry(part) ? new AbstractMap.SimpleImmutableEntry<>((Map.Entry<?, ?>) part) : part);
     parts(value instanceof Map ? Kind.LINKED_MAP : Kind.ARRAY_LIST, value, parts);
   }
 
