@@ -1,5 +1,8 @@
 package quarry.core.kernel;
 
+import quarry.core.job.Job;
+import quarry.wire.Task;
+
 /** Where a peer says what it does: metrics and logs when real, the record when simulated. */
 public interface Monitor {
   /** Adds to a counter. Names are constants in snake case that begin with the concern. */
@@ -10,4 +13,7 @@ public interface Monitor {
 
   /** Something rare that an operator may want to read. Also counts under its name. */
   void event(String name, String detail);
+
+  /** The task is done again, since what this peer had of it rested on a proven liar. */
+  default void discredited(Job job, Task task) {}
 }

@@ -6,7 +6,7 @@ public final class Trickle {
   private static final long GRACE_MS = 100;
 
   /** Connections that share a full link each stall for seconds at a time. */
-  private static final long LASTS_MS = 5_000;
+  public static final long LASTS_MS = 5_000;
 
   private final long stallMs;
   private int missingBytes;
@@ -45,7 +45,12 @@ public final class Trickle {
         || (missingBytes > 0 && nowMs < movedMs + stallMs && isBehind(nowMs));
   }
 
+  /** Whether that is a long time for so many bytes. */
+  public static boolean isSlow(long bytes, long tookMs) {
+    return tookMs > GRACE_MS + bytes / SLOW_BYTES_PER_MS;
+  }
+
   private boolean isBehind(long nowMs) {
-    return nowMs - begunMs > GRACE_MS + (wholeBytes - missingBytes) / SLOW_BYTES_PER_MS;
+    return isSlow(wholeBytes - missingBytes, nowMs - begunMs);
   }
 }

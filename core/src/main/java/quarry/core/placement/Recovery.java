@@ -1,5 +1,6 @@
 package quarry.core.placement;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -170,7 +171,8 @@ final class Recovery {
 
   /** Does again whatever rests on the word of proven liars alone. */
   void doubt(Root root) {
-    redo(root, node -> factsOf(node).anyMatch(fact -> !site.store().isUsable(fact)));
+    redo(root, node -> factsOf(node).anyMatch(fact -> !site.store().isUsable(fact)))
+        .forEach(node -> site.env().monitor().discredited(site.job(), node.task()));
   }
 
   /** Nobody serves these payloads, so whatever made them runs again, here or further up. */
@@ -278,10 +280,13 @@ final class Recovery {
     }
   }
 
-  private void redo(Root root, Predicate<Node> isVoid) {
+  /** Returns the topmost nodes that were void. */
+  private List<Node> redo(Root root, Predicate<Node> isVoid) {
+    List<Node> redone = new ArrayList<>();
     for (Node node : root.node().subtree(isVoid.negate())) {
       if (!node.isDropped() && isVoid.test(node)) {
         site.env().monitor().count("work_discredited", 1);
+        redone.add(node);
         node.subtree(_ -> true).forEach(this::salvage);
         Place place = placement.placeOf(node);
         if (place != null) {
@@ -292,6 +297,7 @@ final class Recovery {
         placement.resume(node, List.of(), site.nowMs() - root.sinceMs());
       }
     }
+    return redone;
   }
 
   /** Keeps what is still good of a node that is about to go. */

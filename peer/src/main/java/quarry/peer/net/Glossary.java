@@ -9,7 +9,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import quarry.core.transport.LinkRules;
+import quarry.core.transport.Repeats;
 import quarry.model.Malformed;
+import quarry.wire.Frame;
 
 /**
  * The credentials and submissions that have lately passed one way over a link, so that they can be
@@ -29,10 +32,8 @@ final class Glossary {
   private static final int NAME = 2;
 
   private static final int NUMBER_BITS = 14;
-  private static final int MAX_BYTES = 64 << 10;
 
-  /** Bounds the number of entries, and so of pieces. */
-  private static final int MIN_ENTRY_BYTES = 128;
+  private static final Repeats REPEATS = Repeats.inFrames(Frame.MESSAGE_FIELD_NUMBER);
 
   private final List<byte[]> entries = new ArrayList<>();
 
@@ -47,8 +48,8 @@ final class Glossary {
   ByteBuffer abridge(ByteBuffer packet) {
     byte[] whole = packet.array();
     int frameBytes = whole.length - Packets.HEADER_BYTES;
-    List<Repeats.Span> spans = Repeats.in(whole, Packets.HEADER_BYTES, frameBytes);
-    spans.removeIf(span -> span.length() < MIN_ENTRY_BYTES);
+    List<Repeats.Span> spans = REPEATS.in(whole, Packets.HEADER_BYTES, frameBytes);
+    spans.removeIf(span -> span.length() < LinkRules.MIN_ENTRY_BYTES);
     int mostBytes = frameBytes + Short.BYTES * (2 * spans.size() + 1);
     if (spans.isEmpty() || !Packets.isSmall(mostBytes)) {
       return packet;
@@ -106,7 +107,7 @@ final class Glossary {
     }
     Malformed.unless(
         number <= body.remaining()
-            && (kind == PLAIN || (kind == ENTRY && number >= MIN_ENTRY_BYTES)),
+            && (kind == PLAIN || (kind == ENTRY && number >= LinkRules.MIN_ENTRY_BYTES)),
         "a piece is of the wrong kind or length");
     byte[] piece = new byte[number];
     body.get(piece);
@@ -124,7 +125,7 @@ final class Glossary {
     entries.add(entry);
     next++;
     bytes += entry.length;
-    while (bytes > MAX_BYTES) {
+    while (bytes > LinkRules.GLOSSARY_BYTES) {
       long oldest = next - entries.size();
       byte[] dropped = entries.removeFirst();
       numbers.remove(keyOf(dropped, dropped.length), oldest);

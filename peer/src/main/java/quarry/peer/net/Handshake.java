@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Clock;
+import quarry.core.transport.LinkRules;
 import quarry.wire.Frame;
 import quarry.wire.Frame.Hello;
 
@@ -21,8 +22,6 @@ final class Handshake implements Wire.Reader {
     void failed(IOException cause);
   }
 
-  private static final long TIMEOUT_MS = 15_000;
-
   private final Wire wire;
   private final Greeter greeter;
   private final Outcome outcome;
@@ -35,7 +34,9 @@ final class Handshake implements Wire.Reader {
     this.greeter = greeter;
     this.outcome = outcome;
     timeout =
-        clock.after(TIMEOUT_MS, () -> wire.close(new SocketTimeoutException("no hello came")));
+        clock.after(
+            LinkRules.HANDSHAKE_TIMEOUT_MS,
+            () -> wire.close(new SocketTimeoutException("no hello came")));
     wire.setReader(this);
   }
 

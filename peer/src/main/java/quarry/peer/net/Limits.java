@@ -1,5 +1,7 @@
 package quarry.peer.net;
 
+import quarry.core.transport.LinkRules;
+
 /**
  * The caps on a peer's use of the network.
  *
@@ -18,7 +20,15 @@ public record Limits(
     int packetsPerOwnerPerSecond,
     long queuedBytes,
     long tickMs) {
-  public static final Limits DEFAULT = new Limits(64, 1024, 256, 50, 10_000, 192 << 20, 1000);
+  public static final Limits DEFAULT =
+      new Limits(
+          LinkRules.IDLE_LINKS,
+          LinkRules.MAX_LINKS,
+          256,
+          LinkRules.DIALS_PER_SECOND,
+          10_000,
+          LinkRules.QUEUED_BYTES,
+          LinkRules.TICK_MS);
 
   /** Making this much of objects takes about as long as handling a plain packet. */
   private static final double WEIGHT_PER_PACKET = 4 << 10;

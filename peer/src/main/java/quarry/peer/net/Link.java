@@ -6,6 +6,8 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Trickle;
+import quarry.core.transport.LinkRules;
+import quarry.core.transport.RateLimit;
 import quarry.peer.keys.Address;
 import quarry.wire.Frame;
 import quarry.wire.Frame.Hello;
@@ -28,14 +30,7 @@ final class Link implements Wire.Reader {
     void closed(Link link, IOException cause);
   }
 
-  private static final int PING_AFTER_TICKS = 2;
-  private static final int BROKEN_AFTER_TICKS = 8;
   private static final int STALLED_AFTER_TICKS = 30;
-
-  /** On a full link, lost packets stall each connection for many seconds at a time. */
-  private static final int CROWDED_TICKS = 20;
-
-  private static final int SLOW_TICKS = 5;
 
   /** A part of a large frame is only copied, and holding it up would hold up heartbeats too. */
   private static final double PART_COST = 0.1;
@@ -121,7 +116,7 @@ final class Link implements Wire.Reader {
 
   /** Whether a ping has gone unanswered. */
   boolean isSuspect() {
-    return silentTicks > PING_AFTER_TICKS;
+    return silentTicks > LinkRules.PING_AFTER_TICKS;
   }
 
   /** Whether a long frame has lately crossed it slowly, in either direction. */
@@ -139,11 +134,11 @@ final class Link implements Wire.Reader {
    * retired.
    */
   void tellCrowded() {
-    if (toldCrowdedTicks <= CROWDED_TICKS - SLOW_TICKS
-        && idleTicks < SLOW_TICKS
+    if (toldCrowdedTicks <= LinkRules.CROWDED_TICKS - LinkRules.SLOW_TICKS
+        && idleTicks < LinkRules.SLOW_TICKS
         && !isClient()
         && !byeSent) {
-      toldCrowdedTicks = CROWDED_TICKS;
+      toldCrowdedTicks = LinkRules.CROWDED_TICKS;
       wire.send(signal(Signal.CROWDED));
     }
   }
@@ -189,11 +184,11 @@ final class Link implements Wire.Reader {
     readSlowlyTicks = Math.max(0, readSlowlyTicks - 1);
     crowdedThereTicks = Math.max(0, crowdedThereTicks - 1);
     toldCrowdedTicks = Math.max(0, toldCrowdedTicks - 1);
-    if (silentTicks >= BROKEN_AFTER_TICKS || stalledTicks >= STALLED_AFTER_TICKS) {
+    if (silentTicks >= LinkRules.BROKEN_AFTER_TICKS || stalledTicks >= STALLED_AFTER_TICKS) {
       wire.close(new IOException("the other side went silent"));
       return;
     }
-    if (silentTicks == PING_AFTER_TICKS && !byeSent) {
+    if (silentTicks == LinkRules.PING_AFTER_TICKS && !byeSent) {
       wire.send(signal(Signal.PING));
     }
     if (sendsSlowly() && !isClient() && !byeSent) {
@@ -243,9 +238,9 @@ final class Link implements Wire.Reader {
     if (signal == Signal.PING) {
       wire.send(signal(Signal.PONG));
     } else if (signal == Signal.SLOW) {
-      readSlowlyTicks = SLOW_TICKS;
+      readSlowlyTicks = LinkRules.SLOW_TICKS;
     } else if (signal == Signal.CROWDED) {
-      crowdedThereTicks = CROWDED_TICKS;
+      crowdedThereTicks = LinkRules.CROWDED_TICKS;
     } else if (signal == Signal.BYE && byeSent) {
       wire.closeAfterFlush(new IOException("retired"));
     } else if (signal == Signal.BYE) {

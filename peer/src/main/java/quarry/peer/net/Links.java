@@ -15,6 +15,8 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.Trust;
 import quarry.core.kernel.Monitor;
+import quarry.core.transport.LinkRules;
+import quarry.core.transport.RateLimit;
 import quarry.peer.keys.Contact;
 import quarry.wire.Frame;
 import quarry.wire.Frame.Hello;
@@ -24,9 +26,6 @@ import quarry.wire.Frame.Refusal.Code;
 final class Links {
   private static final int MAX_STRANGERS = 256;
   private static final long STRANGER_GRACE_MS = 3000;
-  private static final long MAX_DIAL_DELAY_MS = 10_000;
-  private static final int SPARE_AFTER_TICKS = 10;
-  private static final int IDLE_AFTER_TICKS = 60;
 
   /** What all the machines of one member share. */
   private final class Allowance {
@@ -85,7 +84,7 @@ final class Links {
       Hello.Purpose purpose,
       Consumer<Identity> answered,
       Consumer<IOException> failed) {
-    if (dialsDueUntilMs - loop.nowMs() > MAX_DIAL_DELAY_MS) {
+    if (dialsDueUntilMs - loop.nowMs() > LinkRules.MAX_DIAL_DELAY_MS) {
       loop.execute(() -> failed.accept(new IOException("too many dials are waiting")));
       return;
     }
@@ -126,16 +125,16 @@ final class Links {
       }
       if (open.contains(link) && !link.isRetired()) {
         kept++;
-        if (link.idleTicks() >= SPARE_AFTER_TICKS && !link.isClient()) {
+        if (link.idleTicks() >= LinkRules.SPARE_AFTER_TICKS && !link.isClient()) {
           quiet.add(link);
-        } else if (link.idleTicks() >= IDLE_AFTER_TICKS) {
+        } else if (link.idleTicks() >= LinkRules.IDLE_AFTER_TICKS) {
           link.retire();
         }
       }
     }
     quiet.sort(Comparator.comparingInt(Link::idleTicks).reversed());
     for (Link link : quiet) {
-      if (kept-- > limits.idleLinks() || link.idleTicks() >= IDLE_AFTER_TICKS) {
+      if (kept-- > limits.idleLinks() || link.idleTicks() >= LinkRules.IDLE_AFTER_TICKS) {
         link.retire();
       }
     }
@@ -210,8 +209,7 @@ final class Links {
       link.send(Frame.newBuilder().setCharter(trust.charter()).build());
     }
     listener.opened(link);
-    if (open.size() > limits.links() - limits.links() / 4) {
-      // Make room before it is needed, since retiring takes a round trip.
+    if (open.size() > LinkRules.makesRoomAbove(limits.links())) {
       open.stream()
           .filter(spare -> !spare.isRetired() && !spare.isClient())
           .max(Comparator.comparingInt(Link::idleTicks))

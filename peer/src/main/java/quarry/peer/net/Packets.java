@@ -11,6 +11,7 @@ import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.function.IntFunction;
 import quarry.core.kernel.Network;
+import quarry.core.transport.LinkRules;
 import quarry.wire.Frame;
 
 /**
@@ -28,10 +29,9 @@ final class Packets implements Iterator<ByteBuffer> {
   /** A whole frame, as a {@link Glossary} has shortened it. */
   static final int ABRIDGED = 3;
 
-  static final int HEADER_BYTES = 4;
+  static final int HEADER_BYTES = LinkRules.PACKET_HEADER_BYTES;
 
-  /** With its header, a packet fills one TLS record at most. */
-  static final int MAX_BODY_BYTES = (16 << 10) - HEADER_BYTES;
+  static final int MAX_BODY_BYTES = LinkRules.PACKET_BYTES - HEADER_BYTES;
 
   static final int MAX_FRAME_BYTES = Network.MAX_MESSAGE_BYTES + 4096;
 

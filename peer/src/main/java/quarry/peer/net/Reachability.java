@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.members.Member;
+import quarry.core.transport.LinkRules;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
 import quarry.wire.Frame;
@@ -114,7 +115,9 @@ public final class Reachability {
   private void keepRelays() {
     relays.removeIf(relay -> !network.routes().keepLinked(relay));
     int missing =
-        Relaying.DRAWN - courted.size() - (int) relays.stream().filter(this::isOpen).count();
+        LinkRules.DRAWN_RELAYS
+            - courted.size()
+            - (int) relays.stream().filter(this::isOpen).count();
     if (missing > 0) {
       courted.addAll(findRelays(missing));
     }
@@ -125,7 +128,7 @@ public final class Reachability {
         relays.add(relay);
       }
     }
-    while (relays.size() > Relaying.DRAWN) {
+    while (relays.size() > LinkRules.DRAWN_RELAYS) {
       relays.remove(Collections.min(relays, Comparator.comparing(this::isOpen)));
     }
   }

@@ -13,6 +13,9 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.members.Member;
+import quarry.core.transport.Announcements;
+import quarry.core.transport.LinkRules;
+import quarry.core.transport.RateLimit;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Incoming;
@@ -27,10 +30,6 @@ import quarry.wire.Message;
  */
 final class Relaying {
   private static final int PEERS_REMEMBERED = 4096;
-  private static final long BOUNCE_REMEMBERED_MS = 2000;
-
-  /** How many relays a peer draws for itself. It announces them first, and then its spares. */
-  static final int DRAWN = 2;
 
   private static final Hash OFFER = Hasher.of("offer to relay 1").hash();
 
@@ -123,9 +122,9 @@ final class Relaying {
    */
   void prepare(PeerId to) {
     List<PeerId> relays = announcedBy(to);
-    if (relays.size() > DRAWN) {
+    if (relays.size() > LinkRules.DRAWN_RELAYS) {
       relays.stream()
-          .limit(DRAWN)
+          .limit(LinkRules.DRAWN_RELAYS)
           .filter(relay -> !relay.equals(host.self()))
           .forEach(routes::dialAhead);
     }
@@ -250,10 +249,11 @@ final class Relaying {
     Prospect bestProspect = Prospect.NONE;
     for (PeerId relay : relaysOf(to)) {
       Long failedMs = failedAtMs.get(new Path(relay, to));
-      if (failedMs != null && host.loop().nowMs() - failedMs < BOUNCE_REMEMBERED_MS) {
+      if (failedMs != null && host.loop().nowMs() - failedMs < LinkRules.BOUNCE_REMEMBERED_MS) {
         continue;
       }
-      Prospect prospect = prospectOf(relay, announcedBy(to).indexOf(relay) >= DRAWN);
+      Prospect prospect =
+          prospectOf(relay, announcedBy(to).indexOf(relay) >= LinkRules.DRAWN_RELAYS);
       if (prospect.compareTo(bestProspect) > 0) {
         best = relay;
         bestProspect = prospect;

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.identity.PeerId;
+import quarry.core.transport.LinkRules;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
 import quarry.wire.Frame;
@@ -18,16 +19,6 @@ import quarry.wire.Frame;
 /** The one link in use to each peer, and the frames that wait while a link is being made. */
 final class Routes {
   private static final int MAX_WAITING_PEERS = 4096;
-  private static final int KEEP_ALIVE_TICKS = 4;
-  private static final long FIRST_BACKOFF_MS = 125;
-  private static final long MAX_BACKOFF_MS = 2000;
-  private static final long FAILURE_REMEMBERED_MS = 60_000;
-
-  /** How long gossip gets to supply an address that is not known yet. */
-  private static final long ADDRESS_WAIT_MS = 500;
-
-  /** Links that open in opposite directions within this time are taken for crossed dials. */
-  private static final long CROSSING_MS = 2000;
 
   private record Failure(Address address, long atMs, long backoffMs) {}
 
@@ -95,7 +86,7 @@ final class Routes {
       return false;
     }
     Link link = current.get(peer);
-    if (link == null || link.idleTicks() >= KEEP_ALIVE_TICKS) {
+    if (link == null || link.idleTicks() >= LinkRules.KEEP_ALIVE_TICKS) {
       send(peer, Link.signal(Frame.Signal.PING));
     }
     return true;
@@ -153,7 +144,7 @@ final class Routes {
     boolean crossed =
         old.wasDialledHere() != link.wasDialledHere()
             && old.hello().getInstance() == link.hello().getInstance()
-            && old.ageMs() < CROSSING_MS;
+            && old.ageMs() < LinkRules.CROSSING_MS;
     return crossed && old.wasDialledHere() == (host.self().key().compareTo(link.peer().key()) < 0);
   }
 
@@ -164,7 +155,9 @@ final class Routes {
     Failure failure = recentFailure(to);
     long delayMs = failure == null ? 0 : failure.atMs() + failure.backoffMs() - host.loop().nowMs();
     host.loop()
-        .after(addresses.apply(to) == null ? ADDRESS_WAIT_MS : delayMs, () -> dial(to, queue));
+        .after(
+            addresses.apply(to) == null ? LinkRules.ADDRESS_WAIT_MS : delayMs,
+            () -> dial(to, queue));
     return queue;
   }
 
@@ -183,7 +176,7 @@ final class Routes {
       return;
     }
     if (wentSilent.remove(to)) {
-      host.loop().after(Sockets.CONNECT_TIMEOUT_MS, () -> doubt(to, address, queue));
+      host.loop().after(LinkRules.CONNECT_TIMEOUT_MS, () -> doubt(to, address, queue));
     }
     links.dial(
         new Contact(address, to),
@@ -197,7 +190,9 @@ final class Routes {
           if (isStillWaiting(to, queue)) {
             Failure last = recentFailure(to);
             long backoffMs =
-                last == null ? FIRST_BACKOFF_MS : Math.min(2 * last.backoffMs(), MAX_BACKOFF_MS);
+                last == null
+                    ? LinkRules.FIRST_BACKOFF_MS
+                    : Math.min(2 * last.backoffMs(), LinkRules.MAX_BACKOFF_MS);
             failures.put(to, new Failure(address, host.loop().nowMs(), backoffMs));
             undeliverable.accept(to, stopWaiting(to));
           }
@@ -210,7 +205,7 @@ final class Routes {
    */
   private void doubt(PeerId to, Address address, Waiting queue) {
     if (isStillWaiting(to, queue)) {
-      failures.put(to, new Failure(address, host.loop().nowMs(), FIRST_BACKOFF_MS));
+      failures.put(to, new Failure(address, host.loop().nowMs(), LinkRules.FIRST_BACKOFF_MS));
     }
   }
 
@@ -226,7 +221,7 @@ final class Routes {
   private @Nullable Failure recentFailure(PeerId peer) {
     Failure failure = failures.get(peer);
     return failure != null
-            && host.loop().nowMs() - failure.atMs() < FAILURE_REMEMBERED_MS
+            && host.loop().nowMs() - failure.atMs() < LinkRules.FAILURE_REMEMBERED_MS
             && failure.address().equals(addresses.apply(peer))
         ? failure
         : null;

@@ -24,13 +24,13 @@ import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import quarry.core.kernel.Monitor;
+import quarry.core.transport.LinkRules;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.TlsKey;
 
 /** Makes and accepts TCP connections with mutual TLS 1.3. */
 @SuppressWarnings("FutureReturnValueIgnored") // The result of addListener is the same future.
 final class Sockets {
-  static final int CONNECT_TIMEOUT_MS = 3000;
 
   /** What the kernel holds is past overtaking, so it holds little. */
   private static final int SEND_BUFFER_BYTES = 256 << 10;
@@ -126,7 +126,7 @@ final class Sockets {
         new Bootstrap()
             .group(loop.eventLoop())
             .channel(NioSocketChannel.class)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, LinkRules.CONNECT_TIMEOUT_MS)
             .option(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
             .handler(new ChannelInboundHandlerAdapter())
             .connect(socket);

@@ -5,6 +5,7 @@ import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 import java.util.Optional;
+import quarry.core.transport.DefaultCaps;
 
 /** Decides, once a second, why the machine may not work now. */
 final class Willingness {
@@ -52,9 +53,8 @@ final class Willingness {
     return preferences.cores() == 0 ? Optional.of("its limit is 0 cores") : Optional.empty();
   }
 
-  /** The last tenth is for delivering results, and for the jobs that it already keeps. */
   static boolean isNearTrafficLimit(Preferences preferences, long bytesToday) {
-    return bytesToday >= preferences.trafficBytesPerDay() / 10 * 9;
+    return DefaultCaps.isNearTrafficCap(preferences.trafficBytesPerDay(), bytesToday);
   }
 
   private static String pausedByUser(Instant end) {

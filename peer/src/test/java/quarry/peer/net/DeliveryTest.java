@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import quarry.core.kernel.Network;
+import quarry.core.transport.RateLimit;
 import quarry.peer.Metrics;
 import quarry.wire.Message;
 

@@ -1,4 +1,4 @@
-package quarry.peer.net;
+package quarry.core.transport;
 
 import static java.util.Objects.requireNonNull;
 
@@ -16,14 +16,14 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.wire.Credential;
-import quarry.wire.Frame;
 import quarry.wire.MembersMessage;
 import quarry.wire.Message;
 import quarry.wire.Submission;
 
-/** Finds the credentials and submissions in an encoded frame, by the schema. */
-final class Repeats {
-  record Span(int start, int length) {}
+/** Finds the credentials and submissions in an encoded message or frame, by the schema. */
+public final class Repeats {
+  /** Where one lies. */
+  public record Span(int start, int length) {}
 
   /** The fields of one kind of message that lead to such a part, by number. Empty for the part. */
   @SuppressWarnings("ArrayRecordComponent") // It is read for each field of each frame.
@@ -40,22 +40,33 @@ final class Repeats {
       Set.of(Credential.getDescriptor(), Submission.getDescriptor());
 
   /** Not through gossip, which names each member once and would push out the rest. */
-  private static final Way FRAME =
-      Way.of(
-          Map.of(
-              Frame.MESSAGE_FIELD_NUMBER,
-              requireNonNull(
-                  wayInto(
-                      Message.getDescriptor(),
-                      new HashSet<>(Set.of(MembersMessage.getDescriptor()))))));
+  private static final Way MESSAGE =
+      requireNonNull(
+          wayInto(Message.getDescriptor(), new HashSet<>(Set.of(MembersMessage.getDescriptor()))));
 
-  private Repeats() {}
+  public static final Repeats IN_MESSAGES = new Repeats(MESSAGE);
 
-  /** In order. The frame is this peer's own, so it is well formed. */
-  static List<Span> in(byte[] bytes, int start, int length) {
+  private final Way top;
+
+  private Repeats(Way top) {
+    this.top = top;
+  }
+
+  /** For frames that have the message in the field of this number. */
+  public static Repeats inFrames(int messageField) {
+    return new Repeats(Way.of(Map.of(messageField, MESSAGE)));
+  }
+
+  /** Whether the outermost field of this number can hold any. */
+  public boolean canBeIn(int field) {
+    return field < top.fields().length && top.fields()[field] != null;
+  }
+
+  /** In order. The bytes are this peer's own, so they are well formed. */
+  public List<Span> in(byte[] bytes, int start, int length) {
     List<Span> spans = new ArrayList<>();
     try {
-      follow(FRAME, CodedInputStream.newInstance(bytes, start, length), start, spans);
+      follow(top, CodedInputStream.newInstance(bytes, start, length), start, spans);
     } catch (IOException e) {
       throw new AssertionError("a frame that was just written cannot be read", e);
     }

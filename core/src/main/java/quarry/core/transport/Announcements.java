@@ -1,4 +1,4 @@
-package quarry.peer.net;
+package quarry.core.transport;
 
 import java.util.Map;
 import java.util.Set;
@@ -14,7 +14,7 @@ import quarry.model.Hash;
  * The long messages that are on their way through relays. A relay passes one on only when it has
  * all of it, and its packets name no sender, so the sender says beforehand that it is coming.
  */
-final class Announcements {
+public final class Announcements {
   private static final int SENDERS_REMEMBERED = 256;
 
   /** No byte of it is seen until it has all come, and it may have been lost. */
@@ -28,7 +28,7 @@ final class Announcements {
 
   private final Lru<PeerId, Sender> senders = new Lru<>(SENDERS_REMEMBERED);
 
-  void announced(PeerId from, Hash message, int bytes, long nowMs) {
+  public void announced(PeerId from, Hash message, int bytes, long nowMs) {
     Sender sender = senders.computeIfAbsent(from, _ -> new Sender());
     sender.latest = message;
     long missing = sender.missingBytes + Math.max(1L, bytes);
@@ -37,7 +37,7 @@ final class Announcements {
   }
 
   /** Once the latest has come, any before it that has not is lost. */
-  void arrived(PeerId from, Hash message, int bytes, long nowMs) {
+  public void arrived(PeerId from, Hash message, int bytes, long nowMs) {
     Sender sender = senders.get(from);
     if (sender != null && sender.missingBytes > 0) {
       sender.missingBytes =
@@ -46,7 +46,7 @@ final class Announcements {
     }
   }
 
-  Set<PeerId> slowSenders(long nowMs) {
+  public Set<PeerId> slowSenders(long nowMs) {
     return senders.entrySet().stream()
         .filter(it -> it.getValue().trickle.isSlow(nowMs))
         .map(Map.Entry::getKey)

@@ -1,0 +1,63 @@
+package quarry.core.transport;
+
+/** The numbers by which a real peer's transport keeps its links, and the simulator's does too. */
+public final class LinkRules {
+  /** The unit in which silence and idleness are counted. */
+  public static final long TICK_MS = 1000;
+
+  public static final int MAX_LINKS = 1024;
+
+  /** Above this many links, those that have been quiet for {@link #SPARE_AFTER_TICKS} close. */
+  public static final int IDLE_LINKS = 64;
+
+  public static final int SPARE_AFTER_TICKS = 10;
+  public static final int IDLE_AFTER_TICKS = 60;
+  public static final int KEEP_ALIVE_TICKS = 4;
+  public static final int PING_AFTER_TICKS = 2;
+  public static final int BROKEN_AFTER_TICKS = 8;
+
+  /** On a full link, lost packets stall each connection for many seconds at a time. */
+  public static final int CROWDED_TICKS = 20;
+
+  public static final int SLOW_TICKS = 5;
+
+  public static final int DIALS_PER_SECOND = 50;
+  public static final long MAX_DIAL_DELAY_MS = 10_000;
+  public static final int CONNECT_TIMEOUT_MS = 3000;
+  public static final long HANDSHAKE_TIMEOUT_MS = 15_000;
+  public static final long FIRST_BACKOFF_MS = 125;
+  public static final long MAX_BACKOFF_MS = 2000;
+  public static final long FAILURE_REMEMBERED_MS = 60_000;
+
+  /** How long gossip gets to supply an address that is not known yet. */
+  public static final long ADDRESS_WAIT_MS = 500;
+
+  /** Links that open in opposite directions within this time are taken for crossed dials. */
+  public static final long CROSSING_MS = 2000;
+
+  /** How many relays a peer draws for itself. It announces them first, and then its spares. */
+  public static final int DRAWN_RELAYS = 2;
+
+  public static final long BOUNCE_REMEMBERED_MS = 2000;
+
+  /** The most that waits to be sent, and the most that is half received. */
+  public static final long QUEUED_BYTES = 192 << 20;
+
+  /** With its header, a packet fills one TLS record at most. */
+  public static final int PACKET_BYTES = 16 << 10;
+
+  public static final int PACKET_HEADER_BYTES = 4;
+
+  /** How much of the credentials and submissions that it has sent a link can name by number. */
+  public static final int GLOSSARY_BYTES = 64 << 10;
+
+  /** Bounds the number of a glossary's entries, and so of the pieces of a frame. */
+  public static final int MIN_ENTRY_BYTES = 128;
+
+  private LinkRules() {}
+
+  /** Above so many links, each new one retires another, since retiring takes a round trip. */
+  public static int makesRoomAbove(int maxLinks) {
+    return maxLinks - maxLinks / 4;
+  }
+}
