@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,6 +25,7 @@ import quarry.sim.scenarios.Scenario;
 import quarry.sim.scenarios.Scenarios;
 import quarry.sim.scenarios.Settings;
 import quarry.sim.scenarios.Sweep;
+import quarry.sim.scenarios.fleet.FleetOptions;
 
 /** {@code quarry lab sim}. */
 @Command(name = "sim", description = "Run a scenario on the same protocol code, in the simulator.")
@@ -47,6 +50,9 @@ final class SimCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "For --seeds, and for large grids (default: all cores).")
   private int threads = Runtime.getRuntime().availableProcessors();
+
+  @ArgGroup(exclusive = false, heading = "%nFor fleet:%n")
+  private @Nullable FleetFlags fleet;
 
   @Mixin private Output output;
 
@@ -85,8 +91,12 @@ final class SimCommand implements Callable<Integer> {
     Problem.requireRange("--collusion", collusion, 0, Job.MAX_COLLUSION);
     Problem.requireRange("--seeds", seeds, 1, 1_000_000);
     Problem.requireRange("--threads", threads, 1, 1024);
+    if (fleet != null && !name.equals(Scenarios.FLEET)) {
+      throw Problem.usage("--duration, --bell-at, --cut-at and --without are only for fleet");
+    }
+    FleetOptions options = fleet == null ? FleetOptions.USUAL : fleet.options();
     try {
-      return run(scenario, new Settings(peers, seed, collusion));
+      return run(scenario, new Settings(peers, seed, collusion, options));
     } catch (Settings.Unfit e) {
       throw Problem.usage(String.valueOf(e.getMessage()));
     }

@@ -2,10 +2,12 @@ package quarry.sim.grid;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -45,6 +47,7 @@ public final class Grid {
   private final Noise noise = new Noise();
   private final OfferedCores offered;
   private final List<Host> hosts = new ArrayList<>();
+  private final Map<Machine, Host> byMachine = new HashMap<>();
   private final List<Order> orders = new ArrayList<>();
   private Consumer<Host> onNewHost = _ -> {};
   private Defences defences = Defences.DEFAULT;
@@ -63,6 +66,15 @@ public final class Grid {
   }
 
   private Grid(World world, Fleet fleet, IntPredicate alwaysOn) {
+    this(fleet, world);
+    for (int i = 0; i < fleet.peers(); i++) {
+      int campus = i % fleet.campuses();
+      addHost(campus, world.cooperative().newOwner(campus, alwaysOn.test(i)));
+    }
+  }
+
+  /** With no hosts. */
+  private Grid(Fleet fleet, World world) {
     this.fleet = fleet;
     this.world = world;
     world.setEngine(engine);
@@ -72,10 +84,6 @@ public final class Grid {
     world
         .cooperative()
         .amend(body -> body.setLyingKeepers(shape.lying()).setCrashedKeepers(shape.crashed()));
-    for (int i = 0; i < fleet.peers(); i++) {
-      int campus = i % fleet.campuses();
-      addHost(campus, world.cooperative().newOwner(campus, alwaysOn.test(i)));
-    }
   }
 
   /** A grid that runs on many threads if it is large: see {@link World#parallel}. */
@@ -85,14 +93,22 @@ public final class Grid {
 
   /** The operator vouches for the machines whose indexes pass the test. */
   public static Grid fast(long seed, Fleet fleet, IntPredicate alwaysOn) {
-    return new Grid(
-        fleet.peers() < PARALLEL_PEERS ? new World(seed) : World.parallel(seed), fleet, alwaysOn);
+    return new Grid(worldFor(seed, fleet), fleet, alwaysOn);
+  }
+
+  /** As {@link #fast}, for a caller that adds the fleet's hosts itself. */
+  public static Grid unpeopled(long seed, Fleet fleet) {
+    return new Grid(fleet, worldFor(seed, fleet));
+  }
+
+  private static World worldFor(long seed, Fleet fleet) {
+    return fleet.peers() < PARALLEL_PEERS ? new World(seed) : World.parallel(seed);
   }
 
   /** Starts every host with the list of them all, and lets them open their links. */
   public Grid start() {
     for (Host host : hosts) {
-      world.rosters().enrol(host.machine().env().signer(), host.machine().member().presence());
+      world.rosters().enrol(host.machine().env().signer(), host.presence());
     }
     hosts.forEach(Host::start);
     world.runFor(SETTLE_MS);
@@ -144,7 +160,7 @@ public final class Grid {
   }
 
   public Host hostOf(Machine machine) {
-    return hosts.stream().filter(host -> host.machine().equals(machine)).findFirst().orElseThrow();
+    return Objects.requireNonNull(byMachine.get(machine));
   }
 
   /** Adds a machine of a new owner, which is off until it is started. */
@@ -155,8 +171,14 @@ public final class Grid {
   public Host addHost(int campus, Cooperative.Owner owner) {
     Machine machine = world.addMachine(campus, owner);
     machine.setSpeed(StrictMath.pow(fleet.speedSpread(), random.nextDouble(-1, 1)));
-    Host host = new Host(this, machine, random.nextInt(fleet.minSlots(), fleet.maxSlots() + 1));
+    return addHost(machine, random.nextInt(fleet.minSlots(), fleet.maxSlots() + 1));
+  }
+
+  /** Makes a host of a machine that has not been booted. */
+  public Host addHost(Machine machine, int slots) {
+    Host host = new Host(this, machine, slots);
     hosts.add(host);
+    byMachine.put(machine, host);
     onNewHost.accept(host);
     return host;
   }
@@ -215,12 +237,9 @@ public final class Grid {
 
   /** Measures {@code wait_for_work_s} from now on, which slows the simulation. */
   public Waits measureWaits() {
-    if (world.isParallel()) {
-      throw new IllegalStateException("waits need all peers' events in one order");
-    }
     waits = new Waits();
     Waits meter = waits;
-    hosts.forEach(this::observe);
+    hosts.forEach(Host::observeWaits);
     return meter;
   }
 
@@ -269,24 +288,24 @@ public final class Grid {
     orders.add(order);
   }
 
-  void observe(Host host) {
-    if (waits == null) {
-      return;
-    }
+  boolean measuresWaits() {
+    return waits != null;
+  }
+
+  void observe(Machine machine, Waits.View view) {
+    Waits meter = Objects.requireNonNull(waits);
     if (world.network().isSplit()) {
-      waits.split(world.nowUs());
+      meter.split(world.nowUs());
     }
-    Machine machine = host.machine();
-    waits.observe(
-        machine,
-        world.nowUs(),
-        host.isHonest() && machine.isAwake()
-            ? Waits.View.of(host.peer().work().workload(), machine.startedSteps())
-            : Waits.View.AWAY);
+    meter.observe(machine, world.nowUs(), view);
   }
 
   List<Member> contactsFor(Host host) {
-    return pick(CONTACTS, other -> !other.equals(host) && !other.isGone()).stream()
+    return pick(
+            CONTACTS,
+            other ->
+                !other.equals(host) && !other.isGone() && !other.presence().address().isEmpty())
+        .stream()
         .map(other -> other.machine().member())
         .toList();
   }

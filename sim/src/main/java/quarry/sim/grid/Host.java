@@ -7,6 +7,8 @@ import quarry.core.Peer;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
+import quarry.core.members.Member;
+import quarry.sim.history.Waits;
 import quarry.sim.liars.FalseGateway;
 import quarry.sim.world.Machine;
 import quarry.sim.world.Program;
@@ -24,6 +26,8 @@ public final class Host {
   private final int slots;
   private @Nullable Peer peer;
   private @Nullable FalseGateway falseGateway;
+  private @Nullable Daemon daemon;
+  private Waits.View view = Waits.View.AWAY;
   private boolean honest = true;
   private boolean gone;
   private double offered;
@@ -42,6 +46,28 @@ public final class Host {
 
   public int slots() {
     return slots;
+  }
+
+  /** None while it is near its cap on traffic. */
+  int offeredSlots() {
+    return daemon != null && daemon.isShortOfTraffic() ? 0 : slots;
+  }
+
+  /**
+   * Gives it a line, a real peer's transport and caps. Call it for every host of the grid, before
+   * anything else wraps the machine.
+   */
+  public Daemon connect(Daemon.Terms terms) {
+    daemon = new Daemon(grid, this, terms);
+    return daemon;
+  }
+
+  public Daemon daemon() {
+    return Objects.requireNonNull(daemon, "the host has no line");
+  }
+
+  Member.Presence presence() {
+    return daemon == null ? machine.member().presence() : daemon.presence();
   }
 
   /** The peer of the latest boot. */
@@ -88,6 +114,11 @@ public final class Host {
 
   /** Moves to another address, tells the grid, and soon makes its links anew. */
   public void roam() {
+    if (daemon != null) {
+      // It sees to the rest at its next tick.
+      machine.changeAddress();
+      return;
+    }
     Runnable redial = machine.world().network().redial(machine);
     machine.changeAddress();
     machine.env().clock().after(NOTICES_MOVE_MS, redial);
@@ -104,7 +135,10 @@ public final class Host {
   private Program launch(Env env) {
     Peer started = new Peer(env, machine.rosters(), grid.defences(), grid.limits());
     peer = started;
-    started.start(machine.member().presence(), grid.contactsFor(this), slots);
+    if (daemon != null) {
+      daemon.start(started, env.clock());
+    }
+    started.start(presence(), grid.contactsFor(this), offeredSlots());
     env.clock().after(REJOIN_CHECK_MS, this::rejoinIfAlone);
     return new Program() {
       @Override
@@ -142,10 +176,25 @@ public final class Host {
             ? Math.min(slots, machine.runningSteps()) * machine.speed()
             : 0;
     if (busy != busyAsLiar) {
-      grid.offered().changeCounted(busy - busyAsLiar);
+      double change = busy - busyAsLiar;
+      machine.alone(() -> grid.offered().changeCounted(change));
       busyAsLiar = busy;
     }
-    grid.observe(this);
+    if (grid.measuresWaits()) {
+      observeWaits();
+    }
+  }
+
+  /** In a parallel world only a change is worth passing on, which takes up to a millisecond. */
+  void observeWaits() {
+    Waits.View now =
+        honest && machine.isAwake()
+            ? Waits.View.of(peer().work().workload(), machine.startedSteps())
+            : Waits.View.AWAY;
+    if (!machine.world().isParallel() || !now.equals(view)) {
+      view = now;
+      machine.alone(() -> grid.observe(machine, now));
+    }
   }
 
   @Override

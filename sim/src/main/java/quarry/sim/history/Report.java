@@ -150,7 +150,8 @@ public final class Report {
     return text.toString();
   }
 
-  static double round(double x) {
+  /** To the precision of a report's figures. */
+  public static double round(double x) {
     return Math.round(x * 10_000) / 10_000.0;
   }
 

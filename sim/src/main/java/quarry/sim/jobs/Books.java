@@ -47,17 +47,24 @@ public final class Books {
   }
 
   private final RunCounts counts = new RunCounts();
+  private final Discredits discredits = new Discredits();
   private long steps;
   private long runs;
   private long firstUs;
   private long checkUs;
   private long extraUs;
   private long abandonedUs;
+  private long discreditedUs;
   private long innerTasks;
   private long innerRuns;
 
   public Totals totals() {
     return new Totals(steps, runs, firstUs, checkUs, extraUs, abandonedUs);
+  }
+
+  /** The part of the extra runs that were of steps which had run below a discredited task. */
+  public long discreditedUs() {
+    return discreditedUs;
   }
 
   /** How many runs of the task have finished. */
@@ -75,6 +82,10 @@ public final class Books {
     innerTasks += counts.increment(key(node)) == 1 ? 1 : 0;
   }
 
+  void discredit(Node task, long nowUs) {
+    discredits.add(task, nowUs);
+  }
+
   void abandon(long us) {
     abandonedUs += us;
   }
@@ -86,10 +97,12 @@ public final class Books {
     if (count == 1) {
       steps++;
       firstUs += us;
+      discredits.ranFirst(key(node));
     } else if (count <= collusion + 1) {
       checkUs += us;
     } else {
       extraUs += us;
+      discreditedUs += discredits.explains(node, key(node)) ? us : 0;
     }
   }
 

@@ -13,14 +13,19 @@ final class RunCounts {
 
   /** Adds one, and gives the new count. */
   int increment(long key) {
+    int count = (int) Math.min(COUNT_MASK, get(key) + 1);
+    put(key, count);
+    return count;
+  }
+
+  /** The count is from 1 to 255. */
+  void put(long key, int count) {
     if (size > slots.length / 4 * 3) {
       grow();
     }
     int slot = find(slots, key);
-    long count = Math.min(COUNT_MASK, (slots[slot] & COUNT_MASK) + 1);
-    size += count == 1 ? 1 : 0;
+    size += slots[slot] == 0 ? 1 : 0;
     slots[slot] = (key & ~COUNT_MASK) | count;
-    return (int) count;
   }
 
   private void grow() {

@@ -1,5 +1,8 @@
 package quarry.sim.jobs;
 
+import java.util.EnumSet;
+import java.util.List;
+
 /** The kinds of synthetic job. Leaves take time; everything above them is nearly free. */
 public enum Shape {
   /** A balanced tree of two-way joins. */
@@ -31,7 +34,12 @@ public enum Shape {
   /** A balanced tree whose tasks capture one payload, and whose every value is another. */
   BULKY,
   /** A balanced tree in which, at two levels, each subtree has two parents. */
-  SHARED;
+  SHARED,
+  /** As {@link #ROUNDS}, but each round is a tree of ranges, as a real wide join is. */
+  WIDE_ROUNDS;
+
+  /** Those that random tests draw from. What a seed does depends on this list. */
+  public static final List<Shape> DRAWN = List.copyOf(EnumSet.range(BINARY, SHARED));
 
   /** Whether a grid may run tasks that the sequential run never comes to. */
   public boolean speculates() {

@@ -54,6 +54,24 @@ public final class SyntheticEngine implements Engine {
     books(job.id()).abandon(fuel / FUEL_PER_US);
   }
 
+  @Override
+  public Reads reads(Job job, Step step) {
+    return InputReads.of(job, step.ran());
+  }
+
+  @Override
+  public void discredited(Job job, Task task, long nowUs) {
+    Node node = Node.of(task);
+    if (node != null) {
+      books(job.id()).discredit(node, nowUs);
+    }
+  }
+
+  /** {@link Books#discreditedUs} over all jobs. */
+  public long discreditedUs() {
+    return books.values().stream().mapToLong(Books::discreditedUs).sum();
+  }
+
   public void listen(Listener listener) {
     listeners.add(listener);
   }

@@ -26,6 +26,11 @@ final class Tasks {
   /** Solves p = (1 - p)^3, so that positions are as open at every level of a game as at its end. */
   private static final double WINNING_SHARE = 0.3177;
 
+  /** The number of a leaf of wide rounds has its round, then some of the state, then its place. */
+  private static final int ROUND_SHIFT = 48;
+
+  private static final long STATE_MASK = 0xffffL << Integer.SIZE;
+
   private Tasks() {}
 
   static Node root(JobSpec spec) {
@@ -34,7 +39,7 @@ final class Tasks {
       case SPINE -> new Node(spec, Op.SPINE, 0, 0, 0);
       case WIDE -> new Node(spec, Op.WIDE, 0, 0, spec.leaves());
       case CHAIN -> new Node(spec, Op.LINK, 0, 0, 0);
-      case ROUNDS -> new Node(spec, Op.ROUND, 0, 0, 0);
+      case ROUNDS, WIDE_ROUNDS -> new Node(spec, Op.ROUND, 0, 0, 0);
       case GAME -> new Node(spec, Op.POSITION, 0, 0, moves);
       default -> new Node(spec, Op.TREE, 0, 0, spec.leaves());
     };
@@ -53,6 +58,36 @@ final class Tasks {
       case CHECK -> node.spec().timeOfLeafUs(node.a()) / 100;
       default -> INNER_US;
     };
+  }
+
+  /** Where a task that takes time stands among those of its job or its round, from 0 to 1. */
+  static double placeOf(Node node) {
+    JobSpec spec = node.spec();
+    return spec.shape() == Shape.WIDE_ROUNDS
+        ? (double) (int) node.a() / widthOfRounds(spec)
+        : (double) Math.floorMod(leafOf(node), spec.leaves()) / spec.leaves();
+  }
+
+  /**
+   * Whether a step that takes time is the task, or is spawned below it. For spines, chains, games
+   * and plain rounds it goes by depth alone, and may say yes too often.
+   */
+  static boolean leadsTo(Node task, Node step) {
+    return switch (task.op()) {
+      case LEAF, REFINE, CHECK -> task.equals(step);
+      case TREE, WIDE, RANGE, TWIN -> leafOf(task) <= leafOf(step) && leafOf(step) < task.b();
+      case ROUND ->
+          task.spec().shape() == Shape.WIDE_ROUNDS
+              ? step.a() >>> ROUND_SHIFT >= task.a()
+              : step.depth() > task.depth();
+      case SPINE, LINK, POSITION -> step.depth() >= task.depth();
+      case COMBINE, NEGATE -> false;
+    };
+  }
+
+  /** The second side of a diamond, and the second twin, have the complement of theirs. */
+  private static long leafOf(Node node) {
+    return Math.max(node.a(), ~node.a());
   }
 
   /** Whether the node is a check that accepts the input. */
@@ -195,11 +230,21 @@ final class Tasks {
     if (node.a() >= node.spec().depth()) {
       return Expr.value(number(state));
     }
+    int width = widthOfRounds(node.spec());
+    if (node.spec().shape() == Shape.WIDE_ROUNDS) {
+      long first = node.a() << ROUND_SHIFT | (state & STATE_MASK);
+      Expr all = range(node.child(Op.RANGE, first, first + width));
+      return new Expr.Then(all, node.child(Op.ROUND, node.a() + 1, 0));
+    }
     List<Expr> leaves = new ArrayList<>();
-    for (int i = 0; i < Math.max(1, node.spec().leaves() / node.spec().depth()); i++) {
+    for (int i = 0; i < width; i++) {
       leaves.add(new Expr.Spawn(node.child(Op.LEAF, state + i, 0)));
     }
     return new Expr.Then(new Expr.Gate(Kind.ALL, leaves), node.child(Op.ROUND, node.a() + 1, 0));
+  }
+
+  private static int widthOfRounds(JobSpec spec) {
+    return Math.max(1, spec.leaves() / spec.depth());
   }
 
   private static Expr position(Node node) {

@@ -31,7 +31,7 @@ import quarry.sim.world.World;
  * keepers at their limits.
  */
 public final class Chaos {
-  private static final List<Shape> SHAPES = List.of(Shape.values());
+  private static final List<Shape> SHAPES = Shape.DRAWN;
   private static final int MAX_PEERS = 200;
   private static final long HEALED_LIMIT_MS = 1_200_000;
 

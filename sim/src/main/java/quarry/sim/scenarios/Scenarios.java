@@ -5,6 +5,9 @@ import static quarry.sim.scenarios.Hazards.LIAR_SHARE;
 
 import java.util.List;
 import java.util.Optional;
+import quarry.sim.history.Report;
+import quarry.sim.scenarios.fleet.FleetRun;
+import quarry.sim.scenarios.fleet.FleetScript;
 
 /**
  * The experiments that no script of the lab can hold: they react to the grid, compare it with a
@@ -12,10 +15,18 @@ import java.util.Optional;
  * which real processes and the simulator both play.
  */
 public final class Scenarios {
+  public static final String FLEET = "fleet";
+
+  private static final int USUAL_FLEET_PEERS = 200;
+
   private Scenarios() {}
 
   public static List<Scenario> all() {
     return List.of(
+        new Scenario(
+            FLEET,
+            "campus on laptops behind NAT, with slow links, caps and jobs of real sizes",
+            Scenarios::fleet),
         new Scenario(
             "campus",
             "a full grid with mixed jobs, liars, pauses, roaming and 5% churn an hour",
@@ -80,6 +91,15 @@ public final class Scenarios {
             "chaos-all",
             "chaos with every lie, memory needs, resumed jobs and keepers at their limits",
             Chaos::runAll));
+  }
+
+  private static Report fleet(Settings settings) {
+    int peers = settings.peersOr(USUAL_FLEET_PEERS);
+    if (peers < FleetScript.MIN_PEERS) {
+      throw new Settings.Unfit("fleet needs " + FleetScript.MIN_PEERS + " peers or more");
+    }
+    return FleetRun.play(
+        FleetScript.write(peers, settings.seed(), settings.collusion(), settings.fleet()));
   }
 
   public static Optional<Scenario> find(String name) {

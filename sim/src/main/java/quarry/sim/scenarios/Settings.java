@@ -1,14 +1,16 @@
 package quarry.sim.scenarios;
 
 import quarry.core.keepers.Shape;
+import quarry.sim.scenarios.fleet.FleetOptions;
 
 /**
  * What the user may choose about a run.
  *
  * @param peers 0 for the scenario's own choice
  * @param collusion the f of its jobs
+ * @param fleet for the scenario of that name
  */
-public record Settings(int peers, long seed, int collusion) {
+public record Settings(int peers, long seed, int collusion, FleetOptions fleet) {
   public static final int MIN_PEERS = 8;
   public static final int MAX_PEERS = 100_000;
 
@@ -34,6 +36,10 @@ public record Settings(int peers, long seed, int collusion) {
     return new Shape(Math.max(1, collusion), 2).size();
   }
 
+  public Settings(int peers, long seed, int collusion) {
+    this(peers, seed, collusion, FleetOptions.USUAL);
+  }
+
   public Settings(int peers, long seed) {
     this(peers, seed, 1);
   }
@@ -43,6 +49,6 @@ public record Settings(int peers, long seed, int collusion) {
   }
 
   public Settings withSeed(long other) {
-    return new Settings(peers, other, collusion);
+    return new Settings(peers, other, collusion, fleet);
   }
 }

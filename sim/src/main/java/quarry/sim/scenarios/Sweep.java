@@ -25,7 +25,13 @@ public record Sweep(
     Map<String, Long> totals,
     Map<String, Mean> means,
     Map<Long, String> failures) {
-  private static final List<String> NOISY = List.of("rework", "repeated_work");
+  private static final List<String> NOISY =
+      List.of(
+          "rework",
+          "repeated_work",
+          "goodput_while_full",
+          "redone_after_convictions",
+          "capped_peers");
 
   /** Runs {@code seeds} seeds from that of the settings on, and tells of failures as they come. */
   public static Sweep run(

@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import quarry.core.identity.Certificates;
+import quarry.core.identity.Identity;
 import quarry.core.identity.Signatures;
 import quarry.core.identity.Signer;
 import quarry.core.identity.SigningKey;
@@ -14,6 +16,7 @@ import quarry.core.identity.Trust;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.wire.Charter;
+import quarry.wire.Credential;
 import quarry.wire.MemberCertificate;
 
 /**
@@ -22,6 +25,7 @@ import quarry.wire.MemberCertificate;
  */
 public final class Cooperative {
   private static final int SIGNATURE_BYTES = 64;
+  private static final int SIGNATURES_REMEMBERED = 4096;
   private static final long MEMBERSHIP_MS = Duration.ofDays(365).toMillis();
 
   /** A member, who can certify machines. */
@@ -29,6 +33,7 @@ public final class Cooperative {
 
   private final long secret;
   private final SigningKey root;
+  private final Map<Credential, Identity> identities = new ConcurrentHashMap<>();
   private final Signatures signatures;
   private Charter charter;
   private int keys;
@@ -37,11 +42,7 @@ public final class Cooperative {
   Cooperative(long secret) {
     this.secret = secret;
     root = newKey();
-    signatures =
-        new Signatures(
-            root.publicKey(),
-            (key, digest, signature) -> signature(key, digest).equals(signature),
-            new ConcurrentHashMap<>());
+    signatures = new Signatures(root.publicKey(), this::verify, identities);
     charter = Certificates.charter(root, Certificates.newCharter(root.publicKey(), "sim").build());
   }
 
@@ -105,8 +106,30 @@ public final class Cooperative {
     return new Signer(key, Certificates.machine(owner.key(), owner.certificate(), key.publicKey()));
   }
 
-  Trust newTrust(SimProcess process) {
-    return new Trust(signatures, charter, process::wallMs);
+  /**
+   * The process pays for each signature that it has not verified lately, but not for credentials.
+   */
+  Trust newTrust(SimProcess process, long verifyUs) {
+    if (verifyUs == 0) {
+      return new Trust(signatures, charter, process::wallMs);
+    }
+    int[] recent = new int[SIGNATURES_REMEMBERED];
+    SigningKey.Verifier charging =
+        (key, digest, signature) -> {
+          long mark = key.a() ^ digest.a();
+          int slot = Math.floorMod(mark >>> Integer.SIZE, recent.length);
+          if (recent[slot] != (int) mark) {
+            recent[slot] = (int) mark;
+            process.spend(verifyUs);
+          }
+          return verify(key, digest, signature);
+        };
+    Signatures own = new Signatures(root.publicKey(), charging, identities);
+    return new Trust(own, charter, process::wallMs);
+  }
+
+  private boolean verify(Hash key, Hash digest, ByteString signature) {
+    return signature(key, digest).equals(signature);
   }
 
   SigningKey newKey() {

@@ -1,7 +1,9 @@
 package quarry.sim.world;
 
 import java.util.List;
+import java.util.Set;
 import quarry.core.job.Job;
+import quarry.model.Hash;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
@@ -9,6 +11,12 @@ import quarry.wire.Task;
 /** Stands in for job code. A unit of fuel takes a nanosecond on a machine of speed 1. */
 public interface Engine {
   long FUEL_PER_US = 1000;
+
+  /** A machine's counter of what its finished steps read of their jobs' inputs. */
+  String INPUT_BYTES_READ = "sim_input_bytes_read";
+
+  /** A machine's counter of the times that its worker loaded a job. */
+  String JOBS_LOADED = "sim_jobs_loaded";
 
   Engine NONE =
       (_, _, _, _) ->
@@ -49,6 +57,18 @@ public interface Engine {
   default List<SimPayloads.Content> made(Job job, Task task, StepReport report) {
     return List.of();
   }
+
+  /** The bytes of its job's inputs that a step reads, and the chunks in which they lie. */
+  record Reads(long bytes, Set<Hash> chunks) {
+    public static final Reads NONE = new Reads(0, Set.of());
+  }
+
+  default Reads reads(Job job, Step step) {
+    return Reads.NONE;
+  }
+
+  /** A peer has thrown away what it had of the task, because that rested on a proven liar. */
+  default void discredited(Job job, Task task, long nowUs) {}
 
   /** A core has finished a step. */
   default void finished(Machine machine, Job job, Step step) {}

@@ -2,9 +2,11 @@ package quarry.sim.world;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Signer;
@@ -18,7 +20,6 @@ import quarry.wire.MemberCertificate;
 
 /** A simulated computer, with its key, disk and clocks, and the things that can happen to it. */
 public final class Machine {
-  private static final long SIGN_COST_US = 40;
   private static final long MAX_CLOCK_ORIGIN_US = 1L << 40;
 
   /** What the monotonic clock does during a pause. Operating systems differ. */
@@ -31,6 +32,7 @@ public final class Machine {
   final Clocks clocks;
   final Port port = new Port();
   Runnable afterEvent = () -> {};
+  long threadUs;
 
   private final World world;
   private final int index;
@@ -43,6 +45,7 @@ public final class Machine {
   private final SimMonitor monitor = new SimMonitor(this);
   private Function<Env, ? extends Program> launcher = _ -> (_, _) -> {};
   private Function<Env, Env> wrappers = env -> env;
+  private @Nullable Line line;
   private Signer signer;
   private SimProcess process;
   private Env env;
@@ -132,6 +135,29 @@ public final class Machine {
     return known != null && known.presence().address().equals(address);
   }
 
+  /** Only {@link Socket}s and clients' requests go through it. */
+  public void setLine(Line line) {
+    this.line = line;
+  }
+
+  public boolean hasLine() {
+    return line != null;
+  }
+
+  public Line line() {
+    return Objects.requireNonNull(line, "the machine has no line");
+  }
+
+  /** Keeps the program's thread busy for that much longer. */
+  public void spend(long cpuUs) {
+    process.spend(cpuUs);
+  }
+
+  /** How long its programs' thread has been busy since the world began. */
+  public long threadUs() {
+    return threadUs;
+  }
+
   public SimDisk disk() {
     return disk;
   }
@@ -165,6 +191,11 @@ public final class Machine {
   /** The running steps that are not paused. */
   public int busySteps() {
     return process.workers.busy();
+  }
+
+  /** The busy steps that still wait for their job's code to load. */
+  public int loadingSteps() {
+    return process.workers.loading();
   }
 
   /** How many steps the latest process has started. */
@@ -280,7 +311,7 @@ public final class Machine {
     SimProcess sender = process;
     return new Env(
         signer,
-        world.cooperative().newTrust(process),
+        world.cooperative().newTrust(process, world.costs().verifyUs()),
         process,
         (to, message) -> world.network().send(sender, to, message),
         disk,
@@ -299,7 +330,7 @@ public final class Machine {
 
       @Override
       public ByteString sign(Hash digest) {
-        process.spend(SIGN_COST_US);
+        process.spend(world.costs().signUs());
         return free.sign(digest);
       }
     };

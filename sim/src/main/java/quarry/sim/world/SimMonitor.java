@@ -2,7 +2,9 @@ package quarry.sim.world;
 
 import java.util.HashMap;
 import java.util.Map;
+import quarry.core.job.Job;
 import quarry.core.kernel.Monitor;
+import quarry.wire.Task;
 
 /** One machine's counters and gauges. They outlive its restarts. */
 public final class SimMonitor implements Monitor {
@@ -34,6 +36,11 @@ public final class SimMonitor implements Monitor {
   public void event(String name, String detail) {
     cell(name)[0]++;
     machine.alone(() -> machine.world().log().event(machine, name, detail));
+  }
+
+  @Override
+  public void discredited(Job job, Task task) {
+    machine.alone(() -> machine.world().engine().discredited(job, task, machine.world().nowUs()));
   }
 
   private long[] cell(String name) {

@@ -16,7 +16,6 @@ import quarry.wire.TransferMessage;
  */
 public final class SimNetwork {
   private static final int FRAME_BYTES = 80;
-  private static final long MESSAGE_CPU_US = 200;
 
   /** 50 Mbit/s. */
   private static final double UPLINK_US_PER_BYTE = 0.16;
@@ -113,7 +112,22 @@ public final class SimNetwork {
     if (!isCut(from, to)) {
       long sendingUs = (long) (bytes * UPLINK_US_PER_BYTE);
       long delayUs = sendingUs + tripUs(from, to) + extraDelayUs(from.lane.random);
-      from.lane.tell(to.lane, () -> to.process().afterUs(delayUs, action));
+      Runnable arrival = to.hasLine() ? () -> admit(to, bytes, action) : action;
+      if (from.hasLine()) {
+        if (from.line().isShut()) {
+          return;
+        }
+        from.line().meter(Line.CLIENTS, bytes);
+      }
+      from.lane.tell(to.lane, () -> to.process().afterUs(delayUs, arrival));
+    }
+  }
+
+  private static void admit(Machine gateway, int bytes, Runnable action) {
+    if (!gateway.line().isShut()) {
+      gateway.line().meter(Line.CLIENTS, bytes);
+      gateway.line().receive(gateway.lane.nowUs, bytes);
+      action.run();
     }
   }
 
@@ -134,7 +148,8 @@ public final class SimNetwork {
       return;
     }
     from.port.meter(from.lane.nowUs, size);
-    long leavesUs = leave(from.port, sender.spend(MESSAGE_CPU_US), size, isBulk(message));
+    long leavesUs =
+        leave(from.port, sender.spend(world.costs().messageUs()), size, isBulk(message));
     for (Machine other : from.port.closeSpareLinks(from.lane.nowUs)) {
       from.lane.tell(other.lane, () -> other.port.links.remove(from));
     }
@@ -167,7 +182,7 @@ public final class SimNetwork {
   }
 
   /** What a real chunk has beyond the token that stands for it. See {@link SimPayloads}. */
-  private static int bytesLeftOut(Message message) {
+  public static int bytesLeftOut(Message message) {
     TransferMessage.Answer answer = message.getPayloads().getAnswer();
     int chunkBytes = Math.clamp(answer.getPart().getSize(), 0, PayloadHash.CHUNK_BYTES);
     return answer.getData().isEmpty() ? 0 : Math.max(0, chunkBytes - answer.getData().size());
@@ -183,7 +198,8 @@ public final class SimNetwork {
     return port.uplinkFreeUs;
   }
 
-  private boolean passes(Machine from, Machine to, Message message) {
+  /** Shows the message to the filters. */
+  public boolean passes(Machine from, Machine to, Message message) {
     for (int i = 0; i < filters.size(); i++) {
       if (!filters.get(i).passes(from, to, message)) {
         return false;
@@ -199,7 +215,7 @@ public final class SimNetwork {
     return weather.duplication() > 0 && random.nextDouble() < weather.duplication() ? 2 : 1;
   }
 
-  private long tripUs(Machine from, Machine to) {
+  long tripUs(Machine from, Machine to) {
     long delayUs = delayUs(from, to);
     return delayUs + from.lane.random.nextLong(geography.jitterUs(delayUs));
   }
@@ -229,7 +245,8 @@ public final class SimNetwork {
       if (link != null) {
         link.lastUsedUs = lane.nowUs;
       }
-      process.spend(MESSAGE_CPU_US + (isBulk(message) ? 0 : (long) (size * DOWNLINK_US_PER_BYTE)));
+      long messageUs = process.machine.world().costs().messageUs();
+      process.spend(messageUs + (isBulk(message) ? 0 : (long) (size * DOWNLINK_US_PER_BYTE)));
       lane.trace((long) from.index() << 32 | size);
       process.program.receive(from.identity(), message);
     }

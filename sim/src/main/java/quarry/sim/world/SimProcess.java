@@ -52,6 +52,7 @@ final class SimProcess implements Clock {
 
   /** Keeps the thread busy for that much longer, and says until when. */
   long spend(long cpuUs) {
+    machine.threadUs += cpuUs;
     busyUntilUs = Math.max(busyUntilUs, lane.nowUs) + cpuUs;
     return busyUntilUs;
   }

@@ -1,11 +1,15 @@
 package quarry.sim.world;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.core.blobs.Chunks;
 import quarry.core.job.Job;
 import quarry.core.kernel.Workers;
+import quarry.model.Hash;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 
@@ -25,6 +29,10 @@ final class SimWorkers implements Workers {
   private final SimProcess process;
   private final Machine machine;
   private final List<Run> runs = new ArrayList<>();
+
+  /** For each job that the worker has, when it is loaded, by the time that the machine is awake. */
+  private final Map<Hash, Long> loadedUs = new HashMap<>();
+
   long started;
 
   /** During a report's callback, the step whose begun task the worker carries on with. */
@@ -84,7 +92,34 @@ final class SimWorkers implements Workers {
   }
 
   @Override
-  public void forget(Job job) {}
+  public void prepare(Job job) {
+    load(job);
+  }
+
+  @Override
+  public void forget(Job job) {
+    loadedUs.remove(job.id());
+  }
+
+  /** Begins to load the job unless the worker has it, and says how long that still takes. */
+  private long load(Job job) {
+    long nowUs = machine.clocks.awakeUs();
+    long takesUs = (long) ((double) machine.world().costs().loadingUs(job) / machine.speed());
+    if (takesUs == 0) {
+      return 0;
+    } else if (loadedUs.putIfAbsent(job.id(), nowUs + takesUs) == null) {
+      machine.monitor().count(Engine.JOBS_LOADED, 1);
+    }
+    return loadingUs(job);
+  }
+
+  private long loadingUs(Job job) {
+    return Math.max(0, loadedUs.getOrDefault(job.id(), 0L) - machine.clocks.awakeUs());
+  }
+
+  int loading() {
+    return (int) runs.stream().filter(run -> run.end != null && loadingUs(run.job) > 0).count();
+  }
 
   int running() {
     return runs.size();
@@ -157,6 +192,12 @@ final class SimWorkers implements Workers {
         StepReport.Builder death = StepReport.newBuilder().setTrouble("a task needs more memory");
         return new Engine.Step(death.build(), DYING_FUEL, List.of());
       }
+      for (Hash chunk : machine.world().engine().reads(job, planned).chunks()) {
+        if (Chunks.read(machine.disk(), chunk) == null) {
+          StepReport.Builder lack = StepReport.newBuilder().setTrouble("an input is not here");
+          return new Engine.Step(lack.build(), 0, List.of());
+        }
+      }
       return planned;
     }
 
@@ -170,7 +211,7 @@ final class SimWorkers implements Workers {
     }
 
     private void resume(long afterUs) {
-      resumedUs = machine.clocks.awakeUs() + afterUs;
+      resumedUs = machine.clocks.awakeUs() + load(job) + afterUs;
       End next =
           new End(resumedUs + (long) ((double) Math.max(0, step.fuel() - burntFuel) / fuelPerUs));
       end = next;
@@ -187,6 +228,10 @@ final class SimWorkers implements Workers {
         machine.alone(() -> engine.abandoned(job, report.getFuel()));
       } else {
         machine.alone(() -> engine.finished(machine, job, step));
+        long readBytes = engine.reads(job, step).bytes();
+        if (readBytes > 0) {
+          machine.monitor().count(Engine.INPUT_BYTES_READ, readBytes);
+        }
         engine.made(job, order.getTask(), report).forEach(machine.disk().payloads()::make);
       }
       reporting = step;

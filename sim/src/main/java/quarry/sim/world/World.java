@@ -45,6 +45,7 @@ public final class World {
   private final Lane main;
 
   private Engine engine = Engine.NONE;
+  private Costs costs = Costs.LIGHT;
   private boolean sideLanesRunning;
   private boolean busy;
 
@@ -111,6 +112,15 @@ public final class World {
   /** Says what steps do. A world starts with none that can run. */
   public void setEngine(Engine engine) {
     this.engine = engine;
+  }
+
+  public Costs costs() {
+    return costs;
+  }
+
+  /** For the machines that boot from now on. */
+  public void setCosts(Costs costs) {
+    this.costs = costs;
   }
 
   /** Adds a machine of a new owner. It is off until it is booted. */

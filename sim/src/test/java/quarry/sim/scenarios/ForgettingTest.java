@@ -21,7 +21,7 @@ class ForgettingTest {
   private static final long RETENTION_MS = 600_000;
   private static final long LIMIT_MS = 600_000;
   private static final int JOBS = 48;
-  private static final List<Shape> SHAPES = List.of(Shape.values());
+  private static final List<Shape> SHAPES = Shape.DRAWN;
 
   /** What may outlast a job: it is about other peers, or in a cache of fixed size. */
   private static final List<String> LASTING =

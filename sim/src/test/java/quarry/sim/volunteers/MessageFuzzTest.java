@@ -64,7 +64,7 @@ class MessageFuzzTest {
           }
           return true;
         });
-    for (Shape shape : Shape.values()) {
+    for (Shape shape : Shape.DRAWN) {
       grid.newResearcher(0).submit(JobSpec.of(shape, 24, 500), 1);
     }
     grid.world().runFor(4000);

@@ -1,0 +1,222 @@
+package quarry.sim.transport;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import quarry.core.identity.PeerId;
+import quarry.core.kernel.Network;
+import quarry.core.kernel.Trickle;
+import quarry.core.transport.LinkRules;
+import quarry.sim.transport.Frame.Signal;
+import quarry.sim.world.Machine;
+import quarry.sim.world.Socket;
+
+/**
+ * One end of a connection. It notices silence, and ends without loss when either end retires it.
+ */
+final class Link {
+  /** A TLS record's header, kind and tag. */
+  private static final int RECORD_BYTES = 22;
+
+  final boolean dialledHere;
+
+  private final SimTransport owner;
+  private final Machine machine;
+  private final Socket socket;
+  private final long openedMs;
+  private final Glossary glossary = new Glossary();
+
+  /** Only its own machine's events may touch it. The acceptor's is known before it is read. */
+  private @Nullable Link otherEnd;
+
+  private boolean awaitingSign;
+  private int silentTicks;
+  private int idleTicks;
+  private int readSlowlyTicks;
+  private int crowdedThereTicks;
+  private int toldCrowdedTicks;
+  private long arrivingUntilMs = Long.MIN_VALUE;
+  private long slowUntilMs = Long.MIN_VALUE;
+  private State state = State.OPEN;
+
+  private enum State {
+    OPEN,
+    /** It has said goodbye, and waits to hear the same. */
+    RETIRED,
+    /** Both have said goodbye. Bulk that was on its way still arrives. */
+    ENDED,
+    BROKEN
+  }
+
+  Link(SimTransport owner, Socket socket, boolean dialledHere) {
+    this.owner = owner;
+    this.socket = socket;
+    this.dialledHere = dialledHere;
+    machine = owner.machine;
+    openedMs = owner.clock.nowMs();
+  }
+
+  static boolean isSmall(int frameBytes) {
+    return frameBytes <= LinkRules.PACKET_BYTES - LinkRules.PACKET_HEADER_BYTES;
+  }
+
+  void joinTo(Link otherEnd) {
+    this.otherEnd = otherEnd;
+  }
+
+  PeerId peer() {
+    return socket.receiver().id();
+  }
+
+  long ageMs() {
+    return owner.clock.nowMs() - openedMs;
+  }
+
+  int idleTicks() {
+    return idleTicks;
+  }
+
+  boolean isOpen() {
+    return state == State.OPEN;
+  }
+
+  boolean isSuspect() {
+    return silentTicks > LinkRules.PING_AFTER_TICKS;
+  }
+
+  boolean sendsSlowly() {
+    return owner.clock.nowMs() < slowUntilMs;
+  }
+
+  boolean isSlow() {
+    return sendsSlowly() || readSlowlyTicks > 0;
+  }
+
+  boolean isCrowded() {
+    return crowdedThereTicks > 0 || toldCrowdedTicks > 0;
+  }
+
+  void tellCrowded() {
+    if (toldCrowdedTicks <= LinkRules.CROWDED_TICKS - LinkRules.SLOW_TICKS
+        && idleTicks < LinkRules.SLOW_TICKS
+        && isOpen()) {
+      toldCrowdedTicks = LinkRules.CROWDED_TICKS;
+      write(Signal.CROWDED);
+    }
+  }
+
+  void send(Frame frame) {
+    idleTicks = 0;
+    awaitingSign = true;
+    write(frame);
+  }
+
+  void retire() {
+    if (isOpen()) {
+      state = State.RETIRED;
+      owner.routes.remove(this);
+      write(Signal.BYE);
+    }
+  }
+
+  /** The other end finds out when it next writes. */
+  void breakOff() {
+    if (state == State.OPEN || state == State.RETIRED) {
+      state = State.BROKEN;
+      owner.closed(this);
+    }
+  }
+
+  void tick() {
+    idleTicks = owner.clock.nowMs() < arrivingUntilMs ? 0 : idleTicks + 1;
+    silentTicks = awaitingSign || !isOpen() ? silentTicks + 1 : 0;
+    readSlowlyTicks = Math.max(0, readSlowlyTicks - 1);
+    crowdedThereTicks = Math.max(0, crowdedThereTicks - 1);
+    toldCrowdedTicks = Math.max(0, toldCrowdedTicks - 1);
+    if (silentTicks >= LinkRules.BROKEN_AFTER_TICKS) {
+      breakOff();
+      return;
+    }
+    if (silentTicks == LinkRules.PING_AFTER_TICKS && isOpen()) {
+      write(Signal.PING);
+    }
+    if (sendsSlowly() && isOpen()) {
+      write(Signal.SLOW);
+    }
+  }
+
+  private void write(Frame frame) {
+    if (socket.isReset() || machine.line().isShut()) {
+      owner.clock.after(socket.roundTripUs() / 1000, this::breakOff);
+      return;
+    }
+    int bytes = frame.bytes();
+    if (frame instanceof Frame.Direct(var message) && isSmall(bytes)) {
+      bytes -= glossary.savedBytes(message);
+    }
+    int packets = Math.ceilDiv(bytes, LinkRules.PACKET_BYTES - LinkRules.PACKET_HEADER_BYTES);
+    int wireBytes = bytes + packets * (LinkRules.PACKET_HEADER_BYTES + RECORD_BYTES);
+    String kind = frame.kind();
+    String sentAs = kind;
+    String receivedAs = kind;
+    if (frame instanceof Frame.Relayed envelope) {
+      sentAs = envelope.sender().peer().equals(machine.id()) ? kind : TrafficKinds.passedOn(kind);
+      receivedAs = envelope.to().equals(peer()) ? kind : TrafficKinds.passedOn(kind);
+    }
+    spendOn(frame);
+    Link reader = Objects.requireNonNull(otherEnd);
+    if (bytes > Network.BULK_BYTES) {
+      socket.sendBulk(
+          sentAs,
+          receivedAs,
+          wireBytes,
+          ms -> reader.expect(wireBytes, ms),
+          () -> reader.read(frame));
+    } else {
+      socket.send(sentAs, receivedAs, wireBytes, () -> reader.read(frame));
+    }
+  }
+
+  private void expect(int bytes, long withinMs) {
+    long endMs = owner.clock.nowMs() + withinMs;
+    arrivingUntilMs = Math.max(arrivingUntilMs, endMs);
+    if (Trickle.isSlow(bytes, withinMs)) {
+      slowUntilMs = Math.max(slowUntilMs, endMs + Trickle.LASTS_MS);
+    }
+  }
+
+  private void read(Frame frame) {
+    if (state == State.BROKEN) {
+      Link writer = Objects.requireNonNull(otherEnd);
+      socket.send(TrafficKinds.SIGNALS, TrafficKinds.SIGNALS, 0, writer::breakOff);
+      return;
+    }
+    awaitingSign = false;
+    silentTicks = 0;
+    idleTicks = 0;
+    spendOn(frame);
+    switch (frame) {
+      case Signal.PING -> write(Signal.PONG);
+      case Signal.PONG -> {}
+      case Signal.SLOW -> readSlowlyTicks = LinkRules.SLOW_TICKS;
+      case Signal.CROWDED -> crowdedThereTicks = LinkRules.CROWDED_TICKS;
+      case Signal.BYE -> {
+        retire();
+        state = State.ENDED;
+        owner.closed(this);
+      }
+      case Frame.Direct(var message) -> owner.deliver(socket.receiver().identity(), message);
+      case Frame.Relayed envelope -> owner.relaying.receive(this, envelope);
+      case Frame.Bounced(Frame.Relayed envelope) -> owner.relaying.retry(peer(), envelope);
+    }
+  }
+
+  /** The transport alone takes a third of a message's time. The protocols take the rest. */
+  private void spendOn(Frame frame) {
+    boolean isOwn =
+        frame instanceof Frame.Direct
+            || (frame instanceof Frame.Relayed envelope
+                && (envelope.to().equals(machine.id())
+                    || envelope.sender().peer().equals(machine.id())));
+    machine.spend(machine.world().costs().messageUs() / (isOwn ? 1 : 3));
+  }
+}

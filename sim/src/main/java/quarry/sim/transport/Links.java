@@ -1,0 +1,171 @@
+package quarry.sim.transport;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import quarry.core.kernel.Clock;
+import quarry.core.transport.LinkRules;
+import quarry.core.transport.RateLimit;
+import quarry.sim.world.Machine;
+import quarry.sim.world.Socket;
+
+/** Every connection of a peer: it opens and admits them, and keeps them within the limits. */
+final class Links {
+  /** Each way: TLS with its certificate, and the hello with its credential. */
+  private static final int HANDSHAKE_BYTES = 1250;
+
+  private static final long HANDSHAKE_CPU_US = 2000;
+
+  /** Those of TCP and TLS. The hellos take a third. */
+  private static final int OPENING_ROUND_TRIPS = 2;
+
+  private final SimTransport owner;
+  private final Machine machine;
+  private final Clock clock;
+  private final RateLimit dials = new RateLimit(LinkRules.DIALS_PER_SECOND);
+  private final Set<Link> open = new LinkedHashSet<>();
+  private long dialsDueUntilMs = Long.MIN_VALUE;
+
+  Links(SimTransport owner) {
+    this.owner = owner;
+    machine = owner.machine;
+    clock = owner.clock;
+  }
+
+  List<Link> all() {
+    return List.copyOf(open);
+  }
+
+  int size() {
+    return open.size();
+  }
+
+  void forget(Link link) {
+    open.remove(link);
+  }
+
+  /** Whether this machine's own line may be full. */
+  boolean isCrowded() {
+    return open.stream().anyMatch(Link::isSlow);
+  }
+
+  /** Later, a link is added to the routes, or else the action runs. */
+  void dial(Machine to, String address, Runnable failed) {
+    if (dialsDueUntilMs > clock.nowMs() + LinkRules.MAX_DIAL_DELAY_MS || machine.line().isShut()) {
+      clock.after(0, failed);
+      return;
+    }
+    long delayMs = dials.delayMs(clock.nowMs());
+    dialsDueUntilMs = clock.nowMs() + delayMs;
+    clock.after(delayMs, () -> connect(to, address, failed));
+  }
+
+  private void connect(Machine to, String address, Runnable failed) {
+    machine.monitor().count("net_dials", 1);
+    Socket socket = new Socket(machine, to);
+    var network = machine.world().network();
+    if (!to.address().equals(address)
+        || to.line().isBehindNat()
+        || !to.isPowered()
+        || to.isPaused()
+        || network.isCut(machine, to)
+        || network.isCut(to, machine)) {
+      clock.after(LinkRules.CONNECT_TIMEOUT_MS, failed);
+    } else if (!to.isUp()) {
+      clock.after(socket.roundTripUs() / 1000, failed);
+    } else {
+      Link mine = new Link(owner, socket, true);
+      Links theirs = owner.transportOf(to).links;
+      Clock.Timer timeout = clock.after(LinkRules.HANDSHAKE_TIMEOUT_MS, failed);
+      Answer answer =
+          new Answer() {
+            @Override
+            public void welcome(Link end) {
+              timeout.cancel();
+              mine.joinTo(end);
+              if (hasRoom()) {
+                admit(mine);
+              } else {
+                mine.breakOff();
+                failed.run();
+              }
+            }
+
+            @Override
+            public void busy() {
+              timeout.cancel();
+              failed.run();
+            }
+          };
+      clock.after(
+          OPENING_ROUND_TRIPS * socket.roundTripUs() / 1000,
+          () -> shakeHands(socket, () -> theirs.accept(machine, mine, answer)));
+    }
+  }
+
+  /** Runs on the dialler's thread. */
+  private interface Answer {
+    void welcome(Link end);
+
+    void busy();
+  }
+
+  private void accept(Machine dialler, Link theirs, Answer answer) {
+    Socket socket = new Socket(machine, dialler);
+    if (hasRoom()) {
+      Link mine = new Link(owner, socket, false);
+      mine.joinTo(theirs);
+      shakeHands(socket, () -> answer.welcome(mine));
+      admit(mine);
+    } else {
+      shakeHands(socket, answer::busy);
+    }
+  }
+
+  private void shakeHands(Socket socket, Runnable arrived) {
+    machine.spend(HANDSHAKE_CPU_US);
+    socket.send(TrafficKinds.HANDSHAKES, TrafficKinds.HANDSHAKES, HANDSHAKE_BYTES, arrived);
+  }
+
+  private boolean hasRoom() {
+    return open.size() < LinkRules.MAX_LINKS;
+  }
+
+  private void admit(Link link) {
+    open.add(link);
+    owner.routes.add(link);
+    if (open.size() > LinkRules.makesRoomAbove(LinkRules.MAX_LINKS)) {
+      machine.monitor().count(SimTransport.LINKS_EVICTED, 1);
+      open.stream()
+          .filter(Link::isOpen)
+          .max(Comparator.comparingInt(Link::idleTicks))
+          .ifPresent(Link::retire);
+    }
+  }
+
+  void tick() {
+    boolean crowded = isCrowded();
+    List<Link> quiet = new ArrayList<>();
+    int kept = 0;
+    for (Link link : all()) {
+      if (crowded) {
+        link.tellCrowded();
+      }
+      link.tick();
+      if (link.isOpen()) {
+        kept++;
+        if (link.idleTicks() >= LinkRules.SPARE_AFTER_TICKS) {
+          quiet.add(link);
+        }
+      }
+    }
+    quiet.sort(Comparator.comparingInt(Link::idleTicks).reversed());
+    for (Link link : quiet) {
+      if (kept-- > LinkRules.IDLE_LINKS || link.idleTicks() >= LinkRules.IDLE_AFTER_TICKS) {
+        link.retire();
+      }
+    }
+  }
+}

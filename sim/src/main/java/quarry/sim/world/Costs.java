@@ -1,0 +1,33 @@
+package quarry.sim.world;
+
+import quarry.core.job.Job;
+
+/**
+ * What the machines of a world spend beside their steps, in microseconds of one core.
+ *
+ * @param messageUs at each end of a message
+ * @param verifyUs for a signature that the machine has not verified lately
+ * @param loadUs for a worker to load and compile any job's code
+ * @param loadUsPerCodeMb to unpack the jar as well
+ * @param loadUsPerInputMb to read the inputs into the worker
+ */
+public record Costs(
+    long messageUs,
+    long signUs,
+    long verifyUs,
+    long loadUs,
+    long loadUsPerCodeMb,
+    long loadUsPerInputMb) {
+
+  /** For tests of the protocols. Verifying and loading are free. */
+  public static final Costs LIGHT = new Costs(200, 40, 0, 0, 0, 0);
+
+  /** Those of a real peer at work: see journal/simulating-the-fleet.md. */
+  public static final Costs MEASURED = new Costs(450, 115, 220, 250_000, 26_000, 1000);
+
+  long loadingUs(Job job) {
+    long codeBytes = job.body().getCode().getSize();
+    long inputBytes = job.blobBytes() - codeBytes;
+    return loadUs + (codeBytes * loadUsPerCodeMb + inputBytes * loadUsPerInputMb) / 1_000_000;
+  }
+}
