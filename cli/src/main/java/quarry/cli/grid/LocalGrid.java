@@ -188,7 +188,12 @@ public final class LocalGrid {
 
   /** Adds a liar, which is not in peers.json, and returns when it has joined. */
   public void admit(DemoLiar liar) throws IOException, InterruptedException {
-    Profile profile = invite(Cooperative.open(cooperative()), "liar", 0).join(dir.resolve("liar"));
+    admit("liar", liar);
+  }
+
+  /** Each name is another member. */
+  public void admit(String name, DemoLiar liar) throws IOException, InterruptedException {
+    Profile profile = invite(Cooperative.open(cooperative()), name, 0).join(dir.resolve(name));
     liar.start(profile.folder(), ports.next());
     awaitPeer(0, peers.size() + 1);
   }

@@ -163,6 +163,12 @@ public final class BlobStore implements Blobs {
   }
 
   @Override
+  public boolean has(Job job) {
+    Holding holding = holdings.get(job.id());
+    return holding != null && missing(holding).isEmpty();
+  }
+
+  @Override
   public void release(Job job, Use use) {
     Holding holding = holdings.get(job.id());
     if (holding != null) {

@@ -29,5 +29,8 @@ public interface Blobs {
    */
   void fetch(Job job, Use use, List<PeerId> sources, Consumer<Result> done);
 
+  /** Whether all of the job's blobs are here, held or cached. */
+  boolean has(Job job);
+
   void release(Job job, Use use);
 }

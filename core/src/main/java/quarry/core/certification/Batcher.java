@@ -14,6 +14,7 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import quarry.core.checks.Certifier;
 import quarry.core.checks.Question;
+import quarry.core.checks.Screening;
 import quarry.core.cores.Account;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Own;
@@ -49,6 +50,7 @@ public final class Batcher implements Prover {
   private final Account account;
   private final TaskGraph graph;
   private final Certifier certifier;
+  private final Screening screening;
   private final BiFunction<Certified, Own, Certified> stamp;
   private final BiConsumer<Node, String> unproven;
 
@@ -57,6 +59,10 @@ public final class Batcher implements Prover {
 
   private final Map<Node, Question> asked = new HashMap<>();
   private final Map<Node, Crumbs> crumbs = new HashMap<>();
+
+  /** Answers that wait until this peer has passed a specimen. Their nodes still count as asked. */
+  private final LinkedHashMap<Node, Runnable> unscreened = new LinkedHashMap<>();
+
   private long queuedWeight;
   private boolean awaited;
   private boolean stale;
@@ -71,12 +77,14 @@ public final class Batcher implements Prover {
       Account account,
       TaskGraph graph,
       Certifier certifier,
+      Screening screening,
       BiFunction<Certified, Own, Certified> stamp,
       BiConsumer<Node, String> unproven) {
     this.env = env;
     this.account = account;
     this.graph = graph;
     this.certifier = certifier;
+    this.screening = screening;
     this.stamp = stamp;
     this.unproven = unproven;
   }
@@ -113,6 +121,7 @@ public final class Batcher implements Prover {
     Own queued = queue.remove(node);
     queuedWeight -= queued == null ? 0 : queued.weight();
     crumbs.remove(node);
+    unscreened.remove(node);
     Question question = asked.remove(node);
     if (question != null) {
       question.withdraw();
@@ -120,7 +129,7 @@ public final class Batcher implements Prover {
   }
 
   public boolean hasQueued() {
-    return !queue.isEmpty();
+    return !queue.isEmpty() || !unscreened.isEmpty();
   }
 
   /** Whether the node's evidence is on its way to a certificate. */
@@ -162,6 +171,9 @@ public final class Batcher implements Prover {
    * @param isHungry whether other peers are waiting for work
    */
   public void flush(boolean isBusy, boolean isHungry) {
+    while (!unscreened.isEmpty() && screening.admit(account.job())) {
+      unscreened.pollFirstEntry().getValue().run();
+    }
     long fullMicros =
         account.job().collusion() == 0
             ? Timings.WITNESSED_BATCH_MICROS
@@ -225,6 +237,10 @@ public final class Batcher implements Prover {
 
   private void settled(
       Node node, Own own, @Nullable Certified fact, Progress.Builder cost, long askedMs) {
+    if (fact != null && !screening.admit(account.job())) {
+      unscreened.put(node, () -> settled(node, own, fact, cost, askedMs));
+      return;
+    }
     Question question = Objects.requireNonNull(asked.remove(node));
     if (node.isRoot() && own.fact().hasOutcome()) {
       cost.getWaitsBuilder()

@@ -47,9 +47,10 @@ public final class Certifier {
   final Payloads payloads;
   final Deck deck;
   final Discords discords;
-  private final LieProofs lies;
-  private final Scheduler scheduler;
-  private final Library library;
+  final ItemTimes itemTimes;
+  final LieProofs lies;
+  final Scheduler scheduler;
+  final Library library;
   private final Map<Long, Inquiry> inquiries = new LinkedHashMap<>();
   private Consumer<Specimen> onProof = _ -> {};
   private int disputes;
@@ -69,6 +70,7 @@ public final class Certifier {
     this.payloads = payloads;
     this.scrutiny = scrutiny;
     this.lies = lies;
+    itemTimes = new ItemTimes(env.clock());
     deck = new Deck(env, standing.members());
     discords = new Discords(env, standing.members());
   }
@@ -80,6 +82,7 @@ public final class Certifier {
 
   /** Questions that need no other vote are settled before this returns. */
   public void certify(Job job, List<Question> questions, boolean awaited) {
+    questions.forEach(question -> itemTimes.ran(job, question.item.getCpuMicros() / 1000));
     start(job, questions, awaited ? Inquiry.Purpose.AWAITED : Inquiry.Purpose.ROUTINE, env.self());
   }
 
@@ -166,7 +169,8 @@ public final class Certifier {
   }
 
   void carried(Job job, Question question, Hash answer, List<Vote> votes) {
-    for (Question.Ballot lie : question.against(answer)) {
+    List<Question.Ballot> outvoted = question.against(answer);
+    for (Question.Ballot lie : outvoted) {
       LieProof proof =
           lies.expose(
               Facts.basis(job, question.item),
@@ -184,7 +188,11 @@ public final class Certifier {
                 .build());
       }
     }
-    Fact fact = question.answer(answer).toBuilder().addAllVotes(votes).build();
+    Fact fact =
+        question.answer(answer).toBuilder()
+            .addAllVotes(votes)
+            .setContested(!outvoted.isEmpty())
+            .build();
     question.settle(Certified.verify(job, fact, env.trust().signatures()));
   }
 

@@ -38,6 +38,7 @@ final class Count {
   private final Standing standing;
   private final int votesNeeded;
   private final int panel;
+  private final int split;
 
   Count(Job job, Trust trust, Standing standing, Scrutiny scrutiny) {
     this.job = job;
@@ -45,6 +46,7 @@ final class Count {
     this.standing = standing;
     votesNeeded = scrutiny.votesFor(job);
     panel = scrutiny.panelFor(job, standing.members().size());
+    split = scrutiny.splitFor(job, standing.members().size());
   }
 
   int votesNeeded() {
@@ -86,7 +88,7 @@ final class Count {
   /** A few liars who agree are outvoted long before they and other dissenters make a panel. */
   private boolean isTwoSided(List<Discord.Side> sides, boolean nobodyLeft) {
     int outvoted = sides.stream().skip(1).mapToInt(Discord.Side::getVotesCount).sum();
-    return size(sides, 1) >= Discords.leastSide(job) && (outvoted >= panel || nobodyLeft);
+    return size(sides, 1) >= Discords.leastSide(job) && (outvoted >= split || nobodyLeft);
   }
 
   /** Liars who disagree look like a job that never repeats, until two honest peers are heard. */

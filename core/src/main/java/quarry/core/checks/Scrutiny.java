@@ -13,6 +13,11 @@ public final class Scrutiny {
 
   private static final int MAX_EXTRA_PANELLISTS = 2;
 
+  /** And the side that loses needs one more for each so many, before it fails a job. */
+  private static final int PEERS_PER_EXTRA_DISSENTER = 256;
+
+  private static final int MAX_EXTRA_DISSENTERS = 3;
+
   /** The share of steps that are certified although only a hint is needed. */
   private static final double HINT_AUDIT_RATE = 0.003;
 
@@ -54,6 +59,15 @@ public final class Scrutiny {
   int panelFor(Job job, int gridSize) {
     int extra = Math.min(MAX_EXTRA_PANELLISTS, gridSize / PEERS_PER_EXTRA_PANELLIST);
     return Conviction.panelSize(job.collusion(), env.trust()) + extra;
+  }
+
+  /**
+   * How many must be outvoted to show that a task has two answers. In a large grid, the machines
+   * with one bug cause thousands of disputes, and one of those would draw a panel's worth of them.
+   */
+  int splitFor(Job job, int gridSize) {
+    return panelFor(job, gridSize)
+        + Math.min(MAX_EXTRA_DISSENTERS, gridSize / PEERS_PER_EXTRA_DISSENTER);
   }
 
   /**

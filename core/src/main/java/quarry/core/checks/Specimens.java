@@ -2,20 +2,16 @@ package quarry.core.checks;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import quarry.core.cores.Account;
-import quarry.core.cores.Library;
-import quarry.core.cores.Scheduler;
-import quarry.core.cores.Turn;
 import quarry.core.facts.Conviction;
-import quarry.core.facts.CopyRoom;
 import quarry.core.facts.Facts;
+import quarry.core.facts.LieProofs;
 import quarry.core.identity.Identity;
 import quarry.core.job.Job;
-import quarry.core.kernel.Clock;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.members.Bulletins;
@@ -24,138 +20,172 @@ import quarry.model.Hasher;
 import quarry.model.Incoming;
 import quarry.model.Malformed;
 import quarry.wire.CheckItem;
-import quarry.wire.Fact;
 import quarry.wire.LieProof;
-import quarry.wire.Payload;
 import quarry.wire.Specimen;
-import quarry.wire.Vote;
 
 /**
- * Spreads the items on which liars were caught, and runs some of them here. A bug that seldom shows
- * would take days to give each of its machines away, but they all fail on an item where one has. A
- * peer that finds another answer than the panel calls a new panel, which convicts it if it is
- * wrong.
+ * Spreads the items on which liars were caught. Machines with one bug all fail on an item where one
+ * has, so a second member's vote for the same false answer proves an outbreak: the job's
+ * certificates may be false. Only the item spreads, never the job's code or data.
  */
-public final class Specimens {
+final class Specimens {
   private static final String TOPIC = "specimens";
 
-  /** Researchers share so many places on the board, which must keep its room for proofs. */
-  private static final int PLACES = 16;
+  // Jobs share places on the board, which must keep its room for proofs. These take 16 MiB at most.
+  private static final int SMALL_BYTES = 32 << 10;
+  private static final int SMALL_PLACES = 128;
+  private static final int LARGE_PLACES = 4;
 
-  private static final int MAX_BYTES = 128 << 10;
-  private static final long MAX_FETCHED_BYTES = 16 << 20;
+  /** Of the lies that are told in a job within so long, only the first spreads. */
+  private static final long PERIOD_MS = 10_000;
 
-  /** A peer rests this many times as long as a run took of its slots. */
-  private static final int REST_FACTOR = 100;
-
-  /** Peers start within this many runs' time of each other, so that most are free to check. */
-  private static final int SPREAD_FACTOR = 4;
-
-  /** The time that an item claims may be false, so a run ends here. */
-  private static final long MAX_RUN_MICROS = 2_000 * Timings.LONGEST_STEP_MS;
-
-  private record Case(Job job, CheckItem item, LieProof proof, long rank, long untilMs) {}
-
-  private final Env env;
-  private final Bulletins bulletins;
-  private final Scheduler scheduler;
-  private final Library library;
-  private final Certifier certifier;
-
-  /** The latest in each place. */
-  private final Map<Hash, Case> latest = new LinkedHashMap<>();
-
-  /** Those of them that have not been run, the newest last. */
-  private final LinkedHashMap<Hash, Case> untried = new LinkedHashMap<>();
-
-  private long restedMs;
-  private boolean busy;
-
-  public Specimens(
-      Env env, Bulletins bulletins, Scheduler scheduler, Library library, Certifier certifier) {
-    this.env = env;
-    this.bulletins = bulletins;
-    this.scheduler = scheduler;
-    this.library = library;
-    this.certifier = certifier;
-    restedMs = env.clock().nowMs() + Timings.SPECIMEN_GAP_MS;
-    bulletins.subscribe(TOPIC, this::read);
-  }
+  /** A lie that is dated further ahead would hold its place against all others. */
+  private static final long MAX_CLOCK_ERROR_MS = 300_000;
 
   /**
-   * Spreads a lie that this peer has proven, unless its item is too large for every peer to run.
+   * A verified specimen. The times are Unix milliseconds.
+   *
+   * @param basis names the item
+   * @param staleMs when peers stop running it unasked
    */
-  public void publish(Specimen specimen) {
-    Job job = Job.verify(specimen.getSubmission(), env.trust().signatures());
-    if (isSmall(job, specimen)) {
-      bulletins.publish(TOPIC, specimen.toByteString());
+  record Case(
+      Job job, Specimen specimen, Hash basis, long rank, long foundMs, long staleMs, long untilMs) {
+    CheckItem item() {
+      return specimen.getItem();
+    }
+
+    LieProof proof() {
+      return specimen.getProof();
+    }
+
+    boolean isOutbreak() {
+      return specimen.hasSecondVote();
+    }
+
+    boolean isAgainst(Identity who) {
+      return Facts.signerOf(proof().getLie()).person().equals(who.person());
+    }
+
+    /** Whether the convict gave this answer. */
+    boolean isLie(Hash answer) {
+      Identity liar = Facts.signerOf(proof().getLie());
+      return Facts.mask(answer, liar.peer()).bytes().equals(proof().getLieMask());
     }
   }
 
+  private final Env env;
+  private final Bulletins bulletins;
+  private final LieProofs lies;
+  private final Runnable onNews;
+
+  /** By place, as on the board, so that all peers know of the same outbreaks. */
+  private final Map<Hash, Case> cases = new LinkedHashMap<>();
+
+  Specimens(Env env, Bulletins bulletins, LieProofs lies, Runnable onNews) {
+    this.env = env;
+    this.bulletins = bulletins;
+    this.lies = lies;
+    this.onNews = onNews;
+    bulletins.subscribe(TOPIC, this::read);
+  }
+
+  void publish(Specimen specimen) {
+    if (specimen.getSerializedSize() <= Bulletins.MAX_NEWS_BYTES) {
+      bulletins.publish(TOPIC, specimen.toByteString());
+    } else {
+      env.monitor().event("checks_specimens_too_large", specimen.getSerializedSize() + " bytes");
+    }
+  }
+
+  /** This peer has found the convict's answer too. */
+  void publishOutbreak(Case given, Hash answer) {
+    Hash taskId = Hash.from(given.proof().getTaskId());
+    var claim = new Facts.Claim(taskId, given.basis(), Facts.mask(answer, env.self().peer()));
+    if (outbreakIn(given.job()) == null) {
+      publish(
+          given.specimen().toBuilder()
+              .setFalseAnswer(answer.bytes())
+              .setSecondVote(Facts.sign(List.of(claim), env.signer()).getFirst())
+              .build());
+    }
+  }
+
+  Collection<Case> all() {
+    cases.values().removeIf(it -> it.untilMs() <= env.clock().wallMs());
+    return cases.values();
+  }
+
+  /** A resumed job shares its ancestor's facts, and so its outbreak. */
+  @Nullable Case outbreakIn(Job job) {
+    return cases.isEmpty()
+        ? null
+        : all().stream()
+            .filter(it -> it.isOutbreak() && it.job().scope().equals(job.scope()))
+            .findFirst()
+            .orElse(null);
+  }
+
   private Bulletins.Verdict read(ByteString news) {
-    Specimen specimen = parse(news);
+    Case next = verify(parse(news));
+    int places = news.size() <= SMALL_BYTES ? SMALL_PLACES : LARGE_PLACES;
+    Hash place =
+        Hasher.of(next.isOutbreak() ? "outbreak 1" : "specimen 2")
+            .add(places)
+            .add(Math.floorMod(next.job().scope().b(), places))
+            .hash();
+    all();
+    Case known = cases.get(place);
+    if (next.untilMs() <= env.clock().wallMs()) {
+      // The operator may have lifted its proof.
+      cases.values().removeIf(it -> it.specimen().equals(next.specimen()));
+    } else if (known == null || known.rank() < next.rank()) {
+      if (next.isOutbreak() && outbreakIn(next.job()) == null) {
+        env.monitor().event("checks_outbreaks", "job " + next.job().id());
+      }
+      cases.put(place, next);
+      env.clock().after(0, onNews);
+    }
+    return new Bulletins.Verdict(place, next.rank(), next.untilMs());
+  }
+
+  private Case verify(Specimen specimen) {
     Job job = Job.verify(specimen.getSubmission(), env.trust().signatures());
     CheckItem item = specimen.getItem();
     LieProof proof = specimen.getProof();
     Malformed.unless(
-        isSmall(job, specimen)
-            && Facts.basis(job, item).equals(proof.getBasis())
+        Facts.basis(job, item).equals(proof.getBasis())
             && job.taskId(item.getTask()).bytes().equals(proof.getTaskId()),
-        "a specimen is too large, or is not what its proof is about");
+        "a specimen is not what its proof is about");
     Items.verify(job, item, env.trust().signatures());
     Conviction conviction = Conviction.verify(proof.toByteString(), env.trust());
-    Hash place = Hasher.of("specimen 1").add(Math.floorMod(job.owner().key().a(), PLACES)).hash();
-    long rank = conviction.rank(Timings.SPECIMEN_GAP_MS);
-    // One that is dated far ahead would hold its place against all others.
-    boolean isEarly = conviction.toldMs() > env.clock().wallMs() + Timings.SPECIMEN_GAP_MS;
-    long untilMs = isEarly ? 0 : conviction.toldMs() + Timings.SPECIMEN_MS;
-    Case known = latest.get(place);
-    if (untilMs > env.clock().wallMs()
-        && (known == null || (known.rank() < rank && !known.item().equals(item)))) {
-      Case next = new Case(job, item, proof, rank, untilMs);
-      latest.put(place, next);
-      untried.putLast(place, next);
-      runLater();
+    long wallMs = env.clock().wallMs();
+    // Not from the lie: with long steps, its panel can take hours.
+    long staleMs = conviction.foundMs() + Timings.SPECIMEN_MS;
+    long untilMs =
+        conviction.foundMs() > wallMs + MAX_CLOCK_ERROR_MS || !lies.isInForce(conviction)
+            ? 0
+            : Math.min(conviction.untilMs(), specimen.hasSecondVote() ? Long.MAX_VALUE : staleMs);
+    Hash basis = Facts.hash(proof.getBasis());
+    // Ties go by the item, or each further machine that is caught on it would spread it again.
+    long rank = (conviction.rank(PERIOD_MS) & ~0xffffL) | (basis.a() & 0xffff);
+    long foundMs = Math.min(conviction.foundMs(), wallMs);
+    Case verified = new Case(job, specimen, basis, rank, foundMs, staleMs, untilMs);
+    if (verified.isOutbreak()) {
+      verifySecondVote(verified, conviction);
     }
-    return new Bulletins.Verdict(place, rank, untilMs);
+    return verified;
   }
 
-  private void runLater() {
-    if (!busy && !untried.isEmpty()) {
-      busy = true;
-      long runMs = untried.lastEntry().getValue().item().getCpuMicros() / 1000;
-      long spreadMs = env.random().nextLong(Timings.TICK_MS + SPREAD_FACTOR * runMs);
-      env.clock().after(spreadMs, this::run);
-    }
-  }
-
-  private void run() {
-    untried
-        .values()
-        .removeIf(it ->
-            it.untilMs() <= env.clock().wallMs()
-                || !it.job().reliesOn(env.self(), env.trust())
-                || library.admit(it.job().submission()) == null);
-    // A peer that is caught has no rest, since only a second researcher's job shuns it in all.
-    boolean rests = env.clock().nowMs() < restedMs && !env.trust().isCaught(env.self().owner());
-    if (untried.isEmpty()) {
-      busy = false;
-    } else if (rests || scheduler.slots().count() == 0) {
-      env.clock().after(Timings.SPECIMEN_POLL_MS, this::run);
-    } else {
-      new Trial(untried.pollLastEntry().getValue()).start();
-    }
-  }
-
-  private static boolean isSmall(Job job, Specimen specimen) {
-    CheckItem item = specimen.getItem();
-    return specimen.getSerializedSize() <= MAX_BYTES
-        && item.getCpuMicros() <= 1000 * Timings.LONGEST_STEP_MS
-        && job.blobBytes()
-                + Items.payloads(item).stream()
-                    .mapToDouble(it -> Math.abs((double) it.getSize()))
-                    .sum()
-            <= MAX_FETCHED_BYTES;
+  private void verifySecondVote(Case given, Conviction first) {
+    Hash answer = Hash.from(given.specimen().getFalseAnswer());
+    var vote = given.specimen().getSecondVote();
+    Identity second =
+        Facts.voters(first.taskId(), answer, List.of(vote), env.trust().signatures()).getFirst();
+    Malformed.unless(
+        given.isLie(answer)
+            && vote.getBasis().equals(given.basis().bytes())
+            && given.job().electorate().count(List.of(first.liar(), second)) == 2,
+        "an outbreak needs two members who gave one false answer");
   }
 
   private static Specimen parse(ByteString news) {
@@ -163,96 +193,6 @@ public final class Specimens {
       return Incoming.parse(Specimen.parser(), news);
     } catch (InvalidProtocolBufferException e) {
       throw new Malformed("a specimen cannot be read");
-    }
-  }
-
-  /** This peer's run of one. */
-  private final class Trial implements Evaluation.Within {
-    final Job job;
-    final CheckItem item;
-    final Hash answer;
-    final Vote rival;
-    final Account account;
-    Clock.Timer watch = () -> {};
-
-    Trial(Case given) {
-      job = given.job();
-      item = given.item();
-      answer = Hash.from(given.proof().getAnswer());
-      rival = given.proof().getPanel(env.random().nextInt(given.proof().getPanelCount()));
-      account = scheduler.open(job);
-      account.attained(item.getCpuMicros());
-    }
-
-    void start() {
-      Identity source = Facts.signerOf(rival);
-      certifier.payloads.heldBy(job, Items.payloads(item), source.peer());
-      CopyRoom room = CopyRoom.ofChecker(item.getSerializedSize());
-      Evaluation evaluation = new Evaluation(job, item, env.trust().signatures(), room, this);
-      watch(evaluation);
-      library.open(
-          job,
-          source.peer(),
-          hasCode -> {
-            if (hasCode) {
-              evaluation.advance();
-            } else {
-              found(evaluation, null);
-            }
-          });
-    }
-
-    private void watch(Evaluation evaluation) {
-      Turn turn = evaluation.turn;
-      long micros = turn == null ? 0 : 1000 * turn.ranMs(env.clock().nowMs());
-      if (turn != null && evaluation.cpuMicros + micros > MAX_RUN_MICROS) {
-        scheduler.cancel(turn);
-        evaluation.cpuMicros += micros;
-        found(evaluation, null);
-      } else {
-        watch = env.clock().after(Timings.SPECIMEN_POLL_MS, () -> watch(evaluation));
-      }
-    }
-
-    @Override
-    public void queue(Evaluation evaluation, List<Payload> payloads, long micros) {
-      long order = env.clock().nowMs() + Timings.LONGEST_STEP_MS;
-      evaluation.turn =
-          scheduler.queue(new Turn(account, Turn.Kind.CHECK, order, micros, payloads, evaluation));
-    }
-
-    @Override
-    public void ran(long micros) {
-      env.monitor().count("checks_specimen_micros", micros);
-    }
-
-    /** Nobody waits for it, so it takes no core from a step. */
-    @Override
-    public boolean isOwnerServed() {
-      return true;
-    }
-
-    @Override
-    public void found(Evaluation evaluation, @Nullable Fact fact) {
-      watch.cancel();
-      if (fact != null && !Facts.answer(fact).equals(answer)) {
-        env.monitor().event("checks_specimens_failed", "a task of job " + job.id());
-        certifier.dispute(
-            job,
-            item,
-            fact,
-            Facts.mask(answer, Facts.signerOf(rival).peer()),
-            rival,
-            true,
-            () -> {});
-      }
-      library.close(job);
-      scheduler.close(account);
-      long restMs =
-          REST_FACTOR * evaluation.cpuMicros / 1000 / Math.max(1, scheduler.slots().count());
-      restedMs = env.clock().nowMs() + Math.max(Timings.SPECIMEN_GAP_MS, restMs);
-      busy = false;
-      runLater();
     }
   }
 }

@@ -38,6 +38,11 @@ public final class Library {
     return runnable && !env.trust().isRevoked(submitter) ? job : null;
   }
 
+  /** Whether opening the job would fetch nothing. */
+  public boolean has(Job job) {
+    return blobs.has(job);
+  }
+
   /** Says, at once if it can, whether the job can run. Pair every call with {@link #close}. */
   public void open(Job job, PeerId source, Consumer<Boolean> ready) {
     Entry entry = entries.computeIfAbsent(job.id(), _ -> new Entry());

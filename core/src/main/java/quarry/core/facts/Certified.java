@@ -38,6 +38,12 @@ public final class Certified implements Evidence.Sound {
     return fact;
   }
 
+  /** These marks are not signed. */
+  Certified marked(boolean isScreened, boolean isContested) {
+    return new Certified(
+        fact.toBuilder().setScreened(isScreened).setContested(isContested).build(), voters);
+  }
+
   /** Sources are not signed, so they can be changed. */
   Certified withSources(List<Fact.Source> sources) {
     return new Certified(fact.toBuilder().clearSources().addAllSources(sources).build(), voters);

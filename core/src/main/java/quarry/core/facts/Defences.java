@@ -6,7 +6,7 @@ package quarry.core.facts;
  *
  * @param redo whether to do again what rests only on owners who have since been shunned
  * @param rollCall whether a machine has a hint certified at its start, and after new proofs of lies
- * @param specimens whether peers run the items on which others were caught
+ * @param specimens whether peers run the items on which others were caught, and so find outbreaks
  * @param newcomerBatches how many of a machine's first batches get one more vote
  * @param outbreakMs for how long after a new proof of a lie all batches get one more vote
  * @param sampleShare the share of the other batches that get one more vote

@@ -158,7 +158,8 @@ public final class LieProofs {
     }
   }
 
-  private boolean isInForce(Conviction conviction) {
+  /** Whether a verified proof has neither lapsed nor been lifted. */
+  public boolean isInForce(Conviction conviction) {
     return conviction.untilMs() > env.clock().wallMs()
         && conviction.hasPanel(env.trust())
         && !env.trust().charter().getBody().getLiftedList().contains(conviction.id().bytes());

@@ -2,6 +2,7 @@ package quarry.core.facts;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import quarry.core.job.Job;
 import quarry.core.members.Standing;
 import quarry.wire.Fact;
@@ -15,6 +16,7 @@ public final class Provenance {
   private final LieProofs lies;
   private final Standing standing;
   private final boolean redo;
+  private Predicate<Job> hasOutbreak = _ -> false;
 
   public Provenance(Standing standing, LieProofs lies, Defences defences) {
     redo = defences.redo();
@@ -22,18 +24,31 @@ public final class Provenance {
     this.lies = lies;
   }
 
-  /** The fact with the {@link Sources} of those that it was built on, in place of any it had. */
-  public Certified stamp(Job job, Certified fact, Collection<Certified> builtOn) {
-    return fact.withSources(
-        Sources.above(job, builtOn, lies.caught(), it -> lies.shuns(it, job.researcher())));
+  /** In the jobs that pass the test, only screened facts count. */
+  public void screenBy(Predicate<Job> hasOutbreak) {
+    this.hasOutbreak = hasOutbreak;
   }
 
   /**
-   * Whether a verified fact was kept from witnesses, or some part of it may have no voter left who
-   * is not shunned.
+   * The fact with the {@link Sources} and marks of those that it was built on, in place of any it
+   * had. In an outbreak, its host must have passed the specimen.
+   */
+  public Certified stamp(Job job, Certified fact, Collection<Certified> builtOn) {
+    return fact.withSources(
+            Sources.above(job, builtOn, lies.caught(), it -> lies.shuns(it, job.researcher())))
+        .marked(
+            hasOutbreak.test(job) && builtOn.stream().allMatch(it -> it.fact().getScreened()),
+            fact.fact().getContested()
+                || builtOn.stream().anyMatch(it -> it.fact().getContested()));
+  }
+
+  /**
+   * Whether a verified fact was kept from witnesses, or some part of it may have no voter who is
+   * not shunned, or none who is known to be free of a bug that has broken out.
    */
   public boolean isDiscredited(Job job, Fact fact) {
     return (!Facts.isSeconded(job, fact) && !standing.isAlone())
+        || (redo && !fact.getScreened() && hasOutbreak.test(job))
         || (redo && !liarsBehind(job, fact).isEmpty());
   }
 

@@ -236,10 +236,13 @@ public final class Timings {
   /** One of the peers that a host draws its checkers from is replaced this often. */
   public static final long POOL_MS = 3_000;
 
-  /** A peer runs an item on which another was caught no more often than this, from its start on. */
-  public static final long SPECIMEN_GAP_MS = 300_000;
+  /** A bulletin reaches most peers that are awake within this. */
+  public static final long BULLETIN_MS = 1_000;
 
-  /** Until it may, it looks this often. */
+  /** A host that has failed on an item where another was caught tries it again after this. */
+  public static final long SPECIMEN_RETRY_MS = 300_000;
+
+  /** A peer that cannot run such an item yet looks this often. */
   public static final long SPECIMEN_POLL_MS = 20_000;
 
   /** Such an item is passed on for so long. If the bug is still about by then, it gives another. */

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import quarry.core.certification.Batcher;
 import quarry.core.checks.Certifier;
+import quarry.core.checks.Screening;
 import quarry.core.facts.FactStore;
 import quarry.core.facts.Provenance;
 import quarry.core.graph.TaskGraph;
@@ -30,6 +31,7 @@ final class Share {
   final Placement placement;
   final Batcher batcher;
   final Wants wants;
+  final Screening screening;
   final Map<Hash, Holding> holdings = new LinkedHashMap<>();
   private final Certifier certifier;
 
@@ -38,9 +40,15 @@ final class Share {
 
   boolean hasCode;
 
-  Share(Site.Services services, Certifier certifier, Provenance provenance, Job job) {
+  Share(
+      Site.Services services,
+      Certifier certifier,
+      Screening screening,
+      Provenance provenance,
+      Job job) {
     this.job = job;
     this.certifier = certifier;
+    this.screening = screening;
     Env env = services.env();
     site =
         new Site(
@@ -61,6 +69,7 @@ final class Share {
             site.account(),
             graph,
             certifier,
+            screening,
             (fact, own) -> provenance.stamp(job, fact, own.facts()),
             placement::unproven);
     graph.start(placement, batcher);

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.Blobs;
 import quarry.core.checks.Certifier;
 import quarry.core.checks.Checker;
+import quarry.core.checks.Screening;
 import quarry.core.checks.Scrutiny;
-import quarry.core.checks.Specimens;
 import quarry.core.checks.Witness;
 import quarry.core.cores.Library;
 import quarry.core.cores.Obstacles;
@@ -97,9 +97,10 @@ public final class Work {
             new Salvage(env, members)::offer,
             this::stopIfEnded);
     witness = new Witness(env, library, checker);
-    Specimens specimens = new Specimens(env, bulletins, scheduler, library, certifier);
+    Screening screening = new Screening(bulletins, certifier, this::doubt);
+    provenance.screenBy(screening::hasOutbreak);
     if (defences.specimens()) {
-      certifier.onProof(specimens::publish);
+      certifier.onProof(screening::publish);
     }
     lender = new Lender(env, standing);
     home = new Home(plain, provenance);
@@ -115,7 +116,8 @@ public final class Work {
             scrutiny,
             () -> finder().thievesWaiting());
     holdings =
-        new Holdings(services, library, job -> new Share(services, certifier, provenance, job));
+        new Holdings(
+            services, library, job -> new Share(services, certifier, screening, provenance, job));
     handover = new Handover(env, holdings);
     Arrivals arrivals = new Arrivals(env.clock(), members);
     roots =

@@ -9,6 +9,7 @@ import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
 import quarry.sim.grid.Order;
 import quarry.sim.history.Report;
+import quarry.sim.jobs.JobFiles;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
 import quarry.sim.liars.Liar;
@@ -25,15 +26,19 @@ import quarry.wire.Vertex;
  *
  * @param oneIn of so many tasks, the bug shows on one
  * @param jobS how long the job needs the whole grid for
+ * @param inputBytes the size of its one input
  */
-public record RareBug(double share, int oneIn, int leafMs, int jobS, Defences defences) {
+public record RareBug(
+    double share, int oneIn, int leafMs, int jobS, long inputBytes, Defences defences) {
+  private static final int CODE_BYTES = 4096;
+  private static final long USUAL_INPUT_BYTES = 17 << 20;
   private static final int USUAL_PEERS = 1000;
   private static final int MAX_TASKS = 50_000_000;
 
   /** Odd seeds have tasks of 30 s, and even ones of 50 ms. */
   public static Report byTurns(Settings settings) {
     int leafMs = settings.seed() % 2 == 0 ? 50 : 30_000;
-    return new RareBug(0.02, 1000, leafMs, 3600, Defences.DEFAULT).run(settings);
+    return new RareBug(0.02, 1000, leafMs, 3600, USUAL_INPUT_BYTES, Defences.DEFAULT).run(settings);
   }
 
   public Report run(Settings settings) {
@@ -47,8 +52,11 @@ public record RareBug(double share, int oneIn, int leafMs, int jobS, Defences de
     JobSpec spec =
         JobSpec.of(Shape.BINARY, Math.clamp(leaves, 1, MAX_TASKS), leafMs)
             .withSalt(settings.seed());
-    Order order = grid.newResearcher(0).submit(spec, settings.collusion());
-    grid.finish(10_000L * jobS);
+    Order order =
+        grid.newResearcher(0)
+            .shipping(new JobFiles(CODE_BYTES, inputBytes))
+            .submit(spec, settings.collusion());
+    grid.finish(10_000L * jobS + 60L * leafMs + 600_000);
     Env judge = grid.pick(1, Host::isHonest).getFirst().machine().env();
     long caught =
         faulty.stream()
@@ -58,6 +66,7 @@ public record RareBug(double share, int oneIn, int leafMs, int jobS, Defences de
         .put("took_s", order.tookMs() / 1000)
         .put("work_over_sequential", order.workOverSequential())
         .put("redone", grid.world().log().count("work_discredited"))
+        .put("outbreaks", Math.min(1, grid.world().log().count("checks_outbreaks")))
         .put("faulty_peers", faulty.size())
         .put("faulty_peers_caught", caught)
         .put("result_bytes", order.chain().record().getEnd().getMotion().getSerializedSize());

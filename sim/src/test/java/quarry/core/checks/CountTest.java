@@ -3,6 +3,7 @@ package quarry.core.checks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.reflect.Proxy;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +15,8 @@ import quarry.core.facts.Facts;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
+import quarry.core.members.Members;
+import quarry.core.members.Standing;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.Basis;
@@ -51,6 +54,29 @@ class CountTest {
   void liarsWhoDisagreeNeitherSplitNorStopASmallGrid() {
     assertThat(of("abcde", false)).isInstanceOf(Count.Lacking.class);
     assertCarried(of("abcdeaaa", true), "a");
+  }
+
+  @Test
+  void inALargeGridAPanelsWorthOfDissentersFailsNoJob() {
+    Question even = question("abababababab");
+
+    assertThat(countAmong(100).of(even, false)).isInstanceOf(Count.Split.class);
+    assertThat(countAmong(30_000).of(even, false)).isInstanceOf(Count.Lacking.class);
+    assertThat(countAmong(30_000).of(even, true)).isInstanceOf(Count.Split.class);
+  }
+
+  private Count countAmong(int peers) {
+    Members many =
+        (Members)
+            Proxy.newProxyInstance(
+                Members.class.getClassLoader(),
+                new Class<?>[] {Members.class},
+                (_, method, arguments) ->
+                    method.getName().equals("size")
+                        ? peers
+                        : method.invoke(script.members, arguments));
+    Scrutiny scrutiny = new Scrutiny(script.env, script.peer.work().lies(), Defences.DEFAULT);
+    return new Count(script.job, script.env.trust(), new Standing(script.env, many), scrutiny);
   }
 
   @Test

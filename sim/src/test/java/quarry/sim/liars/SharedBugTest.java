@@ -61,7 +61,7 @@ class SharedBugTest {
     grid.finish(60_000);
     assertThat(caught()).containsExactly(faulty.getFirst());
     away.forEach(host -> host.peer().work().setSlots(1));
-    grid.world().runFor(Timings.SPECIMEN_GAP_MS);
+    grid.world().runFor(2 * Timings.SPECIMEN_POLL_MS);
     assertThat(caught()).isEqualTo(faulty);
   }
 

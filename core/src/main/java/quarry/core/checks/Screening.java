@@ -1,0 +1,266 @@
+package quarry.core.checks;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import quarry.core.cache.Lru;
+import quarry.core.checks.Specimens.Case;
+import quarry.core.facts.Facts;
+import quarry.core.job.Job;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.Timings;
+import quarry.core.members.Bulletins;
+import quarry.model.Hash;
+import quarry.wire.Fact;
+import quarry.wire.Specimen;
+import quarry.wire.Vote;
+
+/**
+ * Tests this machine on {@link Specimens}, in the jobs whose data it has anyway. After an outbreak
+ * a host must pass the job's specimen before its facts count, so that no fact rests on machines
+ * with the bug alone, wherever those are by then. journal/shared-bugs-in-large-jobs.md has the
+ * odds.
+ */
+public final class Screening {
+  /** A peer that has no part in a job fetches no more for its specimen than the news may take. */
+  private static final long MAX_FETCHED_BYTES = Bulletins.MAX_NEWS_BYTES;
+
+  /** In the long run, the specimens that no fact waits for get one part in so many of a slot. */
+  private static final int TIME_PER_TRIAL_TIME = 100;
+
+  /** Fetching counts as a trial's time, at the pace of a slow link. */
+  private static final long BYTES_PER_MS = 2_000;
+
+  /** A peer waits for a step to end, and then runs the item. */
+  private static final int RUNS_PER_QUARANTINE = 2;
+
+  private static final int REMEMBERED = 256;
+
+  /** What has come of an item here. */
+  private enum Result {
+    /** The ration had no room for it, or a run that no fact waited for reached no answer. */
+    SKIPPED,
+    /** The panel's answer, or none: an item that cannot be run must not stall its job. */
+    PASSED,
+    FAILED
+  }
+
+  private record Tried(Result result, long atMs, long tookMs) {}
+
+  private final Env env;
+  private final Certifier certifier;
+  private final Specimens specimens;
+  private final Runnable onOutbreak;
+
+  /** By the item's basis. */
+  private final Lru<Hash, Tried> tried = new Lru<>(REMEMBERED);
+
+  /** The scopes of jobs with a trial or its panel under way. */
+  private final Set<Hash> busy = new HashSet<>();
+
+  /** The bases of the items on which a panel has outvoted this peer, until its trial hears that. */
+  private final Set<Hash> outvoted = new HashSet<>();
+
+  /** When the trials so far will have been paid for. */
+  private long paidMs;
+
+  private boolean polling;
+
+  /** {@code onOutbreak} runs when some job's facts may have lost their worth. */
+  public Screening(Bulletins bulletins, Certifier certifier, Runnable onOutbreak) {
+    this.certifier = certifier;
+    this.onOutbreak = onOutbreak;
+    env = certifier.env;
+    paidMs = env.clock().nowMs();
+    specimens = new Specimens(env, bulletins, certifier.lies, this::heard);
+  }
+
+  /** Spreads a lie that this peer has proven. */
+  public void publish(Specimen specimen) {
+    if (Facts.signerOf(specimen.getProof().getLie()).equals(env.self()) && !busy.isEmpty()) {
+      outvoted.add(Facts.hash(specimen.getProof().getBasis()));
+    }
+    specimens.publish(specimen);
+  }
+
+  public boolean hasOutbreak(Job job) {
+    return specimens.outbreakIn(job) != null;
+  }
+
+  /**
+   * Whether this peer's facts in the job count now. If not, it sees to the trial that they need.
+   */
+  public boolean admit(Job job) {
+    Case outbreak = specimens.outbreakIn(job);
+    Tried before = outbreak == null ? null : tried.get(outbreak.basis());
+    if (outbreak == null || (before != null && before.result() == Result.PASSED)) {
+      return true;
+    }
+    // A machine may have been mended, and its shunning lifted.
+    boolean isDue =
+        before == null
+            || before.result() == Result.SKIPPED
+            || env.clock().nowMs() - before.atMs() > Timings.SPECIMEN_RETRY_MS;
+    if (isDue && job.reliesOn(env.self(), env.trust()) && mayRun(outbreak)) {
+      start(outbreak, true);
+    }
+    return false;
+  }
+
+  /**
+   * The Unix time by which a second machine would have shown that the job's latest lie is a shared
+   * bug. It is 0 if no lie is in doubt.
+   *
+   * @param longestStepMs of the job's steps, as far as they are known. A liar can make up a longer
+   *     item
+   */
+  public long quarantineEndMs(Job job, long longestStepMs) {
+    return hasOutbreak(job)
+        ? 0
+        : specimens.all().stream()
+            .filter(it -> it.job().scope().equals(job.scope()))
+            .mapToLong(it ->
+                it.foundMs()
+                    + 2 * Timings.BULLETIN_MS
+                    + RUNS_PER_QUARANTINE
+                        * lengthMs(it, Math.max(certifier.itemTimes.longestMs(job), longestStepMs)))
+            .max()
+            .orElse(0);
+  }
+
+  private void heard() {
+    if (specimens.all().stream().anyMatch(Case::isOutbreak)) {
+      onOutbreak.run();
+    }
+    review();
+  }
+
+  /** A job's data may come later, so the fresh specimens are looked at now and then. */
+  private void review() {
+    List<Case> untried =
+        specimens.all().stream()
+            .filter(it -> it.staleMs() > env.clock().wallMs() && !tried.containsKey(it.basis()))
+            .toList();
+    for (Case next : untried) {
+      if ((isSmall(next) || certifier.library.has(next.job())) && mayRun(next)) {
+        if (isRationed(next)) {
+          tried.put(next.basis(), new Tried(Result.SKIPPED, env.clock().nowMs(), 0));
+        } else {
+          start(next, false);
+        }
+      }
+    }
+    if (!polling && !untried.isEmpty()) {
+      polling = true;
+      env.clock()
+          .after(
+              Timings.SPECIMEN_POLL_MS,
+              () -> {
+                polling = false;
+                review();
+              });
+    }
+  }
+
+  /** Those who are shunned run it too: they may be all that are left to show a shared bug. */
+  private boolean mayRun(Case given) {
+    return !busy.contains(given.job().scope())
+        && certifier.scheduler.slots().count() > 0
+        && given.job().electorate().admits(env.self())
+        && !given.isAgainst(env.self())
+        && certifier.library.admit(given.job().submission()) != null;
+  }
+
+  /**
+   * Each run that is not paid for halves the chance of the next. A hard limit would let a liar's
+   * decoy use up every peer's ration at once. A peer that is caught has none, since only a second
+   * researcher's job shuns it in all.
+   */
+  private boolean isRationed(Case given) {
+    double owedMs = (double) Math.max(0, paidMs - env.clock().nowMs()) / TIME_PER_TRIAL_TIME;
+    double runs = owedMs / Math.max(Timings.LONGEST_STEP_MS, lengthMs(given, maxMs(given.job())));
+    return runs > 1
+        && env.random().nextDouble() > StrictMath.pow(2, 1 - runs)
+        && !env.trust().isCaught(env.self().owner());
+  }
+
+  private void start(Case given, boolean isAwaited) {
+    Job job = given.job();
+    busy.add(job.scope());
+    long maxMs = maxMs(job);
+    // Paid for in advance, or a liar could start a trial in each of many jobs at once.
+    long claimedMs = lengthMs(given, maxMs);
+    charge(claimedMs + (certifier.library.has(job) ? 0 : job.blobBytes() / BYTES_PER_MS));
+    Vote rival = given.proof().getPanel(env.random().nextInt(given.proof().getPanelCount()));
+    Trial.Listener listener =
+        (fact, micros) -> {
+          charge(Math.max(0, micros / 1000 - claimedMs));
+          if (fact == null) {
+            record(given, isAwaited ? Result.PASSED : Result.SKIPPED, 0);
+          } else {
+            answered(given, rival, fact, 1 + micros / 1000);
+          }
+        };
+    long dueMs = isAwaited ? maxMs : 2 * certifier.itemTimes.longestMs(job);
+    new Trial(certifier, given, dueMs, maxMs, listener).start(rival);
+  }
+
+  private void charge(long ms) {
+    paidMs = Math.max(paidMs, env.clock().nowMs()) + TIME_PER_TRIAL_TIME * ms;
+  }
+
+  /** A peer that differs calls a fresh panel, or four plotters could convict the whole grid. */
+  private void answered(Case given, Vote rival, Fact fact, long tookMs) {
+    Hash answer = Hash.from(given.proof().getAnswer());
+    if (Facts.answer(fact).equals(answer)) {
+      record(given, Result.PASSED, tookMs);
+      return;
+    }
+    env.monitor().event("checks_specimens_failed", "a task of job " + given.job().id());
+    if (given.isLie(Facts.answer(fact))) {
+      specimens.publishOutbreak(given, Facts.answer(fact));
+    }
+    Hash mask = Facts.mask(answer, Facts.signerOf(rival).peer());
+    certifier.dispute(
+        given.job(), given.item(), fact, mask, rival, true, () -> judged(given, tookMs));
+  }
+
+  private void judged(Case given, long tookMs) {
+    boolean isWrong =
+        outvoted.remove(given.basis()) || !given.job().reliesOn(env.self(), env.trust());
+    record(given, isWrong ? Result.FAILED : Result.PASSED, tookMs);
+  }
+
+  private void record(Case given, Result result, long tookMs) {
+    tried.put(given.basis(), new Tried(result, env.clock().nowMs(), tookMs));
+    busy.remove(given.job().scope());
+    if (busy.isEmpty()) {
+      outvoted.clear();
+    }
+    env.clock().after(0, this::review);
+  }
+
+  /** The time that an item claims may be false, so a run ends here. */
+  private long maxMs(Job job) {
+    return 2 * Math.max(Timings.LONGEST_STEP_MS, certifier.itemTimes.longestMs(job));
+  }
+
+  /** What fetching and running it takes. Its own claim counts for no more than a run here shows. */
+  private long lengthMs(Case given, long maxMs) {
+    Tried here = tried.get(given.basis());
+    long mostMs = here == null || here.tookMs() == 0 ? maxMs : Math.min(maxMs, 2 * here.tookMs());
+    return Math.min(given.item().getCpuMicros() / 1000, mostMs)
+        + Math.min(payloadBytes(given) / BYTES_PER_MS, Timings.LONGEST_STEP_MS);
+  }
+
+  private static boolean isSmall(Case given) {
+    return given.job().blobBytes() <= MAX_FETCHED_BYTES - payloadBytes(given);
+  }
+
+  private static long payloadBytes(Case given) {
+    return Items.payloads(given.item()).stream()
+        .distinct()
+        .mapToLong(it -> Math.clamp(it.getSize(), 0, Integer.MAX_VALUE))
+        .sum();
+  }
+}
