@@ -6,49 +6,54 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import quarry.core.client.Answer;
 import quarry.core.client.Memory;
 import quarry.model.Hash;
+import quarry.peer.keys.DiskWait;
+import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
+import quarry.peer.keys.Profile;
 
 /** A profile's memory of ends and names: a folder with one file for each key. */
 public final class FolderMemory implements Memory {
   public static final String FOLDER_NAME = "seen";
 
-  private static final long LIMIT_MS = 2_000;
-  private static final int MAX_WAITING = 4_096;
+  private static final Duration LIMIT = Duration.ofSeconds(2);
 
-  /** One thread for the process, which may not take a file's lock twice. */
-  private static final Executor WRITER = threads(1);
+  /** Writes to different keys seldom wait for each other's syncs. */
+  private static final int STRIPES = 32;
 
-  private static final Executor READERS = threads(4);
+  /** A lock on a file keeps out only other processes. */
+  private static final List<Lock> TURNS =
+      Stream.<Lock>generate(ReentrantLock::new).limit(STRIPES).toList();
 
+  private final Path witness;
   private final Path folder;
   private final Executor client;
 
   FolderMemory(Path profile, Executor client) {
     this.folder = profile.resolve(FOLDER_NAME);
+    this.witness = Profile.keyFile(profile);
     this.client = client;
   }
 
   @Override
   public void read(List<Hash> keys, int maxBytes, Consumer<Answer<Map<Hash, ByteString>>> done) {
     inTime(
-        READERS,
         () -> {
           Map<Hash, ByteString> values = new HashMap<>();
           for (Hash key : keys) {
@@ -66,28 +71,58 @@ public final class FolderMemory implements Memory {
   public void compareAndSet(
       Hash key, ByteString expected, ByteString value, Consumer<Answer<ByteString>> done) {
     inTime(
-        WRITER,
         () -> {
-          PrivateFiles.createFolder(folder);
-          try (FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
-              var _ = lock.lock()) {
-            ByteString present = read(key, Integer.MAX_VALUE);
-            if (!present.equals(expected)) {
-              return present;
-            }
-            PrivateFiles.write(fileOf(key), value::writeTo);
-            PrivateFiles.syncName(fileOf(key));
-            return value;
+          Lock turn = TURNS.get(stripeOf(key));
+          take(turn);
+          try {
+            return replace(key, expected, value);
+          } finally {
+            turn.unlock();
           }
         },
         done);
   }
 
+  /** Gives up before the limit, so that a queue of writes does not count as a disk that hangs. */
+  private static void take(Lock turn) throws IOException {
+    try {
+      if (!turn.tryLock(LIMIT.toMillis() * 3 / 4, TimeUnit.MILLISECONDS)) {
+        throw new IOException("earlier writes take too long");
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  private static int stripeOf(Hash key) {
+    return Math.floorMod(key.b(), STRIPES);
+  }
+
+  private ByteString replace(Hash key, ByteString expected, ByteString value) throws IOException {
+    // A profile that is unmounted must not be made anew.
+    if (!Presence.exists(folder, witness)) {
+      PrivateFiles.createFolder(folder);
+    }
+    try (FileChannel lock =
+            FileChannel.open(folder.resolve("lock-" + stripeOf(key)), CREATE, WRITE);
+        var _ = lock.lock()) {
+      ByteString present = read(key, Integer.MAX_VALUE);
+      if (!present.equals(expected)) {
+        return present;
+      }
+      PrivateFiles.write(fileOf(key), value::writeTo);
+      PrivateFiles.syncName(fileOf(key));
+      return value;
+    }
+  }
+
   private ByteString read(Hash key, int maxBytes) throws IOException {
+    if (!Presence.exists(fileOf(key), witness)) {
+      return ByteString.EMPTY;
+    }
     try (InputStream in = Files.newInputStream(fileOf(key))) {
       return ByteString.copyFrom(in.readNBytes(maxBytes));
-    } catch (NoSuchFileException absent) {
-      return ByteString.EMPTY;
     }
   }
 
@@ -96,34 +131,18 @@ public final class FolderMemory implements Memory {
   }
 
   /** Work that is late still goes on, so a slow disk remembers in the end. */
-  private <T> void inTime(Executor threads, Callable<T> work, Consumer<Answer<T>> done) {
-    String trouble = "this profile's folder " + folder;
-    CompletableFuture<Answer<T>> answer = new CompletableFuture<>();
-    var _ =
-        answer
-            .completeOnTimeout(
-                new Answer.Unknown<>(trouble + " does not answer"), LIMIT_MS, TimeUnit.MILLISECONDS)
-            .thenAccept(it -> client.execute(() -> done.accept(it)));
-    threads.execute(() -> {
-      try {
-        answer.complete(new Answer.Got<>(work.call()));
-      } catch (Exception e) {
-        answer.complete(new Answer.Unknown<>(trouble + " cannot be used: " + e));
-      }
+  private <T> void inTime(DiskWait.Call<T> work, Consumer<Answer<T>> done) {
+    Thread.startVirtualThread(() -> {
+      Answer<T> answer = answerOf(work);
+      client.execute(() -> done.accept(answer));
     });
   }
 
-  private static Executor threads(int count) {
-    ThreadPoolExecutor pool =
-        new ThreadPoolExecutor(
-            count,
-            count,
-            1,
-            TimeUnit.MINUTES,
-            new ArrayBlockingQueue<>(MAX_WAITING),
-            Thread.ofPlatform().daemon().name("quarry-memory").factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
-    pool.allowCoreThreadTimeOut(true);
-    return pool;
+  private <T> Answer<T> answerOf(DiskWait.Call<T> work) {
+    try {
+      return new Answer.Got<>(DiskWait.get(LIMIT, folder, work));
+    } catch (IOException e) {
+      return new Answer.Unknown<>("cannot use what this profile remembers: " + e.getMessage());
+    }
   }
 }

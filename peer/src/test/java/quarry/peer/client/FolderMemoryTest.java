@@ -9,21 +9,35 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.core.client.Answer;
 import quarry.model.Hash;
+import quarry.peer.keys.Profile;
 
 class FolderMemoryTest {
   private static final Hash KEY = new Hash(1, 2, 3, 4);
 
   @TempDir Path profile;
 
+  @BeforeEach
+  void makeProfile() throws IOException {
+    Files.createFile(Profile.keyFile(profile));
+  }
+
+  @Test
+  void aProfileThatIsGoneIsNotEmpty() throws IOException {
+    Files.delete(Profile.keyFile(profile));
+    assertThat(read()).isInstanceOf(Answer.Unknown.class);
+  }
+
   @Test
   void ofClientsThatRaceAllGetTheFirstValue() {
     List<CompletableFuture<Answer<ByteString>>> racing =
         IntStream.range(0, 20).mapToObj(i -> setIfAbsent("value " + i)).toList();
-    Answer<ByteString> first = new Answer.Got<>(ByteString.copyFromUtf8("value 0"));
+    Answer<ByteString> first = racing.getFirst().join();
+    assertThat(first).isInstanceOf(Answer.Got.class).asString().contains("value ");
     assertThat(racing).map(CompletableFuture::join).containsOnly(first);
     assertThat(read()).isEqualTo(first);
   }
@@ -40,7 +54,7 @@ class FolderMemoryTest {
   void aReadThatHangsGivesNoAnswer() throws IOException, InterruptedException {
     Files.createDirectories(file().getParent());
     assertThat(new ProcessBuilder("mkfifo", file().toString()).start().waitFor()).isZero();
-    assertThat(read()).isInstanceOf(Answer.Unknown.class).asString().contains("does not answer");
+    assertThat(read()).isInstanceOf(Answer.Unknown.class).asString().contains("has not answered");
     // A writer frees the thread that waits for one.
     Files.write(file(), new byte[0]);
   }
