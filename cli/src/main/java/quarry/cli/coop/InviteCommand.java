@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -21,18 +21,33 @@ import quarry.cli.Problem;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Presence;
-import quarry.wire.MemberCertificate;
+import quarry.peer.keys.Terms;
 
 /** {@code quarry invite}. */
 @Command(
     description =
         "Write the one file that a member needs. Inviting again renews, on the same terms unless others are given.")
 public final class InviteCommand implements Callable<Integer> {
-  private static final MemberCertificate.Body FIRST_TERMS =
-      MemberCertificate.Body.newBuilder().setCampus("main").build();
+  private static final String RIGHTS_STAY =
+      "The earlier invitation keeps its rights until it expires. To end them now, `quarry revoke` the member and invite again.";
 
-  @Parameters(paramLabel = "NAME", description = "The member. One name has one vote.")
-  private String name;
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "NAME",
+      description = "The member. One name has one vote.")
+  private @Nullable String name;
+
+  @Option(
+      names = "--from",
+      paramLabel = "ROSTER.csv",
+      description =
+          "Invite everyone in a table with the column name, and any of campus, researcher, always_on and valid. The options stand for empty cells.")
+  private @Nullable Path roster;
+
+  @Option(
+      names = "--renew",
+      description = "With --from: also renew those whose terms are the same.")
+  private boolean renewAll;
 
   @Option(names = "--campus", paramLabel = "CAMPUS", description = "Their site (default: main).")
   private @Nullable String campus;
@@ -53,7 +68,7 @@ public final class InviteCommand implements Callable<Integer> {
   private @Nullable Boolean alwaysOn;
 
   @Option(names = "--valid", paramLabel = "TIME", description = "For how long (default: 400d).")
-  private Duration valid = Duration.ofDays(400);
+  private @Nullable Duration valid;
 
   @Option(
       names = "--contact",
@@ -64,7 +79,8 @@ public final class InviteCommand implements Callable<Integer> {
   @Option(
       names = {"-o", "--output"},
       paramLabel = "FILE",
-      description = "Where to write it (default: NAME.invitation).")
+      description =
+          "Where to write it (default: NAME.invitation); with --from, a folder (default: invitations).")
   private @Nullable Path target;
 
   @Mixin private CooperativeOption folder;
@@ -72,37 +88,70 @@ public final class InviteCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if ((name == null) == (roster == null)) {
+      throw Problem.usage("give either one member's NAME, or --from ROSTER.csv");
+    }
     Cooperative cooperative = Cooperative.open(folder.dir);
-    Path file = target != null ? target : Path.of(fileName(name));
+    GivenTerms given = new GivenTerms(campus, researcher, alwaysOn, valid);
+    if (name != null) {
+      inviteOne(cooperative, name.strip(), given);
+    } else if (roster != null) {
+      inviteAll(cooperative, Roster.read(roster, cooperative.names()), given);
+    }
+    if (cooperative.contacts().isEmpty()) {
+      output.note("The invitation names no peer to dial first; --contact HOST:PORT adds one.");
+    }
+    return Exit.OK;
+  }
+
+  private void inviteOne(Cooperative cooperative, String member, GivenTerms given)
+      throws IOException {
+    Path file = target != null ? target : Path.of(fileName(member));
     if (Presence.exists(file)) {
       throw Problem.usage(file + " exists; delete it, or name another file with --output");
     }
     if (!contacts.isEmpty()) {
       cooperative.setContacts(contacts);
     }
-    MemberCertificate.Body earlier = cooperative.member(name).orElse(FIRST_TERMS);
-    boolean maySubmit = requireNonNullElse(researcher, earlier.getMaySubmit());
-    cooperative
-        .invite(
-            name,
-            requireNonNullElse(campus, earlier.getCampus()),
-            maySubmit,
-            requireNonNullElse(alwaysOn, earlier.getAlwaysOn()),
-            Instant.now().plus(valid))
-        .write(file);
-    if ((earlier.getMaySubmit() && !maySubmit)
-        || (earlier.getAlwaysOn() && Boolean.FALSE.equals(alwaysOn))) {
-      output.note(
-          "The earlier invitation keeps its rights until it expires. To end them now, `quarry revoke` the member and invite again.");
-    }
-    if (cooperative.contacts().isEmpty()) {
-      output.note("The invitation names no peer to dial first; --contact HOST:PORT adds one.");
+    Terms earlier = cooperative.member(member).map(Terms::of).orElse(null);
+    Terms terms = given.applyTo(member, earlier);
+    cooperative.invite(List.of(terms)).getFirst().write(file);
+    if (earlier != null && terms.withdrawsFrom(earlier)) {
+      output.note(RIGHTS_STAY);
     }
     output.answer(
         Map.of("file", file.toString()),
         "Wrote %s, for a member who %s. Send it privately: it holds their key."
-            .formatted(file, maySubmit ? "may submit jobs" : "may run peers but not submit"));
-    return Exit.OK;
+            .formatted(
+                file, terms.maySubmit() ? "may submit jobs" : "may run peers but not submit"));
+  }
+
+  private void inviteAll(Cooperative cooperative, Roster people, GivenTerms given)
+      throws IOException {
+    Path into = requireNonNullElse(target, Path.of("invitations"));
+    Enrolment.Outcome done =
+        new Enrolment(cooperative, into).run(people, given, contacts, renewAll);
+    noteAny("These columns were ignored: %s.", people.ignored());
+    noteAny(
+        "These are revoked, and were left out: %s. `quarry invite NAME` lets one back in.",
+        done.revoked());
+    noteAny("These lose a right: %s. " + RIGHTS_STAY, done.losingRights());
+    Map<String, Object> answer = new LinkedHashMap<>();
+    answer.put("folder", into.toString());
+    answer.put("invited", done.invited());
+    answer.put("renewed", done.renewed());
+    answer.put("revoked", done.revoked());
+    answer.put("unchanged", done.unchanged());
+    output.answer(
+        answer,
+        "%,d invited, %,d renewed and %,d unchanged. Their files are in %s. Send each privately: it holds that member's key."
+            .formatted(done.invited().size(), done.renewed().size(), done.unchanged(), into));
+  }
+
+  private void noteAny(String format, List<String> names) {
+    if (!names.isEmpty()) {
+      output.note(format.formatted(String.join("; ", names)));
+    }
   }
 
   /** It keeps the letters of any script, and does not start like an option. */

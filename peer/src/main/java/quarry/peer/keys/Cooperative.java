@@ -4,17 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.function.Predicate.not;
+import static quarry.peer.keys.MemberNames.plain;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.text.Normalizer;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -35,7 +36,6 @@ public final class Cooperative {
   private static final String FILE_NAME = "cooperative.key";
   private static final MessageFile<CooperativeFile> FILE =
       new MessageFile<>("cooperative", CooperativeFile.parser());
-  private static final int MAX_NAME_LENGTH = 100;
   private static final String LOCK_NAME = "cooperative.lock";
 
   private interface Change {
@@ -110,35 +110,49 @@ public final class Cooperative {
   public Invitation invite(
       String name, String campus, boolean maySubmit, boolean alwaysOn, Instant expires)
       throws IOException {
-    String member = plain(name, "name");
-    MemberCertificate.Body.Builder terms =
+    return invite(List.of(new Terms(name.strip(), campus, maySubmit, alwaysOn, expires)))
+        .getFirst();
+  }
+
+  /** Invites all of them, or throws and invites none. */
+  public List<Invitation> invite(List<Terms> people) throws IOException {
+    List<InvitationFile.Builder> invitations = new ArrayList<>();
+    change(() -> {
+      MemberNames names = names();
+      Map<String, MemberCertificate> members = new LinkedHashMap<>();
+      state.getMembersList().forEach(old -> members.put(old.getBody().getName(), old));
+      for (Terms terms : people) {
+        names.add(terms.name());
+        Ed25519Key key = currentKeyOf(terms.name());
+        MemberCertificate member = certify(terms, key);
+        members.put(terms.name(), member);
+        invitations.add(InvitationFile.newBuilder().setOwnerSeed(key.seed()).setMember(member));
+      }
+      return state.toBuilder().clearMembers().addAllMembers(members.values());
+    });
+    return invitations.stream()
+        .map(it -> it.setCharter(charter()).addAllContacts(state.getContactsList()).build())
+        .map(Invitation::new)
+        .toList();
+  }
+
+  private MemberCertificate certify(Terms terms, Ed25519Key key) throws IOException {
+    return Certificates.member(
+        root,
         MemberCertificate.Body.newBuilder()
-            .setName(member)
-            .setCampus(plain(campus, "campus"))
-            .setMaySubmit(maySubmit)
-            .setAlwaysOn(alwaysOn)
-            .setExpiresMs(expires.toEpochMilli());
-    change(() -> withMember(terms));
-    return new Invitation(
-        InvitationFile.newBuilder()
-            .setOwnerSeed(currentKeyOf(member).seed())
-            .setMember(state.getMembersList().getLast())
-            .setCharter(charter())
-            .addAllContacts(state.getContactsList())
+            .setOwnerKey(key.publicKey().bytes())
+            .setName(terms.name())
+            .setCampus(plain(terms.campus(), "campus"))
+            .setMaySubmit(terms.maySubmit())
+            .setAlwaysOn(terms.alwaysOn())
+            .setExpiresMs(terms.expires().toEpochMilli())
+            .addAllSuccessions(charter().getBody().getSuccessionsList())
             .build());
   }
 
-  private CooperativeFile.Builder withMember(MemberCertificate.Body.Builder terms)
-      throws IOException {
-    String member = terms.getName();
-    requireUnmistakable(member);
-    terms
-        .setOwnerKey(currentKeyOf(member).publicKey().bytes())
-        .addAllSuccessions(charter().getBody().getSuccessionsList());
-    List<MemberCertificate> members = new ArrayList<>(state.getMembersList());
-    members.removeIf(old -> old.getBody().getName().equals(member));
-    members.add(Certificates.member(root, terms.build()));
-    return state.toBuilder().clearMembers().addAllMembers(members);
+  /** A copy of the members' names, against which new ones can be tried. */
+  public MemberNames names() {
+    return new MemberNames(members().stream().map(MemberCertificate.Body::getName).toList());
   }
 
   /** The terms on which someone was last invited. */
@@ -242,27 +256,6 @@ public final class Cooperative {
     return changed.setRootSeed(next.seed()).setCharter(Certificates.charter(next, body));
   }
 
-  /** A second spelling of a member's name would give them a second vote. */
-  private void requireUnmistakable(String name) throws IOException {
-    String folded = folded(name);
-    List<String> alike =
-        members().stream()
-            .map(MemberCertificate.Body::getName)
-            .filter(other -> folded(other).equals(folded))
-            .toList();
-    if (!alike.isEmpty() && !alike.contains(name)) {
-      throw new IOException(
-          "\"%s\" was invited before. For the same person use exactly that name, as one name has one vote; for another, add something that tells them apart"
-              .formatted(alike.getFirst()));
-    }
-  }
-
-  private static String folded(String name) {
-    return Normalizer.normalize(name, Normalizer.Form.NFKC)
-        .toLowerCase(Locale.ROOT)
-        .replace(" ", "");
-  }
-
   private Ed25519Key currentKeyOf(String name) {
     if (state.containsEarlierOwnerSeeds(name)) {
       Ed25519Key earlier = new Ed25519Key(state.getEarlierOwnerSeedsOrThrow(name));
@@ -307,16 +300,5 @@ public final class Cooperative {
         root = new Ed25519Key(state.getRootSeed());
       }
     }
-  }
-
-  /** Names appear in every signature, and in other people's logs and terminals. */
-  private static String plain(String text, String what) throws IOException {
-    String name = text.strip();
-    if (name.isEmpty()
-        || name.length() > MAX_NAME_LENGTH
-        || name.chars().anyMatch(Character::isISOControl)) {
-      throw new IOException("a " + what + " must be one line of 1 to 100 characters");
-    }
-    return name;
   }
 }

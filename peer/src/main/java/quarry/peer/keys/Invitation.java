@@ -40,6 +40,12 @@ public final class Invitation {
     return content.getCharter();
   }
 
+  /** Whether joining with either gives the same membership and first contacts. */
+  public boolean admitsAs(Invitation other) {
+    return content.getMember().equals(other.content.getMember())
+        && content.getContactsList().equals(other.content.getContactsList());
+  }
+
   /**
    * Makes this machine's profile, which does not hold the member's key. If the folder already holds
    * a profile of this member, the machine keeps its identity and gets the new certificate.

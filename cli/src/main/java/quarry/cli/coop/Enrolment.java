@@ -1,0 +1,148 @@
+package quarry.cli.coop;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import quarry.cli.Problem;
+import quarry.peer.keys.Contact;
+import quarry.peer.keys.Cooperative;
+import quarry.peer.keys.Invitation;
+import quarry.peer.keys.PrivateFiles;
+import quarry.peer.keys.Terms;
+import quarry.wire.MemberCertificate;
+
+/**
+ * Invites a roster. It checks every row before it changes anything, and the same roster again
+ * changes nothing more, so a run that was cut short can simply be repeated.
+ */
+final class Enrolment {
+  /** Each file is synced, and a disk takes many syncs at once nearly as fast as one. */
+  private static final int WRITERS = 64;
+
+  /** What a run did. Each list has members' names, in the roster's order. */
+  record Outcome(
+      List<String> invited,
+      List<String> renewed,
+      List<String> revoked,
+      List<String> losingRights,
+      int unchanged) {}
+
+  private final Cooperative cooperative;
+  private final Path folder;
+  private final Map<String, MemberCertificate.Body> members = new HashMap<>();
+
+  Enrolment(Cooperative cooperative, Path folder) {
+    this.cooperative = cooperative;
+    this.folder = folder;
+    cooperative.members().forEach(member -> members.put(member.getName(), member));
+  }
+
+  /** Without {@code renewAll}, a member is renewed only for new terms, or after expiry. */
+  Outcome run(Roster roster, GivenTerms options, List<Contact> contacts, boolean renewAll)
+      throws IOException {
+    requireSound(roster);
+    List<String> invited = new ArrayList<>();
+    List<String> renewed = new ArrayList<>();
+    List<String> revoked = new ArrayList<>();
+    List<String> losingRights = new ArrayList<>();
+    List<Terms> all = new ArrayList<>();
+    for (Roster.Entry entry : roster.entries()) {
+      String name = entry.name();
+      MemberCertificate.Body member = members.get(name);
+      Terms earlier = member == null ? null : Terms.of(member);
+      Terms terms = entry.terms().orElse(options).applyTo(name, earlier);
+      if (member == null || earlier == null) {
+        invited.add(name);
+      } else if (cooperative.isRevoked(member.getOwnerKey())) {
+        // A roster that nobody has brought up to date must not let a cheat back in.
+        revoked.add(name);
+        continue;
+      } else if (renewAll
+          || earlier.expires().isBefore(Instant.now())
+          || !terms.until(earlier.expires()).equals(earlier)) {
+        renewed.add(name);
+        if (terms.withdrawsFrom(earlier)) {
+          losingRights.add(name);
+        }
+      } else {
+        terms = earlier;
+      }
+      all.add(terms);
+    }
+    PrivateFiles.createFolder(folder);
+    if (!contacts.isEmpty()) {
+      cooperative.setContacts(contacts);
+    }
+    writeAll(cooperative.invite(all));
+    int unchanged = all.size() - invited.size() - renewed.size();
+    return new Outcome(invited, renewed, revoked, losingRights, unchanged);
+  }
+
+  private void requireSound(Roster roster) {
+    SortedMap<Long, String> faults = new TreeMap<>(roster.faults());
+    for (Roster.Entry entry : roster.entries()) {
+      Path file = fileOf(entry.name());
+      if (Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !isInvitationOf(entry.name(), file)) {
+        faults.put(entry.line(), file + " exists, and is not this member's invitation");
+      }
+    }
+    if (!faults.isEmpty()) {
+      String lines =
+          faults.entrySet().stream()
+              .map(fault -> "\n  line " + fault.getKey() + ": " + fault.getValue())
+              .collect(Collectors.joining());
+      throw Problem.usage("nobody was invited, as the roster has bad rows:" + lines)
+          .with("bad_lines", List.copyOf(faults.keySet()));
+    }
+  }
+
+  private boolean isInvitationOf(String name, Path file) {
+    try {
+      Invitation found = Invitation.read(file);
+      return found.member().getName().equals(name)
+          && found
+              .charter()
+              .getBody()
+              .getRootKey()
+              .equals(cooperative.charter().getBody().getRootKey());
+    } catch (IOException unreadable) {
+      return false;
+    }
+  }
+
+  private void writeAll(List<Invitation> invitations) throws IOException {
+    try {
+      var _ = invitations.stream().gather(Gatherers.mapConcurrent(WRITERS, this::write)).toList();
+    } catch (UncheckedIOException e) {
+      throw new IOException(e.getMessage() + ". Run the same command again to write the rest", e);
+    }
+  }
+
+  /** A file whose certificate and contacts still hold keeps its date, which shows what to send. */
+  private Path write(Invitation invitation) {
+    Path file = fileOf(invitation.member().getName());
+    try {
+      if (!Files.exists(file) || !Invitation.read(file).admitsAs(invitation)) {
+        invitation.write(file);
+      }
+      return file;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+
+  private Path fileOf(String name) {
+    return folder.resolve(InviteCommand.fileName(name));
+  }
+}

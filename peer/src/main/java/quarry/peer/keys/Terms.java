@@ -1,0 +1,30 @@
+package quarry.peer.keys;
+
+import java.time.Instant;
+import quarry.wire.MemberCertificate;
+
+/**
+ * What a membership allows.
+ *
+ * @param alwaysOn the member's steady machines are the first to keep jobs
+ */
+public record Terms(
+    String name, String campus, boolean maySubmit, boolean alwaysOn, Instant expires) {
+  public static Terms of(MemberCertificate.Body member) {
+    return new Terms(
+        member.getName(),
+        member.getCampus(),
+        member.getMaySubmit(),
+        member.getAlwaysOn(),
+        Instant.ofEpochMilli(member.getExpiresMs()));
+  }
+
+  public Terms until(Instant other) {
+    return new Terms(name, campus, maySubmit, alwaysOn, other);
+  }
+
+  /** Whether the earlier terms gave a right that these lack. */
+  public boolean withdrawsFrom(Terms earlier) {
+    return (earlier.maySubmit && !maySubmit) || (earlier.alwaysOn && !alwaysOn);
+  }
+}
