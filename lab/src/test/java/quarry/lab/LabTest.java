@@ -50,6 +50,17 @@ class LabTest {
   }
 
   @Test
+  void theFleetTakesItsOptions() {
+    JsonNode report =
+        lab(Exit.OK, "sim fleet --peers 40 --duration 1m --without bell,code,inputs,liars,drain");
+    assertThat(report.required("traffic_by_role").propertyNames()).contains("dedicated", "laptop");
+    assertThat(report.has("goodput_back_after_bell_s")).isFalse();
+    lab(Exit.USAGE, "sim fleet --peers 39");
+    lab(Exit.USAGE, "sim fleet --duration 2m --cut-at 3m");
+    lab(Exit.USAGE, "sim campus --duration 2m");
+  }
+
+  @Test
   void theSimulatorPlaysARealRunsScript() {
     JsonNode report =
         lab(Exit.OK, "predict orphans --peers 24 --machines 2 --round-trips-ms 40 --duration 8s");

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import quarry.core.transport.DefaultCaps;
 import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
 import quarry.peer.keys.SettingLines;
@@ -28,7 +29,13 @@ public record Preferences(
    * battery does not matter, and the second if other programs keep a machine busy but can share it.
    */
   public static Preferences volunteer(int machineCores) {
-    return new Preferences(Math.max(1, machineCores / 4), 2048, 4096, 5000, false, false);
+    return new Preferences(
+        Math.max(1, machineCores / 4),
+        2048,
+        DefaultCaps.DISK_MB,
+        DefaultCaps.TRAFFIC_MB_PER_DAY,
+        false,
+        false);
   }
 
   /** For this machine, before the file is read. {@code cores} is null unless it was given. */
@@ -39,7 +46,8 @@ public record Preferences(
   }
 
   private static Preferences dedicated(int machineCores) {
-    return new Preferences(machineCores, 2048, 32_768, Integer.MAX_VALUE, true, true);
+    return new Preferences(
+        machineCores, 2048, DefaultCaps.DEDICATED_DISK_MB, Integer.MAX_VALUE, true, true);
   }
 
   /** These, as changed by the folder's file if it has one. */
