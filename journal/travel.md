@@ -69,6 +69,7 @@ Live entries and ranges of trees now fail, with the copy to make. So do sorts of
   `list.subList(2, n)` would be two tasks, and a table of suffixes would be exponential.
 - **No public call makes `reversed().subList(..)` from the list that it shows.** The proof by making it again caught that as a failure, as meant. It now uses the constructor.
 - **The entries of a read-only singleton map came back as a plain read-only set.** A sweep that prints the class of 281 collections and views, before and after travel, found it.
+- **Writing a value read it.** A value holds a plain list of what a job's own collection shows, for readers without the job. A list that counted its reads arrived with a higher count. A copy is now read instead.
 - **The test of poisoned constants had gone blind.** It tried the numbers below 40, and the JDK's own constants take the first 50. With 200 it showed
   that a liar could name a static `int[][]` whose rows no store guards.
 

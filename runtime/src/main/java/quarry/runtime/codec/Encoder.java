@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
@@ -51,6 +52,9 @@ final class Encoder {
 
   /** It writes the parts of a lent object. That comes back as it went, so they are lent too. */
   private boolean inLent;
+
+  /** It writes the face of a copy, whose parts are copies already. */
+  private boolean inCopy;
 
   /** The innermost record and component, to tell the author where a bad value is. */
   private @Nullable JobType holder;
@@ -268,7 +272,10 @@ final class Encoder {
       throw cannotTravel(stableName(value), Hints.insteadOf(value));
     } else if (style == Style.VALUE && needsFace(value)) {
       out.tag(Tag.FACED, 0);
-      face(value);
+      boolean copies = !inCopy && Kinds.of(Views.bottom(value)) == Kind.OWN_COLLECTION;
+      inCopy |= copies;
+      face(copies ? copyOf(value) : value);
+      inCopy &= !copies;
       written.skip();
     }
     List<@Nullable Object> nested =
@@ -279,6 +286,19 @@ final class Encoder {
   /** The bytes of a shared task or a search's node must not say by which way it was reached. */
   private boolean isKnownByContents() {
     return run.problem != null || (draft != null && draft.use == Holders.Use.UNLABELLED);
+  }
+
+  /** Reading a job's own collection runs its code, which might change it. */
+  private Object copyOf(Object value) {
+    RunState apart = new RunState(schema);
+    apart.running = run.running;
+    Encoder encoder = new Encoder(Style.TASK, apart, null);
+    encoder.depth = depth - 1;
+    encoder.holder = holder;
+    encoder.component = component;
+    Parcel parcel = encoder.encode(value);
+    return Objects.requireNonNull(
+        new Decoder(schema, Style.TASK, parcel, 0, new RunState(schema)).readWhole());
   }
 
   private static boolean canBeMadeAgain(Object view) {
