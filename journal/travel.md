@@ -45,9 +45,9 @@ collection, so `free.remove(at); ...; free.add(at)` would fail though it is righ
 
 | | 0.3.0 | Now |
 |---|---|---|
-| Lines in `codec` | 8,752 | 6,900 |
-| Its largest cycle of classes | 24 or more | 2 |
-| Methods of `Handover` that it calls | over 25 | 5 |
+| Lines in `codec` | 8,752 | 6,971, and 320 that came from the sandbox |
+| Its largest cycle of classes | 38 | 2 |
+| Members of `Handover` that it uses | 34 | 6 |
 | Marks before an object | 8 | 2 |
 
 ## The price
@@ -70,7 +70,7 @@ Live entries and ranges of trees now fail, with the copy to make. So do sorts of
 - **No public call makes `reversed().subList(..)` from the list that it shows.** The proof by making it again caught that as a failure, as meant. It now uses the constructor.
 - **The entries of a read-only singleton map came back as a plain read-only set.** A sweep that prints the class of 281 collections and views, before and after travel, found it.
 - **Writing a value read it.** A value holds a plain list of what a job's own collection shows, for readers without the job. A list that counted its reads arrived with a higher count. A copy is now read instead.
-- **The test of poisoned constants had gone blind.** It tried the numbers below 40, and the JDK's own constants take the first 50. With 200 it showed
+- **The test of poisoned constants had gone blind.** It tried the numbers below 40, and the JDK's own constants take more than 50. With 200 it showed
   that a liar could name a static `int[][]` whose rows no store guards.
 
 ## What is left

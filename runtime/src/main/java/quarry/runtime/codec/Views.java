@@ -28,7 +28,7 @@ import quarry.runtime.sandbox.support.JdkViews;
  * as {@code subList 2 5}. The same call on the copy of what it shows gives a real view again.
  */
 final class Views {
-  static final String ENTRY_SET = "entrySet";
+  private static final String ENTRY_SET = "entrySet";
 
   private static final String REVERSED = "reversed";
   private static final Pattern REVERSE_VIEW = Pattern.compile(".*Reverse\\w*View(\\$Rand)?");
