@@ -1,6 +1,6 @@
 # Judging the sandbox by an oracle with its own `@PerTask`
 
-**Problem.** Once [static state froze](static-state.md), nearly every program of the old corpora failed at its first write. "Its plain value, or a failure at a line" was
+**Problem.** Once [static state froze](frozen-statics.md), nearly every program of the old corpora failed at its first write. "Its plain value, or a failure at a line" was
 then true of a sandbox that fails everything. And a marked program has no plain value: `@PerTask` changes what it means.
 
 ## The oracle
