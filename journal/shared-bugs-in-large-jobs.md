@@ -48,8 +48,8 @@ Over jobs of 4 to 30,000 peers and 1 to 100,000 task lengths, the worst of 236 c
 
 ## Disputes that fail a job
 
-With a fifth of the peers faulty, the jobs that still went wrong had failed as unrepeatable. I took that for an effect of the share, but worked it out for 2%: one dispute in 400,000 draws six who agree.
-If every task is faulty, 600 machines can each be in some 25 disputes before they are shunned, which gives 4%. From 768 peers on it now takes nine, which gives under 0.001%. Both are modelled.
+With a fifth of the peers faulty, the jobs that still went wrong had failed as unrepeatable. I took that for an effect of the share, but worked it out for 2%: one dispute in 350,000 draws six who agree.
+If every task is faulty, 600 machines can each be in some 25 disputes before they are shunned, which gives 4%. From 768 peers on it now takes nine, which gives 0.002%. Both are modelled.
 
 ## The two caps
 
@@ -57,3 +57,23 @@ Sources stop at 32,768 hosts, and proofs at 1,024 for one researcher. An outbrea
 So the caps now matter only for a bug that does not repeat on the same task.
 
 ## Simulated
+
+`RareBug` ran whole peers with tasks of 5 s, and far more faulty machines than 2%, so that a rate shows at all. Nobody sleeps in these runs. Nothing was simulated at 30,000 peers.
+Release 0.3.0 had 17 MiB of input. The new code had 2 MiB, which takes the same path, but for 100 of the second row's seeds with 17.
+
+| Peers, faulty, tasks, of which faulty | 0.3.0 | Its model | Now | Its model | All work over the sequential |
+|---|---|---|---|---|---|
+| 20, 3, 40, a tenth | not run | 4.9% | 12 of 400 | 2.1% | now 3.9 |
+| 20, 3, 40, a third | 13 of 200 | 8.4% | 0 of 400 | 0.5% | from 2.7 to 5.1 |
+| 100, 5, 100, half | 2 of 40 | 6.0% | 0 of 100 | 0.1% | from 2.8 to 6.5 |
+
+Each count is within chance of its model. **No job in which anyone was caught went wrong**, and 750 had an outbreak: all 12 are the floor. These jobs are two to four tasks long, so the redo is nearly the whole job,
+and a specimen and its panels weigh much.
+
+`OutbreakTest` has the false voters destroyed before the conviction, the conviction at 93% of the job, tasks of 2 to 150 s, and payloads. Tasks of ten minutes were run once by hand, before the wait was shortened.
+On real processes, `LargeJobOutbreakTest` has two agreeing liars among ten peers and an input of 20 MiB. The outbreak was proven 7 s after the first conviction, on a crowded machine, and the value was right.
+
+## Not covered
+
+The model takes draws to be uniform, and the bug to repeat on the same task. It leaves out liars who work beside the bug: a decoy in the same ten seconds hides a true specimen, and a peer that passes one on can spoil its unsigned bound on fuel.
+Two jobs that share one of the board's 128 places displace each other's specimens.

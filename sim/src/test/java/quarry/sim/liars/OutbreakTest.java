@@ -80,6 +80,16 @@ class OutbreakTest {
   }
 
   @Test
+  void tasksAndValuesThatTravelAsPayloadsGiveSpecimensToo() {
+    Cast.bloc(pair, Set.of(Lie.ALWAYS_WRONG), 15_000);
+    grid.start().newResearcher(0).shipping(LARGE).submit(JobSpec.of(Shape.BULKY, LEAVES, 2000), 1);
+
+    assertThat(grid.finish(400_000)).isTrue();
+    assertThat(grid.report("bulky").violations()).isEmpty();
+    assertThat(grid.world().log().count("checks_outbreaks")).isGreaterThanOrEqualTo(PEERS - 2);
+  }
+
+  @Test
   void aLoneLiarVoidsNothingAndMakesNoOutsiderFetchTheJob() {
     infect(pair.getFirst(), 2000);
     Order order = submit(2000);
