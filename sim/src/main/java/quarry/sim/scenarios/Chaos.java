@@ -1,5 +1,6 @@
 package quarry.sim.scenarios;
 
+import java.util.Optional;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -27,8 +28,8 @@ import quarry.sim.world.World;
  * A random grid, random jobs and random faults, all from the seed. The faults stay within what the
  * promises cover. Then the grid is healed, and every saved job must finish.
  *
- * <p>{@code chaos-all} adds every kind of lie, volunteers' strains, memory needs, resumed jobs and
- * keepers at their limits.
+ * <p>{@code chaos-all} adds every kind of lie, volunteers' strains, memory needs, resumed jobs,
+ * keepers at their limits, and a {@link Stranding}.
  */
 public final class Chaos {
   private static final List<Shape> SHAPES = Shape.DRAWN;
@@ -114,9 +115,15 @@ public final class Chaos {
     long healedMs = world.nowMs();
     grid.finish(HEALED_LIMIT_MS);
     long recoveryMs = world.nowMs() - healedMs;
+    Optional<Violation> stranded =
+        all && random.nextInt(3) == 0
+            ? new Stranding(grid, faults, random).play(settings.collusion())
+            : Optional.empty();
     world.runFor(AFTERMATH_MS);
     Report report = grid.report(all ? "chaos-all" : "chaos");
     report.put("finished_s_after_healing", recoveryMs / 1000.0);
+    report.add("not_final", grid.orders().stream().filter(Order::hasNotFinalOutcome).count());
+    stranded.ifPresent(report::broken);
     for (Order order : grid.orders()) {
       if (!order.isSaved()) {
         report.broken(new Violation(Violation.Kind.SHUT_OUT, order.toString(), "never saved"));
