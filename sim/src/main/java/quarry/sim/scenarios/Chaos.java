@@ -1,8 +1,8 @@
 package quarry.sim.scenarios;
 
-import java.util.Optional;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;

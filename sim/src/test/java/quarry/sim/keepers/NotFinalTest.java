@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -153,6 +154,23 @@ class NotFinalTest {
     assertThat(bench.status(job.id()).notFinal()).isNull();
 
     bench.assertAnswerIsNotFinal(job.id());
+  }
+
+  @ParameterizedTest(name = "{0} disks, hung: {1}")
+  @CsvSource({"4, false", "8, false", "4, true", "8, true"})
+  void keepersThatCannotWriteStillGiveIt(int bad, boolean hung) {
+    Bench bench = new Bench(1, 8).start();
+    Chain job = bench.save();
+    bench.world.runFor(2_000);
+    List<SimDisk> disks = bench.stations.stream().limit(bad).map(it -> it.machine.disk()).toList();
+    BiConsumer<SimDisk, Boolean> spoil = hung ? SimDisk::setHung : SimDisk::setFull;
+    disks.forEach(disk -> spoil.accept(disk, true));
+    bench.finish(job.id());
+    bench.world.runFor(70_000);
+    bench.assertAnswerIsNotFinal(job.id());
+
+    disks.forEach(disk -> spoil.accept(disk, false));
+    bench.assertAnswer(job.id());
   }
 
   @Test

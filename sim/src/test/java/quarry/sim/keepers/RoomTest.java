@@ -230,6 +230,27 @@ class RoomTest {
     assertThat(bench.stations).allMatch(it -> Chunks.read(it.machine.disk(), chunk) == null);
   }
 
+  @Test
+  void aValueForWhichNoQuorumHasRoomIsServedAsNotFinalAlsoAfterAPowerCut() {
+    Bench bench = new Bench(1, 8).start();
+    Chain job = bench.save();
+    List<Station> cramped = bench.keepersOf(job).subList(2, 8);
+    cramped.forEach(it -> setRoom(it, MB));
+    Content value = Content.synthetic(1, 3 * MB);
+    finish(bench, job, value);
+    assertThat(bench.notFinal(job.id()).payloads()).containsExactly(value.payload());
+
+    bench.outcomes.clear();
+    bench.stations.forEach(it -> it.machine.powerOff());
+    bench.stations.forEach(it -> it.machine.restart());
+    bench.assertAnswerIsNotFinal(job.id());
+    assertThat(read(bench, cramped.getFirst(), job, value))
+        .endsWith(value.chunks().toArray(ByteString[]::new));
+
+    cramped.forEach(it -> setRoom(it, 20 * MB));
+    assertThat(bench.end(job.id()).state()).isEqualTo(JobListing.State.DONE);
+  }
+
   private static List<ByteString> read(Bench bench, Station via, Chain job, Content value) {
     Client client = bench.laptop.client(List.of(via));
     List<ByteString> parts = new ArrayList<>();
