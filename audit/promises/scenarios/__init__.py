@@ -3,6 +3,12 @@
 from collections.abc import Callable
 
 from audit.promises.run import Run
+from audit.promises.scenarios.bad_disks import (
+    failed_reads,
+    hung_gateway,
+    unwritable,
+    unwritable_at_work,
+)
 from audit.promises.scenarios.clients import flood, manners, queued_retry
 from audit.promises.scenarios.clocks import clocks, wrong_date
 from audit.promises.scenarios.crashes import (
@@ -97,6 +103,7 @@ EXTRA += [
     all_restored,
 ]
 EXTRA += [evictions, cached_inputs, overfill, locked, roomless]
+EXTRA += [unwritable, unwritable_at_work, hung_gateway, failed_reads]
 EXTRA += [revoke, revoke_busy, revoke_researcher, renewal, new_contacts]
 EXTRA += [snoop, overflow, glutton, comb, rivals, heavy]
 EXTRA += [deepest, widest, graphs, bulk, slow_links, long_shared, true_bounds]

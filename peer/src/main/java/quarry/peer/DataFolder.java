@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import quarry.core.keepers.Keepers;
+import quarry.peer.client.FolderMemory;
 import quarry.peer.client.KnownPeers;
 import quarry.peer.client.Ticket;
 import quarry.peer.disk.FolderLock;
@@ -133,6 +134,7 @@ public final class DataFolder {
     for (String name :
         List.of(
             Ticket.FOLDER_NAME,
+            FolderMemory.FOLDER_NAME,
             Retries.FOLDER_NAME,
             PayloadFiles.FOLDER_NAME,
             Stamps.FOLDER_NAME)) {

@@ -7,7 +7,8 @@ import quarry.core.members.Member;
 /**
  * Which keepers of a committee this one finds lost. It counts ticks, not time, so that waking from
  * a sleep makes nobody look silent. A report of a death counts only once the keeper fails to
- * answer.
+ * answer. One that says that it cannot write is away too: it could say less by falling silent, so a
+ * liar gains nothing.
  */
 final class Attendance {
   private static final int ABSENT_AFTER_ASKS = 2;
@@ -23,6 +24,7 @@ final class Attendance {
   private final int[] awayTicks;
   private final long[] unstoredBytes;
   private final BitSet leaving = new BitSet();
+  private final BitSet unwritable = new BitSet();
   private final BitSet forGood = new BitSet();
   private final BitSet doubted = new BitSet();
 
@@ -48,6 +50,13 @@ final class Attendance {
 
   void noteForGood(int seat, boolean isForGood) {
     forGood.set(seat, isForGood);
+  }
+
+  /** Says whether that is news. */
+  boolean noteUnwritable(int seat, boolean isUnwritable) {
+    boolean isNews = unwritable.get(seat) != isUnwritable;
+    unwritable.set(seat, isUnwritable);
+    return isNews;
   }
 
   /** Has the keeper asked at the next tick. */
@@ -83,7 +92,18 @@ final class Attendance {
     return isLost(seat) && !(isGoing(seat) && unstoredBytes[seat] > 0);
   }
 
+  /** Whether it is lost only by its own word, and can still make a proposal. */
+  boolean stepsDown(int seat) {
+    return isLost(seat) && isReliedOn(seat) && !isSilent(seat);
+  }
+
+  /** Whether no receipt is to be expected of it. */
   boolean isAway(int seat) {
+    return isSilent(seat) || unwritable.get(seat);
+  }
+
+  /** One that cannot store a vote falls silent when it is due to cast one. */
+  boolean isSilent(int seat) {
     return committee.isVacant(seat)
         || unanswered[seat] >= (isListed(seat) ? SILENT_AFTER_ASKS : ABSENT_AFTER_ASKS);
   }
@@ -95,7 +115,7 @@ final class Attendance {
   /** Whether the seat still has a vote, and its keeper will not come back to cast it. */
   boolean isForsaken(int seat) {
     return !committee.isVacant(seat)
-        && isAway(seat)
+        && isSilent(seat)
         && (forGood.get(seat) || context.env().trust().isRevoked(keeper(seat)));
   }
 
@@ -140,7 +160,7 @@ final class Attendance {
     return askEveryone
         || doubted.get(seat)
         || unanswered[seat] > 0
-        || quietTicks[seat] >= ROLL_CALL_TICKS
+        || quietTicks[seat] >= (unwritable.get(seat) ? LOST_ROLL_CALL_TICKS : ROLL_CALL_TICKS)
         || !isListed(seat);
   }
 

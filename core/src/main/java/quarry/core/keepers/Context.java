@@ -24,7 +24,7 @@ import quarry.wire.Message;
 /** What the parts of a keeper share, and where things belong in the grid. */
 record Context(
     Env env,
-    WatchedDisk disk,
+    DiskHealth disk,
     Members members,
     BlobStore blobs,
     PayloadStore payloads,
@@ -57,11 +57,12 @@ record Context(
     return env.signer().sign(digest).getBytes();
   }
 
-  /** A keeper whose disk hangs misses its roll calls, so that the others stop waiting for it. */
+  /** Every stand says whether this keeper can write, so that the others stop waiting for it. */
   void send(PeerId to, KeepersMessage.Builder message) {
-    if (!message.hasStand() || !disk.isHung()) {
-      env.network().send(to, Message.newBuilder().setKeepers(message).build());
+    if (message.hasStand() && disk.isFailing()) {
+      message.getStandBuilder().setUnwritable(true);
     }
+    env.network().send(to, Message.newBuilder().setKeepers(message).build());
   }
 
   /** The peers that should keep jobs at this place, the best first. */

@@ -433,6 +433,7 @@ final class Custody implements Tenure.Holder {
     endTenure(chain.id());
     if (seated) {
       unseated.put(chain.id(), past);
+      watchDisk();
     } else {
       runs.stop(chain.id());
     }
@@ -480,6 +481,7 @@ final class Custody implements Tenure.Holder {
   private void seat(Chain chain, @Nullable Votes stored, boolean fresh) {
     Tenure tenure = new Tenure(context, store, vault, undecided, this, chain, stored, fresh);
     tenures.put(chain.id(), tenure);
+    watchDisk();
     context.env().monitor().gauge("keepers_seats", tenures.size());
     if (!ticking) {
       ticking = true;
@@ -493,6 +495,10 @@ final class Custody implements Tenure.Holder {
     for (Undecided.Waiting waiting : undecided.overdue(chain.id()).toList()) {
       unlessUnfit(chain.id(), () -> tenure.moveAgain(waiting.motion()));
     }
+  }
+
+  private void watchDisk() {
+    context.disk().watchWhile(() -> !tenures.isEmpty() || !unseated.isEmpty());
   }
 
   private void tick() {

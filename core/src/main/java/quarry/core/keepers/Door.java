@@ -17,7 +17,6 @@ import quarry.wire.KeepersMessage;
 final class Door {
   static final Busy DISK_FULL = busy(Busy.Cause.DISK_FULL, "the keepers' disks are full");
 
-  private static final String TEST_TABLE = "keeper_disk_test_1";
   private static final int MAX_WAITING = 4096;
 
   // Any member can call a job saved, so even saved work has bounds, far beyond the limits.
@@ -88,16 +87,28 @@ final class Door {
       context.send(from, KeepersMessage.newBuilder().setWilling(reply.setBusy(overload)));
       return;
     }
+    // Side by side, so that a slow disk is waited for once.
+    context.disk().confirm(_ -> {});
     testDisk(writable -> {
       if (writable) {
-        ByteString token = tokens.issue();
-        Hash digest = Statements.willing(probe.getPlace(), token);
-        reply.setToken(token).setSignature(context.sign(digest));
+        context.disk().confirm(sound -> answer(from, probe, sound));
       } else {
-        reply.setBusy(DISK_FULL);
+        answer(from, probe, false);
       }
-      context.send(from, KeepersMessage.newBuilder().setWilling(reply));
     });
+  }
+
+  private void answer(PeerId to, KeepersMessage.Probe probe, boolean writable) {
+    KeepersMessage.Willing.Builder reply =
+        KeepersMessage.Willing.newBuilder().setCall(probe.getCall());
+    if (writable) {
+      ByteString token = tokens.issue();
+      Hash digest = Statements.willing(probe.getPlace(), token);
+      reply.setToken(token).setSignature(context.sign(digest));
+    } else {
+      reply.setBusy(DISK_FULL);
+    }
+    context.send(to, KeepersMessage.newBuilder().setWilling(reply));
   }
 
   /**
@@ -110,9 +121,7 @@ final class Door {
     }
     waitingForDisk.add(writable);
     if (waitingForDisk.size() == 1) {
-      // The value changes, since a database may skip a write that changes nothing.
-      ByteString value = ByteString.copyFromUtf8("" + context.env().random().nextLong());
-      Disk.Change change = new Disk.Change(TEST_TABLE, ByteString.copyFromUtf8("test"), value);
+      Disk.Change change = DiskHealth.trialRow(context.env());
       context.env().disk().rehearse(List.of(change, tokens.naming()), this::tested);
     }
   }
@@ -160,7 +169,7 @@ final class Door {
 
   private void tested(boolean written) {
     boolean writable = written && context.env().disk().hasRoom();
-    if (written && !writable) {
+    if (!context.env().disk().hasRoom()) {
       context.blobs().emptyCache();
     }
     List<Consumer<Boolean>> waiting = List.copyOf(waitingForDisk);

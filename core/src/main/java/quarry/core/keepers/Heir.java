@@ -46,10 +46,27 @@ final class Heir {
     if (able && !entry.accepting && (!door.isLeaving() || custody.tenure(id) != null)) {
       entry.onTrial = false;
       entry.accepting = true;
-      custody.fetch(chain, proposer, result -> fetched(proposer, entry, chain, result));
-      watchPace(entry, chain, invite.getOnlyIfFast(), FIRST_PACE_MS);
+      Consumer<Boolean> begin = sound -> begin(proposer, invite, entry, chain, sound);
+      if (entry.keepsBlobs) {
+        begin.accept(true);
+      } else {
+        context.disk().confirm(begin);
+      }
     } else if (!able && !entry.keepsBlobs) {
       decline(chain);
+    }
+  }
+
+  private void begin(
+      PeerId proposer, KeepersMessage.Invite invite, Entry entry, Chain chain, boolean canWrite) {
+    if (canWrite && store.isLatest(entry)) {
+      custody.fetch(chain, proposer, result -> fetched(proposer, entry, chain, result));
+      watchPace(entry, chain, invite.getOnlyIfFast(), FIRST_PACE_MS);
+    } else {
+      entry.accepting = false;
+      if (!canWrite) {
+        decline(chain);
+      }
     }
   }
 

@@ -70,8 +70,7 @@ public final class Keepers {
       PayloadStore payloads,
       Roots roots,
       Limits limits) {
-    var disk = new WatchedDisk(env);
-    context = new Context(env.withDisk(disk), disk, members, blobs, payloads, roots);
+    context = new Context(env, new DiskHealth(env), members, blobs, payloads, roots);
     Tokens tokens = new Tokens(context);
     store = new Store(context, tokens);
     index = new Index(context);

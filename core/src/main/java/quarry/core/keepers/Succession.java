@@ -111,10 +111,10 @@ final class Succession {
     if (!lost.get(self)) {
       return self - lost.get(0, self).cardinality();
     }
-    return attendance.isGoing(self)
+    return attendance.stepsDown(self)
         ? size
             - lost.cardinality()
-            + (int) IntStream.range(0, self).filter(attendance::isGoing).count()
+            + (int) IntStream.range(0, self).filter(attendance::stepsDown).count()
         : NEVER;
   }
 
@@ -195,6 +195,13 @@ final class Succession {
     return committee.shape().fullSize() - attendance.away().cardinality();
   }
 
+  /** One that cannot write may be counted: perhaps only its payloads fail. */
+  private long mayVote() {
+    return IntStream.range(0, committee.shape().fullSize())
+        .filter(seat -> !attendance.isSilent(seat))
+        .count();
+  }
+
   /** Whether a hand-over that is short of receipts would still be better than none. */
   private boolean doesWithoutTheAbsent(boolean hasHeirs) {
     return awayTicks >= TICKS_FOR_THE_ABSENT
@@ -253,7 +260,7 @@ final class Succession {
         (!guests.isEmpty() || lost.stream().anyMatch(this::wouldVacateSpare))
             && present.size() + guests.size() >= committee.shape().withoutSpare().receipts();
     if (!(full || doesWithoutTheAbsent(!guests.isEmpty()))
-        || reachable() < committee.shape().quorum()) {
+        || mayVote() < committee.shape().quorum()) {
       return;
     }
     guests.addAll(present);

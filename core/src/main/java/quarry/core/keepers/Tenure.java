@@ -231,7 +231,7 @@ final class Tenure {
 
   /** Whether it cannot store its votes, and so casts none. */
   boolean isMute() {
-    return mute;
+    return mute || (writing && context.disk().isFailing());
   }
 
   /** Whether it has found no room for the job's value. */
@@ -251,7 +251,7 @@ final class Tenure {
   }
 
   private long voters() {
-    return voting.stream().filter(seat -> !attendance.isAway(seat)).count()
+    return voting.stream().filter(seat -> !attendance.isSilent(seat)).count()
         + (status() == Stand.Status.VOTING ? 1 : 0);
   }
 
@@ -329,6 +329,7 @@ final class Tenure {
     }
     attendance.heard(seat, stand.getLeaving(), stand.getUnstoredBytes());
     attendance.noteForGood(seat, stand.getForGood());
+    attendance.noteUnwritable(seat, stand.getUnwritable());
     if (stand.getLeaving() && !warned && started && motions.favourite() == null) {
       // After the stands that are on their way, since keepers often go together.
       warned = true;
@@ -372,6 +373,7 @@ final class Tenure {
     ticks++;
     crampedTicks = isCramped() ? crampedTicks + 1 : 0;
     attendance.heard(self, leaving, unstoredBytes());
+    tellOfDisk();
     boolean pending = agreement.isPending();
     // Until it has started there is nothing to hurry, once the first few asks have failed.
     boolean hurried =
@@ -401,6 +403,15 @@ final class Tenure {
     }
     advance();
     return (int) due.stream().filter(attendance::isListed).count();
+  }
+
+  /** In a stand that says nothing else, as the votes may not be on disk. */
+  private void tellOfDisk() {
+    if (attendance.noteUnwritable(self, context.disk().isFailing())) {
+      IntStream.range(0, question.size())
+          .filter(seat -> seat != self)
+          .forEach(seat -> send(seat, Stand.newBuilder().setStatus(Stand.Status.SAVING)));
+    }
   }
 
   private void parkIfCramped() {
@@ -531,7 +542,7 @@ final class Tenure {
     if (started) {
       int leader = agreement.awaitedLeader();
       if (leader >= 0
-          && (attendance.isAway(leader) || agreement.hasClosed(leader))
+          && (attendance.isSilent(leader) || agreement.hasClosed(leader))
           && agreement.isPending()) {
         agreement.close();
       }

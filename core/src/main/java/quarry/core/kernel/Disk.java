@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Named tables of keys and values that outlive the process. */
 public interface Disk {
+  /** A rehearsal asks for so much room, since a row that is only replaced needs none. */
+  long REHEARSED_BYTES = 64 << 10;
+
   /** Sees every write whose callback has reported success; it may not see later ones. */
   @Nullable ByteString get(String table, ByteString key);
 
@@ -28,7 +31,10 @@ public interface Disk {
     write(changes, done);
   }
 
-  /** A write that is reported as failed if a {@link #pledge} would fail now. It costs far less. */
+  /**
+   * A write that is reported as failed if a {@link #pledge} would fail now, or if the tables could
+   * not grow. It costs far less than a pledge.
+   */
   default void rehearse(List<Change> changes, Consumer<Boolean> done) {
     write(changes, done);
   }

@@ -21,7 +21,7 @@ public interface PayloadDisk {
     /** A worker has written it. This comes before the step's report. */
     void made(Payload payload);
 
-    /** Its file turned out to be damaged, and is gone. */
+    /** Its file is damaged, or cannot be read. One that can be again is {@link #made} anew. */
     void lost(Payload payload);
 
     void roomShrank();
@@ -57,6 +57,9 @@ public interface PayloadDisk {
 
   /** Does that now, and says whether all of them are whole and synced. */
   void syncNow(List<Payload> payloads, Consumer<Boolean> done);
+
+  /** Says whether a small new payload could be written and synced. It leaves nothing. */
+  void rehearse(Consumer<Boolean> done);
 
   /** Reads them whole, with no hurry. The listener hears of damaged ones before the callback. */
   void check(List<Payload> payloads, Runnable done);

@@ -5,10 +5,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -121,9 +119,7 @@ public final class FolderMemory implements Memory {
     if (!Presence.exists(fileOf(key), witness)) {
       return ByteString.EMPTY;
     }
-    try (InputStream in = Files.newInputStream(fileOf(key))) {
-      return ByteString.copyFrom(in.readNBytes(maxBytes));
-    }
+    return ByteString.copyFrom(PrivateFiles.readBytes(fileOf(key), maxBytes));
   }
 
   private Path fileOf(Hash key) {

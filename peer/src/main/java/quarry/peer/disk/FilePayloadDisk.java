@@ -68,6 +68,7 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
   private final ExecutorService chores = threads("quarry-payloads-chores", 1);
   private final ExecutorService checks = threads("quarry-payloads-check", 1);
   private final ExecutorService syncs = threads("quarry-payloads-sync", 1);
+  private final ExecutorService trials = threads("quarry-payloads-trial", 1);
   private final ExecutorService urgentSyncs = threads("quarry-payloads-keep", 4);
 
   private final AtomicBoolean rereading = new AtomicBoolean();
@@ -195,6 +196,24 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
   }
 
   @Override
+  public void rehearse(Consumer<Boolean> done) {
+    trials.execute(() -> {
+      boolean worked = takesAFile();
+      loop.execute(() -> done.accept(worked));
+    });
+  }
+
+  private boolean takesAFile() {
+    try {
+      files.tryWrite();
+      return true;
+    } catch (IOException e) {
+      monitor.event("disk_writes_failed", e.toString());
+      return false;
+    }
+  }
+
+  @Override
   public void check(List<Payload> payloads, Runnable done) {
     checks.execute(() -> {
       payloads.forEach(this::check);
@@ -254,7 +273,8 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
   @Override
   public void close() throws IOException {
     syncs.shutdownNow();
-    List.of(small, large, chores, checks, syncs, urgentSyncs).forEach(ExecutorService::close);
+    List.of(small, large, chores, checks, syncs, trials, urgentSyncs)
+        .forEach(ExecutorService::close);
     long startNanos = System.nanoTime();
     for (Payload payload : files.list()) {
       if (System.nanoTime() - startNanos < LAST_SYNC_NANOS) {

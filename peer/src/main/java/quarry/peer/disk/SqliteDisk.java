@@ -47,9 +47,6 @@ public final class SqliteDisk implements Disk, AutoCloseable {
 
   private static final long RESERVED_DRIVE_BYTES = 64 << 20;
 
-  /** A rehearsal asks for so much room, since a row that is only replaced needs none. */
-  private static final long REHEARSED_BYTES = 64 << 10;
-
   private static final int OPENINGS = 3;
   private static final Duration BETWEEN_OPENINGS = Duration.ofMillis(500);
   private static final long HUNG_READ_S = 15;

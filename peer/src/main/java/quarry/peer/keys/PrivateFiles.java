@@ -109,7 +109,7 @@ public final class PrivateFiles {
     // A pipe may wait for a person.
     byte[] bytes =
         kind.isRegularFile()
-            ? DiskWait.get(DiskWait.PATIENT, file, () -> readFile(file))
+            ? DiskWait.get(DiskWait.PATIENT, file, () -> readBytes(file, MAX_BYTES + 1))
             : readPipe(file);
     if (bytes.length > MAX_BYTES) {
       throw new Unintelligible(file + " is larger than 64 MB, so Quarry did not write it");
@@ -121,10 +121,11 @@ public final class PrivateFiles {
     return ByteOrderMark.strip(text);
   }
 
-  private static byte[] readFile(Path file) throws IOException {
+  /** The start of a file, or all of it. A read that ends early is no end of the file. */
+  public static byte[] readBytes(Path file, int maxBytes) throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
-      byte[] bytes = Channels.newInputStream(channel).readNBytes(MAX_BYTES + 1);
-      if (bytes.length < Math.min(channel.size(), MAX_BYTES)) {
+      byte[] bytes = Channels.newInputStream(channel).readNBytes(maxBytes);
+      if (bytes.length < Math.min(channel.size(), maxBytes)) {
         throw new EOFException("the disk gives only part of " + file);
       }
       return bytes;

@@ -106,6 +106,17 @@ class SqliteDiskTest {
   }
 
   @Test
+  void aRehearsalFailsAtTheLimitThoughItsRowFits() {
+    Change row = new Change("t", key(1), key(1));
+    assertThat(write(row).join()).isTrue();
+    disk.setQuotaBytes(1);
+    assertThat(write(row).join()).isTrue();
+    CompletableFuture<Boolean> rehearsed = new CompletableFuture<>();
+    loop.execute(() -> disk.rehearse(List.of(row), rehearsed::complete));
+    assertThat(rehearsed.join()).isFalse();
+  }
+
+  @Test
   void aFailureInsideSqliteReportsFalseAndLaterWritesWork() throws Exception {
     sql(
         "CREATE TRIGGER full BEFORE INSERT ON entries WHEN new.name = 'full'"

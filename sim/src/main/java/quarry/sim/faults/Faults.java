@@ -100,6 +100,16 @@ public final class Faults {
     repairAfter(forMs, () -> host.machine().disk().setFull(false));
   }
 
+  /** With {@link Long#MAX_VALUE}, not even {@link #heal} ends it. */
+  public void spoilDisk(Host host, DiskFault fault, long forMs) {
+    note(host, "has a disk that is " + fault + " for " + forMs + " ms");
+    SimDisk disk = host.machine().disk();
+    fault.set(disk, true);
+    if (forMs != Long.MAX_VALUE) {
+      repairAfter(forMs, () -> fault.set(disk, false));
+    }
+  }
+
   /** Its volunteer leaves it so many cores for a time. */
   public void withdrawCores(Host host, int left, long forMs) {
     note(host, "has " + left + " cores for " + forMs + " ms");

@@ -50,6 +50,8 @@ public final class RandomFaults {
 
   private static final List<Kind> KINDS = List.of(Kind.values());
 
+  private static final List<DiskFault> DISK_FAULTS = List.of(DiskFault.values());
+
   private final Grid grid;
   private final Faults faults;
   private final RandomGenerator random;
@@ -69,12 +71,52 @@ public final class RandomFaults {
   public void strain() {
     for (Host host : victims()) {
       long forMs = durationMs();
-      switch (random.nextInt(4)) {
+      switch (random.nextInt(7)) {
         case 0 -> faults.suspend(host, forMs);
         case 1 -> faults.withdrawCores(host, random.nextInt(host.slots()), forMs);
         case 2 -> faults.killWorkers(host, forMs);
+        case 3 -> faults.spoilDisk(host, diskFault(), forMs);
+        case 4 -> spoilDiskForGood(host);
+        case 5 -> spoilDisksBesideLosses();
         default -> faults.cramp(host, forMs);
       }
+    }
+  }
+
+  private DiskFault diskFault() {
+    return DISK_FAULTS.get(random.nextInt(DISK_FAULTS.size()));
+  }
+
+  /** It is a loss, though its peer runs on. As after any loss, a newcomer joins. */
+  private void spoilDiskForGood(Host host) {
+    if (++losses <= MAX_LOSSES) {
+      faults.spoilDisk(host, diskFault(), Long.MAX_VALUE);
+      grid.addHost(host.machine().campus()).start();
+    }
+  }
+
+  /** Two keepers of one job cannot write until the grid is healed, and two others vanish. */
+  private void spoilDisksBesideLosses() {
+    List<Order> saved = grid.orders().stream().filter(Order::isSaved).toList();
+    if (saved.isEmpty()) {
+      return;
+    }
+    List<PeerId> seated = saved.get(random.nextInt(saved.size())).chain().committee().peers();
+    List<Host> keepers =
+        grid.pick(4, host -> host.machine().isAwake() && seated.contains(host.machine().id()));
+    for (int i = 0; i < keepers.size(); i++) {
+      Host keeper = keepers.get(i);
+      if (i < 2) {
+        faults.spoilDisk(keeper, diskFault(), MONTH_MS);
+      } else {
+        faults.later(random.nextLong(30_000), () -> vanishIfAwake(keeper));
+      }
+    }
+  }
+
+  private void vanishIfAwake(Host host) {
+    if (host.machine().isAwake()) {
+      inject(Kind.VANISH, host);
     }
   }
 

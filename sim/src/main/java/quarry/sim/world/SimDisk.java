@@ -42,6 +42,9 @@ public final class SimDisk implements Disk {
   private boolean full;
   private boolean stampless;
   private boolean hung;
+  private boolean readOnly;
+  private boolean atLimit;
+  private long extraSyncUs;
   private long lineage;
   private long usedBytes;
   private long quotaBytes = NO_QUOTA;
@@ -83,7 +86,7 @@ public final class SimDisk implements Disk {
 
   @Override
   public void rehearse(List<Change> changes, Consumer<Boolean> done) {
-    pledge(changes, done);
+    pledge(changes, written -> done.accept(written && growthBytes() >= REHEARSED_BYTES));
   }
 
   /** While it has no inodes, pledges are stored and yet fail. */
@@ -93,7 +96,7 @@ public final class SimDisk implements Disk {
 
   @Override
   public boolean hasRoom() {
-    return !full && spareBytes() >= 0;
+    return !full && !atLimit && spareBytes() >= 0;
   }
 
   @Override
@@ -124,6 +127,28 @@ public final class SimDisk implements Disk {
   /** No write returns meanwhile. */
   public void setHung(boolean hung) {
     this.hung = hung;
+    payloads.setHung(hung);
+  }
+
+  /** Not even a deletion succeeds meanwhile, though there is room. */
+  public void setReadOnly(boolean readOnly) {
+    this.readOnly = readOnly;
+    payloads.setFull(readOnly);
+  }
+
+  /** Its owner has lowered the quota to what it holds. A row can still be replaced. */
+  public void setAtLimit(boolean atLimit) {
+    this.atLimit = atLimit;
+  }
+
+  private long growthBytes() {
+    return atLimit ? 0 : quotaBytes - usedBytes;
+  }
+
+  /** Each sync takes so much longer. */
+  public void setExtraSyncMs(long extraMs) {
+    extraSyncUs = extraMs * 1000;
+    payloads.setExtraSyncUs(extraSyncUs);
   }
 
   /** While it is full, only writes that just delete succeed. */
@@ -179,7 +204,7 @@ public final class SimDisk implements Disk {
       }
     }
     long delayUs = random.nextLong(MIN_SYNC_US, MAX_SYNC_US) + bytes / BYTES_PER_US;
-    machine.process().afterUs(delayUs, () -> sync(count));
+    machine.process().afterUs(delayUs + extraSyncUs, () -> sync(count));
   }
 
   private void sync(int count) {
@@ -199,12 +224,12 @@ public final class SimDisk implements Disk {
   }
 
   private boolean apply(List<Change> changes) {
-    if (full && changes.stream().anyMatch(change -> change.value() != null)) {
+    if (readOnly || (full && changes.stream().anyMatch(change -> change.value() != null))) {
       return false;
     }
     long growth =
         changes.stream().mapToLong(it -> size(it.value()) - size(get(it.table(), it.key()))).sum();
-    if (growth > 0 && growth > quotaBytes - usedBytes) {
+    if (growth > 0 && growth > growthBytes()) {
       return false;
     }
     for (Change change : changes) {

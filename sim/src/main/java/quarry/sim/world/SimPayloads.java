@@ -24,6 +24,7 @@ import quarry.wire.Payload;
 public final class SimPayloads implements PayloadDisk {
   public static final long ROOM_BYTES = 3L << 30;
   private static final long ACCESS_US = 100;
+  private static final long HUNG_POLL_US = 100_000;
   private static final long BYTES_PER_US = 1000;
   private static final long SYNC_BYTES_PER_US = 200;
 
@@ -72,6 +73,8 @@ public final class SimPayloads implements PayloadDisk {
   private @Nullable Listener listener;
   private long roomBytes = ROOM_BYTES;
   private boolean full;
+  private boolean hung;
+  private long extraSyncUs;
 
   SimPayloads(Machine machine) {
     this.machine = machine;
@@ -116,8 +119,18 @@ public final class SimPayloads implements PayloadDisk {
     }
   }
 
-  void setFull(boolean full) {
+  /** While it is, no payload is fetched, whatever the database does. */
+  public void setFull(boolean full) {
     this.full = full;
+  }
+
+  /** No write or sync returns meanwhile. */
+  public void setHung(boolean hung) {
+    this.hung = hung;
+  }
+
+  void setExtraSyncUs(long extraSyncUs) {
+    this.extraSyncUs = extraSyncUs;
   }
 
   void loseUnsynced() {
@@ -162,7 +175,7 @@ public final class SimPayloads implements PayloadDisk {
       return;
     }
     File draft = drafts.computeIfAbsent(payload, _ -> new File());
-    later(part.getSize(), () -> done.accept(store(part, bytes, draft)));
+    later(part.getSize(), () -> unlessHung(() -> done.accept(store(part, bytes, draft))));
   }
 
   private Written store(Part part, ByteString bytes, File draft) {
@@ -185,7 +198,7 @@ public final class SimPayloads implements PayloadDisk {
     File file = files.get(payload);
     if (file != null) {
       long delayUs = ACCESS_US + payload.getSize() / SYNC_BYTES_PER_US;
-      machine.process().afterUs(delayUs, () -> file.synced = true);
+      afterSync(delayUs, () -> file.synced = true);
     }
   }
 
@@ -193,17 +206,20 @@ public final class SimPayloads implements PayloadDisk {
   public void syncNow(List<Payload> payloads, Consumer<Boolean> done) {
     long delayUs =
         ACCESS_US + payloads.stream().mapToLong(Payload::getSize).sum() / SYNC_BYTES_PER_US;
-    machine
-        .process()
-        .afterUs(
-            delayUs,
-            () -> {
-              payloads.stream()
-                  .map(files::get)
-                  .filter(Objects::nonNull)
-                  .forEach(file -> file.synced = true);
-              done.accept(payloads.stream().allMatch(this::has));
-            });
+    afterSync(
+        delayUs,
+        () -> {
+          payloads.stream()
+              .map(files::get)
+              .filter(Objects::nonNull)
+              .forEach(file -> file.synced = true);
+          done.accept(payloads.stream().allMatch(this::has));
+        });
+  }
+
+  @Override
+  public void rehearse(Consumer<Boolean> done) {
+    afterSync(ACCESS_US, () -> done.accept(!full));
   }
 
   @Override
@@ -242,6 +258,18 @@ public final class SimPayloads implements PayloadDisk {
     drafts.remove(payload);
     file.writtenMs = machine.clocks.wallMs();
     files.put(payload, file);
+  }
+
+  private void afterSync(long delayUs, Runnable action) {
+    machine.process().afterUs(delayUs + extraSyncUs, () -> unlessHung(action));
+  }
+
+  private void unlessHung(Runnable action) {
+    if (hung) {
+      machine.process().afterUs(HUNG_POLL_US, () -> unlessHung(action));
+    } else {
+      action.run();
+    }
   }
 
   private void later(long bytes, Runnable action) {
