@@ -56,14 +56,14 @@ def outlive(run: Run, kinds: list[str]) -> None:
         for peer, kind in zip(bad, kinds, strict=True):
             spoil(peer, kind)
         alarmed = wait_for(lambda: all(map(is_alarmed, bad)), ALARM_S)
-        run.expect("P50", f"idle keepers that are {kinds} raise their alarms", alarmed, kinds)
+        run.expect("P52", f"idle keepers that are {kinds} raise their alarms", alarmed, kinds)
         time.sleep(REPLACED_S)
         destroy(run, lost)
-    run.expect_ends("P50", f"a job outlives disks that are {kinds}, and two losses", [job], 60)
+    run.expect_ends("P52", f"a job outlives disks that are {kinds}, and two losses", [job], 60)
     each(bad, Peer.mend_disk)
     run.resume(bad)
     back = wait_for(lambda: not any(map(is_alarmed, bad)), 70)
-    run.expect("P50", f"keepers that were {kinds} come back with their disks", back, kinds)
+    run.expect("P52", f"keepers that were {kinds} come back with their disks", back, kinds)
     replace(lost)
     wait_for(run.is_whole, 60)
 
@@ -109,7 +109,7 @@ def hung_gateway(run: Run) -> None:
         paused = host.get("/v1/machine/pause?seconds=1", {})[0]
         got = f"{reply} and {paused} in {run.now() - t0:.0f} s"
         met = reply == "busy" and paused == 504 and run.now() - t0 < 20
-        run.expect("P51", "a submission and a pause are answered in 10 s each", met, got)
+        run.expect("P53", "a submission and a pause are answered in 10 s each", met, got)
         host.mend_disk()
         time.sleep(2)
         run.save("tree", 10, 10, host).pending = False

@@ -40,6 +40,8 @@ import quarry.wire.VolunteerStatus;
 public final class Daemon implements AutoCloseable {
   private static final long HAND_OVER_SECONDS = 20;
 
+  private static final long EXIT_SECONDS = HAND_OVER_SECONDS + 15;
+
   /** Time for the last messages to leave. */
   private static final long LINGER_MS = 100;
 
@@ -182,7 +184,7 @@ public final class Daemon implements AutoCloseable {
    * whether it stopped only to open its database afresh, and should be started again.
    */
   public boolean runUntilStopped() {
-    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+    Runtime.getRuntime().addShutdownHook(new Thread(this::closeInTime));
     stopped.join();
     return stopWanted.getCount() > 0 && disk.needsReopening();
   }
@@ -192,6 +194,12 @@ public final class Daemon implements AutoCloseable {
   public void close() {
     stopWanted.countDown();
     stopped.join();
+  }
+
+  /** The process may exit with a write under way, but must not wait for ever for a hung disk. */
+  private void closeInTime() {
+    stopWanted.countDown();
+    stopped.copy().completeOnTimeout(false, EXIT_SECONDS, TimeUnit.SECONDS).join();
   }
 
   private void run() {
@@ -234,7 +242,7 @@ public final class Daemon implements AutoCloseable {
     volunteer.brokenDown(workers.breakdown());
     workerCores = workers.busyCores();
     workers.tick();
-    Volunteer.Offer next = volunteer.tick(hosted.connection(), hosted.trafficBytes());
+    Volunteer.Offer next = volunteer.tick(connection(), hosted.trafficBytes());
     VolunteerStatus status = volunteer.status();
     if (next.slots() != offer.slots()) {
       metrics.event("peer_slots_changed", next.slots() + " " + status.getPausedBecause());
@@ -272,6 +280,15 @@ public final class Daemon implements AutoCloseable {
       // Tried again at the next tick, so an event would fill the log.
       metrics.count("peer_file_writes_failed", 1);
     }
+  }
+
+  private VolunteerStatus.Connection connection() {
+    VolunteerStatus.Connection.Builder connection = hosted.connection().toBuilder();
+    if (metrics.gauges().getOrDefault(Keepers.DISK_FAILING, 0L) > 0) {
+      connection.addWarnings(
+          "It keeps no jobs, because its disk is full, over disk_mb, hung or failing. peer.log says which.");
+    }
+    return connection.build();
   }
 
   private void saveStatus() {

@@ -100,7 +100,7 @@ final class DiskHealth {
       return;
     }
     isFailing = !isFailing;
-    env.monitor().gauge("keepers_disk_failing", isFailing ? 1 : 0);
+    env.monitor().gauge(Keepers.DISK_FAILING, isFailing ? 1 : 0);
     if (isFailing) {
       String trouble = failing.isHung() ? "has not answered in 15 s" : "takes no writes";
       env.monitor()

@@ -31,6 +31,9 @@ public final class Keepers {
   /** The event of a {@link #leave} that stopped waiting for heirs. */
   public static final String NOT_HANDED_OVER = "keepers_not_handed_over";
 
+  /** The gauge that is 1 while this peer cannot write, and so gives its seats up. */
+  public static final String DISK_FAILING = "keepers_disk_failing";
+
   /** The table that has a row for each job or result that a peer keeps. */
   public static final String KEPT_TABLE = Store.NOTES;
 

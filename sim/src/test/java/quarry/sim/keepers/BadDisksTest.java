@@ -7,13 +7,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import quarry.core.keepers.Chain;
+import quarry.core.keepers.Keepers;
 import quarry.sim.faults.DiskFault;
 import quarry.sim.world.SimDisk;
 
 /** Keepers that run and answer, but cannot write. */
 class BadDisksTest {
-  private static final String FAILING = "keepers_disk_failing";
-
   @ParameterizedTest
   @EnumSource
   void idleOnesRaiseTheirAlarmsAndAreReplacedSoTwoMoreMayBeLost(DiskFault fault) {
@@ -24,7 +23,7 @@ class BadDisksTest {
     List<Station> bad = keepers.subList(0, 2);
     set(bad, fault, true);
     bench.world.runFor(20_000);
-    assertThat(bad).allMatch(it -> it.machine.monitor().value(FAILING) == 1);
+    assertThat(bad).allMatch(it -> it.machine.monitor().value(Keepers.DISK_FAILING) == 1);
     bench.world.runFor(10_000);
     assertThat(bench.keepersOf(bench.seated(job.id()))).doesNotContainAnyElementsOf(bad);
     keepers.subList(2, 4).forEach(it -> it.machine.powerOff());
@@ -81,7 +80,7 @@ class BadDisksTest {
     bench.world.runFor(120_000);
     set(bad, fault, false);
     bench.world.runFor(40_000);
-    assertThat(bad).allMatch(it -> it.machine.monitor().value(FAILING) == 0);
+    assertThat(bad).allMatch(it -> it.machine.monitor().value(Keepers.DISK_FAILING) == 0);
     keepers.subList(2, 5).forEach(it -> it.machine.powerOff());
     bench.finish(job.id());
     bench.assertAnswer(job.id());
