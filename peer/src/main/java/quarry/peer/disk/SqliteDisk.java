@@ -24,6 +24,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.kernel.Disk;
 import quarry.core.kernel.Monitor;
+import quarry.core.transport.DefaultCaps;
 import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
 
@@ -42,9 +43,7 @@ public final class SqliteDisk implements Disk, AutoCloseable {
   private static final long MAX_GROUP_BYTES = 4 << 20;
   private static final int CHANGE_OVERHEAD_BYTES = 64;
 
-  /** What is kept back for the votes and results of saved jobs: of the quota, and of the drive. */
-  private static final int RESERVED_PERCENT = 10;
-
+  /** What is kept back on the drive for the votes and results of saved jobs. */
   private static final long RESERVED_DRIVE_BYTES = 64 << 20;
 
   private static final int OPENINGS = 3;
@@ -187,7 +186,7 @@ public final class SqliteDisk implements Disk, AutoCloseable {
 
   /** What a cache may take of the quota. It shrinks as jobs are saved, and leaves the reserve. */
   public long spareBytes() {
-    return quotaBytes / 100 * (100 - RESERVED_PERCENT) - usedBytes;
+    return quotaBytes / 100 * (100 - DefaultCaps.RESERVED_DISK_PERCENT) - usedBytes;
   }
 
   @Override
