@@ -31,6 +31,9 @@ public final class Keepers {
   /** The event of a {@link #leave} that stopped waiting for heirs. */
   public static final String NOT_HANDED_OVER = "keepers_not_handed_over";
 
+  /** The gauge that is 1 while this peer cannot write, and so gives its seats up. */
+  public static final String DISK_FAILING = "keepers_disk_failing";
+
   /** The table that has a row for each job or result that a peer keeps. */
   public static final String KEPT_TABLE = Store.NOTES;
 
@@ -70,8 +73,7 @@ public final class Keepers {
       PayloadStore payloads,
       Roots roots,
       Limits limits) {
-    var disk = new WatchedDisk(env);
-    context = new Context(env.withDisk(disk), disk, members, blobs, payloads, roots);
+    context = new Context(env, new DiskHealth(env), members, blobs, payloads, roots);
     Tokens tokens = new Tokens(context);
     store = new Store(context, tokens);
     index = new Index(context);
