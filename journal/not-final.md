@@ -61,6 +61,16 @@ so the client asks others first. At f = 0 one member can sign a whole fact, so a
 So the state stays `running`, the outcome is under `not_final`, and a follower stops with status 3. The price is that a script which sat out a
 long outage now stops early. `result --final` and Python's `final=True` wait as before.
 
+## Checks
+
+| Run | Result |
+|---|---|
+| 600 simulated strandings on 3 to 21 peers, at f of 0 to 2, with every kind of lie on grids of 12 or more | 568 gave the outcome as not final and the rest ended first. No violation |
+| `chaos-all`, 14 peers, seeds 1 to 150 | no violation |
+| `audit.promises --peers 10 --no-load --seed 7 stranded` | no violation. After the survivors' restart, every peer gave every outcome within 48 s |
+
+Reading the code again found one bug that those missed: a stand-in that restarted with a discredited outcome never made it again.
+
 ## What is left
 
 A stranded job is still never final, keeps its seats, and counts against its researcher's limits. `LastFiveTest.andMakeItFinal` is the expected failure for that.

@@ -57,6 +57,9 @@ final class StandIn {
   void consider(Entry entry, Chain chain) {
     // Dropping a job ends its fetch without a callback.
     jobs.removeIf(id -> store.find(id) == null);
+    if (!has(entry.id)) {
+      undecided.dropDiscredited(chain.job());
+    }
     if (isWanted(entry, chain)
         && undecided.outcome(entry.id) == null
         && jobs.size() < MAX_JOBS

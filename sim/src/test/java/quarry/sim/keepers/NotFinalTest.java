@@ -123,15 +123,7 @@ class NotFinalTest {
   @Test
   void anHeirThatWasNeverSeatedStandsInForAllTheKeepers() {
     Bench bench = new Bench(1, 12).start();
-    Chain job = bench.save();
-    bench.world.runFor(2_000);
-    bench.world.network().filter((_, _, message) -> !message.getKeepers().hasAcceptance());
-    bench.keepersOf(job).getLast().machine.powerOff();
-    bench.world.runFor(12_000);
-    assertThat(bench.seated(job.id()).epoch()).isZero();
-    assertThat(bench.strangersTo(job)).anyMatch(it -> it.blobs.isKept(job.id()));
-    bench.keepersOf(job).forEach(it -> it.machine.powerOff());
-    bench.world.runFor(60_000);
+    Chain job = leaveOnlyAnHeir(bench);
 
     bench.finish(job.id());
     bench.assertAnswerIsNotFinal(job.id());
@@ -141,6 +133,33 @@ class NotFinalTest {
     bench.world.runFor(90_000);
     assertThat(bench.isRunning(job.id())).isFalse();
     assertThat(bench.stations).noneMatch(it -> it.blobs.isKept(job.id()));
+  }
+
+  @Test
+  void aStandInThatHasRestartedMakesADiscreditedOutcomeAgain() {
+    Bench bench = new Bench(1, 12).start();
+    Chain job = leaveOnlyAnHeir(bench);
+    bench.finish(job.id(), LIE);
+    assertThat(bench.notFinal(job.id()).outcome()).isEqualTo(LIE);
+    restartAll(bench);
+
+    bench.outcomes.put(job.id(), VALUE);
+    bench.discredited.add(LIE);
+    bench.world.runFor(60_000);
+    bench.assertAnswerIsNotFinal(job.id());
+  }
+
+  private static Chain leaveOnlyAnHeir(Bench bench) {
+    Chain job = bench.save();
+    bench.world.runFor(2_000);
+    bench.world.network().filter((_, _, message) -> !message.getKeepers().hasAcceptance());
+    bench.keepersOf(job).getLast().machine.powerOff();
+    bench.world.runFor(12_000);
+    assertThat(bench.seated(job.id()).epoch()).isZero();
+    assertThat(bench.strangersTo(job)).anyMatch(it -> it.blobs.isKept(job.id()));
+    bench.keepersOf(job).forEach(it -> it.machine.powerOff());
+    bench.world.runFor(60_000);
+    return job;
   }
 
   @Test
