@@ -44,7 +44,7 @@ import quarry.peer.keys.Profile;
  */
 @Timeout(120)
 @ParameterizedClass
-@CsvSource({"0.1.0, 25001", "0.2.0, 25002"})
+@CsvSource({"0.1.0, 25001", "0.2.0, 25002", "0.3.0, 25003"})
 class UpgradeTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
@@ -155,7 +155,7 @@ class UpgradeTest {
 
   @Test
   void aLargeValueThatIsStillOnTheGridIsDescribedByItsSize() throws IOException {
-    assumeThat(release).as("only this release left payloads").isEqualTo("0.2.0");
+    assumeThat(release).as("this release left no payloads").isNotEqualTo("0.1.0");
     assertThat(JobJson.result(client.status(client.resolve("large")).chain()))
         .containsKey("value_bytes")
         .doesNotContainKey("value");
