@@ -68,6 +68,7 @@ long outage now stops early. `result --final` and Python's `final=True` wait as 
 | 600 simulated strandings on 3 to 21 peers, at f of 0 to 2, with every kind of lie on grids of 12 or more | 568 gave the outcome as not final and the rest ended first. No violation |
 | `chaos-all`, 14 peers, seeds 1 to 150 | no violation |
 | `audit.promises --peers 10 --no-load --seed 7 stranded` | no violation. After the survivors' restart, every peer gave every outcome within 48 s |
+| the same on release 0.3.0 | none of four stranded jobs gave an outcome in 180 s, before or after the restart |
 
 Reading the code again found one bug that those missed: a stand-in that restarted with a discredited outcome never made it again.
 
