@@ -24,13 +24,15 @@ cannot make it for another seat.
 
 ## Figures
 
-| | Simulator, `BadDisksTest` | 0.3.0 |
-|---|---|---|
-| Alarm of an idle keeper | within 20 s for all eight kinds of fault | never |
-| Replaced | within 30 s | never |
-| A sync of 6 s, or a failure that lasts 0.5 s in every 3 | no alarm and no hand-over | the same |
+| Test | Result |
+|---|---|
+| `BadDisksTest`, eight kinds of fault on idle keepers | alarm within 20 s, replaced within 30 s |
+| The same, with a sync of 6 s, or a failure that lasts 0.5 s in every 3 | no alarm and no hand-over |
+| The promise check's `unwritable`, 12 real peers | all four jobs outlived two bad disks and then two losses, and ended 4 to 10 s later |
+| `chaos-all`, seeds 91000 to 91039 and 92000 to 92029, and 94200 to 94299 at 12 peers | 791 jobs, and no violation |
 
-**Cost.** A peer with a seat syncs twice in 4 s, however many seats it has. One with none writes nothing unasked, or once a minute while its alarm is up. An offer of a seat costs one more sync, beside the one that it had, and at most one in 5 s.
+**Cost.** A peer with a seat syncs twice in 4 s, however many seats it has. One with none writes nothing unasked, or once a minute while its alarm is up, so the alarm may outlast the fault by that long. An offer of a seat tries the disk at once. It costs one more sync, beside the one that it had, and at most one in 5 s.
 A disk that takes over 15 s for a sync loses its seats.
 
 **Storms.** `chaos-all` now gives peers each kind of bad disk for a while, gives one for good as one of its two losses, and spoils two keepers of a job before two others vanish.
+The storms mend the two disks when they heal the grid, so they look for harm, and `BadDisksTest` for a job that stays stranded.
