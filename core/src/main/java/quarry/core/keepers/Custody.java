@@ -110,6 +110,7 @@ final class Custody implements Tenure.Holder {
     vault.start();
     undecided.start();
     patrol.start();
+    watchDisk();
     context.blobs().keepOnly(this::needsBlobs);
     for (Entry entry : List.copyOf(store.entries().values())) {
       if (entry.chain != null && seatIn(entry.chain) >= 0) {
