@@ -31,7 +31,7 @@ ordinary part of the value, so labels keep it one object and the watch guards it
 
 **A tree keeps its shape,** as one character for each node: its depth and colour. The decoder builds the nodes in order and links them so,
 after checking the red-black rules, since the bytes may be a liar's. Refusing such comparators was the alternative, but a tolerance shows only
-for keys that are asked about later. A tree whose keys and order are the JDK's own sends no shape, so equal sets remain one shared task.
+for keys that are asked about later. In a shared task or a search's node, a tree of numbers or strings in their own order sends no shape, so equal sets remain one task.
 
 **A waiter holds all of a value, and a lambda all that it captures.** Of 13 jobs that were written from the manual, one now fails: a wavefront whose tiles
 overwrite their input row. It names the line, and one `clone()` gives the old value.
@@ -65,7 +65,7 @@ Live entries and ranges of trees now fail, with the copy to make. So do sorts of
 ## What failed on the way
 
 - **A sublist of a sublist was first rebuilt on the root list.** Adding through the inner one then made the outer one stale, where plain Java
-  grows it. Now it keeps up to 32 parents. In a shared task or a search's node it keeps none, or `list.subList(1, n).subList(1, m)` and
+  grows it. Now it keeps up to 32 parents. In a shared task or a search's node it keeps only one that travels too, or `list.subList(1, n).subList(1, m)` and
   `list.subList(2, n)` would be two tasks, and a table of suffixes would be exponential.
 - **No public call makes `reversed().subList(..)` from the list that it shows.** The proof by making it again caught that as a failure, as meant. It now uses the constructor.
 - **The entries of a read-only singleton map came back as a plain read-only set.** A sweep that prints the class of 281 collections and views, before and after travel, found it.
@@ -73,8 +73,22 @@ Live entries and ranges of trees now fail, with the copy to make. So do sorts of
 - **The test of poisoned constants had gone blind.** It tried the numbers below 40, and the JDK's own constants take more than 50. With 200 it showed
   that a liar could name a static `int[][]` whose rows no store guards.
 
+## What independent batches found
+
+Model-written programs aimed at these rules showed 21 silent differences in the first 105. Most had one cause, which the design had missed: **the codec itself ran the job's code.**
+
+| It ran | Now |
+|---|---|
+| `hashCode` and `equals`, to rebuild a table, with `@PerTask` fields that the task had not yet set | The task fails if they use such a field, if they throw, or if the table shrinks. Sending the stored hashes was ruled out, since those of arrays are addresses |
+| `size` and `subList` of a job's own list, to make a view again | A view of such a class fails |
+| its iterator, for the plain list in a value | If that throws, readers without the job get a text that says so, and tasks get the object. A frozen object of a plain class goes the same way |
+
+The rest were state that was left behind: a list's `modCount`, and the shape of a tree of numbers, which a probe of the job's own class can see. One was a write that
+the analysis of array stores missed, by `groupingBy` into an array that the job's map offered as an accumulator.
+
 ## What is left
 
 - A task may add a key to a shared tree and remove it again. Plain Java shows later tasks the new shape, and here they get the old one. Only a comparator
-  that breaks its contract can tell, and the answer is the same under every cut.
-- Where a sublist keeps no parents, a change of size through it makes an outer one throw `ConcurrentModificationException`.
+  that breaks its contract can tell, and the answer is the same under every cut. The same holds for a tree of numbers or strings in a shared task.
+- A `hashCode` that counts its calls sees the one made on arrival. Java leaves that number open.
+- Under `any`, a true task outweighs one that failed at or after a write, and nobody sees the write. To count that failure, every `any` would have to wait for all the tasks to the left of a true one.

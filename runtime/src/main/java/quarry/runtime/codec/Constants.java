@@ -3,6 +3,7 @@ package quarry.runtime.codec;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -36,6 +37,7 @@ final class Constants {
     IntStream.rangeClosed(0, 10).mapToObj(BigDecimal::valueOf).forEach(this::add);
     IntStream.rangeClosed(-16, 16).mapToObj(BigInteger::valueOf).forEach(this::add);
     frozen.forEach(this::add);
+    Stream.of(RoundingMode.values()).map(Enum::name).forEach(this::add);
   }
 
   private void add(@Nullable Object object) {

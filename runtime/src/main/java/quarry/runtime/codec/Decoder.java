@@ -3,8 +3,6 @@ package quarry.runtime.codec;
 import com.google.protobuf.UnsafeByteOperations;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
@@ -13,14 +11,17 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.api.CheckedTask;
 import quarry.api.SharedTask;
 import quarry.api.Witnessed;
 import quarry.model.Malformed;
+import quarry.runtime.sandbox.support.Meter;
+import quarry.runtime.sandbox.support.PerTaskState;
 
-/** Builds a job's own objects. The only job code that it runs hashes keys, and makes views. */
+/** Builds a job's own objects. The only job code that it runs hashes keys. */
 class Decoder extends Reader {
   private static final String WRONG_TYPE = "a value does not fit the job's classes";
 
@@ -35,6 +36,9 @@ class Decoder extends Reader {
   private int component;
   private boolean inCrate;
   private boolean isUntrusted;
+
+  /** Of the innermost face that is being read, which no task gets; or 0. */
+  private int faceDepth;
 
   /** The task's bytes have no labels, so each object that other tasks hold gets one here. */
   private boolean isKnownByContents;
@@ -179,10 +183,22 @@ class Decoder extends Reader {
   }
 
   @Override
+  @Nullable Object faced() {
+    int outer = faceDepth;
+    faceDepth = depth();
+    readParts();
+    faceDepth = outer;
+    return readParts();
+  }
+
+  @Override
   Object parts(Kind kind, List<@Nullable Object> parts) {
+    if (faceDepth == depth()) {
+      return parts;
+    }
     try {
       Malformed.unless(!isUntrusted || Presorted.isInOrder(kind, parts), Tag.NOT_CANONICAL);
-      return Parts.build(kind, parts);
+      return kind.isHashed() ? hashTable(kind, parts) : Parts.build(kind, parts);
     } catch (ArrayStoreException
         | ClassCastException
         | IllegalArgumentException
@@ -191,6 +207,51 @@ class Decoder extends Reader {
         | NullPointerException e) {
       throw new Malformed(WRONG_TYPE);
     }
+  }
+
+  /** Hashing is the only code of the job's that runs here, and must give the table that left. */
+  private Object hashTable(Kind kind, List<@Nullable Object> parts) {
+    int each = kind.partsPerElement();
+    boolean runsJobCode = false;
+    for (int i = 0; i < parts.size() && !runsJobCode; i += each) {
+      runsJobCode = mayHoldJobCode(parts.get(i));
+    }
+    if (runsJobCode) {
+      Meter.current().forgetPerTask();
+    }
+    Object table;
+    try {
+      table = Parts.build(kind, parts);
+    } catch (RuntimeException e) {
+      if (!runsJobCode || isUntrusted) {
+        throw e;
+      }
+      throw cannotHash(PerTaskState.isUsed() ? Hints.KEYS_USE_PER_TASK : Hints.KEYS_THROW);
+    }
+    int size = table instanceof Map<?, ?> map ? map.size() : ((Set<?>) table).size();
+    if (runsJobCode && PerTaskState.isUsed()) {
+      throw cannotHash(Hints.KEYS_USE_PER_TASK);
+    } else if (size * each != parts.size()) {
+      Malformed.unless(!isUntrusted, Tag.NOT_CANONICAL);
+      throw cannotHash(Hints.KEYS_HAVE_MERGED);
+    }
+    return table;
+  }
+
+  private static boolean mayHoldJobCode(@Nullable Object key) {
+    return key != null
+        && !Traits.isScalar(key)
+        && !(key instanceof String)
+        && (key.getClass().getClassLoader() != null
+            || key instanceof Optional
+            || Kinds.of(key) != null);
+  }
+
+  private TaskFailure cannotHash(String hint) {
+    return Hints.cannotTravel(
+        "a hash set or map",
+        holder == null ? run.place() : Names.ofComponent(holder, component),
+        hint);
   }
 
   @Override
@@ -224,16 +285,12 @@ class Decoder extends Reader {
 
   @Override
   Object set(List<@Nullable Object> elements) {
-    return new LinkedHashSet<>(elements);
+    return hashTable(Kind.LINKED_SET, elements);
   }
 
   @Override
   Object map(List<@Nullable Object> keysAndValues) {
-    Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
-    for (int i = 0; i < keysAndValues.size(); i += 2) {
-      map.put(keysAndValues.get(i), keysAndValues.get(i + 1));
-    }
-    return map;
+    return hashTable(Kind.LINKED_MAP, keysAndValues);
   }
 
   @Override
@@ -286,7 +343,7 @@ class Decoder extends Reader {
   Object compactRecord(int classIndex) {
     Malformed.unless(style == Style.TASK, WRONG_TYPE);
     Class<?> type = schema.classAt(classIndex);
-    if (isAtRoot()) {
+    if (depth() == 1) {
       isKnownByContents =
           SharedTask.class.isAssignableFrom(type) || CheckedTask.class.isAssignableFrom(type);
     }

@@ -32,6 +32,9 @@ import quarry.runtime.sandbox.support.JobRecord;
 
 /** Writes one value. Whatever it accepts, the {@link Decoder} can build again. */
 final class Encoder {
+  /** Each counts towards the limit on nesting, so a longer chain of sublists is cut. */
+  private static final int MAX_PARENTS = 32;
+
   private final Schema schema;
   private final Style style;
   private final RunState run;
@@ -55,6 +58,11 @@ final class Encoder {
 
   /** It writes the face of a copy, whose parts are copies already. */
   private boolean inCopy;
+
+  /** The whole value, and all that it holds, once that is needed. */
+  private @Nullable Object root;
+
+  private @Nullable Set<Object> reached;
 
   /** The innermost record and component, to tell the author where a bad value is. */
   private @Nullable JobType holder;
@@ -84,6 +92,7 @@ final class Encoder {
   }
 
   Parcel encode(@Nullable Object value) {
+    root = value;
     run.bulks.repeatedBytes = 0;
     write(value, Object.class);
     Parcel parcel = out.toParcel(value == null ? null : value.getClass());
@@ -93,7 +102,7 @@ final class Encoder {
 
   private void write(@Nullable Object value, Class<?> declared) {
     if (++depth > Sizes.MAX_DEPTH) {
-      throw TaskFailure.limit(Sizes.TOO_DEEP + place());
+      throw TaskFailure.limit(Sizes.TOO_DEEP + place() + Hints.FLATTEN);
     }
     switch (value) {
       case null -> out.tag(Tag.NULL, 0);
@@ -268,19 +277,42 @@ final class Encoder {
 
   private void parts(Object value) {
     Kind kind = Kinds.of(value);
-    if (kind == null || (kind == Kind.VIEW && !canBeMadeAgain(value))) {
+    if (kind == null && numbersConstants && schema.constants.contains(value)) {
+      noFace(value);
+      return;
+    } else if (kind == null || (kind == Kind.VIEW && !canBeMadeAgain(value))) {
       throw cannotTravel(stableName(value), Hints.insteadOf(value));
     } else if (style == Style.VALUE && needsFace(value)) {
       out.tag(Tag.FACED, 0);
-      boolean copies = !inCopy && Kinds.of(Views.bottom(value)) == Kind.OWN_COLLECTION;
+      boolean copies = !inCopy && kind == Kind.OWN_COLLECTION;
       inCopy |= copies;
       face(copies ? copyOf(value) : value);
       inCopy &= !copies;
       written.skip();
     }
-    List<@Nullable Object> nested =
-        kind == Kind.VIEW && !isKnownByContents() ? Views.partsWithinParent(value) : null;
-    parts(kind, value, nested != null ? nested : Parts.of(kind, value));
+    Object parent = kind == Kind.VIEW ? parentOf(value) : null;
+    List<@Nullable Object> parts =
+        parent == null ? Parts.of(kind, value) : Views.partsWithin(parent, value);
+    if ((kind == Kind.TREE_SET || kind == Kind.TREE_MAP)
+        && isKnownByContents()
+        && TreeShapes.isPlain(value)) {
+      parts.set(1, null);
+    }
+    parts(kind, value, parts);
+  }
+
+  /**
+   * The outer sublist that an inner one goes with: the next, or else the nearest that travels too.
+   */
+  private @Nullable Object parentOf(Object view) {
+    List<Object> parents = Views.parentsOf(view);
+    if (parents.isEmpty()) {
+      return null;
+    } else if (parents.size() <= MAX_PARENTS && !isKnownByContents()) {
+      return parents.getFirst();
+    }
+    reached = reached == null ? Reachable.from(root, schema.constants) : reached;
+    return parents.stream().filter(reached::contains).findFirst().orElse(null);
   }
 
   /** The bytes of a shared task or a search's node must not say by which way it was reached. */
@@ -305,7 +337,7 @@ final class Encoder {
     Object shown = Views.shownBy(view);
     return shown == null
         || Kinds.of(view) != Kind.VIEW
-        || (Views.callOf(view) != null && canBeMadeAgain(shown));
+        || (!Views.showsOwnClass(view) && Views.callOf(view) != null && canBeMadeAgain(shown));
   }
 
   @SuppressWarnings("EnumOrdinal") // Kinds are only ever added at the end.
@@ -329,10 +361,25 @@ final class Encoder {
   /** Writes the plain list or map that a reader without the job shows for the object. */
   private void face(Object value) {
     List<@Nullable Object> parts = new ArrayList<>();
-    Parts.addElements(value, parts);
+    try {
+      Parts.addElements(value, parts);
+    } catch (TaskFailure tooLarge) {
+      throw tooLarge;
+    } catch (RuntimeException ofTheJobsOwnCode) {
+      noFace(value);
+      return;
+    }
     parts.replaceAll(part ->
         isLiveEntry(part) ? new AbstractMap.SimpleImmutableEntry<>((Map.Entry<?, ?>) part) : part);
     parts(value instanceof Map ? Kind.LINKED_MAP : Kind.ARRAY_LIST, value, parts);
+  }
+
+  /** Tasks get the object itself. Only a reader without the job gets this text. */
+  private void noFace(Object value) {
+    parts(
+        Kind.TEXT,
+        value,
+        List.of("(" + Hints.objectOf(stableName(value)) + ", which has no plain form)"));
   }
 
   private void elements(Object whole, List<@Nullable Object> parts, Class<?> declared) {
@@ -500,7 +547,7 @@ final class Encoder {
   }
 
   private TaskFailure cannotTravel(String name, String hint) {
-    return TaskFailure.mistake("a " + name + place() + " cannot travel between machines: " + hint);
+    return Hints.cannotTravel(Hints.objectOf(name), place(), hint);
   }
 
   private String stableName(Object value) {
@@ -515,6 +562,11 @@ final class Encoder {
   private String stableName(Class<?> type) {
     if (schema.owns(type) || (Modifier.isPublic(type.getModifiers()) && !type.isHidden())) {
       return type.getName().startsWith("quarry.api.Form") ? "Step" : type.getName();
+    }
+    for (Class<?> known : List.of(List.class, Set.class, Map.class)) {
+      if (known.isAssignableFrom(type)) {
+        return known.getName();
+      }
     }
     Class<?>[] interfaces = type.getInterfaces();
     Class<?> parent = interfaces.length > 0 ? interfaces[0] : type.getSuperclass();

@@ -4,31 +4,69 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import quarry.runtime.sandbox.support.GuardedViews;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.BaseStream;
+import quarry.runtime.sandbox.support.JobClassLoader;
 
 /** Tells an author what to write in place of an object that cannot travel. */
 final class Hints {
   static final String WHAT_TRAVELS =
       "use records, lambdas, enums, arrays, the JDK's collections, optionals, strings and numbers";
 
+  static final String FLATTEN =
+      ": keep the parts in a list, and let them refer to each other by index";
+  static final String KEYS_USE_PER_TASK =
+      "the hashCode or equals of its keys uses a @PerTask field, which each task has anew: put that"
+          + " state in the keys, or mark only the fields that change and not their class";
+  static final String KEYS_THROW =
+      "the hashCode or equals of one of its keys now throws: take a key out before you change it";
+  static final String KEYS_HAVE_MERGED =
+      "two of its keys have become equal since they were added: take a key out before you change it";
+
   private Hints() {}
 
+  static TaskFailure cannotTravel(String what, String place, String hint) {
+    return TaskFailure.mistake(what + place + " cannot travel between machines: " + hint);
+  }
+
+  static String objectOf(String className) {
+    return "an object of the class " + className;
+  }
+
   static String insteadOf(Object object) {
-    boolean isOwn = GuardedViews.unwrap(object).getClass().getClassLoader() != null;
+    boolean isOwn = JobClassLoader.defined(object.getClass());
     if (object instanceof Iterator) {
       return "pass on the collection and an index, or a list of the elements that are left";
     } else if (object instanceof Map.Entry) {
       return (isOwn ? "" : "it is a part of its map, so ") + "pass on Map.Entry.copyOf(entry)";
     } else if (!(object instanceof Collection || object instanceof Map)) {
-      return WHAT_TRAVELS;
+      return insteadOfOther(object);
     } else if (isOwn) {
       return "copy it into one of the JDK's collections, or hold one in a record";
     } else if (Views.isRangeOfTree(object)) {
       return "it is a range of a sorted set or map, or a sorted set in reverse, so pass on a copy"
-          + " such as new TreeSet<>(range), or the whole and its bounds";
+          + " such as new %s<>(range), or the whole and its bounds"
+              .formatted(
+                  object instanceof Map
+                      ? "TreeMap"
+                      : object instanceof Set ? "TreeSet" : "ArrayList");
+    } else if (Views.showsOwnClass(object)) {
+      return "it is a view of a collection class of the job's own, so pass on that collection, or a copy of the view";
     }
     return "it is a view that cannot be made again"
         + (object instanceof List ? ", as when its list has changed in size" : "")
         + ", so pass on a copy, or make the view in the task that uses it";
+  }
+
+  private static String insteadOfOther(Object object) {
+    if (object instanceof RandomGenerator) {
+      return "pass on a seed, and make the generator in the task that uses it";
+    } else if (object instanceof BaseStream) {
+      return "pass on its toList() or toArray()";
+    } else if (JobClassLoader.defined(object.getClass())) {
+      return "make its class a record, or write a lambda in place of an anonymous class";
+    }
+    return WHAT_TRAVELS;
   }
 }

@@ -46,7 +46,10 @@ enum Kind {
   PRECISION(Layout.FIELDS, 0, false),
   COMPARATOR(Layout.FIELDS, 0, false),
 
-  /** A class of the job's, as for {@code new Comparator<>() {...}}: the class, then its fields. */
+  /**
+   * A class of the job's, as for {@code new Comparator<>() {...}}: the class, a list's count of
+   * changes, then its fields.
+   */
   OWN_COMPARATOR(Layout.FIELDS, 0, true),
   ATOMIC_BOOLEAN(Layout.FIELDS, 0, true),
   SOLUTION(Layout.FIELDS, 0, false),
@@ -138,6 +141,14 @@ enum Kind {
   /** Whether Java leaves the order of its elements open. */
   boolean isUnordered() {
     return this == HASH_SET || this == HASH_MAP || this == HEAP;
+  }
+
+  /** Whether building it hashes its elements or keys. */
+  boolean isHashed() {
+    return switch (this) {
+      case HASH_SET, LINKED_SET, NULL_FREE_SET, HASH_MAP, LINKED_MAP, NULL_FREE_MAP -> true;
+      default -> false;
+    };
   }
 
   /** How many parts make one element. */

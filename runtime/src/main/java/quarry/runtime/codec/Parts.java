@@ -1,8 +1,10 @@
 package quarry.runtime.codec;
 
+import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Array;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.AbstractList;
 import java.util.AbstractMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.api.BestMove;
 import quarry.api.Solution;
 import quarry.runtime.sandbox.support.HashTables;
+import quarry.runtime.sandbox.support.JdkFields;
 import quarry.runtime.sandbox.support.JobFields;
 import quarry.runtime.sandbox.support.Ordered;
 
@@ -47,6 +50,12 @@ import quarry.runtime.sandbox.support.Ordered;
   "NullAway" // A job's values may be null.
 })
 final class Parts {
+  /** Among the parts of an object of the job's own class. */
+  static final int FIRST_FIELD = 2;
+
+  private static final MethodHandle CHANGES = JdkFields.getter(AbstractList.class, "modCount");
+  private static final MethodHandle SET_CHANGES = JdkFields.setter(AbstractList.class, "modCount");
+
   private Parts() {}
 
   static List<@Nullable Object> of(Kind kind, Object object) {
@@ -107,6 +116,7 @@ final class Parts {
     return switch (kind) {
       case OWN_COMPARATOR, OWN_COLLECTION -> {
         List<Object> parts = new ArrayList<>(JobFields.fieldValues(object));
+        parts.addFirst(object instanceof AbstractList ? JdkFields.read(CHANGES, object) : 0);
         parts.addFirst(tokenOf(object.getClass()));
         yield parts;
       }
@@ -201,8 +211,13 @@ final class Parts {
   private static Object other(Kind kind, List<Object> parts) {
     Object first = parts.getFirst();
     return switch (kind) {
-      case OWN_COMPARATOR, OWN_COLLECTION ->
-          JobFields.objectOf(classOf(first), parts.subList(1, parts.size()));
+      case OWN_COMPARATOR, OWN_COLLECTION -> {
+        Object own = JobFields.objectOf(classOf(first), parts.subList(FIRST_FIELD, parts.size()));
+        if (own instanceof AbstractList) {
+          JdkFields.write(SET_CHANGES, own, (Integer) parts.get(1));
+        }
+        yield own;
+      }
       case WRAPPER -> Wrappers.build(parts);
       case VIEW -> Views.make((String) first, parts.get(1));
       case ARRAY_VIEW -> Ordered.asList((Object[]) first);

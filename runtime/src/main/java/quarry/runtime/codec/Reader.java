@@ -151,9 +151,9 @@ abstract class Reader {
     return value;
   }
 
-  /** Whether what is being read is the whole value. */
-  final boolean isAtRoot() {
-    return depth == 1;
+  /** How many values are being read, the outermost included. */
+  final int depth() {
+    return depth;
   }
 
   private boolean startsSlot(byte tag) {

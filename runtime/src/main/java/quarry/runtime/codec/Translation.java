@@ -152,8 +152,8 @@ public record Translation(Version from, Version to) {
           Stream.of(names, oldNames).allMatch(it -> Set.copyOf(it).size() == it.size()),
           "the fields of " + type.getName() + " have changed, and one hides another");
       List<@Nullable Object> matched =
-          byName(type.getName(), names, oldNames, parts.subList(1, parts.size()));
-      matched.addFirst(parts.getFirst());
+          byName(type.getName(), names, oldNames, parts.subList(Parts.FIRST_FIELD, parts.size()));
+      matched.addAll(0, parts.subList(0, Parts.FIRST_FIELD));
       return matched;
     }
 
@@ -178,6 +178,11 @@ public record Translation(Version from, Version to) {
         return null;
       }
       Object old = from.codec.schema.constants.at(number);
+      Malformed.unless(
+          !(contents instanceof StringBuilder),
+          "the task holds a static "
+              + Names.ofClass(old.getClass())
+              + ", which cannot be compared with the mended job's");
       List<Object> alike = constantsLike(contents, to.codec);
       List<Object> rivals = constantsLike(old, from.codec);
       String field = from.codec.schema.handover.fieldOf(old);

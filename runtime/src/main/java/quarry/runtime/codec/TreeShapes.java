@@ -1,10 +1,11 @@
 package quarry.runtime.codec;
 
 import java.lang.invoke.MethodHandle;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -41,13 +42,21 @@ final class TreeShapes {
     this.shape = shape;
   }
 
-  /** Null if only the JDK's code compares the keys: then equal trees have equal bytes. */
-  static @Nullable String of(Object tree) {
+  /** Whether its keys and its order are the JDK's, and no key can change. */
+  static boolean isPlain(Object tree) {
     TreeMap<?, ?> map = mapOf(tree);
     Comparator<?> order = map.comparator();
-    if ((order == null || Orders.isSingleton(order)) && areTheJdks(map.keySet())) {
-      return null;
-    }
+    return (order == null || Orders.isSingleton(order))
+        && map.keySet().stream()
+            .allMatch(key ->
+                Traits.isScalar(key)
+                    || key instanceof String
+                    || key instanceof BigInteger
+                    || key instanceof BigDecimal);
+  }
+
+  static String of(Object tree) {
+    TreeMap<?, ?> map = mapOf(tree);
     StringBuilder shape = new StringBuilder(map.size());
     for (Object node : nodesOf(map)) {
       int code = (boolean) JdkFields.read(IS_BLACK, node) ? 1 : 0;
@@ -58,12 +67,6 @@ final class TreeShapes {
     }
     // A new object even if it is empty, since the empty literal is a constant.
     return new String(shape.toString());
-  }
-
-  private static boolean areTheJdks(Set<?> keys) {
-    return keys.stream()
-        .allMatch(
-            key -> key instanceof Enum || (key != null && key.getClass().getClassLoader() == null));
   }
 
   private static TreeMap<?, ?> mapOf(Object tree) {

@@ -18,10 +18,12 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.support.GuardedViews;
 import quarry.runtime.sandbox.support.JdkFields;
 import quarry.runtime.sandbox.support.JdkViews;
+import quarry.runtime.sandbox.support.JobClassLoader;
 
 /**
  * Takes one of the JDK's views apart, into what it shows and the call that makes it of that, such
@@ -45,9 +47,6 @@ final class Views {
   private static final MethodHandle IS_MODIFIABLE = JdkFields.getter(REVERSED_LIST, "modifiable");
   private static final MethodHandle NEW_REVERSED_LIST =
       JdkFields.makerOf(REVERSED_LIST).asType(MethodType.methodType(Object.class, Object.class));
-
-  /** Each level counts towards the limit on nesting, so a longer chain of sublists is cut. */
-  private static final int MAX_PARENTS = 32;
 
   @SuppressWarnings("JdkObsolete") // Jobs may use it.
   private static final List<Object> SUB_LISTS =
@@ -81,6 +80,11 @@ final class Views {
   static Object bottom(Object object) {
     Object shown = shownBy(object);
     return shown == null ? object : bottom(shown);
+  }
+
+  /** Whether making or reading the view would run the job's code. */
+  static boolean showsOwnClass(Object view) {
+    return JobClassLoader.defined(bottom(view).getClass());
   }
 
   /** Whether it is or shows a {@code subMap}, a {@code descendingSet} or the like. */
@@ -143,24 +147,20 @@ final class Views {
     return getter == null ? null : JdkFields.read(getter, view);
   }
 
-  /**
-   * For a sublist of a sublist, the call and the outer one, which grows and shrinks with it. Null
-   * for any other view.
-   */
-  static @Nullable List<@Nullable Object> partsWithinParent(Object view) {
-    int parents = 0;
-    for (Object up = read(PARENTS, view);
-        up != null && parents <= MAX_PARENTS;
-        up = read(PARENTS, up)) {
-      parents++;
-    }
-    Object parent = read(PARENTS, view);
-    return parent != null
-            && parents <= MAX_PARENTS
-            && read(OFFSETS, view) instanceof Integer inner
-            && read(OFFSETS, parent) instanceof Integer outer
-        ? Arrays.asList(subList(inner - outer, view), parent)
-        : null;
+  /** The sublists that a sublist lies within, and that grow and shrink with it, innermost first. */
+  static List<Object> parentsOf(Object view) {
+    return Stream.iterate(
+            read(PARENTS, view), Objects::nonNull, up -> read(PARENTS, Objects.requireNonNull(up)))
+        .map(Objects::requireNonNull)
+        .toList();
+  }
+
+  /** The parts of a sublist, as a view of one of its parents. */
+  static List<@Nullable Object> partsWithin(Object parent, Object view) {
+    int from =
+        (int) Objects.requireNonNull(read(OFFSETS, view))
+            - (int) Objects.requireNonNull(read(OFFSETS, parent));
+    return Arrays.asList(subList(from, view), parent);
   }
 
   /** Throws one of the JDK's exceptions if the call does not fit. */

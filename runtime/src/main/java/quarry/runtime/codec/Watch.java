@@ -40,15 +40,23 @@ final class Watch {
       if (!matches(one.state, one.object, equivalence)) {
         throw TaskFailure.mistake(
             "a task changes "
-                + (Kinds.of(one.object) == Kind.OWN_COMPARATOR
-                    ? "a comparator"
-                    : "an array or collection")
+                + nameOf(one.object)
                 + Names.ofComponent(one.holder, one.component)
                 + " that another task holds too, and that task would not see the change: change a"
                 + " copy of it, and return the data as the task's value. A view holds its whole"
                 + " collection, a lambda all that it captures, and a waiter all of a slot's value");
       }
     }
+  }
+
+  private static String nameOf(Object object) {
+    return switch (Kinds.of(object)) {
+      case OWN_COMPARATOR -> "a comparator";
+      case ATOMIC_BOOLEAN, ATOMIC_INT, ATOMIC_LONG, ATOMIC_REFERENCE -> "an atomic variable";
+      case TEXT -> "a StringBuilder";
+      case ENTRY -> "an entry";
+      case null, default -> "an array or collection";
+    };
   }
 
   /** Two copies of one object differ only if it was changed between the making of two tasks. */

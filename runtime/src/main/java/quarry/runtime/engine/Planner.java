@@ -370,7 +370,11 @@ final class Planner {
       throw TaskFailure.mistake(
           code == null
               ? "a task or a continuation is null"
-              : "a task or a continuation cannot travel unless it is a record or a lambda");
+              : "a task or a continuation"
+                  + taskCodec.place()
+                  + " cannot travel unless it is a record or a lambda, and "
+                  + code.getClass().getName()
+                  + " is a plain class");
     }
     boolean isShared = codec.hasSharedTasks && code instanceof SharedTask;
     int size = codec.comparesObjects && !isShared ? -1 : codec.smallBytes(code, Style.TASK);

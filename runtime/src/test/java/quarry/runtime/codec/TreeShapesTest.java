@@ -37,11 +37,6 @@ class TreeShapesTest {
     boolean _ = key < 0 ? tree.remove(-key) : tree.add(key);
   }
 
-  @Example
-  void aTreeThatOnlyTheJdkComparesHasNoShape() {
-    assertThat(TreeShapes.of(new TreeSet<>(List.of("a", "b", "c")))).isNull();
-  }
-
   /** In turn: too short, two roots, a red root, uneven paths, red below red, and a chain. */
   @Example
   void aShapeThatNoRedBlackTreeHasIsRefused() {

@@ -53,8 +53,8 @@ class EngineTest {
           unfilled    | mistake | slot "total" is never filled
           twice       | mistake | slot "total" is filled twice
           cycle       | mistake | slot "total" waits for itself
-          capture     | mistake | a java.util.Random (captured by the lambda at Cases.java:35) cannot travel
-          captureSlot | mistake | a quarry.api.Slot (captured by the lambda at Cases.java:37) cannot travel
+          capture     | mistake | java.util.Random (captured by the lambda at Cases.java:35) cannot travel between machines: pass on a seed
+          captureSlot | mistake | quarry.api.Slot (captured by the lambda at Cases.java:37) cannot travel
           ownList     | mistake | Cases$Digits (in Numeral.digits at Cases.java:91) cannot travel between machines: copy it into
           null        | mistake | a step is null
           noInput     | mistake | no input named "data.csv"

@@ -45,7 +45,7 @@ class ReadableResultTest {
                 public Integer get(int i) { return i * i; }
                 public int size() { return 3; }
               };
-              return List.of(Collections.unmodifiableMap(map), map.keySet(), map.entrySet(), own, own.subList(1, 3));
+              return List.of(Collections.unmodifiableMap(map), map.keySet(), map.entrySet(), own, new ArrayList<>(own).subList(1, 3));
             }
             default -> throw new IllegalArgumentException(shape);
           }

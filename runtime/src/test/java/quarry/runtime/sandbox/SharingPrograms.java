@@ -63,6 +63,7 @@ final class SharingPrograms implements Programs {
             case int[] cells -> new Cells(cells);
             case Integer[] array -> Arrays.asList(array);
             case Pair pair -> k % 2 == 0 ? pair.a : pair.b;
+            case Cells cells when k < 7 -> Collections.unmodifiableCollection(cells);
             case Vector<?> vector when k < 7 -> vector.reversed().reversed();
             case List<?> list -> k == 0 ? list.reversed() : k == 1 ? Collections.unmodifiableList(list)
                 : k == 2 ? Collections.unmodifiableCollection(list) : list.subList(k % 2 * list.size() / 2, (k % 2 + 1) * list.size() / 2);

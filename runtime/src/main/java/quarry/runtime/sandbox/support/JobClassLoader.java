@@ -18,7 +18,7 @@ public final class JobClassLoader extends ClassLoader {
   }
 
   /** Whether the class belongs to a job. An array class does not. */
-  static boolean defined(@Nullable Class<?> type) {
+  public static boolean defined(@Nullable Class<?> type) {
     return type != null && type.getClassLoader() instanceof JobClassLoader && !type.isArray();
   }
 

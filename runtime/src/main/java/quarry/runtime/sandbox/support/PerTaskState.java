@@ -41,6 +41,12 @@ public final class PerTaskState {
     return meter.perTask;
   }
 
+  /** Whether any marked field has been used since {@link Meter#forgetPerTask}. */
+  public static boolean isUsed() {
+    PerTaskState state = Meter.current().perTask;
+    return state != null && state.holders.length > 0;
+  }
+
   void setHolder(int index, @Nullable Object holder) {
     if (index >= holders.length) {
       holders = Arrays.copyOf(holders, index + 1);
