@@ -36,3 +36,6 @@ A disk that takes over 15 s for a sync loses its seats.
 
 **Storms.** `chaos-all` now gives peers each kind of bad disk for a while, gives one for good as one of its two losses, and spoils two keepers of a job before two others vanish.
 The storms mend the two disks when they heal the grid, so they look for harm, and `BadDisksTest` for a job that stays stranded.
+
+**Open.** The one run of `unwritable_at_work` (seed 4712) failed. Two long jobs had not ended in time, and three submissions took 12 to 19 s. Both jobs were still making progress, and the one whose status I read in full had all eight keepers.
+Its four cores were 100% busy throughout, with a simulator sweep and other programs, so starved workers are the likely cause. That is not shown: it needs a run on quiet cores.
