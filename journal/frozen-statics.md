@@ -38,7 +38,9 @@ anything else, such as a generator, fails when it is read. No stop can be caught
 | an exception, a builder, a buffer, an atomic, a `Slot` | cannot be frozen |
 | a hash code that is given on first use, the constants that the JDK keeps of an enum | settled at load |
 | a lambda that captures nothing | has no state |
-| another class's initialiser, a call of a join's function, a visit of a search, the root's constructor | each starts with no `@PerTask` state |
+| a comparator, function or collector of the JDK's | its real fields are walked |
+| a `@PerTask` field in the initialiser of an unmarked class | refused, but for the reviewed caches |
+| a call of a join's function, a visit of a search, the root's constructor | each starts with no `@PerTask` state |
 
 Fuel cannot depend on history, since every class is initialised at load, and a task pays for each holder that it makes.
 
@@ -61,6 +63,12 @@ A marked class starts where the JVM would start it, at a `new` or a static call 
 - **"Libraries need their cycles."** Two programs of the corpora kept a cycle in a second package of their own, and gave 10 for 11. Cycles now pass only in the reviewed libraries.
 - **"Marked initialisers may form a cycle, as each task is like a fresh JVM."** A task that arrives as a lambda can enter the cycle at another class than plain Java does. They fail like any other.
 - **"All arrays may print alike."** A marked memo whose key held an array's text took all arrays for one. Each now has its own number within a task. The hash code stays constant, because a table can outlast a task.
+- **"Another class's initialiser can count as a task."** It is well defined, and the oracle agreed. But an independent tester (a model) followed the failure's advice on a textbook enum that registers its constants in a holder's map,
+  and every lookup then gave null. Nothing at run time tells a registry from a memo, so such an initialiser is refused, and told to mark its own class too. That costs three programs of the old corpora their marked value.
+  All three use the state from an enum, which cannot be marked.
+- **"A composed comparator holds only its arguments."** `nullsFirst(own).reversed()` keeps what the job's `reversed` returned, and tasks shared a counter in it. The walk now reads the real fields, which also removed a tag from the allow-list.
+- **"Freezing runs no job code."** A read-only wrapper asks the job's map for its views. That code could assign a static, or change an object that the walk had passed. Assignments now end before the walk, which repeats until it has run no job code.
+- **"Each use of an enum is an instruction."** `EnumSet.allOf` gets the constants by reflection and keeps them, which hid a cycle. An enum's `values` and its class literal are checked too.
 - A static empty array is left out of the frozen set. Otherwise `list.toArray(NONE)` would count as a write.
 
 ## Numbers

@@ -5,14 +5,18 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.classes.Callees;
 import quarry.runtime.sandbox.classes.Checker;
+import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.JobClasses;
 import quarry.runtime.sandbox.classes.PerTaskFields;
 import quarry.runtime.sandbox.classes.Reach;
 import quarry.runtime.sandbox.classes.Refusal;
+import quarry.runtime.sandbox.classes.ReviewedLibraries;
 import quarry.runtime.sandbox.classes.UnpackedJar;
 import quarry.runtime.sandbox.rewrite.ClassRewriter;
 import quarry.runtime.sandbox.support.EnumHashes;
@@ -99,7 +103,7 @@ final class Loading {
     String main = classes.mainClass();
     Class<?> mainClass = loader.loadClass(main.replace('/', '.'));
     var frozen = new Frozen(name -> UnpackedJar.isAuthors(name.replace('.', '/'), main));
-    var initialisers = new Initialisers(frozen);
+    var initialisers = new Initialisers(frozen, withReviewedCaches(reach));
     Meter meter = Meter.install(frozen, initialisers, this::allowanceSpent, _ -> {});
     checkpoint.run();
     List<Class<?>> order = new ArrayList<>(loaded);
@@ -109,6 +113,13 @@ final class Loading {
     }
     loaded.removeIf(type -> type.getName().endsWith(PerTaskFields.HOLDER_SUFFIX));
     return new JobCode(mainClass, loaded, frozen, new Handover(reach, rewriter.statics, frozen));
+  }
+
+  private Set<String> withReviewedCaches(Reach reach) {
+    return reach.present().stream()
+        .filter(type -> ReviewedLibraries.include(type, classes) && !type.perTask.isWholeClass())
+        .map(JobClass::displayName)
+        .collect(Collectors.toSet());
   }
 
   /** False if a library's initialiser failed. */
@@ -125,7 +136,7 @@ final class Loading {
         String failed = initialisers.abandon();
         // Classes that need one which failed fail too, and get their turn in the next round.
         if (!(e instanceof NoClassDefFoundError && uninitialised.size() > failedBefore)) {
-          leaveOut(failed, e);
+          leaveOut(failed, meter.causeOf(e) instanceof StepStopped stop ? stop : e);
         }
         fuelLeft -= meter.used();
         meter.begin(Math.min(fuelLeft, CHECKPOINT_FUEL));

@@ -135,10 +135,16 @@ final class OracleLoader extends ClassLoader {
         .filter(it ->
             isMarked(it)
                 && (it.thisClass().equals(type.thisClass())
-                    || !it.flags().has(AccessFlag.INTERFACE)))
+                    || !it.flags().has(AccessFlag.INTERFACE)
+                    || (!type.flags().has(AccessFlag.INTERFACE) && hasDefaultMethod(it))))
         .toList()
         .reversed()
         .forEach(it -> code.ldc(nameOf(it)).invokestatic(STATICS, "initialise", OF_NAME));
+  }
+
+  private static boolean hasDefaultMethod(ClassModel type) {
+    return type.methods().stream()
+        .anyMatch(it -> it.code().isPresent() && !it.flags().has(AccessFlag.STATIC));
   }
 
   private void rewriteInitialiser(ClassBuilder out, ClassModel type, CodeModel body) {

@@ -29,7 +29,7 @@ class OracleTest {
           [b, b, b] | enum E { A; @PerTask static char c = 'a'; } RUN { return tasks(_ -> ++E.c); }
           [3, 3, 3] | @PerTask static int[] t; static { t = new int[] {2}; } RUN { return tasks(_ -> ++t[0]); }
           [1, 1, 1] | @PerTask static int n; RUN { n = 7; return Step.all(3, _ -> new Use(++n, i -> i)).then(Job::done); }
-          [18, 18, 18] | @PerTask static int n; static class Late { static final int V = ++n; } RUN { return tasks(_ -> { n = 7; return "" + Late.V + ++n; }); }
+          [89, 89, 89] | @PerTask static int n; @PerTask static class Late { static final int V = ++n; } RUN { return tasks(_ -> { n = 7; return "" + Late.V + ++n; }); }
           [2, 2, 2] | @PerTask static int a = 2, b = a; RUN { return tasks(_ -> { a = 5; return b; }); }
           [0, 1, 0] | @PerTask static int n; @PerTask static class Plugin { static { n++; } static void use() {} } RUN { return tasks(i -> { if (i == 1) Plugin.use(); return n; }); }
           1 | @PerTask static int n; public Job { n = 7; } RUN { return done(++n); }

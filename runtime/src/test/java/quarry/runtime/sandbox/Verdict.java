@@ -24,6 +24,8 @@ enum Verdict {
   UNFREEZABLE("cannot be made read-only.*(@PerTask|--per-task)"),
   /** It writes to a static field, or to what one reaches. */
   WRITE("read-only once its class is initialised.*(@PerTask|--per-task)"),
+  /** An initialiser that runs only once uses another class's marked fields. */
+  MARK_THE_USER("uses the @PerTask state of"),
   /** A marked field's initialiser does not stand by itself. */
   MARK_THE_CLASS("mark the class"),
   /** It passes on an object that cannot travel. */

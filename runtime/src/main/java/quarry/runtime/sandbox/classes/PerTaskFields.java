@@ -37,12 +37,19 @@ public record PerTaskFields(
 
   /** Finds the class's marks, and gives it the initialiser that tasks run. */
   static void apply(JobClass type, boolean isNamedByManifest) {
-    boolean isWholeClass = isNamedByManifest || isMarked(type.model);
+    // A library's source cannot be marked, so the name of an enum stands for its other fields.
+    boolean isNamedEnum = isNamedByManifest && type.is(AccessFlag.ENUM);
+    boolean isWholeClass = (isNamedByManifest && !isNamedEnum) || isMarked(type.model);
     List<JobClass.Field> statics = new ArrayList<>();
     List<JobClass.Field> listed = new ArrayList<>();
     List<String> complaints = new ArrayList<>();
     for (JobClass.Field field : type.fields.values()) {
-      boolean isMarked = isMarked(field.model());
+      boolean isMarked =
+          isMarked(field.model())
+              || (isNamedEnum
+                  && field.isStatic()
+                  && !field.is(AccessFlag.ENUM)
+                  && !field.is(AccessFlag.SYNTHETIC));
       boolean isListed = ReviewedLibraries.isPerTask(field.id());
       if (isMarked && (!field.isStatic() || field.is(AccessFlag.ENUM))) {
         complaints.add(

@@ -9,6 +9,7 @@ import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
+import java.lang.classfile.Opcode;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
@@ -17,6 +18,7 @@ import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.JobClasses;
 import quarry.runtime.sandbox.classes.PerTaskFields;
 import quarry.runtime.sandbox.support.AddedNames;
+import quarry.runtime.sandbox.support.Initialisers;
 import quarry.runtime.sandbox.support.PerTaskState;
 
 /**
@@ -29,11 +31,13 @@ final class Holder {
   final ClassDesc type;
   final int index;
   private final JobClass owner;
+  private final boolean isOfMainClass;
   private final List<JobClass.Field> fields;
 
   Holder(JobClass owner, int index, JobClasses classes) {
     this.owner = owner;
     this.index = index;
+    isOfMainClass = owner.name.equals(classes.mainClass());
     type = ClassDesc.ofInternalName(owner.name + PerTaskFields.HOLDER_SUFFIX);
     fields =
         owner.perTask.statics().stream()
@@ -48,6 +52,22 @@ final class Holder {
   /** Pushes the running task's object. */
   CodeBuilder load(CodeBuilder code) {
     return code.invokestatic(type, "current", MethodTypeDesc.of(type));
+  }
+
+  /**
+   * Runs a marked class's initialiser, unless the task has. A call into the main class does not
+   * start it at load: in plain Java it has begun before any other class.
+   */
+  void start(CodeBuilder code) {
+    if (owner.perTaskInitialiser() == null) {
+      return;
+    }
+    if (isOfMainClass) {
+      SupportCalls.call(code, Initialisers.class, "areRunning")
+          .ifThen(Opcode.IFEQ, inTask -> load(inTask).pop());
+    } else {
+      load(code).pop();
+    }
   }
 
   /** Pushes an object whose initialiser has not run. */

@@ -155,6 +155,10 @@ final class InstructionRewriter {
           when test.opcode() == Opcode.INSTANCEOF
               && HashTables.isOnlyLinked(Platform.find(test.type().asInternalName())) ->
           SupportCalls.call(code, HashTables.class, "unlessUnordered").with(test);
+      case TypeCheckInstruction test
+          when test.opcode() == Opcode.INSTANCEOF
+              && test.type().name().equalsString("java/lang/Record") ->
+          SupportCalls.call(code, Identity.class, "unlessLambda").with(test);
       case ArrayStoreInstruction store -> storeElement(store, at);
       // JDK 25's stack map generator loops forever on a method that ends in a switch without cases.
       case LookupSwitchInstruction lookup when lookup.cases().isEmpty() ->

@@ -39,7 +39,6 @@ import quarry.runtime.sandbox.classes.Rule;
 import quarry.runtime.sandbox.support.Costs;
 import quarry.runtime.sandbox.support.Guards;
 import quarry.runtime.sandbox.support.HashTables;
-import quarry.runtime.sandbox.support.Initialisers;
 import quarry.runtime.sandbox.support.Numbers;
 import quarry.runtime.sandbox.support.Ordered;
 import quarry.runtime.sandbox.support.Platform;
@@ -350,11 +349,6 @@ final class PlatformCall {
     }
     if (rule.has("sequential")) {
       SupportCalls.call(code.dup(), Ordered.class, "makeSequential");
-    }
-    if (rule.has("composes")) {
-      code.dup();
-      loadAsArray();
-      SupportCalls.call(code, Initialisers.class, "composed");
     }
   }
 

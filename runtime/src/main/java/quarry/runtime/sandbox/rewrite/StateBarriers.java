@@ -10,10 +10,14 @@ import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.instruction.ConstantInstruction.LoadConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LineNumber;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.reflect.AccessFlag;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -58,8 +62,15 @@ final class StateBarriers {
       SupportCalls.call(code.ldc(self.displayName()), Initialisers.class, "begins");
     }
     if (method.isInitialiser() || method == self.perTaskInitialiser()) {
+      method.code().stream().filter(LineNumber.class::isInstance).limit(1).forEach(code::with);
       List<JobClass> needed = Triggers.initialisedWith(self, reach.classes);
       needed.subList(0, needed.size() - 1).forEach(type -> use(type, self.type()));
+    }
+    // The JDK calls it by reflection, where no other check stands.
+    if (method.name.equals("values")
+        && method.is(AccessFlag.STATIC)
+        && reach.classes.isEnum(self)) {
+      use(self, self.type());
     }
   }
 
@@ -94,12 +105,18 @@ final class StateBarriers {
     for (JobClass type : Triggers.of(instruction, method, reach)) {
       use(type, namedBy(instruction));
     }
+    if (instruction instanceof LoadConstantInstruction load
+        && load.constantEntry() instanceof ClassEntry literal) {
+      JobClass type = reach.classes.find(literal.asInternalName());
+      if (type != null && reach.classes.isEnum(type) && layout.readyFlagOf(type) != null) {
+        SupportCalls.call(code.ldc(type.displayName()), Initialisers.class, "naming");
+      }
+    }
   }
 
   void writeAfter(int at) {
     if (stretches().stream().anyMatch(stretch -> stretch.last() == at)) {
-      SupportCalls.call(
-          code.loadConstant(holderOf(self).index), Initialisers.class, "leavesStretch");
+      SupportCalls.call(code, Initialisers.class, "leavesStretch");
     }
   }
 
@@ -118,7 +135,7 @@ final class StateBarriers {
       code.getstatic(named, ready, CD_boolean).ldc(type.displayName());
       SupportCalls.call(code, Initialisers.class, "using");
     } else if (holder != null && type.perTask.isWholeClass()) {
-      holder.load(code).pop();
+      holder.start(code);
     }
   }
 

@@ -6,6 +6,7 @@ import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Collector;
 import org.jspecify.annotations.Nullable;
 import quarry.api.BestMove;
 import quarry.api.Solution;
@@ -32,12 +34,14 @@ final class Freezer {
   private static final Set<Class<?>> STATELESS_BASES =
       Set.of(Object.class, Record.class, Enum.class, Number.class);
 
-  private static final Pattern COMPOSITE_CLASS =
+  /** The comparators, functions and collectors that the JDK or a substitute puts together. */
+  private static final Pattern COMPOSITES =
       Pattern.compile(
-          "java\\.util\\.(Comparators.*|stream\\.Collectors.*|Collections.Reverse\\w+)");
-
-  /** What the JDK's comparators, functions and collectors were made from. */
-  private final IdentityHashMap<Object, Object[]> composedParts = new IdentityHashMap<>();
+          "java\\.util\\.(Comparators.NullComparator|Collections.ReverseComparator2?"
+              + "|stream\\.Collectors.CollectorImpl)"
+              + "|(java\\.util\\.(Comparator|Map.Entry|function\\.\\w+|stream\\.Collectors?)|"
+              + Pattern.quote(Ordered.class.getName())
+              + ")\\$\\$Lambda/.*");
 
   private final Frozen frozen;
 
@@ -45,43 +49,37 @@ final class Freezer {
     this.frozen = frozen;
   }
 
-  /** A factory may hand back its argument, and a job's override of one may return anything. */
-  @SuppressWarnings("ReferenceEquality")
-  void composed(Object result, Object[] parts) {
-    if (Arrays.stream(parts).noneMatch(part -> part == result)
-        && (result.getClass().isHidden()
-            || COMPOSITE_CLASS.matcher(result.getClass().getName()).matches())) {
-      composedParts.putIfAbsent(result, parts);
-    }
-  }
-
   /** Adds all that the value reaches to the frozen objects, or else none, and names an obstacle. */
   @Nullable Class<?> freeze(@Nullable Object value, Frozen.Home home) {
-    List<Object> found = new ArrayList<>();
-    Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-    Consumer<@Nullable Object> parts =
-        part -> {
-          if (part != null && !Identity.isBox(part) && !frozen.contains(part) && seen.add(part)) {
-            found.add(part);
-          }
-        };
-    parts.accept(value);
     Meter meter = Meter.current();
-    long before = meter.used();
-    for (int i = 0; i < found.size(); i++) {
-      meter.charge(VISIT_FUEL);
-      if (!visit(found.get(i), parts)) {
-        return HashTables.getClass(found.get(i));
+    List<Object> found = new ArrayList<>();
+    // To settle the views of a wrapper runs the job's map, which may change what was visited.
+    for (boolean ranJobCode = true; ranJobCode; ) {
+      ranJobCode = false;
+      found.clear();
+      Consumer<@Nullable Object> parts = addingUnseenTo(found);
+      parts.accept(value);
+      for (int i = 0; i < found.size(); i++) {
+        meter.charge(VISIT_FUEL);
+        long fuelBefore = meter.used();
+        if (!visit(found.get(i), parts)) {
+          return HashTables.getClass(found.get(i));
+        }
+        ranJobCode |= meter.used() != fuelBefore;
       }
-    }
-    if (meter.used() - before > (long) VISIT_FUEL * found.size()) {
-      // A read-only wrapper asked the job's map for its views, which may have changed what was
-      // seen.
-      return freeze(value, home);
     }
     found.forEach(object -> frozen.add(object, home));
     meter.updateFrozenLengths();
     return null;
+  }
+
+  private Consumer<@Nullable Object> addingUnseenTo(List<Object> found) {
+    Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    return part -> {
+      if (part != null && !Identity.isBox(part) && !frozen.contains(part) && seen.add(part)) {
+        found.add(part);
+      }
+    };
   }
 
   /** Hands over what the object holds, and says whether it can be frozen itself. */
@@ -106,15 +104,40 @@ final class Freezer {
   }
 
   /** Null unless it is an array of references, or immutable and holds objects. */
-  private @Nullable Object @Nullable [] partsOfImmutable(Object object) {
+  private static @Nullable Object @Nullable [] partsOfImmutable(Object object) {
     return switch (object) {
       case Object[] elements -> elements;
       case Optional<?> optional -> optional.stream().toArray();
       case Solution<?> solution -> new Object[] {solution.path()};
       case BestMove<?> best -> new Object[] {best.move()};
       case Witnessed<?, ?> both -> new Object[] {both.value(), both.witness()};
-      default -> composedParts.get(object);
+      default ->
+          COMPOSITES.matcher(object.getClass().getName()).matches() ? fieldsOf(object) : null;
     };
+  }
+
+  /**
+   * A composite may hold what a job's override gave the JDK, so its real fields are read. Null if
+   * it holds an array, to which the JDK could write unseen. The JDK's own sets of a collector's
+   * characteristics are left out, since all jobs share them.
+   */
+  private static @Nullable Object @Nullable [] fieldsOf(Object composite) {
+    if (composite instanceof Collector<?, ?, ?> it) {
+      Object marks =
+          JdkViews.inside(it.characteristics()) instanceof EnumSet ? null : it.characteristics();
+      return new @Nullable Object[] {
+        it.supplier(), it.accumulator(), it.combiner(), it.finisher(), marks
+      };
+    }
+    Class<?> type = composite.getClass();
+    List<Object> fields =
+        type.isHidden()
+            ? JdkFields.capturesOf(type).stream().map(it -> JdkFields.read(it, composite)).toList()
+            : JdkFields.referencesOf(type, composite);
+    if (fields.stream().anyMatch(it -> it != null && it.getClass().isArray())) {
+      return null;
+    }
+    return fields.toArray();
   }
 
   @SuppressWarnings("ReferenceEquality")

@@ -14,8 +14,9 @@ import java.util.function.Predicate;
 public final class Frozen {
   private static final String PER_TASK =
       ": each task then runs the initialiser again and sees nothing that another wrote, so a tally"
-          + " would restart in each task. Return tallies as values, and pass settings as arguments."
-          + " To share a table, use SharedTask or Minimax";
+          + " would restart in each task, and a generator would give each the same numbers. Return"
+          + " tallies as values, and pass seeds and settings as arguments. To share a table, use"
+          + " SharedTask or Minimax";
 
   /**
    * The static field by which an object was first reached.
@@ -69,6 +70,8 @@ public final class Frozen {
     String className = field.getDeclaringClass().getName();
     if (!field.isEnumConstant()) {
       return homeOf(className, field.getName());
+    } else if (!isAuthors.test(className)) {
+      return new Home(className + "." + field.getName(), ". A library's enum cannot be marked");
     }
     return new Home(
         className + "." + field.getName(),
@@ -79,7 +82,7 @@ public final class Frozen {
     String how =
         isAuthors.test(className)
             ? "write @PerTask on that field or its class"
-            : "add --per-task " + className;
+            : "add --per-task " + className.replace('$', '.');
     return new Home(className + "." + field, ". For a memo or scratch space, " + how + PER_TASK);
   }
 
@@ -112,7 +115,9 @@ public final class Frozen {
         object.getClass().isArray()
             ? "an array"
             : "the " + Texts.getName(HashTables.getClass(object));
-    return refusal("changes " + what + " in", home == null ? new Home("a static field", "") : home);
+    return refusal(
+        (object instanceof Freezable ? "may change " : "changes ") + what + " in",
+        home == null ? new Home("a static field", "") : home);
   }
 
   static StepStopped refusal(String deed, Home home) {

@@ -100,7 +100,8 @@ public final class HashTables {
   }
 
   public static boolean isInstance(Class<?> type, @Nullable Object object) {
-    return type.isInstance(object) && (unlessUnordered(object) != null || !isOnlyLinked(type));
+    Object seen = type == Record.class ? Identity.unlessLambda(object) : object;
+    return type.isInstance(seen) && (unlessUnordered(object) != null || !isOnlyLinked(type));
   }
 
   /** For rewritten code: a constructor checks the capacity first, and is not given the factor. */

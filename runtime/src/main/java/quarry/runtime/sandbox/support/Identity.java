@@ -53,6 +53,16 @@ public final class Identity {
         || object instanceof Byte;
   }
 
+  /** The sandbox makes a record of each lambda, which the job must not see. */
+  public static boolean isRecord(Class<?> type) {
+    return type.isRecord() && !Shape.isLambda(type);
+  }
+
+  /** For rewritten code: precedes a test for {@code Record}. */
+  public static @Nullable Object unlessLambda(@Nullable Object object) {
+    return object != null && Shape.isLambda(object.getClass()) ? null : object;
+  }
+
   // The JDK spares a comparator two arguments that are ==, which for boxes must be our ==.
 
   public static <T> int compare(T a, T b, Comparator<T> order) {

@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +23,11 @@ public final class Initialisers {
   /** A class's own. It counts as a task, so the state of whatever started it is set aside. */
   private record OfClass(String className, @Nullable PerTaskState setAside) implements Frame {}
 
-  /** That of a class's {@code PerTask} fields, which runs within another initialiser's task. */
+  /** That of a class's {@code PerTask} fields, which runs within another initialiser. */
   private record OfHolder() implements Frame {}
+
+  /** The class below it is being frozen. Job code that this runs may no longer assign to it. */
+  private record Freezing() implements Frame {}
 
   /** Innermost first. */
   private final Deque<Frame> running = new ArrayDeque<>();
@@ -31,13 +35,19 @@ public final class Initialisers {
   /** For each field that could not be frozen, the failure of a read. */
   private final Map<String, String> unreadable = new HashMap<>();
 
-  /** Each class's holder, as far as its own initialiser has filled it. */
-  private final Map<String, Object> ownHolders = new HashMap<>();
+  /** For each class, the state of the task that its marked fields' initialisers make up at load. */
+  private final Map<String, PerTaskState> ofStretches = new HashMap<>();
+
+  /**
+   * The classes whose {@code PerTask} fields are reviewed caches, which any initialiser may use.
+   */
+  private final Set<String> withReviewedCaches;
 
   private final Frozen frozen;
   private final Freezer freezer;
 
-  public Initialisers(Frozen frozen) {
+  public Initialisers(Frozen frozen, Set<String> withReviewedCaches) {
+    this.withReviewedCaches = withReviewedCaches;
     this.frozen = frozen;
     freezer = new Freezer(frozen);
   }
@@ -67,10 +77,12 @@ public final class Initialisers {
     if (!(all.running.peek() instanceof OfClass frame && frame.className.equals(type.getName()))) {
       throw Guards.forbidden(type.getName() + " caught what that initialiser threw");
     }
+    all.running.push(new Freezing());
     JobFields.declaredFields(type).stream()
         .filter(field -> Modifier.isStatic(field.getModifiers()) && !field.getType().isPrimitive())
         .sorted(Comparator.comparing(field -> !field.isEnumConstant()))
         .forEach(all::freeze);
+    all.running.pop();
     all.running.pop();
     Meter.current().perTask = frame.setAside;
   }
@@ -134,6 +146,17 @@ public final class Initialisers {
     }
   }
 
+  /** For rewritten code: precedes an enum's class literal, by which the JDK finds its constants. */
+  public static void naming(String className) {
+    Initialisers all = Meter.current().initialisers;
+    if (all != null
+        && !all.isInnermost(className)
+        && all.running.stream()
+            .anyMatch(it -> it instanceof OfClass own && own.className.equals(className))) {
+      throw refuseCycle(className);
+    }
+  }
+
   static StepStopped refuseCycle(String className) {
     return Guards.forbiddenHere(
         "uses "
@@ -142,36 +165,49 @@ public final class Initialisers {
             + " is used first: move what both need into one class");
   }
 
-  /** For rewritten code: a JDK method made {@code result}, which holds on to {@code parts}. */
-  public static void composed(@Nullable Object result, Object[] parts) {
-    Initialisers all = Meter.current().initialisers;
-    if (all != null && result != null) {
-      all.freezer.composed(result, parts);
+  /**
+   * For rewritten code: the class's own initialiser comes to that of one of its {@code PerTask}
+   * fields, which may use such fields until {@link #leavesStretch}.
+   */
+  public static void entersStretch(Object blankHolder, int holder, String className) {
+    Initialisers all = current();
+    Meter meter = Meter.current();
+    meter.perTask = all.ofStretches.get(className);
+    if (meter.perTask == null) {
+      PerTaskState.current().setHolder(holder, blankHolder);
+      all.ofStretches.put(className, PerTaskState.current());
     }
   }
 
-  /**
-   * For rewritten code: the class's own initialiser comes to that of one of its {@code PerTask}
-   * fields, which may use the holder until {@link #leavesStretch}.
-   */
-  public static void entersStretch(Object blankHolder, int holder, String className) {
-    Object filled = current().ownHolders.computeIfAbsent(className, _ -> blankHolder);
-    PerTaskState.current().setHolder(holder, filled);
-  }
-
   /** For rewritten code: it has assigned the field. */
-  public static void leavesStretch(int holder) {
-    PerTaskState.current().setHolder(holder, null);
+  public static void leavesStretch() {
+    Meter.current().forgetPerTask();
   }
 
-  /** An initialiser first uses that class's {@code PerTask} fields. */
+  /**
+   * An initialiser first uses that class's {@code PerTask} fields. Only one that tasks run again
+   * may: what any other did there, such as to register a constant, no task would see.
+   */
   void holderBegins(String className) {
-    if (className.equals(innermostClass())) {
+    String user = innermostClass();
+    boolean isRunAgain =
+        running.peek() instanceof OfHolder || ofStretches.containsValue(Meter.current().perTask);
+    if (className.equals(user)) {
       throw Guards.forbiddenHere(
           "uses a @PerTask field while "
               + className
               + " is initialised, outside that field's own initialiser. No task would see what it"
               + " does there: mark the class with @PerTask instead");
+    } else if (!isRunAgain && !withReviewedCaches.contains(className)) {
+      throw Guards.forbiddenHere(
+          "uses the @PerTask state of "
+              + className
+              + " while "
+              + user
+              + " is initialised, once for all tasks. No task would see what it does there: mark"
+              + " the class "
+              + user
+              + " too, or give it state of its own");
     }
     running.push(new OfHolder());
   }

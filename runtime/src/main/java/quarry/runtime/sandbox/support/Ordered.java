@@ -185,22 +185,31 @@ public final class Ordered {
 
   public static <T, K, D> Collector<T, ?, Map<K, D>> groupingBy(
       Function<T, K> key, Collector<T, ?, D> downstream) {
-    return Collectors.groupingBy(key, Ordered::newMap, downstream);
+    return Collectors.groupingBy(key, Ordered::newMap, guarded(downstream));
   }
 
-  /** The job's map could offer any object as a group's container, such as a frozen array. */
-  public static <T, K, A, D> Collector<T, ?, Map<K, D>> groupingBy(
-      Function<T, K> key, Supplier<Map<K, D>> maker, Collector<T, A, D> downstream) {
+  public static <T, K, D> Collector<T, ?, Map<K, D>> groupingBy(
+      Function<T, K> key, Supplier<Map<K, D>> maker, Collector<T, ?, D> downstream) {
+    return Collectors.groupingBy(key, maker, guarded(downstream));
+  }
+
+  public static <T, D> Collector<T, ?, Map<Boolean, D>> partitioningBy(
+      Predicate<T> test, Collector<T, ?, D> downstream) {
+    return Collectors.partitioningBy(test, guarded(downstream));
+  }
+
+  /**
+   * For each collector that keeps its groups in a map. The job may have filled that map, at any
+   * depth, so a group's container may be any object, such as a frozen array.
+   */
+  private static <T, A, D> Collector<T, A, D> guarded(Collector<T, A, D> downstream) {
     BiConsumer<A, T> accumulator = downstream.accumulator();
-    return Collectors.groupingBy(
-        key,
-        maker,
-        Collector.of(
-            downstream.supplier(),
-            (A group, T element) -> accumulator.accept(writableContainer(group), element),
-            downstream.combiner(),
-            downstream.finisher(),
-            downstream.characteristics().toArray(Collector.Characteristics[]::new)));
+    return Collector.of(
+        downstream.supplier(),
+        (A group, T element) -> accumulator.accept(writableContainer(group), element),
+        downstream.combiner(),
+        downstream.finisher(),
+        downstream.characteristics().toArray(Collector.Characteristics[]::new));
   }
 
   private static <K, V> void putOnce(Map<K, V> map, K key, V value) {
