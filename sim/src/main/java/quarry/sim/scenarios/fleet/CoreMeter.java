@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import quarry.core.stealing.Workload;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
@@ -100,17 +101,17 @@ final class CoreMeter {
 
   /**
    * The seconds from the end of a disturbance until goodput is back at its level of the minute
-   * before it began. If it never is, all the seconds that were left.
+   * before it began. Empty if that does not happen under the load.
    */
-  long backAfterS(long beganMs, long endedMs) {
+  OptionalLong backAfterS(long beganMs, long endedMs) {
     double wanted = BACK_SHARE * goodput(beganMs - 1000 * EARLIER_S, beganMs);
     long lastMs = 1000L * (seconds.size() - 1);
     for (long atMs = endedMs; atMs + 1000 * WINDOW_S <= lastMs; atMs += 1000) {
       if (goodput(atMs, atMs + 1000 * WINDOW_S) >= wanted) {
-        return (atMs - endedMs) / 1000;
+        return OptionalLong.of((atMs - endedMs) / 1000);
       }
     }
-    return Math.max(0, lastMs - endedMs) / 1000;
+    return OptionalLong.empty();
   }
 
   /** Of the core time that was offered. They add up to about 1. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import quarry.core.blobs.Chunks;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Order;
@@ -110,10 +111,11 @@ final class FleetFigures {
             atMs -> atMs >= options.fullFromMs() && all.stream().noneMatch(it -> it.meets(atMs)));
     report.put("small_job_s", usual);
     for (Disturbance it : all) {
+      OptionalLong backS = cores.backAfterS(it.fromMs(), it.settledMs());
       report
           .put(
               "goodput_back_after_" + it.name() + "_s",
-              cores.backAfterS(it.fromMs(), it.settledMs()))
+              backS.isPresent() ? backS.getAsLong() : "never")
           .put("small_job_s_in_" + it.name(), smallJobs.seconds(it::meets));
     }
   }

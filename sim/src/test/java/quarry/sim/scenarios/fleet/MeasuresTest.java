@@ -50,7 +50,7 @@ class MeasuresTest {
   void goodputIsBackWhenTheCoresAre() {
     CoreMeter calm = cores(_ -> {});
     assertThat(calm.goodput(30_000, 180_000)).isCloseTo(0.5, within(0.02));
-    assertThat(calm.backAfterS(70_000, 70_000)).isZero();
+    assertThat(calm.backAfterS(70_000, 70_000)).hasValue(0);
     assertThat(calm.shares(30_000, 180_000).values().stream().mapToDouble(x -> x).sum())
         .isCloseTo(1, within(0.03));
 
@@ -60,7 +60,11 @@ class MeasuresTest {
           grid.hosts().stream().skip(6).forEach(host -> faults.withdrawCores(host, 0, 50_000));
         });
     assertThat(struck.goodput(70_000, 120_000)).isCloseTo(0.25, within(0.03));
-    assertThat(struck.backAfterS(70_000, 70_000)).isBetween(40L, 60L);
+    assertThat(struck.backAfterS(70_000, 70_000).orElseThrow()).isBetween(40L, 60L);
+
+    CoreMeter halved =
+        cores(grid -> grid.hosts().stream().skip(6).forEach(it -> it.peer().work().setSlots(0)));
+    assertThat(halved.backAfterS(70_000, 70_000)).isEmpty();
   }
 
   @Test
