@@ -50,6 +50,14 @@ class PerTaskClassesTest {
   }
 
   @Test
+  void theNameOfAnEnumStandsForItsOtherStaticFields() throws Exception {
+    Files.writeString(
+        job.resolve("Ids.java"),
+        "package lib; public enum Ids { A; static int last = 4; public static int next() { return ++last; } }");
+    assertThat(TestJobs.answerOf(prepare(job, "lib.Ids"))).isEqualTo("5 5");
+  }
+
+  @Test
   void theSameClassesGiveTheSameJarHoweverTheyAreWritten() throws Exception {
     assertThat(prepare(job, "lib.Ids$Inner", "lib.Ids", "lib.Ids").jar())
         .isEqualTo(prepare(job, "lib.Ids", "lib.Ids.Inner").jar())

@@ -157,7 +157,7 @@ public final class AllowList {
   private static Map<String, List<Entry>> read() {
     Map<String, List<Entry>> sections = new HashMap<>();
     List<List<Entry>> current = new ArrayList<>();
-    for (String line : text().replace("\r", "").replace("\n  ", " ").split("\n", -1)) {
+    for (String line : resource("allow-list.txt").replace("\n  ", " ").split("\n", -1)) {
       if (line.startsWith("[")) {
         current.clear();
         for (String name : line.substring(1, line.length() - 1).split(" ", -1)) {
@@ -177,9 +177,9 @@ public final class AllowList {
     return sections;
   }
 
-  private static String text() {
-    try (InputStream in = AllowList.class.getResourceAsStream("allow-list.txt")) {
-      return new String(Objects.requireNonNull(in).readAllBytes(), UTF_8);
+  static String resource(String name) {
+    try (InputStream in = AllowList.class.getResourceAsStream(name)) {
+      return new String(Objects.requireNonNull(in).readAllBytes(), UTF_8).replace("\r", "");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

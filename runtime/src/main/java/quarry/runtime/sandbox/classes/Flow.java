@@ -11,7 +11,6 @@ import java.lang.classfile.instruction.LookupSwitchInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.SwitchCase;
 import java.lang.classfile.instruction.TableSwitchInstruction;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -25,7 +24,6 @@ public final class Flow {
   private final Map<Label, Integer> targets = new HashMap<>();
   private final Map<Integer, List<Integer>> jumpers = new HashMap<>();
   private final BitSet handlers = new BitSet();
-  private final BitSet tried = new BitSet();
   private final BitSet heads = new BitSet();
 
   public Flow(List<CodeElement> code) {
@@ -41,10 +39,6 @@ public final class Flow {
     for (int at = 0; at < code.size(); at++) {
       if (code.get(at) instanceof ExceptionCatch handler) {
         handlers.set(indexOf(handler.handler()));
-        if (handler.catchType().isPresent()) {
-          int start = indexOf(handler.tryStart());
-          tried.set(start, Math.max(start, indexOf(handler.tryEnd())));
-        }
       }
       for (int target : jumps(at)) {
         jumpers.computeIfAbsent(target, _ -> new ArrayList<>()).add(at);
@@ -67,11 +61,6 @@ public final class Flow {
 
   public boolean isHandler(int at) {
     return handlers.get(at);
-  }
-
-  /** Whether a {@code catch} covers the instruction. */
-  boolean isInATry(int at) {
-    return tried.get(at);
   }
 
   public boolean hasHandlers() {
@@ -98,20 +87,6 @@ public final class Flow {
     return next;
   }
 
-  /** What can run from {@code start} on, before {@code stop} does. */
-  BitSet reachable(int start, int stop) {
-    var seen = new BitSet();
-    var open = new ArrayDeque<>(List.of(start));
-    while (!open.isEmpty()) {
-      int at = open.pop();
-      if (at != stop && at < code.size() && !seen.get(at)) {
-        seen.set(at);
-        open.addAll(successors(at));
-      }
-    }
-    return seen;
-  }
-
   /** How many values a conditional branch takes. For any other, more than any stack has. */
   public static int valuesTested(Opcode branch) {
     return switch (branch) {
@@ -136,15 +111,6 @@ public final class Flow {
       next++;
     }
     return next;
-  }
-
-  /** The first instruction precedes itself. */
-  int preceding(int at) {
-    int before = at - 1;
-    while (before > 0 && !(code.get(before) instanceof Instruction)) {
-      before--;
-    }
-    return Math.max(before, first());
   }
 
   public int indexOf(Label label) {

@@ -6,6 +6,7 @@ import java.lang.classfile.AttributedElement;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.MethodModel;
+import java.lang.classfile.instruction.LineNumber;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -98,13 +99,14 @@ public record PerTaskFields(
       return stretches;
     }
     for (JobClass.Field field : statics) {
-      List<Site> stores = Stretch.storesTo(field, initialiser);
-      Stretch stretch = stores.size() == 1 ? Stretch.endingAt(stores.getFirst()) : null;
+      List<Integer> stores = Stretch.storesTo(field, initialiser);
+      Stretch stretch =
+          stores.size() == 1 ? Stretch.endingAt(initialiser, stores.getFirst()) : null;
       if (stretch != null) {
         stretches.add(stretch);
       } else if (!stores.isEmpty()) {
         complaints.add(
-            stores.getLast().place()
+            type.place(initialiser, lineOf(stores.getLast(), initialiser))
                 + " sets the @PerTask field "
                 + field.id()
                 + " in a way that cannot be run apart from the rest of the initialiser: give the"
@@ -113,6 +115,13 @@ public record PerTaskFields(
     }
     stretches.sort(Comparator.comparingInt(Stretch::first));
     return stretches;
+  }
+
+  private static int lineOf(int at, JobClass.Method method) {
+    return method.code().subList(0, at).stream()
+        .filter(LineNumber.class::isInstance)
+        .mapToInt(it -> ((LineNumber) it).line())
+        .reduce(0, (_, later) -> later);
   }
 
   private static MethodModel join(JobClass type, List<Stretch> stretches) {

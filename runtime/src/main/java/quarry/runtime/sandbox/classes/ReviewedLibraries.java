@@ -1,19 +1,17 @@
 package quarry.runtime.sandbox.classes;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** The libraries whose static state has been reviewed, from {@code per-task.txt}. */
 public final class ReviewedLibraries {
-  private static final Set<String> LINES = read();
+  private static final Set<String> LINES =
+      AllowList.resource("per-task.txt")
+          .lines()
+          .filter(line -> !line.isEmpty() && !line.startsWith("#"))
+          .collect(Collectors.toUnmodifiableSet());
   private static final List<String> PACKAGES =
       LINES.stream().filter(line -> line.endsWith(".")).toList();
   private static final Pattern PER_TASK =
@@ -39,16 +37,5 @@ public final class ReviewedLibraries {
   /** Whether the method hands out a part of a listed cache, which its caller could change. */
   static boolean leaksCache(JobClass.Method method) {
     return LINES.contains(method.owner.displayName() + "." + method.name + "()");
-  }
-
-  private static Set<String> read() {
-    try (InputStream in = ReviewedLibraries.class.getResourceAsStream("per-task.txt")) {
-      return new String(Objects.requireNonNull(in).readAllBytes(), UTF_8)
-          .lines()
-          .filter(line -> !line.isEmpty() && !line.startsWith("#"))
-          .collect(Collectors.toUnmodifiableSet());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -23,7 +23,7 @@ public record Stretch(JobClass.Method initialiser, int first, int last) {
   /** Control or a value passes between these two instructions. */
   private record Link(int from, int to, boolean isJump) {}
 
-  static List<Site> storesTo(JobClass.Field field, JobClass.Method initialiser) {
+  static List<Integer> storesTo(JobClass.Field field, JobClass.Method initialiser) {
     return IntStream.range(0, initialiser.code().size())
         .filter(at ->
             initialiser.code().get(at) instanceof FieldInstruction store
@@ -31,14 +31,13 @@ public record Stretch(JobClass.Method initialiser, int first, int last) {
                 && store.owner().name().equalsString(field.owner().name)
                 && store.name().equals(field.model().fieldName())
                 && store.type().equals(field.model().fieldType()))
-        .mapToObj(at -> new Site(initialiser, at))
+        .boxed()
         .toList();
   }
 
-  /** The shortest stretch that ends with this store, or null if there is none. */
-  static @Nullable Stretch endingAt(Site store) {
-    List<Link> links = linksIn(store.method());
-    int last = store.at();
+  /** The shortest stretch that ends with the store at this index, or null if there is none. */
+  static @Nullable Stretch endingAt(JobClass.Method initialiser, int last) {
+    List<Link> links = linksIn(initialiser);
     int first = last;
     for (int before = -1; before != first; ) {
       before = first;
@@ -57,12 +56,12 @@ public record Stretch(JobClass.Method initialiser, int first, int last) {
       }
     }
     boolean storesNoOther =
-        store.method().code().subList(first, last).stream()
+        initialiser.code().subList(first, last).stream()
             .noneMatch(it ->
                 it instanceof FieldInstruction other
                     && other.opcode() == Opcode.PUTSTATIC
-                    && other.owner().name().equalsString(store.method().owner.name));
-    return storesNoOther ? new Stretch(store.method(), first, last) : null;
+                    && other.owner().name().equalsString(initialiser.owner.name));
+    return storesNoOther ? new Stretch(initialiser, first, last) : null;
   }
 
   private static List<Link> linksIn(JobClass.Method method) {
