@@ -36,6 +36,11 @@ class CorpusTest {
   }
 
   @TestFactory
+  Stream<DynamicTest> leaks() {
+    return testsIn("leaks");
+  }
+
+  @TestFactory
   Stream<DynamicTest> memos() {
     return Stream.of("memos", "hits", "keys", "turns").flatMap(this::testsIn);
   }
