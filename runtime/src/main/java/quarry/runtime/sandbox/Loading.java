@@ -117,7 +117,7 @@ final class Loading {
 
   private Set<String> withReviewedCaches(Reach reach) {
     return reach.present().stream()
-        .filter(type -> ReviewedLibraries.include(type, classes) && !type.perTask.isWholeClass())
+        .filter(type -> ReviewedLibraries.hasListedState(type))
         .map(JobClass::displayName)
         .collect(Collectors.toSet());
   }

@@ -34,6 +34,13 @@ public final class ReviewedLibraries {
     return PER_TASK.matcher(name).matches();
   }
 
+  /** Whether all of the class's {@code PerTask} state is on the list. */
+  public static boolean hasListedState(JobClass type) {
+    return isPerTask(type.displayName())
+        || (!type.perTask.isWholeClass()
+            && type.perTask.statics().stream().allMatch(field -> isPerTask(field.id())));
+  }
+
   /** Whether the method hands out a part of a listed cache, which its caller could change. */
   static boolean leaksCache(JobClass.Method method) {
     return LINES.contains(method.owner.displayName() + "." + method.name + "()");

@@ -10,18 +10,16 @@ import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
-import java.lang.classfile.constantpool.ClassEntry;
-import java.lang.classfile.instruction.ConstantInstruction.LoadConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LineNumber;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.constant.ClassDesc;
-import java.lang.reflect.AccessFlag;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import quarry.runtime.sandbox.classes.Conversions;
 import quarry.runtime.sandbox.classes.DataFlow;
 import quarry.runtime.sandbox.classes.JobClass;
@@ -37,6 +35,10 @@ import quarry.runtime.sandbox.support.PerTaskState;
  * and the way to the {@code PerTask} fields. {@link InstructionRewriter} guards the arrays.
  */
 final class StateBarriers {
+  private static final Pattern FINDS_CONSTANTS =
+      Pattern.compile(
+          "java/\\w+/(Enum\\w*\\.[\\w<>]+\\(Ljava/lang/Class;|Class\\.getEnumConstants)");
+
   private final JobClass.Method method;
   private final JobClass self;
   private final Reach reach;
@@ -65,12 +67,6 @@ final class StateBarriers {
       method.code().stream().filter(LineNumber.class::isInstance).limit(1).forEach(code::with);
       List<JobClass> needed = Triggers.initialisedWith(self, reach.classes);
       needed.subList(0, needed.size() - 1).forEach(type -> use(type, self.type()));
-    }
-    // The JDK calls it by reflection, where no other check stands.
-    if (method.name.equals("values")
-        && method.is(AccessFlag.STATIC)
-        && reach.classes.isEnum(self)) {
-      use(self, self.type());
     }
   }
 
@@ -105,12 +101,12 @@ final class StateBarriers {
     for (JobClass type : Triggers.of(instruction, method, reach)) {
       use(type, namedBy(instruction));
     }
-    if (instruction instanceof LoadConstantInstruction load
-        && load.constantEntry() instanceof ClassEntry literal) {
-      JobClass type = reach.classes.find(literal.asInternalName());
-      if (type != null && reach.classes.isEnum(type) && layout.readyFlagOf(type) != null) {
-        SupportCalls.call(code.ldc(type.displayName()), Initialisers.class, "naming");
-      }
+    if (instruction instanceof InvokeInstruction call
+        && FINDS_CONSTANTS
+            .matcher(call.owner().asInternalName() + "." + call.name() + call.type())
+            .lookingAt()) {
+      boolean isOnTop = call.typeSymbol().parameterCount() < 2;
+      SupportCalls.call(isOnTop ? code.dup() : code.dup2().pop(), Initialisers.class, "naming");
     }
   }
 

@@ -146,14 +146,15 @@ public final class Initialisers {
     }
   }
 
-  /** For rewritten code: precedes an enum's class literal, by which the JDK finds its constants. */
-  public static void naming(String className) {
+  /** For rewritten code: precedes a JDK call that finds an enum's constants, by no instruction. */
+  public static void naming(@Nullable Class<?> type) {
     Initialisers all = Meter.current().initialisers;
-    if (all != null
-        && !all.isInnermost(className)
-        && all.running.stream()
-            .anyMatch(it -> it instanceof OfClass own && own.className.equals(className))) {
-      throw refuseCycle(className);
+    if (all != null && type != null && !all.isInnermost(type.getName())) {
+      for (Frame frame : all.running) {
+        if (frame instanceof OfClass own && own.className.equals(type.getName())) {
+          throw refuseCycle(type.getName());
+        }
+      }
     }
   }
 
@@ -200,14 +201,11 @@ public final class Initialisers {
               + " does there: mark the class with @PerTask instead");
     } else if (!isRunAgain && !withReviewedCaches.contains(className)) {
       throw Guards.forbiddenHere(
-          "uses the @PerTask state of "
-              + className
-              + " while "
-              + user
-              + " is initialised, once for all tasks. No task would see what it does there: mark"
-              + " the class "
-              + user
-              + " too, or give it state of its own");
+          ("uses the @PerTask state of %s while %s is initialised, once for all tasks. No task would"
+                  + " see what it does there. Keep an index of constants in their own class, and fill"
+                  + " it in a static block. Or mark the class %2$s too, unless it is an enum: its"
+                  + " initialiser then runs in each task that uses it, and in no other")
+              .formatted(className, user));
     }
     running.push(new OfHolder());
   }
