@@ -13,6 +13,7 @@ import java.util.function.LongConsumer;
  * The one way in which bytes from another machine become a message. It keeps only the fields that
  * this release knows. No signature or check covers the others, so they could nest, swell or mean
  * something to a later release, and then break each link over which an honest peer passed them on.
+ * A signed body grows through its {@code additions}, which are plain bytes to this release.
  */
 public final class Incoming {
   /** Above what honest peers send. Only a job's progress can nest without end. */

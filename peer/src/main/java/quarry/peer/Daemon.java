@@ -34,6 +34,7 @@ import quarry.peer.volunteer.Preferences;
 import quarry.peer.volunteer.Suspends;
 import quarry.peer.volunteer.Volunteer;
 import quarry.peer.workers.ProcessWorkers;
+import quarry.runtime.job.JobPackage;
 import quarry.wire.VolunteerStatus;
 
 /** A running peer: its parts from start to stop. */
@@ -98,6 +99,7 @@ public final class Daemon implements AutoCloseable {
             loop,
             chunk -> Chunks.read(disk, Hash.from(chunk)),
             payloadFiles,
+            options.hooks().runtimes(),
             new ProcessWorkers.Options(
                 volunteer.preferences().memoryMb(), options.hooks().workerFlags()));
     // The loop uses the disk, so it must stop before that closes.
@@ -108,7 +110,7 @@ public final class Daemon implements AutoCloseable {
     hosted = new Hosted(host, profile, options, disk, payloadDisk, metered, offer);
     peer = loop.call(hosted::start);
     if (options.alwaysWilling() && offer.slots() > 0 && hosted.workers().equals(metered)) {
-      workers.warm();
+      workers.warm(JobPackage.RUNTIME);
     }
     if (!options.alwaysWilling()) {
       Suspends.watch(hosted).ifPresent(parts::push);

@@ -1,8 +1,11 @@
 package quarry.peer;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import quarry.core.kernel.Env;
+import quarry.peer.workers.WorkerCommand;
+import quarry.runtime.job.JobPackage;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
 
@@ -24,6 +27,11 @@ public interface Hooks {
   /** Whether traffic inside this machine counts towards the daily limit. */
   default boolean countsOwnMachine() {
     return false;
+  }
+
+  /** The runtimes that the peer has, by name. */
+  default Map<String, WorkerCommand> runtimes() {
+    return Map.of(JobPackage.RUNTIME, WorkerCommand.BUILT_IN);
   }
 
   /** Further options for the workers' JVMs. */

@@ -32,13 +32,16 @@ public final class PeersCommand implements Callable<Integer> {
                   Comparator.comparing(PeerListing::getCampus)
                       .thenComparing(PeerListing::getOwnerName))
               .toList();
-      Table table = new Table().row("PEER", "OWNER", "CAMPUS", "ADDRESS", "");
+      Table table =
+          new Table().row("PEER", "OWNER", "CAMPUS", "ADDRESS", "PROTOCOL", "RUNTIMES", "");
       for (PeerListing peer : peers) {
         table.row(
             Hash.from(peer.getPeerKey()),
             peer.getOwnerName(),
             peer.getCampus(),
             peer.getAddress().isEmpty() ? "dials out only" : peer.getAddress(),
+            peer.getProtocol(),
+            String.join(",", peer.getRuntimesList()),
             standing(peer));
       }
       output.answer(

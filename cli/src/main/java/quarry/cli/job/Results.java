@@ -12,11 +12,11 @@ import quarry.cli.Problem;
 import quarry.core.client.JobStatus;
 import quarry.core.job.Job;
 import quarry.core.keepers.Chain;
-import quarry.core.keepers.Retirement;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
 import quarry.peer.keys.Profile;
 import quarry.runtime.codec.PlainValues;
+import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.Trace;
 import quarry.wire.Blob;
 import quarry.wire.Failure;
@@ -113,9 +113,14 @@ public final class Results {
   }
 
   static void requireCurrentRuntime(Job job) {
-    if (Retirement.appliesTo(job)) {
-      throw Problem.usage("this job is of an older release; `quarry run` runs it with this one");
+    if (!hasOwnRuntime(job)) {
+      throw Problem.usage(
+          "this job is of another release or JDK; `quarry run` runs it with this one");
     }
+  }
+
+  private static boolean hasOwnRuntime(Job job) {
+    return job.runtime().equals(JobPackage.RUNTIME);
   }
 
   static Failures.Code download(Job job, GridClient client) throws IOException {
@@ -138,7 +143,7 @@ public final class Results {
                 () -> download(job, client))
             : List.of();
     return Failures.describe(failure, thrown)
-        + (failure.hasTask() && !Retirement.appliesTo(job)
+        + (failure.hasTask() && hasOwnRuntime(job)
             ? "\nTo run just that task here, as it is or with mended code: quarry replay %s [--with JOB]"
                 .formatted(job.id())
             : "");

@@ -60,32 +60,37 @@ final class Deck {
     this.members = members;
   }
 
-  /** Takes up to {@code count} cards of different people, all of them wanted. */
-  List<Card> draw(int count, Predicate<Identity> wanted) {
+  /**
+   * Takes up to {@code count} cards of different people, all of them wanted and with the runtime.
+   */
+  List<Card> draw(int count, String runtime, Predicate<Identity> wanted) {
     refresh();
     Set<Person> taken = new HashSet<>();
     Predicate<Member> fit = it -> wanted.test(it.identity()) && !taken.contains(it.person());
     List<Card> drawn = new ArrayList<>();
     for (Iterator<Card> each = cards.iterator(); each.hasNext() && drawn.size() < count; ) {
       Card card = each.next();
-      if (fit.test(card.member())) {
+      if (card.member().abilities().has(runtime) && fit.test(card.member())) {
         each.remove();
         taken.add(card.member().person());
         drawn.add(card);
       }
     }
     if (drawn.isEmpty()) {
-      members.sample(count, fit).forEach(member -> drawn.add(new Card(member, 0)));
+      members.sampleWith(runtime, count, fit).forEach(member -> drawn.add(new Card(member, 0)));
     }
     return drawn;
   }
 
   /** The same witness as last time, if it will do: only it can tell how long ago an audit was. */
-  List<Card> drawWitness(Predicate<Identity> wanted) {
-    if (witness != null && !isGone(witness) && wanted.test(witness.identity())) {
+  List<Card> drawWitness(String runtime, Predicate<Identity> wanted) {
+    if (witness != null
+        && !isGone(witness)
+        && witness.abilities().has(runtime)
+        && wanted.test(witness.identity())) {
       return List.of(new Card(witness, 0));
     }
-    List<Card> drawn = draw(1, wanted);
+    List<Card> drawn = draw(1, runtime, wanted);
     witness = drawn.isEmpty() ? null : drawn.getFirst().member();
     shown = 0;
     return drawn;

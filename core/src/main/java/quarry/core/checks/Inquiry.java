@@ -103,7 +103,7 @@ final class Inquiry {
     sinceMs = env.clock().nowMs();
     micros = micros(questions);
     count = new Count(job, env.trust(), certifier.standing, certifier.scrutiny);
-    canvass = new Canvass(env, certifier.deck);
+    canvass = new Canvass(env, certifier.deck, job.runtime());
     turnout = new Turnout(env.clock());
     witnessed =
         purpose != Purpose.DISPUTE
@@ -355,7 +355,10 @@ final class Inquiry {
             && !certifier
                 .standing
                 .members()
-                .sample(1, it -> !turnout.hasHeard(it.person()) && count.counts(it.identity()))
+                .sampleWith(
+                    job.runtime(),
+                    1,
+                    it -> !turnout.hasHeard(it.person()) && count.counts(it.identity()))
                 .isEmpty();
     return isHasty ? count.of(question, false) : verdict;
   }

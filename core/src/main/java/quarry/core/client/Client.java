@@ -144,6 +144,7 @@ public final class Client {
         ClientRequest.Reserve.newBuilder()
             .setPlace(Job.placeOf(body.build()))
             .setCollusion(draft.getCollusion())
+            .setRuntime(draft.getRuntime())
             .setBlobBytes(blobBytes > Chunks.CHUNK_BYTES ? blobBytes : 0)
             .build();
     Consumer<Reservation.Result> reserved =

@@ -10,6 +10,7 @@ import quarry.core.blobs.Blobs;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
+import quarry.core.job.Runtimes;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.model.Hash;
@@ -34,7 +35,9 @@ public final class Library {
   public @Nullable Job admit(Submission submission) {
     Job job = Job.verify(submission, env.trust().signatures());
     Identity submitter = env.trust().signatures().identify(submission.getSignature().getSigner());
-    boolean runnable = env.workers().canRun(job);
+    boolean runnable =
+        env.workers().canRun(job)
+            && !Runtimes.isRetired(job.runtime(), env.trust().charter().getBody());
     return runnable && !env.trust().isRevoked(submitter) ? job : null;
   }
 

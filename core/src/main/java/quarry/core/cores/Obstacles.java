@@ -29,6 +29,9 @@ public final class Obstacles {
       return shortOfTraffic
           ? "has paused, near its daily limit of traffic"
           : "has paused, or its machine is needed for something else";
+    } else if (!account.job.runtime().isEmpty()
+        && !workers.runtimes().contains(account.job.runtime())) {
+      return "lacks this job's runtime, " + account.job.runtime();
     } else if (!workers.canRun(account.job)) {
       return "has too little memory for this job";
     } else if (!memory.admits(account)) {

@@ -106,6 +106,7 @@ public final class Facts {
         .setDatedMs(item.getDatedMs())
         .setCollusion(job.collusion())
         .setRuntimeVersion(job.body().getRuntimeVersion())
+        .setRuntime(job.runtime())
         .setItemHash(itemHash.bytes())
         .build();
   }

@@ -68,6 +68,7 @@ public final class Signatures {
     }
     Identity identity = Identity.of(credential);
     MemberCertificate member = credential.getMember();
+    Additions.CERTIFICATE.check(member.getBody().getAdditions());
     require(
         lastKey(member.getBody().getSuccessionsList()),
         Certificates.digest(member.getBody()),
@@ -91,6 +92,7 @@ public final class Signatures {
 
   public Charter.Body verify(Charter charter) {
     Charter.Body body = charter.getBody();
+    Additions.CHARTER.check(body.getAdditions());
     require(
         lastKey(body.getSuccessionsList()), Certificates.digest(body), charter.getRootSignature());
     Malformed.unless(rootKey.bytes().equals(body.getRootKey()), "a charter names another root key");

@@ -2,6 +2,7 @@ package quarry.core.job;
 
 import java.util.ArrayList;
 import java.util.List;
+import quarry.core.identity.Additions;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.Person;
@@ -36,13 +37,15 @@ public record Job(Hash id, OwnerId owner, Submission submission, Hash scope) {
     if (body.getLineage().isEmpty()) {
       return id;
     }
+    boolean isNamed = !body.getRuntime().isEmpty();
     Hasher scope =
-        Hasher.of("scope 1")
-            .add(body.getLineage())
-            .add(body.getOwnerKey())
-            .add(body.getRuntimeVersion())
-            .add(body.getCollusion())
-            .add(body.getCode());
+        Hasher.of(isNamed ? "scope 2" : "scope 1").add(body.getLineage()).add(body.getOwnerKey());
+    if (isNamed) {
+      scope.add(body.getRuntimeBytes());
+    } else {
+      scope.add(body.getRuntimeVersion());
+    }
+    scope.add(body.getCollusion()).add(body.getCode());
     body.getInputsList().forEach(scope::add);
     return scope.hash();
   }
@@ -61,6 +64,8 @@ public record Job(Hash id, OwnerId owner, Submission submission, Hash scope) {
         submission.getSerializedSize() <= MAX_SUBMISSION_BYTES,
         "a job's arguments take more than 256 KiB; ship large data as an input");
     Submission.Body body = submission.getBody();
+    Additions.SUBMISSION.check(body.getAdditions());
+    Runtimes.check(body);
     checkCollusion(body.getCollusion());
     Hash id = idOf(body);
     Identity signer = signatures.signer(id, submission.getSignature());
@@ -107,6 +112,11 @@ public record Job(Hash id, OwnerId owner, Submission submission, Hash scope) {
 
   public Submission.Body body() {
     return submission.getBody();
+  }
+
+  /** The name of its runtime. Empty if it has only a number. */
+  public String runtime() {
+    return body().getRuntime();
   }
 
   /** The owner, whichever of their keys signed. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.Chunks;
 import quarry.core.facts.Facts;
+import quarry.core.identity.Additions;
 import quarry.core.identity.Signatures;
 import quarry.core.identity.Signer;
 import quarry.core.job.Electorate;
@@ -84,8 +85,9 @@ public final class Chain {
     Job job = Job.verify(record.getSubmission(), signatures);
     Chunks.check(job.body());
     JobCard card = record.getCard();
+    Additions.CARD.check(card.getBody().getAdditions());
     Malformed.unless(
-        card.getBody().equals(cardOf(job.body()))
+        card.getBody().toBuilder().clearAdditions().build().equals(cardOf(job.body()))
             && signatures
                 .signer(Statements.card(card.getBody()), card.getSignature())
                 .owner()
@@ -133,8 +135,8 @@ public final class Chain {
   }
 
   /**
-   * Throws {@link Malformed} unless it is a certified outcome, the owner's cancellation, a due
-   * retirement, or a revocation, which only its voters can judge.
+   * Throws {@link Malformed} unless it is a certified outcome, the owner's cancellation, or a
+   * retirement or revocation. Those rest on a charter, so only their voters can judge them.
    */
   void requireEnding(Motion motion) {
     requireEnding(motion, job.electorate());
@@ -153,7 +155,9 @@ public final class Chain {
       return;
     }
     if (motion.hasRetirement()) {
-      Malformed.unless(Retirement.appliesTo(job), "the job's runtime is still in use");
+      Malformed.unless(
+          Retirement.appliesTo(job) || !job.runtime().isEmpty(),
+          "the job's runtime is still in use");
       return;
     }
     if (motion.hasRevocation()) {

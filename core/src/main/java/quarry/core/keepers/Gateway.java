@@ -12,7 +12,9 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
+import quarry.core.job.Runtimes;
 import quarry.core.members.Member;
+import quarry.core.members.RuntimeCensus;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.Busy;
@@ -152,6 +154,11 @@ final class Gateway {
               .formatted(request.getCollusion(), signers));
       return;
     }
+    String shortage = shortageOfRuntime(request);
+    if (!shortage.isEmpty()) {
+      call.busy(Busy.Cause.TOO_FEW_PEERS, shortage);
+      return;
+    }
     long number = context.env().random().nextLong();
     Canvass canvass = new Canvass(context, call, number, client.owner(), request, shape);
     canvasses.put(number, canvass);
@@ -175,8 +182,29 @@ final class Gateway {
     }
     ClientReply.Nominees.Builder nominees =
         ClientReply.Nominees.newBuilder().setCharter(context.env().trust().charter());
-    closest.forEach(member -> nominees.addOwnerKeys(member.owner().bytes()));
+    // To name nobody is to object, so a lying proposer cannot start a job among its friends.
+    if (shortageOfRuntime(request).isEmpty()) {
+      closest.forEach(member -> nominees.addOwnerKeys(member.owner().bytes()));
+    }
     call.answer(ClientReply.newBuilder().setNominees(nominees));
+  }
+
+  /** Empty if enough members have it. Throws {@link Malformed} if no job may use it. */
+  private String shortageOfRuntime(ClientRequest.Reserve request) {
+    String runtime = request.getRuntime();
+    if (runtime.isEmpty()) {
+      return "";
+    }
+    Runtimes.checkName(runtime);
+    Malformed.unless(
+        !Runtimes.isRetired(runtime, context.charter()),
+        "the operator has retired the runtime " + runtime + "; install the latest release");
+    RuntimeCensus census = RuntimeCensus.take(context.env(), context.members(), runtime);
+    int needed = census.neededToStart(request.getCollusion(), context.charter().getPanel());
+    return census.having() >= needed
+        ? ""
+        : "only %d of %d members have this job's runtime, %s, and it takes %d; see `quarry peers`"
+            .formatted(census.having(), census.people(), runtime, needed);
   }
 
   private Shape shapeOf(ClientRequest.Reserve request) {
@@ -297,6 +325,8 @@ final class Gateway {
               .setCampus(member.identity().campus())
               .setAddress(member.presence().address())
               .setSteady(member.presence().steady())
+              .setProtocol(member.abilities().protocol())
+              .addAllRuntimes(member.abilities().runtimes())
               .setAlwaysOn(member.isAlwaysOn())
               .setShunned(context.env().trust().shuns(member.owner(), client.person())));
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import quarry.core.identity.Additions;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.Signatures;
 import quarry.core.kernel.Disk;
@@ -63,6 +64,7 @@ final class Index {
   /** Returns the job's ID. Throws {@link Malformed} unless a researcher has signed the card. */
   static Hash verify(JobListing listing, Signatures signatures) {
     JobCard card = listing.getCard();
+    Additions.CARD.check(card.getBody().getAdditions());
     Malformed.unless(
         listing.getSerializedSize() <= MAX_LISTING_BYTES
             && signatures.signer(Statements.card(card.getBody()), card.getSignature()).maySubmit(),

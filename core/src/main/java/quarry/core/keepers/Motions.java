@@ -140,6 +140,7 @@ final class Motions implements Agreement.Agenda {
                     entry.successor(), entry.proposal().getReceiptsList())))
         && (!entry.proposal().getMotion().hasRevocation()
             || Revocation.appliesTo(chain.job(), trust))
+        && (!entry.proposal().getMotion().hasRetirement() || Retirement.isDue(chain.job(), trust))
         && (entry.successor() == null || succession.isFair(entry.successor()));
   }
 

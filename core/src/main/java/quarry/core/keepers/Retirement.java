@@ -1,28 +1,32 @@
 package quarry.core.keepers;
 
+import quarry.core.identity.Trust;
 import quarry.core.job.Job;
+import quarry.core.job.Runtimes;
 import quarry.wire.Failure;
 import quarry.wire.Motion;
 import quarry.wire.Outcome;
 
 /**
- * How a saved job ends once no peer of this protocol has its runtime. Its tasks are not run on
- * another, which might read them differently.
+ * How a saved job ends once its runtime is retired. Its tasks are not run on another, which might
+ * read them differently. Each keeper votes by its own charter, so the quorum's signatures are the
+ * proof.
  */
 public final class Retirement {
   static final Motion MOTION = Motion.newBuilder().setRetirement(true).build();
 
-  private static final int FIRST_RUNTIME = 25_001;
-  private static final int REVISIONS_PER_JDK = 1000;
-
-  /** Raise it only with the protocol: every keeper must agree. */
-  private static final int LAST_RETIRED_REVISION = 3;
+  /** That of release 0.1.0. */
+  private static final int FIRST_NUMBER = 25_001;
 
   private Retirement() {}
 
+  /** Whether the job is of a release that numbered its runtime. No charter needs to list those. */
   public static boolean appliesTo(Job job) {
-    int runtime = job.body().getRuntimeVersion();
-    return runtime >= FIRST_RUNTIME && runtime % REVISIONS_PER_JDK <= LAST_RETIRED_REVISION;
+    return job.body().getRuntimeVersion() >= FIRST_NUMBER;
+  }
+
+  static boolean isDue(Job job, Trust trust) {
+    return appliesTo(job) || Runtimes.isRetired(job.runtime(), trust.charter().getBody());
   }
 
   /** Exports quote these words, so they cannot change. */
@@ -33,7 +37,7 @@ public final class Retirement {
                 .setKind("runtime retired")
                 .setMessage(
                     "the grid was upgraded before this job ended, and no longer has its runtime, %s. Submit it again"
-                        .formatted(job.body().getRuntimeVersion())))
+                        .formatted(Runtimes.describe(job.body()))))
         .build();
   }
 }

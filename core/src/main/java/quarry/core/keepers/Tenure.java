@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
+import quarry.core.job.Runtimes;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Malformed;
@@ -399,6 +400,8 @@ final class Tenure {
       }
       if (Revocation.appliesTo(chain.job(), context.env().trust())) {
         move(Revocation.MOTION);
+      } else if (Runtimes.isRetired(chain.job().runtime(), context.charter())) {
+        move(Retirement.MOTION);
       }
     }
     advance();

@@ -1,5 +1,6 @@
 package quarry.core.kernel;
 
+import java.util.List;
 import quarry.core.job.Job;
 
 /** Stands before other workers, and passes on every call but {@link #run}. */
@@ -8,6 +9,11 @@ public abstract class ForwardingWorkers implements Workers {
 
   protected ForwardingWorkers(Workers behind) {
     this.behind = behind;
+  }
+
+  @Override
+  public List<String> runtimes() {
+    return behind.runtimes();
   }
 
   @Override

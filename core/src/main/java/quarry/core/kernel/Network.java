@@ -15,6 +15,18 @@ public interface Network {
   /** Never blocks and never delivers inside this call. A peer may send to itself. */
   void send(PeerId to, Message message);
 
+  /**
+   * The newest protocol that this peer speaks. 0 where there are no releases, as in a simulation.
+   */
+  default int newestProtocol() {
+    return 0;
+  }
+
+  /** The highest protocol that this peer and that one both speak, or 0 if that is not known. */
+  default int protocolWith(PeerId peer) {
+    return 0;
+  }
+
   /** The peers from which a long message has been arriving slowly in the last few seconds. */
   default Set<PeerId> slowSenders() {
     return Set.of();

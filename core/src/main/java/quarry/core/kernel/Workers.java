@@ -1,5 +1,6 @@
 package quarry.core.kernel;
 
+import java.util.List;
 import java.util.function.Consumer;
 import quarry.core.job.Job;
 import quarry.wire.StepOrder;
@@ -8,7 +9,12 @@ import quarry.wire.StepReport;
 /** Runs steps of job code, away from the peer's thread. */
 public interface Workers {
 
-  /** Whether this machine has the job's runtime version, and the memory that it declares. */
+  /** The names of the runtimes that this machine has. They last as long as the process. */
+  default List<String> runtimes() {
+    return List.of();
+  }
+
+  /** Whether this machine has the job's runtime, and the memory that it declares. */
   boolean canRun(Job job);
 
   /** The most memory that one task can have here. */

@@ -200,7 +200,11 @@ final class BulletinBoard implements Bulletins {
   @Nullable Hash hold(Bulletin bulletin) {
     Malformed.unless(bulletin.getNews().size() <= MAX_NEWS_BYTES, "a bulletin is over 1 MiB");
     Reader reader = readers.get(bulletin.getTopic());
-    if (reader == null || bulletins.contains(bulletin)) {
+    if (reader == null) {
+      env.monitor().count("members_bulletins_unknown", 1);
+      return null;
+    }
+    if (bulletins.contains(bulletin)) {
       return null;
     }
     Verdict verdict = reader.read(bulletin.getNews());

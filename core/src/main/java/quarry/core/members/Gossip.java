@@ -66,7 +66,9 @@ final class Gossip {
 
   void start(Member.Presence presence) {
     self = list.get(env.self().peer());
-    if (self == null || !self.member().presence().equals(presence)) {
+    if (self == null
+        || !self.member().presence().equals(presence)
+        || !self.member().abilities().equals(Abilities.of(env))) {
       announce(presence, false);
     }
   }
@@ -84,7 +86,13 @@ final class Gossip {
    */
   void announce(Member.Presence presence, boolean left) {
     long last = Math.max(incarnationToBeat, self == null ? 0 : self.incarnation());
-    self = Listing.announce(env.signer(), presence, Math.max(last + 1, env.clock().wallMs()), left);
+    self =
+        Listing.announce(
+            env.signer(),
+            presence,
+            Abilities.of(env),
+            Math.max(last + 1, env.clock().wallMs()),
+            left);
     list.put(self);
     spread(self);
     listener.announced();

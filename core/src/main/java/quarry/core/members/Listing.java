@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import quarry.core.identity.Additions;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
@@ -30,7 +31,7 @@ import quarry.wire.Signature;
 final class Listing {
   static final int MAX_WITNESSES = 3;
 
-  private static final int MAX_ENTRY_BYTES = 6 << 10;
+  private static final int MAX_ENTRY_BYTES = 8 << 10;
   private static final int MAX_ADDRESS_CHARS = 300;
   private static final int MAX_RELAYS = 8;
   private static final long MAX_INCARNATION = 1L << 60;
@@ -101,7 +102,12 @@ final class Listing {
     return member != null ? member : memberOf(entry());
   }
 
-  static Listing announce(Signer signer, Member.Presence presence, long incarnation, boolean left) {
+  static Listing announce(
+      Signer signer,
+      Member.Presence presence,
+      Abilities abilities,
+      long incarnation,
+      boolean left) {
     Announcement announcement =
         Announcement.newBuilder()
             .setIncarnation(incarnation)
@@ -110,10 +116,12 @@ final class Listing {
             .setSteady(presence.steady())
             .setLeft(left)
             .setCertificate(certificateOf(signer.identity()))
+            .setProtocol(abilities.protocol())
+            .addAllRuntimes(abilities.runtimes())
             .build();
     Signature signature = signer.sign(digest(announcement));
     Entry entry = Entry.newBuilder().setAnnouncement(announcement).setSignature(signature).build();
-    return new Listing(entry, new Member(signer.identity(), presence), 0);
+    return new Listing(entry, new Member(signer.identity(), presence, abilities), 0);
   }
 
   /** Throws {@link Malformed} unless every signature in the entry holds. */
@@ -124,6 +132,8 @@ final class Listing {
             && said.getAddress().length() <= MAX_ADDRESS_CHARS
             && said.getRelaysCount() <= MAX_RELAYS,
         "an announcement is too large");
+    Abilities.check(said);
+    Additions.ANNOUNCEMENT.check(said.getAdditions());
     Malformed.unless(
         said.getIncarnation() > 0 && said.getIncarnation() < MAX_INCARNATION,
         "an incarnation is out of range");
@@ -150,7 +160,8 @@ final class Listing {
 
   private static Member memberOf(Identity who, Announcement said) {
     List<PeerId> relays = List.copyOf(said.getRelaysList().stream().map(PeerId::from).toList());
-    return new Member(who, new Member.Presence(said.getAddress(), relays, said.getSteady()));
+    return new Member(
+        who, new Member.Presence(said.getAddress(), relays, said.getSteady()), Abilities.of(said));
   }
 
   static List<Signature> witnessesOf(Entry entry) {

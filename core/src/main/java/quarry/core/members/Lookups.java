@@ -47,6 +47,21 @@ final class Lookups implements Network {
   }
 
   @Override
+  public int newestProtocol() {
+    return env.network().newestProtocol();
+  }
+
+  /** A link's hello is fresher than an announcement, but many peers are reached through relays. */
+  @Override
+  public int protocolWith(PeerId peer) {
+    int ofLink = env.network().protocolWith(peer);
+    Listing listing = list.get(peer);
+    return ofLink != 0 || listing == null
+        ? ofLink
+        : Math.min(newestProtocol(), listing.member().abilities().protocol());
+  }
+
+  @Override
   public void send(PeerId to, Message message) {
     if (!repair.settled() && list.get(to) == null) {
       seek(to);

@@ -7,7 +7,12 @@ import quarry.core.identity.PeerId;
 import quarry.core.identity.Person;
 
 /** A peer as it last announced itself. */
-public record Member(Identity identity, Presence presence) {
+public record Member(Identity identity, Presence presence, Abilities abilities) {
+  /** One that is known by its address alone. */
+  public Member(Identity identity, Presence presence) {
+    this(identity, presence, Abilities.UNSAID);
+  }
+
   /**
    * How to reach a peer, and what it will do.
    *

@@ -22,6 +22,7 @@ final class MemberList {
   private static final int SMALL_GRID = 128;
 
   private static final int MAX_SAMPLE_WALK = 512;
+  private static final int MAX_FREE_TRIES = 512;
 
   private final Env env;
   private final Rosters shared;
@@ -169,11 +170,25 @@ final class MemberList {
   }
 
   List<Member> sample(int count, Predicate<Member> wanted) {
+    return sampleWith("", count, wanted);
+  }
+
+  /**
+   * A machine without the runtime uses up no try. Else a rare runtime would mostly be left to the
+   * walk, in which a member gains by putting many such machines before one that has it.
+   */
+  List<Member> sampleWith(String runtime, int count, Predicate<Member> anyWanted) {
+    Predicate<Member> wanted = member -> member.abilities().has(runtime) && anyWanted.test(member);
+    int freeTries = MAX_FREE_TRIES;
     List<Member> drawn = new ArrayList<>();
     int tries = 4 * Math.min(count, roster.live) + 4;
     while (tries-- > 0 && drawn.size() < count && roster.live > 1) {
       List<Listing> machines = roster.liveOwner(env.random().nextInt(roster.liveOwners));
-      draw(machines.get(env.random().nextInt(machines.size())).member(), wanted, drawn);
+      Member member = machines.get(env.random().nextInt(machines.size())).member();
+      if (!member.abilities().has(runtime) && freeTries-- > 0) {
+        tries++;
+      }
+      draw(member, wanted, drawn);
     }
     // Few are wanted or few are left, so look in order. That finds all of them in a small grid.
     if (drawn.size() < count && roster.live > 1) {

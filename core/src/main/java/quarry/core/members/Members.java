@@ -43,6 +43,11 @@ public interface Members {
   /** Up to {@code count} live, relied-on peers other than this one, drawn at random by owner. */
   List<Member> sample(int count, Predicate<Member> wanted);
 
+  /** As {@link #sample}, among those that announce the runtime. */
+  default List<Member> sampleWith(String runtime, int count, Predicate<Member> wanted) {
+    return sample(count, wanted.and(member -> member.abilities().has(runtime)));
+  }
+
   /**
    * Up to {@code count} live, relied-on peers of different owners, in an order that depends only on
    * the key and the list, and that changes little when the list does. Steady peers come first, and

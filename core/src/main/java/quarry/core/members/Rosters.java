@@ -52,7 +52,7 @@ public final class Rosters {
    * then begins, at its first start only, with the list of them all.
    */
   public void enrol(Signer signer, Member.Presence presence) {
-    Listing listing = Listing.announce(signer, presence, 1, false);
+    Listing listing = Listing.announce(signer, presence, Abilities.UNSAID, 1, false);
     if (enrolledAndUnstarted.add(listing.peer())) {
       note(listing);
       enrolled = enrolled.replace(listing.position, null, listing, this);

@@ -64,6 +64,11 @@ record View(MemberList list, Contacts contacts, Links links, Repair repair) impl
   }
 
   @Override
+  public List<Member> sampleWith(String runtime, int count, Predicate<Member> wanted) {
+    return list.sampleWith(runtime, count, wanted);
+  }
+
+  @Override
   public List<Member> closest(Hash key, int count, Predicate<Member> wanted) {
     return list.picker(key, count, wanted).anywhere();
   }

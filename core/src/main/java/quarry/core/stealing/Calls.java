@@ -91,7 +91,10 @@ final class Calls {
       }
       cause.calledMs = env.clock().nowMs();
       send(
-          call, draw(Lifelines.isSmallGrid(members) ? Lifelines.SMALL_GRID : CALLED_IN_LARGE_GRID));
+          call,
+          draw(
+              demand.job(),
+              Lifelines.isSmallGrid(members) ? Lifelines.SMALL_GRID : CALLED_IN_LARGE_GRID));
     }
   }
 
@@ -142,10 +145,14 @@ final class Calls {
     cause.calledMs = env.clock().nowMs();
     Call.Builder call = describe(spare.demand(), cause);
     if (cause.isHeldUp) {
-      send(call, draw(Math.min(spare.tasks(), CALLED_WHEN_HELD_UP)));
+      send(call, draw(spare.demand().job(), Math.min(spare.tasks(), CALLED_WHEN_HELD_UP)));
     }
     int size = (int) Math.min(MAX_CIRCLE, CIRCLE * Math.sqrt(call.getAttainedMicros() / 1e6));
-    List<Member> circle = members.closest(spare.demand().job().id(), 1 + size, _ -> true);
+    List<Member> circle =
+        members.closest(
+            spare.demand().job().id(),
+            1 + size,
+            it -> it.abilities().has(spare.demand().job().runtime()));
     send(
         call.setInCircle(true), size == 0 ? List.of() : circle.stream().map(Member::peer).toList());
   }
@@ -178,12 +185,12 @@ final class Calls {
   }
 
   /** Lifelines go first, as their links may be open. */
-  private List<PeerId> draw(int count) {
+  private List<PeerId> draw(Job job, int count) {
     List<PeerId> called = new ArrayList<>(lifelines.peers());
     Collections.shuffle(called, env.random());
     if (called.size() < count) {
       members
-          .sample(count - called.size(), member -> !lifelines.has(member.peer()))
+          .sampleWith(job.runtime(), count - called.size(), member -> !lifelines.has(member.peer()))
           .forEach(member -> called.add(member.peer()));
     }
     return called.subList(0, Math.min(count, called.size()));

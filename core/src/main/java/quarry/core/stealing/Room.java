@@ -1,14 +1,20 @@
 package quarry.core.stealing;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quarry.core.identity.PeerId;
+import quarry.core.members.Abilities;
+import quarry.core.members.Member;
+import quarry.core.members.Members;
 
 /**
  * Which tasks an idle core can start now.
  *
  * @param heapMib the most memory that such a task may declare
  * @param fullFor the jobs that fit no more all the same, by the first eight bytes of their IDs
+ * @param abilities the peer's, or null if they are not known
  */
-public record Room(int heapMib, List<Long> fullFor) {
+public record Room(int heapMib, List<Long> fullFor, @Nullable Abilities abilities) {
   private static final int MAX_JOBS = 32;
 
   public Room {
@@ -16,18 +22,30 @@ public record Room(int heapMib, List<Long> fullFor) {
     fullFor = List.copyOf(fullFor.subList(0, Math.min(fullFor.size(), MAX_JOBS)));
   }
 
+  public Room(int heapMib, List<Long> fullFor) {
+    this(heapMib, fullFor, null);
+  }
+
   /** That of a peer whose heap is empty. */
   static Room of(int heapMib) {
     return new Room(heapMib, List.of());
   }
 
+  /** This room on that peer. One that gossip has not listed is given the benefit of the doubt. */
+  Room on(PeerId peer, Members members) {
+    Member member = members.isAlive(peer) ? members.find(peer) : null;
+    return new Room(heapMib, fullFor, member == null ? null : member.abilities());
+  }
+
   boolean fits(Demand demand) {
-    return demand.memoryMib() <= heapMib && !fullFor.contains(demand.job().id().a());
+    return (abilities == null || abilities.has(demand.job().runtime()))
+        && demand.memoryMib() <= heapMib
+        && !fullFor.contains(demand.job().id().a());
   }
 
   /** What is left beside a task of the job, and beside the part that a collector needs. */
   Room after(Demand demand) {
-    return new Room(heapMib - demand.memoryMib() - demand.memoryMib() / 8, fullFor);
+    return new Room(heapMib - demand.memoryMib() - demand.memoryMib() / 8, fullFor, abilities);
   }
 
   /** Whether it fits anything that the other does not. */

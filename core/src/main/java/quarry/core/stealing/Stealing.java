@@ -84,7 +84,7 @@ public final class Stealing implements Finder {
     crew = new Crew(env);
     calls = new Calls(env, members, lifelines, crew, this::changed);
     claims = new Claims(env, members, workload, shares, thief);
-    victim = new Victim(env, workload, shares);
+    victim = new Victim(env, members, workload, shares);
     boards = new Boards(env, members);
   }
 
@@ -226,8 +226,9 @@ public final class Stealing implements Finder {
   }
 
   private @Nullable Demand push(Identity to, Room room, @Nullable Hash job) {
+    Room there = room.on(to.peer(), members);
     return victim.lend(
-        to, demand -> room.fits(demand) && (job == null || job.equals(demand.job().id())), false);
+        to, demand -> there.fits(demand) && (job == null || job.equals(demand.job().id())), false);
   }
 
   private void called(Identity from, Call call) {

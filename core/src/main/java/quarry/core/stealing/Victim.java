@@ -9,6 +9,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
+import quarry.core.members.Members;
 import quarry.core.stealing.Workload.Surplus;
 import quarry.wire.StealingMessage;
 import quarry.wire.StealingMessage.Ask;
@@ -39,6 +40,7 @@ final class Victim {
   private record Parked(OwnerId owner, boolean near, Room room, long fromMs) {}
 
   private final Env env;
+  private final Members members;
   private final Workload workload;
   private final Shares shares;
   private final Alarm alarm;
@@ -57,8 +59,9 @@ final class Victim {
   private long spareSinceMs = NEVER;
   private long fedIdleMs = Long.MIN_VALUE;
 
-  Victim(Env env, Workload workload, Shares shares) {
+  Victim(Env env, Members members, Workload workload, Shares shares) {
     this.env = env;
+    this.members = members;
     this.workload = workload;
     this.shares = shares;
     alarm = new Alarm(env.clock(), this::offer);
@@ -125,7 +128,7 @@ final class Victim {
                 || (researcher != null
                     ? researcher.equals(demand.researcher())
                     : shares.gridCores(demand) < ask.getBelowCenticores() / 100.0);
-    Room room = new Room(ask.getHeapMib(), ask.getFullForList());
+    Room room = new Room(ask.getHeapMib(), ask.getFullForList()).on(thief.peer(), members);
     int lent = 0;
     for (Room left = room; lent < ask.getTasks(); lent++) {
       // A backup is for a thief that gets nothing else.
@@ -150,7 +153,7 @@ final class Victim {
 
   void watched(Identity thief, Watch watch) {
     requested(thief.peer());
-    Room room = new Room(watch.getHeapMib(), watch.getFullForList());
+    Room room = new Room(watch.getHeapMib(), watch.getFullForList()).on(thief.peer(), members);
     park(thief, room, 0);
     if (watch.getBackups()
         && !hasTasksFor(surplus, room)

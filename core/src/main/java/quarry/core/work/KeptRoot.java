@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,8 @@ import quarry.core.loans.Deadline;
 import quarry.core.loans.Lending;
 import quarry.core.loans.Lent;
 import quarry.core.loans.Loan;
+import quarry.core.members.Members;
+import quarry.core.members.RuntimeCensus;
 import quarry.core.payloads.Payloads;
 import quarry.core.placement.Offering;
 import quarry.core.placement.Reports;
@@ -134,7 +137,7 @@ final class KeptRoot implements Lent, Offering {
       if (payloads == null && !retries.reason().isEmpty()) {
         sum.setWaitReason(retries.describe(rootId, job().body().getRoot()));
       }
-      status.explain(sum, false, this::whyUnheld);
+      status.explain(sum, false, () -> shortOfRuntime().orElseGet(this::whyUnheld));
     } else {
       Loan loan =
           lending.loans().stream()
@@ -146,7 +149,8 @@ final class KeptRoot implements Lent, Offering {
       if (sum.getTasksDone() == 0) {
         Tally.add(sum, last);
       }
-      status.explain(sum, isRenewedSeldom(), () -> RootStatus.held(loan));
+      status.explain(
+          sum, isRenewedSeldom(), () -> shortOfRuntime().orElseGet(() -> RootStatus.held(loan)));
     }
     return sum.setSpanMicros(last.getSpanMicros())
         .setWaits(last.getWaits())
@@ -466,6 +470,21 @@ final class KeptRoot implements Lent, Offering {
     return env.workers().canRun(job())
         && isAccepting.getAsBoolean()
         && job().reliesOn(env.self(), env.trust());
+  }
+
+  /** Nothing can be certified then, whatever else the job's holders are waiting for. */
+  private Optional<String> shortOfRuntime() {
+    if (job().runtime().isEmpty() || outcome != null || payloads != null) {
+      return Optional.empty();
+    }
+    int needed = Math.max(2, job().collusion() + 1);
+    Members members = services.standing().members();
+    long having = RuntimeCensus.countUpTo(needed, env, members, job().runtime());
+    return having >= needed || (having > 0 && services.standing().isAlone())
+        ? Optional.empty()
+        : Optional.of(
+            "it needs %d members with its runtime, %s, and its keeper finds %d"
+                .formatted(needed, job().runtime(), having));
   }
 
   private String whyUnheld() {

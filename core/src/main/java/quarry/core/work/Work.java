@@ -38,7 +38,6 @@ import quarry.core.placement.Site;
 import quarry.core.stealing.Finder;
 import quarry.core.stealing.Workload;
 import quarry.model.Hash;
-import quarry.model.Malformed;
 import quarry.wire.CheckMessage;
 import quarry.wire.HomeMessage;
 import quarry.wire.LoanMessage;
@@ -178,7 +177,7 @@ public final class Work {
         case DISCORD ->
             Optional.ofNullable(roots.of(Hash.from(message.getDiscord().getJobId())))
                 .ifPresent(root -> root.hear(message.getDiscord()));
-        case KIND_NOT_SET -> throw new Malformed("an empty work message");
+        case KIND_NOT_SET -> ignoreUnknown();
       }
     } finally {
       settle();
@@ -211,7 +210,7 @@ public final class Work {
       case ROOT ->
           Optional.ofNullable(roots.of(Hash.from(message.getRoot().getJobId())))
               .ifPresent(root -> root.receive(from, message.getRoot()));
-      case KIND_NOT_SET -> throw new Malformed("an empty loan message");
+      case KIND_NOT_SET -> ignoreUnknown();
     }
   }
 
@@ -221,7 +220,7 @@ public final class Work {
       case ENDING -> home.end(from, message.getEnding());
       case LOOKUP -> home.lookup(from, Hash.from(message.getLookup()));
       case FOUND -> readings.found(from, message.getFound());
-      case KIND_NOT_SET -> throw new Malformed("an empty home message");
+      case KIND_NOT_SET -> ignoreUnknown();
     }
   }
 
@@ -230,8 +229,14 @@ public final class Work {
       case WAIT_MS, OUTBID, REFUSE, VERDICT, STILL_WANTED, TOO_OLD ->
           certifier.receive(from, message);
       case SHOW -> witness.receive(from, message);
+      case KIND_NOT_SET -> ignoreUnknown();
       default -> checker.receive(from, message);
     }
+  }
+
+  /** A later release may send kinds that this one can do without. */
+  private void ignoreUnknown() {
+    env.monitor().count("work_messages_unknown", 1);
   }
 
   /** Sends what is due, fills the cores, and tells the search for work what is left. */

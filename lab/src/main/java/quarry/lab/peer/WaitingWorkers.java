@@ -1,10 +1,12 @@
 package quarry.lab.peer;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Workers;
+import quarry.runtime.job.JobPackage;
 import quarry.sim.faults.Countdown;
 import quarry.sim.jobs.SyntheticEngine;
 import quarry.sim.world.Engine;
@@ -23,6 +25,11 @@ final class WaitingWorkers implements Workers {
 
   WaitingWorkers(Clock clock) {
     this.clock = clock;
+  }
+
+  @Override
+  public List<String> runtimes() {
+    return List.of(JobPackage.RUNTIME);
   }
 
   @Override

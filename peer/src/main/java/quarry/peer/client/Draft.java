@@ -21,7 +21,7 @@ public record Draft(Submission.Body body, Map<Hash, ByteString> chunks) {
     Submission.Body.Builder body =
         Submission.Body.newBuilder()
             .setName(name)
-            .setRuntimeVersion(JobPackage.RUNTIME_VERSION)
+            .setRuntime(JobPackage.RUNTIME)
             .setCode(split("code", job.jar(), chunks))
             .setRoot(job.root())
             .setCollusion(collusion)

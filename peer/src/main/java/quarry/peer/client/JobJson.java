@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
@@ -184,6 +185,8 @@ public final class JobJson {
     object.put("steady", peer.getSteady());
     object.put("always_on", peer.getAlwaysOn());
     object.put("shunned", peer.getShunned());
+    object.put("protocol", peer.getProtocol());
+    object.put("runtimes", List.copyOf(peer.getRuntimesList()));
     return object;
   }
 

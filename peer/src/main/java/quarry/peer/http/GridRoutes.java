@@ -105,6 +105,8 @@ record GridRoutes(Daemon daemon, Function<Peer, Members> members, Campuses campu
       object.put("steady", member.presence().steady());
       object.put("always_on", member.isAlwaysOn());
       object.put("shunned", shunned.contains(member.owner()));
+      object.put("protocol", member.abilities().protocol());
+      object.put("runtimes", member.abilities().runtimes());
       page.add(object);
     }
     return Reply.json(Map.of("total", found.size(), "peers", page));

@@ -202,8 +202,8 @@ public final class Retries {
         body.clearLineage();
       }
       // The same request may meet a later release, which may encode the root in other bytes.
-      boolean isUpgraded = body.getRuntimeVersion() != draft.body().getRuntimeVersion();
-      body.setRuntimeVersion(draft.body().getRuntimeVersion());
+      boolean isUpgraded = !body.getRuntime().equals(draft.body().getRuntime());
+      body.clearRuntimeVersion().setRuntime(draft.body().getRuntime());
       if (isUpgraded && Names.showsAll(body.getTitle())) {
         body.setRoot(draft.body().getRoot());
       }

@@ -198,7 +198,7 @@ public final class Cooperative {
     return charter();
   }
 
-  /** Takes in the revocations and lifts of a verified charter, which a copy may have signed. */
+  /** Takes in the changes of a verified charter, which a copy may have signed. */
   public void catchUp(Charter theirs) throws IOException {
     change(() -> {
       Charter.Body own = charter().getBody();
@@ -214,19 +214,27 @@ public final class Cooperative {
           own.toBuilder()
               .setSerial(Math.max(own.getSerial(), other.getSerial()) + 1)
               .addAllRevoked(without(other.getRevokedList(), own.getRevokedList()))
-              .addAllLifted(without(other.getLiftedList(), own.getLiftedList())));
+              .addAllLifted(without(other.getLiftedList(), own.getLiftedList()))
+              .addAllRetiredRuntimes(
+                  without(other.getRetiredRuntimesList(), own.getRetiredRuntimesList()))
+              .setOldestProtocol(Math.max(own.getOldestProtocol(), other.getOldestProtocol()))
+              .setAdditions((other.getSerial() > own.getSerial() ? other : own).getAdditions()));
     });
   }
 
   /** Whether one charter is at least as new as the other, and has all its changes. */
   public static boolean covers(Charter one, Charter other) {
     return one.getBody().getSerial() >= other.getBody().getSerial()
+        && one.getBody().getOldestProtocol() >= other.getBody().getOldestProtocol()
+        && one.getBody()
+            .getRetiredRuntimesList()
+            .containsAll(other.getBody().getRetiredRuntimesList())
         && without(other.getBody().getRevokedList(), one.getBody().getRevokedList()).isEmpty()
         && without(other.getBody().getLiftedList(), one.getBody().getLiftedList()).isEmpty();
   }
 
-  private static List<ByteString> without(List<ByteString> keys, List<ByteString> known) {
-    return keys.stream().filter(not(Set.copyOf(known)::contains)).toList();
+  private static <T> List<T> without(List<T> all, List<T> known) {
+    return all.stream().filter(not(Set.copyOf(known)::contains)).toList();
   }
 
   private CooperativeFile.Builder signed(Charter.Body.Builder body) {

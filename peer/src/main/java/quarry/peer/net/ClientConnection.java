@@ -25,6 +25,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import quarry.core.identity.Identity;
+import quarry.core.kernel.Protocols;
 import quarry.core.kernel.Trickle;
 import quarry.model.Malformed;
 import quarry.peer.keys.Address;
@@ -61,7 +62,8 @@ public final class ClientConnection implements AutoCloseable {
     SSLSocket tls = secure(tcp, contact.address(), key);
     in = new DataInputStream(new BufferedInputStream(tls.getInputStream()));
     out = tls.getOutputStream();
-    Greeter greeter = new Greeter(profile.identity(), key, profile.trust(), Greeter.VERSION);
+    Greeter greeter =
+        new Greeter(profile.identity(), key, profile.trust(), Protocols.OF_THIS_RELEASE);
     Frame.Builder hello = greeter.hello(Frame.Hello.Purpose.CLIENT, contact.key()).toBuilder();
     if (asksCharter) {
       hello.getHelloBuilder().clearCharterSerial();

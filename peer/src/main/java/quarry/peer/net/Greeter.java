@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Trust;
+import quarry.core.kernel.Protocols;
 import quarry.model.Malformed;
 import quarry.peer.keys.TlsKey;
 import quarry.wire.Frame;
@@ -19,20 +20,17 @@ import quarry.wire.Signature;
 
 /** Writes this machine's hello, and decides from the other side's who it is and whether to talk. */
 final class Greeter {
-  /** The protocol that this release speaks. */
-  static final int VERSION = 4;
-
   private final Identity self;
   private final ByteString binding;
   private final Trust trust;
-  private final int version;
+  private final Protocols spoken;
   private final long instance = new SecureRandom().nextLong();
 
-  Greeter(Identity self, TlsKey tlsKey, Trust trust, int version) {
+  Greeter(Identity self, TlsKey tlsKey, Trust trust, Protocols spoken) {
     this.self = self;
     this.binding = tlsKey.binding();
     this.trust = trust;
-    this.version = version;
+    this.spoken = spoken;
   }
 
   long instance() {
@@ -43,8 +41,8 @@ final class Greeter {
     return Frame.newBuilder()
         .setHello(
             Hello.newBuilder()
-                .setOldestVersion(version)
-                .setNewestVersion(version)
+                .setOldestVersion(offered().oldest())
+                .setNewestVersion(spoken.newest())
                 .setCredential(self.credential())
                 .setTlsBinding(binding)
                 .setPurpose(purpose)
@@ -60,7 +58,7 @@ final class Greeter {
       throw Refused.from(first.getRefusal());
     }
     Hello hello = first.getHello();
-    requireSharedVersion(hello);
+    requireSharedProtocol(hello);
     Identity other = identify(hello, session);
     requireAdmitted(other);
     boolean wantsAnother =
@@ -89,19 +87,33 @@ final class Greeter {
     return hello.getCharterSerial() < trust.charter().getBody().getSerial();
   }
 
-  private void requireSharedVersion(Hello hello) throws Refused {
-    if (hello.getNewestVersion() < version) {
-      throw new Refused(
-          Code.VERSION,
+  /** What a link uses whose other side sent this hello; 0 if they have nothing in common. */
+  int protocolWith(Hello hello) {
+    return offered()
+        .sharedWith(new Protocols(hello.getOldestVersion(), hello.getNewestVersion()))
+        .orElse(0);
+  }
+
+  /** The charter may raise the oldest protocol while a link is open. */
+  void requireSharedProtocol(Hello hello) throws Refused {
+    if (protocolWith(hello) != 0) {
+      return;
+    }
+    int oldest = offered().oldest();
+    if (hello.getNewestVersion() < oldest) {
+      throw Refused.version(
           "This Quarry speaks protocol %d, and the peer needs %d or newer. Install the latest release; your profile stays valid."
-              .formatted(hello.getNewestVersion(), version));
+              .formatted(hello.getNewestVersion(), oldest),
+          oldest);
     }
-    if (hello.getOldestVersion() > version) {
-      throw new Refused(
-          Code.VERSION,
-          "The peer speaks only protocol %d, and this Quarry needs %d or newer. Its owner should install the latest release."
-              .formatted(version, hello.getOldestVersion()));
-    }
+    throw Refused.version(
+        "The peer speaks only protocol %d, and this Quarry needs %d or newer. Its owner should install the latest release."
+            .formatted(spoken.newest(), Math.max(oldest, hello.getOldestVersion())),
+        spoken.oldest());
+  }
+
+  private Protocols offered() {
+    return spoken.under(trust.charter().getBody());
   }
 
   /**

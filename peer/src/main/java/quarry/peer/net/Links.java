@@ -141,10 +141,11 @@ final class Links {
     monitor.gauge("net_links", open.size());
   }
 
-  /** Closes the link if its member has been revoked or has expired since the hello. */
+  /** Closes the link if its member or its protocol is no longer admitted. */
   boolean stillAdmitted(Link link) {
     try {
       greeter.requireAdmitted(link.other());
+      greeter.requireSharedProtocol(link.hello());
       return true;
     } catch (Refused refused) {
       link.wire().refuse(refused);

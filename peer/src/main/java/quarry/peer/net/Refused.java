@@ -1,6 +1,7 @@
 package quarry.peer.net;
 
 import java.io.IOException;
+import quarry.core.kernel.Protocols;
 import quarry.wire.Frame.Refusal;
 
 /** One side of a connection will not deal with the other. The message says why, and what to do. */
@@ -9,15 +10,22 @@ public final class Refused extends IOException {
 
   private final Refusal.Code code;
   private final boolean aboutThisSide;
+  private final int oldestProtocol;
 
   Refused(Refusal.Code code, String reason) {
-    this(code, reason, false);
+    this(code, reason, false, 0);
   }
 
-  private Refused(Refusal.Code code, String reason, boolean aboutThisSide) {
+  private Refused(Refusal.Code code, String reason, boolean aboutThisSide, int oldestProtocol) {
     super(reason);
     this.code = code;
     this.aboutThisSide = aboutThisSide;
+    this.oldestProtocol = oldestProtocol;
+  }
+
+  /** The two have no protocol in common, and the refusing side needs this one or a newer. */
+  static Refused version(String reason, int oldestProtocol) {
+    return new Refused(Refusal.Code.VERSION, reason, false, oldestProtocol);
   }
 
   /** The text is a stranger's, and is bound for a terminal or a log. */
@@ -27,10 +35,14 @@ public final class Refused extends IOException {
     boolean aboutThisSide =
         switch (refusal.getCode()) {
           case REVOKED, EXPIRED -> true;
-          case VERSION -> refusal.getOldestVersion() > Greeter.VERSION;
+          case VERSION -> refusal.getOldestVersion() > Protocols.OF_THIS_RELEASE.newest();
           default -> false;
         };
-    return new Refused(refusal.getCode(), reason.replaceAll("\\p{C}", " "), aboutThisSide);
+    return new Refused(
+        refusal.getCode(),
+        reason.replaceAll("\\p{C}", " "),
+        aboutThisSide,
+        refusal.getOldestVersion());
   }
 
   public Refusal.Code code() {
@@ -54,7 +66,7 @@ public final class Refused extends IOException {
     return Refusal.newBuilder()
         .setCode(code)
         .setReason(getMessage())
-        .setOldestVersion(Greeter.VERSION)
+        .setOldestVersion(oldestProtocol)
         .build();
   }
 }

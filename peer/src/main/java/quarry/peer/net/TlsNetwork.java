@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Network;
+import quarry.core.kernel.Protocols;
 import quarry.core.members.Member;
 import quarry.model.Malformed;
 import quarry.peer.keys.Address;
@@ -28,6 +29,8 @@ public final class TlsNetwork implements Network {
 
   private final Host host;
   private final Receiver receiver;
+  private final Protocols spoken;
+  private final Greeter greeter;
   private final Sockets sockets;
   private final Links links;
   private final Routes routes;
@@ -39,14 +42,15 @@ public final class TlsNetwork implements Network {
   private final DialBack dialBack;
 
   public TlsNetwork(Host host, TlsKey key, Receiver receiver) throws IOException {
-    this(host, key, receiver, Greeter.VERSION);
+    this(host, key, receiver, Protocols.OF_THIS_RELEASE);
   }
 
-  TlsNetwork(Host host, TlsKey key, Receiver receiver, int version) throws IOException {
+  TlsNetwork(Host host, TlsKey key, Receiver receiver, Protocols spoken) throws IOException {
     this.host = host;
     this.receiver = receiver;
+    this.spoken = spoken;
     Outbox.Room room = new Outbox.Room(host.limits().queuedBytes());
-    Greeter greeter = new Greeter(host.signer().identity(), key, host.trust(), version);
+    greeter = new Greeter(host.signer().identity(), key, host.trust(), spoken);
     sockets = new Sockets(key, host.loop(), host.monitor(), room);
     links = new Links(host, sockets, greeter, new Dispatch());
     routes = new Routes(host, links, room, this::addressOf, this::undeliverable);
@@ -99,6 +103,17 @@ public final class TlsNetwork implements Network {
     if (direct || !relaying.send(to, message)) {
       routes.send(to, Frame.newBuilder().setMessage(message).build());
     }
+  }
+
+  @Override
+  public int newestProtocol() {
+    return spoken.newest();
+  }
+
+  @Override
+  public int protocolWith(PeerId peer) {
+    Link link = routes.linkTo(peer);
+    return link == null ? 0 : greeter.protocolWith(link.hello());
   }
 
   @Override
@@ -233,6 +248,8 @@ public final class TlsNetwork implements Network {
           fromPeer(link, frame);
         } else if (frame.hasCall()) {
           serve(link, frame.getCall());
+        } else {
+          host.monitor().count("net_frames_unknown", 1);
         }
       } catch (Malformed e) {
         host.monitor().event("net_frames_malformed", link.other() + ": " + e.getMessage());

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import quarry.core.job.Job;
 import quarry.core.kernel.ForwardingWorkers;
 import quarry.core.kernel.Workers;
-import quarry.runtime.job.JobPackage;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.VolunteerStatus;
@@ -31,7 +30,7 @@ public final class Ledger {
   private long lastBytes;
   private boolean mostlyAwake;
   private int runningSteps;
-  private volatile int newerRuntime;
+  private volatile String lackedRuntime = "";
 
   /** Carries on from the last saved status. */
   Ledger(VolunteerStatus saved, Instant now) {
@@ -57,8 +56,8 @@ public final class Ledger {
     return new ForwardingWorkers(workers) {
       @Override
       public boolean canRun(Job job) {
-        if (job.body().getRuntimeVersion() > JobPackage.RUNTIME_VERSION) {
-          newerRuntime = job.body().getRuntimeVersion();
+        if (!job.runtime().isEmpty() && !runtimes().contains(job.runtime())) {
+          lackedRuntime = job.runtime();
         }
         return workers.canRun(job);
       }
@@ -132,13 +131,13 @@ public final class Ledger {
     return totals.build();
   }
 
-  /** What to tell the volunteer once the peer has had to turn down a newer release's job. */
+  /** What to tell the volunteer once the peer has had to turn down another release's job. */
   Optional<String> runtimeWarning() {
-    return newerRuntime == 0
+    return lackedRuntime.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "Some jobs need runtime %d, and this Quarry has %d. Install the latest release; your profile stays valid."
-                .formatted(newerRuntime, JobPackage.RUNTIME_VERSION));
+            "Some jobs need the runtime %s, which this Quarry lacks. Install the latest release; your profile stays valid."
+                .formatted(lackedRuntime));
   }
 
   synchronized boolean isMostlyAwake() {

@@ -2,27 +2,29 @@ package quarry.peer.workers;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
 import quarry.model.Hash;
 
 /**
  * The second worker, for steps that need much memory or are under suspicion, and those that wait
- * for room in it. Whatever they do to it, the steps of other jobs go on.
+ * for room in it. Whatever they do to it, the steps of other jobs go on. It has one runtime at a
+ * time, and changes over when it is idle.
  */
 final class Annex {
   /** It holds a large heap, so it does not wait long for more work. */
   private static final int IDLE_TICKS = 5;
 
   private final Appetites appetites;
-  private final Supplier<WorkerProcess> launcher;
+  private final Function<String, WorkerProcess> launcher;
   private final List<RunningStep> waiting = new ArrayList<>();
   private @Nullable WorkerProcess worker;
   private @Nullable Hash lastJob;
+  private String runtime = "";
   private int idleTicks;
 
-  Annex(Appetites appetites, Supplier<WorkerProcess> launcher) {
+  Annex(Appetites appetites, Function<String, WorkerProcess> launcher) {
     this.appetites = appetites;
     this.launcher = launcher;
   }
@@ -109,16 +111,20 @@ final class Annex {
   }
 
   private boolean fits(Job job) {
-    return worker == null || worker.isIdle() || appetites.fits(job, worker.needMiB(appetites));
+    return worker == null
+        || worker.isIdle()
+        || (job.runtime().equals(runtime) && appetites.fits(job, worker.needMiB(appetites)));
   }
 
   private void start(RunningStep step) {
     // A trial measures the heap, which another job would have left large.
-    if (appetites.isOnTrial(step.job) && !step.job.id().equals(lastJob)) {
+    boolean needsFreshHeap = appetites.isOnTrial(step.job) && !step.job.id().equals(lastJob);
+    if (needsFreshHeap || !step.job.runtime().equals(runtime)) {
       close();
     }
     if (worker == null) {
-      worker = launcher.get();
+      runtime = step.job.runtime();
+      worker = launcher.apply(runtime);
     }
     lastJob = step.job.id();
     worker.start(step);

@@ -49,7 +49,12 @@ final class Appetites {
 
   /** Whether a step of the job fits in a worker whose steps need so much. */
   boolean fits(Job job, int usedMiB) {
-    return needMiB(job) <= leftMiB(usedMiB);
+    return fitsHeapOf(heapMiB, job, usedMiB);
+  }
+
+  /** The same for a worker that has only a part of the memory. */
+  boolean fitsHeapOf(int mib, Job job, int usedMiB) {
+    return needMiB(job) <= usableMiB(mib) - usedMiB;
   }
 
   /** At least 1. */
@@ -64,9 +69,13 @@ final class Appetites {
     return usedMiB == 0 ? heapMiB : Math.max(smallMiB(), leftMiB(usedMiB));
   }
 
-  /** A collector needs some of the heap for itself. */
   private int leftMiB(int usedMiB) {
-    return heapMiB - heapMiB / 8 - usedMiB;
+    return usableMiB(heapMiB) - usedMiB;
+  }
+
+  /** A collector needs some of the heap for itself. */
+  private static int usableMiB(int mib) {
+    return mib - mib / 8;
   }
 
   /** Its steps run alone until one has shown what it needs. */

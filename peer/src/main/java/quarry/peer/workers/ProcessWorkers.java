@@ -1,9 +1,13 @@
 package quarry.peer.workers;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -14,15 +18,16 @@ import quarry.core.kernel.Workers;
 import quarry.model.Join;
 import quarry.peer.disk.PayloadFiles;
 import quarry.runtime.codec.Names;
-import quarry.runtime.engine.Program;
 import quarry.runtime.worker.Worker;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 
 /**
- * Runs a peer's steps in one worker process, which starts with the first of them.
+ * Runs a peer's steps in one {@link SharedWorker} for each runtime. Those divide one heap's worth
+ * of memory between them, and all runtimes take turns in one annex, so more runtimes take no more
+ * heap.
  *
- * <p>A job whose task fills half of that worker moves to the {@link Annex}. When a worker does run
+ * <p>A job whose task fills half of its worker moves to the {@link Annex}. When a worker does run
  * out of memory, the jobs whose tasks held the most go on trial: their steps run alone there until
  * one has shown what it needs, and then with as many neighbours as fit. All other steps start again
  * at once. Only a step that kills a worker alone reports trouble. So does one that overflows its
@@ -46,7 +51,6 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   }
 
   static final int IDLE_TICKS = 300;
-  private static final int MAX_RESTART_TICKS = 10;
   private static final int MAX_NAME_CHARS = 130;
 
   /** One death may be a stray signal, or another step's doing. */
@@ -58,44 +62,43 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   private final Options options;
   private final Appetites appetites;
   private final Annex annex;
+  private final Map<String, WorkerCommand> commands;
+  private final Map<String, SharedWorker> shared = new TreeMap<>();
+  private final int sharedHeapMiB;
   private final Set<WorkerProcess> alive = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
   private volatile String confinement = "";
-
-  /** Shared workers in a row that died before any job's code could have been the cause. */
-  private volatile int failedStarts;
-
-  private volatile String startFailure = "";
-  private int restartTicks;
-  private @Nullable WorkerProcess shared;
-  private boolean keptWarm;
-  private int idleTicksLeft;
 
   /** While a report's callback runs, the step that the worker has begun. */
   private @Nullable RunningStep begun;
 
   /**
    * {@code chunks} reads a blob's chunk by its hash, or gives null. It runs on the peer's thread.
+   * {@code commands} are by the names of their runtimes.
    */
   public ProcessWorkers(
       Executor peerThread,
       Function<ByteString, @Nullable ByteString> chunks,
       PayloadFiles payloads,
+      Map<String, WorkerCommand> commands,
       Options options) {
     this.peerThread = peerThread;
     this.chunks = chunks;
     this.payloads = payloads;
     this.options = options;
+    this.commands = Map.copyOf(commands);
     appetites = new Appetites(options.heapMiB());
-    annex = new Annex(appetites, () -> launch(Annex.options(options)));
+    annex = new Annex(appetites, runtime -> launch(runtime, Annex.options(options)));
+    sharedHeapMiB = options.heapMiB() / commands.size();
+    Options share = new Options(sharedHeapMiB, options.jvmFlags(), options.yields());
+    for (String runtime : commands.keySet()) {
+      shared.put(runtime, new SharedWorker(() -> launch(runtime, share)));
+    }
   }
 
-  /** Starts the worker now, so that the first step does not wait for a JVM. */
-  public void warm() {
-    peerThread.execute(() -> {
-      keptWarm = true;
-      shared();
-    });
+  /** Starts the runtime's worker now, so that the first step does not wait for a JVM. */
+  public void warm(String runtime) {
+    peerThread.execute(sharedBy(runtime)::warm);
   }
 
   /**
@@ -105,12 +108,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   public void tick() {
     peerThread.execute(() -> {
       annex.tick();
-      if (shared != null && shared.isIdle() && idleTicksLeft > 0 && --idleTicksLeft == 0) {
-        shared.kill();
-        shared = keptWarm ? launch(options) : null;
-      } else if (shared == null && failedStarts > 0 && --restartTicks <= 0) {
-        shared = launch(options);
-      }
+      shared.values().forEach(SharedWorker::tick);
     });
   }
 
@@ -119,9 +117,10 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     return confinement;
   }
 
-  /** Why this machine can run no step at all, or empty. One failure may be a stray signal. */
+  /** Why this machine can run no step at all, or empty. */
   public String breakdown() {
-    return failedStarts > 1 ? startFailure : "";
+    List<String> reasons = shared.values().stream().map(SharedWorker::breakdown).toList();
+    return reasons.contains("") ? "" : reasons.getFirst();
   }
 
   /** How many cores the workers say that they kept busy in the last second. */
@@ -130,8 +129,16 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   }
 
   @Override
+  public List<String> runtimes() {
+    return List.copyOf(shared.keySet());
+  }
+
+  /** A machine whose every worker is broken offers no cores, which says more than this could. */
+  @Override
   public boolean canRun(Job job) {
-    return job.body().getRuntimeVersion() == Program.RUNTIME_VERSION
+    SharedWorker worker = shared.get(job.runtime());
+    return worker != null
+        && (worker.breakdown().isEmpty() || !breakdown().isEmpty())
         && Appetites.declaredMiB(job) <= options.heapMiB();
   }
 
@@ -143,8 +150,8 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   @Override
   public void prepare(Job job) {
     if (fitsShared(job)) {
-      idleTicksLeft = IDLE_TICKS;
-      shared().prepare(job);
+      sharedBy(job.runtime()).used();
+      sharedBy(job.runtime()).process().prepare(job);
     }
   }
 
@@ -172,7 +179,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
 
   @Override
   public Step run(Job job, StepOrder order, Consumer<StepReport> done) {
-    idleTicksLeft = IDLE_TICKS;
+    sharedBy(job.runtime()).used();
     RunningStep step = begun;
     if (step != null && step.keepFor(job, order, done)) {
       begun = null;
@@ -203,8 +210,9 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
 
   @Override
   public void forget(Job job) {
-    if (shared != null) {
-      shared.forget(job);
+    SharedWorker worker = shared.get(job.runtime());
+    if (worker != null) {
+      worker.forget(job);
     }
   }
 
@@ -214,15 +222,14 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     alive.forEach(WorkerProcess::kill);
   }
 
-  private WorkerProcess shared() {
-    if (shared == null) {
-      shared = launch(options);
-    }
-    return shared;
+  private SharedWorker sharedBy(String runtime) {
+    return requireNonNull(shared.get(runtime), runtime);
   }
 
-  private WorkerProcess launch(Options its) {
-    WorkerProcess worker = new WorkerProcess(its, peerThread, chunks, payloads, new News());
+  private WorkerProcess launch(String runtime, Options its) {
+    WorkerCommand command = requireNonNull(commands.get(runtime), runtime);
+    WorkerProcess worker =
+        new WorkerProcess(command, its, peerThread, chunks, payloads, new News(sharedBy(runtime)));
     alive.add(worker);
     if (closed) {
       worker.kill();
@@ -231,15 +238,17 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   }
 
   private boolean fitsShared(Job job) {
+    // A keeper asks this about jobs that it cannot run, too.
+    SharedWorker worker = shared.get(job.runtime());
     return !appetites.isLarge(job)
-        && (shared == null
+        && (worker == null
             || appetites.needMiB(job) == 0
-            || appetites.fits(job, shared.needMiB(appetites)));
+            || appetites.fitsHeapOf(sharedHeapMiB, job, worker.needMiB(appetites)));
   }
 
   private void place(RunningStep step) {
     if (fitsShared(step.job) && step.deaths < DEATHS_BEFORE_TRIAL) {
-      shared().start(step);
+      sharedBy(step.job.runtime()).process().start(step);
     } else {
       annex.add(step);
     }
@@ -257,7 +266,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     }
     boolean endsTrial =
         appetites.isOnTrial(step.job)
-            && step.worker != shared
+            && !sharedBy(step.job.runtime()).is(step.worker)
             && !report.hasBegun()
             && !report.hasTrouble();
     if (report.hasBegun()) {
@@ -279,7 +288,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     }
   }
 
-  private void bury(WorkerProcess worker, WorkerPipe.Death death) {
+  private void bury(WorkerProcess worker, SharedWorker ofRuntime, WorkerPipe.Death death) {
     alive.remove(worker);
     List<RunningStep> steps = worker.takeSteps();
     if (closed) {
@@ -288,13 +297,8 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     boolean alone = annex.is(worker) && steps.size() == 1;
     if (annex.is(worker)) {
       annex.close();
-    } else if (worker == shared) {
-      shared = null;
-      if (!worker.hasStarted()) {
-        startFailure = death.reason();
-        restartTicks = Math.min(failedStarts + 1, MAX_RESTART_TICKS);
-        failedStarts = restartTicks;
-      }
+    } else if (ofRuntime.is(worker)) {
+      ofRuntime.died(worker, death);
     }
     // The step that was to blame for these is cancelled or paused, or has reported its trouble.
     boolean innocent = death.exitStatus() == Worker.STUCK || death.exitStatus() == Worker.SPOILT;
@@ -336,10 +340,16 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   }
 
   private final class News implements WorkerProcess.Listener {
+    private final SharedWorker ofRuntime;
+
+    News(SharedWorker ofRuntime) {
+      this.ofRuntime = ofRuntime;
+    }
+
     @Override
     public void started(String confined) {
       confinement = confined;
-      failedStarts = 0;
+      ofRuntime.started();
     }
 
     @Override
@@ -350,7 +360,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     /** The collections of a full heap would stop every step in it for seconds. */
     @Override
     public void crowds(RunningStep step) {
-      if (step.worker == shared) {
+      if (ofRuntime.is(step.worker)) {
         appetites.crowds(step.job);
         step.stop();
         place(step);
@@ -365,7 +375,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
 
     @Override
     public void died(WorkerProcess worker, WorkerPipe.Death death) {
-      bury(worker, death);
+      bury(worker, ofRuntime, death);
     }
   }
 }

@@ -24,6 +24,10 @@ final class WorkerPipe {
 
   private static final int MAX_UNHANDLED_MESSAGES = 64;
 
+  /** A release that raises the newest keeps this at the version of the worker before it. */
+  private static final int OLDEST_PIPE = 1;
+
+  private final WorkerCommand command;
   private final ProcessWorkers.Options options;
   private final Executor peerThread;
   private final Consumer<FromWorker> received;
@@ -36,11 +40,13 @@ final class WorkerPipe {
 
   /** Both callbacks run on the peer's thread; {@code died} once, and last. */
   WorkerPipe(
+      WorkerCommand command,
       ProcessWorkers.Options options,
       Executor peerThread,
       PayloadFiles files,
       Consumer<FromWorker> received,
       Consumer<Death> died) {
+    this.command = command;
     this.options = options;
     this.peerThread = peerThread;
     this.received = received;
@@ -64,8 +70,7 @@ final class WorkerPipe {
     try {
       Process started = launch();
       process.complete(started);
-      int status = serve(started);
-      death = new Death(status, explain(status));
+      death = serve(started);
     } catch (IOException e) {
       death = new Death(-1, "the worker process could not start: " + e.getMessage());
     }
@@ -78,29 +83,37 @@ final class WorkerPipe {
   }
 
   private Process launch() throws IOException {
-    List<String> command = new ArrayList<>();
+    List<String> words = new ArrayList<>();
     if (options.yields() && !Windows.isThisSystem()) {
-      command.addAll(List.of("nice", "-n", "19"));
+      words.addAll(List.of("nice", "-n", "19"));
     }
-    ProcessBuilder builder = ChildJvm.worker(options);
-    command.addAll(builder.command());
-    Process started = ChildJvm.start(builder.command(command));
+    ProcessBuilder builder = command.builder(options);
+    words.addAll(builder.command());
+    Process started = ChildJvm.start(builder.command(words));
     if (options.yields() && Windows.isThisSystem()) {
       Windows.lowerPriority(started);
     }
     return started;
   }
 
-  /** Returns the exit status. */
-  private int serve(Process worker) {
+  private Death serve(Process worker) {
     Thread writer =
         Thread.ofPlatform()
             .name("worker-writer")
             .daemon()
             .start(() -> outbox.drainTo(worker.getOutputStream()));
     try (DataInputStream in = new DataInputStream(worker.getInputStream())) {
-      while (true) {
-        FromWorker message = FromWorker.parseFrom(Frames.read(in));
+      FromWorker message = FromWorker.parseFrom(Frames.read(in));
+      int version = message.getPipeVersion();
+      if (version < OLDEST_PIPE || version > Frames.PIPE_VERSION) {
+        writer.interrupt();
+        worker.destroyForcibly().onExit().join();
+        return new Death(
+            -1,
+            "the worker speaks version %d of the pipe, which this release does not"
+                .formatted(version));
+      }
+      for (; ; message = FromWorker.parseFrom(Frames.read(in))) {
         outbox.workerHasRead(message.getReadBytes());
         switch (message.getKindCase()) {
           case MADE -> payloads.store(message.getMade(), in);
@@ -117,7 +130,8 @@ final class WorkerPipe {
       writer.interrupt();
       // A process that is exiting gets a moment to give its own status.
       worker.onExit().completeOnTimeout(worker, 1, TimeUnit.SECONDS).join();
-      return worker.destroyForcibly().onExit().join().exitValue();
+      int status = worker.destroyForcibly().onExit().join().exitValue();
+      return new Death(status, explain(status));
     }
   }
 

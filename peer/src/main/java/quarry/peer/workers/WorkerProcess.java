@@ -56,6 +56,7 @@ final class WorkerProcess {
   private volatile double busyCores;
 
   WorkerProcess(
+      WorkerCommand command,
       ProcessWorkers.Options options,
       Executor peerThread,
       Function<ByteString, @Nullable ByteString> chunks,
@@ -66,7 +67,12 @@ final class WorkerProcess {
     maxProgramBytes = ((long) options.heapMiB() << 20) / 3;
     pipe =
         new WorkerPipe(
-            options, peerThread, files, this::receive, death -> listener.died(this, death));
+            command,
+            options,
+            peerThread,
+            files,
+            this::receive,
+            death -> listener.died(this, death));
   }
 
   void start(RunningStep step) {

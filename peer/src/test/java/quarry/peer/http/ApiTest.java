@@ -382,7 +382,7 @@ class ApiTest {
       value = "what was stored does not tell another encoding from other items in a list",
       withExceptions = Problem.class)
   void andAlsoIfThatRootHoldsAList() throws Exception {
-    retryWithAnotherRoot("Job[words=[...]]", 25002);
+    retryWithAnotherRoot("Job[words=[...]]", "java-25.1");
   }
 
   @ParameterizedTest
@@ -398,24 +398,21 @@ class ApiTest {
         "Job[a=x, b=y, b=z]"
       })
   void aTitleThatOtherArgumentsMayShareIsNotTakenForThem(String title) {
-    assertThatThrownBy(() -> retryWithAnotherRoot(title, 25002))
+    assertThatThrownBy(() -> retryWithAnotherRoot(title, "java-25.1"))
         .isInstanceOf(Problem.class)
         .hasMessageContaining("may be this one");
   }
 
   @Test
   void norIsAnyTitleWithinOneRelease() {
-    assertThatThrownBy(() -> retryWithAnotherRoot("Job[n=5]", JobPackage.RUNTIME_VERSION))
+    assertThatThrownBy(() -> retryWithAnotherRoot("Job[n=5]", JobPackage.RUNTIME))
         .hasMessageContaining("belongs to another job");
   }
 
-  private static void retryWithAnotherRoot(String title, int storedRuntime) throws Exception {
-    var body =
-        Submission.Body.newBuilder().setTitle(title).setRuntimeVersion(JobPackage.RUNTIME_VERSION);
+  private static void retryWithAnotherRoot(String title, String storedRuntime) throws Exception {
+    var body = Submission.Body.newBuilder().setTitle(title).setRuntime(JobPackage.RUNTIME);
     Draft draft = new Draft(body.build(), Map.of());
-    body.setRuntimeVersion(storedRuntime)
-        .getRootBuilder()
-        .setBody(ByteString.copyFromUtf8("older"));
+    body.setRuntime(storedRuntime).getRootBuilder().setBody(ByteString.copyFromUtf8("older"));
     JobRecord.Builder old = JobRecord.newBuilder();
     old.getSubmissionBuilder().setBody(body);
     try (Retries.Claim claim = new Retries(folder.resolve("titled")).claim(title)) {
@@ -446,7 +443,8 @@ class ApiTest {
     Path file = Files.writeString(folder.resolve("Fib.java"), SmallGrid.example("Fib"));
     Draft draft = Draft.of(JobPackage.prepare(file, List.of("5"), List.of(), grid.cache), "", 1);
     JobRecord.Builder old = JobRecord.newBuilder();
-    old.getSubmissionBuilder().setBody(draft.body().toBuilder().setRuntimeVersion(25002));
+    old.getSubmissionBuilder()
+        .setBody(draft.body().toBuilder().clearRuntime().setRuntimeVersion(25002));
     change.accept(old.getSubmissionBuilder().getBodyBuilder());
     try (Retries.Claim claim = new Retries(folder.resolve("upgraded")).claim("k")) {
       claim.keep(

@@ -11,10 +11,12 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import quarry.core.kernel.Protocols;
 import quarry.peer.TestCooperative;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Profile;
 import quarry.peer.keys.TlsKey;
+import quarry.wire.Charter;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
 import quarry.wire.Frame.Refusal.Code;
@@ -84,12 +86,59 @@ class AdmissionTest extends NodeFixture {
 
   @Test
   void aReleaseThatIsTooOldIsToldWhatToDo() throws Exception {
-    version = 1;
+    spoken = new Protocols(1, 1);
     Node old = listed("old");
-    version = Greeter.VERSION;
+    spoken = Protocols.OF_THIS_RELEASE;
     Node current = listed("current");
     assertRefused(old.meet(current), Code.VERSION, "Install the latest release");
     assertRefused(current.meet(old), Code.VERSION, "Its owner should install");
+  }
+
+  @Test
+  void aLinkUsesTheHighestProtocolInCommon() throws Exception {
+    Node four = speaking("four", 4, 4);
+    Node five = speaking("five", 4, 5);
+    Node six = speaking("six", 5, 6);
+    Node otherSix = speaking("otherSix", 5, 6);
+    assertLinkUses(4, four, five);
+    assertLinkUses(5, six, five);
+    assertLinkUses(6, six, otherSix);
+    assertRefused(four.meet(six), Code.VERSION, "needs 5 or newer. Install the latest release");
+    assertThat(protocolOf(six, four)).isZero();
+  }
+
+  @Test
+  void aCharterThatRaisesTheOldestProtocolEndsOlderLinksAndNoOthers() throws Exception {
+    Node four = speaking("four", 4, 4);
+    Node five = speaking("five", 4, 5);
+    Node otherFive = speaking("otherFive", 4, 5);
+    assertLinkUses(4, four, five);
+    assertLinkUses(5, otherFive, five);
+    Charter raised = cooperative.operator().amend(body -> body.setOldestProtocol(5));
+    five.run(() -> five.offer(raised));
+    four.send(five, "too late");
+    eventually("the link ends", () -> four.links() == 0);
+    assertThat(five.inbox).isEmpty();
+    IOException refusal = four.meet(five);
+    assertRefused(refusal, Code.VERSION, "needs 5 or newer. Install the latest release");
+    assertThat(((Refused) refusal).isAboutThisSide()).isTrue();
+    assertThat(protocolOf(five, otherFive)).isEqualTo(5);
+  }
+
+  private Node speaking(String name, int oldest, int newest) throws Exception {
+    spoken = new Protocols(oldest, newest);
+    return listed(name);
+  }
+
+  private void assertLinkUses(int protocol, Node dialler, Node other) throws Exception {
+    assertThat(dialler.meet(other)).isNull();
+    eventually(
+        "both ends agree",
+        () -> protocolOf(dialler, other) == protocol && protocolOf(other, dialler) == protocol);
+  }
+
+  private static int protocolOf(Node node, Node other) {
+    return node.loop.call(() -> node.network.protocolWith(other.id()));
   }
 
   @Test

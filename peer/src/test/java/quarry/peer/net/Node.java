@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Trust;
+import quarry.core.kernel.Protocols;
 import quarry.core.members.Member;
 import quarry.peer.Metrics;
 import quarry.peer.keys.Address;
@@ -49,7 +50,7 @@ final class Node implements Receiver, AutoCloseable {
       (from, message) -> inbox.add(new Received(from.peer(), payload(message)));
   private final Map<PeerId, Member> directory;
 
-  Node(Profile profile, Map<PeerId, Member> directory, Limits limits, int version, int port)
+  Node(Profile profile, Map<PeerId, Member> directory, Limits limits, Protocols spoken, int port)
       throws IOException {
     this.profile = profile;
     this.directory = directory;
@@ -59,7 +60,7 @@ final class Node implements Receiver, AutoCloseable {
             profile.charter(),
             () -> System.currentTimeMillis() + wallShiftMs.get());
     Host host = new Host(profile.signer(), trust, loop, metrics, limits);
-    network = new TlsNetwork(host, profile.tlsKey(), this, version);
+    network = new TlsNetwork(host, profile.tlsKey(), this, spoken);
     address = network.bind(new Address("127.0.0.1", port));
     run(network::start);
   }

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.core.identity.PeerId;
+import quarry.core.kernel.Protocols;
 import quarry.core.members.Member;
 import quarry.peer.TestCooperative;
 import quarry.peer.keys.Profile;
@@ -24,7 +25,7 @@ abstract class NodeFixture {
   final Map<PeerId, Member> directory = new ConcurrentHashMap<>();
   TestCooperative cooperative;
   Limits limits = new Limits(64, 1024, 256, 1000, 1_000_000, 192 << 20, NEVER_MS);
-  int version = Greeter.VERSION;
+  Protocols spoken = Protocols.OF_THIS_RELEASE;
   private final List<Node> nodes = new ArrayList<>();
 
   @BeforeEach
@@ -52,7 +53,7 @@ abstract class NodeFixture {
   }
 
   Node start(Profile profile, int port) throws IOException {
-    nodes.add(new Node(profile, directory, limits, version, port));
+    nodes.add(new Node(profile, directory, limits, spoken, port));
     return nodes.getLast();
   }
 }

@@ -3,6 +3,7 @@ package quarry.peer.net;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import quarry.core.kernel.Protocols;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Profile;
 import quarry.wire.ClientReply;
@@ -13,7 +14,7 @@ public final class ScriptedGateway implements AutoCloseable {
 
   public ScriptedGateway(Profile profile) throws IOException {
     Limits limits = new Limits(64, 1024, 256, 1000, 1_000_000, 192 << 20, NodeFixture.NEVER_MS);
-    node = new Node(profile, Map.of(), limits, Greeter.VERSION, 0);
+    node = new Node(profile, Map.of(), limits, Protocols.OF_THIS_RELEASE, 0);
   }
 
   public Contact contact() {

@@ -18,6 +18,7 @@ import quarry.core.identity.OwnerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Workers;
 import quarry.model.Hash;
+import quarry.peer.Hooks;
 import quarry.peer.TestCooperative;
 import quarry.peer.disk.PayloadFiles;
 import quarry.peer.keys.Profile;
@@ -120,8 +121,8 @@ class VolunteerTest {
     assertThat(after(1).slots()).isEqualTo(2);
   }
 
-  private static Job jobOfRuntime(int version) {
-    Submission.Body body = Submission.Body.newBuilder().setRuntimeVersion(version).build();
+  private static Job jobOf(Submission.Body.Builder draft) {
+    Submission.Body body = draft.build();
     Hash id = Job.idOf(body);
     return new Job(id, new OwnerId(id), Submission.newBuilder().setBody(body).build());
   }
@@ -130,13 +131,20 @@ class VolunteerTest {
   void aJobOfANewerRuntimeIsTurnedDownAndTheVolunteerIsToldWhatToDo() throws Exception {
     try (var real =
         new ProcessWorkers(
-            Runnable::run, _ -> null, new PayloadFiles(folder), ProcessWorkers.Options.DEFAULT)) {
+            Runnable::run,
+            _ -> null,
+            new PayloadFiles(folder),
+            Hooks.NONE.runtimes(),
+            ProcessWorkers.Options.DEFAULT)) {
       Workers workers = volunteer.ledger().metering(real);
-      assertThat(workers.canRun(jobOfRuntime(JobPackage.RUNTIME_VERSION))).isTrue();
-      assertThat(workers.canRun(jobOfRuntime(JobPackage.RUNTIME_VERSION - 1))).isFalse();
+      assertThat(workers.canRun(jobOf(Submission.Body.newBuilder().setRuntime(JobPackage.RUNTIME))))
+          .isTrue();
+      assertThat(workers.canRun(jobOf(Submission.Body.newBuilder().setRuntimeVersion(25_003))))
+          .isFalse();
       after(1);
       assertThat(volunteer.status().getWarningsList()).isEmpty();
-      assertThat(workers.canRun(jobOfRuntime(JobPackage.RUNTIME_VERSION + 1000))).isFalse();
+      assertThat(workers.canRun(jobOf(Submission.Body.newBuilder().setRuntime("java-99.1"))))
+          .isFalse();
       after(1);
       assertThat(volunteer.status().getWarnings(0)).contains("Install the latest release");
     }

@@ -29,6 +29,7 @@ import quarry.core.kernel.Workers;
 import quarry.model.Hash;
 import quarry.model.Join;
 import quarry.model.Named;
+import quarry.peer.Hooks;
 import quarry.peer.disk.PayloadFiles;
 import quarry.runtime.codec.PlainValues;
 import quarry.runtime.job.JobPackage;
@@ -59,12 +60,18 @@ final class LonePeer implements AutoCloseable {
 
   /** Its workers have the usual priority, or a busy machine would starve them. */
   LonePeer(Path folder, int heapMiB, String... flags) throws IOException {
+    this(folder, Hooks.NONE.runtimes(), heapMiB, flags);
+  }
+
+  LonePeer(Path folder, Map<String, WorkerCommand> runtimes, int heapMiB, String... flags)
+      throws IOException {
     payloads = new PayloadFiles(folder);
     workers =
         new ProcessWorkers(
             events::add,
             this::chunk,
             payloads,
+            runtimes,
             new ProcessWorkers.Options(heapMiB, List.of(flags), false));
   }
 
@@ -82,7 +89,7 @@ final class LonePeer implements AutoCloseable {
         Submission.Body.newBuilder()
             .setCode(blob("code", job.jar()))
             .setRoot(job.root())
-            .setRuntimeVersion(JobPackage.RUNTIME_VERSION)
+            .setRuntime(JobPackage.RUNTIME)
             .setMemoryMib(memoryMiB);
     job.inputs().forEach((name, bytes) -> body.addInputs(blob(name, bytes)));
     Hash id = Job.idOf(body.build());

@@ -30,7 +30,7 @@ public final class WorkersBenchmark {
         List<String> rest = words.subList(1, words.size());
         jobs[i] = peer.job(JobPackage.prepare(Path.of(words.getFirst()), rest, List.of(), folder));
       }
-      peer.workers.warm();
+      peer.workers.warm(JobPackage.RUNTIME);
       peer.events.take().run();
       Thread.sleep(3000);
       for (int i = 1; i < args.length; i++) {

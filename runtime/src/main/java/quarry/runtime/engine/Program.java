@@ -27,10 +27,10 @@ public record Program(JobCode code, Codec codec, SortedMap<String, byte[]> input
   public static final int REVISION = 4;
 
   /**
-   * What a job pins: 25004 is revision 4 on JDK 25. Another feature release may sort with other
-   * comparisons, or know other characters.
+   * What a job pins: {@code java-25.4} is revision 4 on JDK 25. Another feature release may sort
+   * with other comparisons, or know other characters.
    */
-  public static final int RUNTIME_VERSION = Runtime.version().feature() * 1000 + REVISION;
+  public static final String RUNTIME = "java-" + Runtime.version().feature() + "." + REVISION;
 
   private static final long SETUP_FUEL = 10_000 * Meter.FUEL_PER_MILLI;
 

@@ -136,7 +136,7 @@ final class JobJar {
       throw new RefusedJob(name + " holds no .java file");
     }
     JobJar jar = new JobJar();
-    Hasher key = Hasher.of("compiled job").add(JobPackage.RUNTIME_VERSION);
+    Hasher key = Hasher.of("compiled job").add(JobPackage.RUNTIME.getBytes(UTF_8));
     key.add(Runtime.version().toString().getBytes(UTF_8)).add(name.getBytes(UTF_8));
     Map<Path, byte[]> texts = new TreeMap<>();
     for (Path file : Stream.concat(sources.stream(), jars.stream()).toList()) {

@@ -26,7 +26,7 @@ import quarry.wire.Task;
 @SuppressWarnings("ArrayRecordComponent") // Up to 256 MiB, so it is shared instead of copied.
 public record JobPackage(
     byte[] jar, SortedMap<String, byte[]> inputs, Task root, String title, double workTotal) {
-  public static final int RUNTIME_VERSION = Program.RUNTIME_VERSION;
+  public static final String RUNTIME = Program.RUNTIME;
 
   private static final long MAX_INPUT_BYTES = 256L << 20;
   private static final int MAX_INPUTS = 256;

@@ -8,6 +8,9 @@ import java.nio.ByteBuffer;
 
 /** Messages on a worker's pipes: four bytes of length, then the message. */
 public final class Frames {
+  /** Of {@code worker.proto}. Raise it when a worker of the release before would misread a peer. */
+  public static final int PIPE_VERSION = 1;
+
   /** The bytes of a payload are written this many at a time, which is what a pipe holds. */
   public static final int BLOCK_BYTES = 64 << 10;
 

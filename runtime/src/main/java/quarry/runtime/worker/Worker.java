@@ -52,7 +52,10 @@ public final class Worker {
     WorkerRun.prepare();
     HeapTrimmer.start();
     Worker worker = new Worker();
-    worker.peer.send(FromWorker.newBuilder().setConfinement(Confinement.apply()));
+    worker.peer.send(
+        FromWorker.newBuilder()
+            .setConfinement(Confinement.apply())
+            .setPipeVersion(Frames.PIPE_VERSION));
     CpuGauge.report(cores -> worker.peer.send(FromWorker.newBuilder().setBusyCores(cores)));
     worker.threads.execute(WarmUp::run);
     worker.threads.execute(worker::serve);

@@ -46,7 +46,7 @@ class RevisionTest {
       var maze = TestJobs.resource("Maze", "" + seed);
       records.add("Maze " + seed + ": " + describe(TestJobs.load(maze), maze.root()));
     }
-    String name = "runtime-" + Program.RUNTIME_VERSION + ".txt";
+    String name = "runtime-" + Program.RUNTIME + ".txt";
     Path seen = Files.write(TestJobs.ROOT.resolve("runtime/target/" + name), records);
     Path pinned = TestJobs.ROOT.resolve("runtime/src/test/resources/" + name);
     assertThat(pinned).as("a new version's records are in %s", seen).exists();

@@ -73,7 +73,8 @@ public final class Order {
     Submission.Body.Builder body =
         Submission.Body.newBuilder()
             .setName(name)
-            .setRuntimeVersion(1)
+            .setRuntime(researcher.runtime())
+            .setRuntimeVersion(researcher.runtime().isEmpty() ? 1 : 0)
             .setRoot(spec.root())
             .setMemoryMib(researcher.memoryMib())
             .setCollusion(collusion);

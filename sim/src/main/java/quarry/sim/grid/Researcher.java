@@ -21,6 +21,7 @@ public final class Researcher {
   private final Grid grid;
   private final Machine machine;
   private int memoryMib;
+  private String runtime = "";
   private @Nullable JobFiles files;
 
   Researcher(Grid grid, Machine machine) {
@@ -43,6 +44,18 @@ public final class Researcher {
   public Researcher shipping(JobFiles files) {
     this.files = files;
     return this;
+  }
+
+  /**
+   * Its jobs name this runtime from now on. Otherwise they have a number, which every host runs.
+   */
+  public Researcher using(String runtime) {
+    this.runtime = runtime;
+    return this;
+  }
+
+  String runtime() {
+    return runtime;
   }
 
   @Nullable JobFiles files() {

@@ -20,7 +20,7 @@ class DeckTest {
     Map<PeerId, Integer> turns = new HashMap<>();
     PeerId eager = null;
     for (int batch = 0; batch < 1000; batch++) {
-      List<Deck.Card> cards = deck.draw(4, _ -> true);
+      List<Deck.Card> cards = deck.draw(4, "", _ -> true);
       eager = eager == null ? cards.getFirst().member().peer() : eager;
       Deck.Card taken = cards.getFirst();
       for (Deck.Card card : cards) {
@@ -42,7 +42,7 @@ class DeckTest {
     Set<Person> excluded = Set.of(script.who(0).person(), script.who(1).person());
 
     for (int draw = 0; draw < 50; draw++) {
-      assertThat(deck.draw(3, it -> !excluded.contains(it.person())))
+      assertThat(deck.draw(3, "", it -> !excluded.contains(it.person())))
           .isNotEmpty()
           .extracting(card -> card.member().peer())
           .doesNotHaveDuplicates()
@@ -54,7 +54,7 @@ class DeckTest {
   void aBenchedPeerIsNotDrawnWhileOthersCanBe() {
     deck.bench(script.id(2));
     for (int draw = 0; draw < 50; draw++) {
-      assertThat(deck.draw(1, _ -> true).getFirst().member().peer()).isNotEqualTo(script.id(2));
+      assertThat(deck.draw(1, "", _ -> true).getFirst().member().peer()).isNotEqualTo(script.id(2));
     }
   }
 }

@@ -68,7 +68,7 @@ class ChainTest {
 
   @Test
   void onlyAJobOfARetiredRuntimeCanBeRetired() {
-    Chain current = chain(newJob().setRuntimeVersion(25_004), keepers);
+    Chain current = chain(newJob().setRuntimeVersion(1), keepers);
     assertThatThrownBy(() -> decide(current, Retirement.MOTION)).hasMessageContaining("in use");
     assertThat(
             decide(chain(newJob().setRuntimeVersion(25_001), keepers), Retirement.MOTION)

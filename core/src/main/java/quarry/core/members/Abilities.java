@@ -1,0 +1,45 @@
+package quarry.core.members;
+
+import java.util.List;
+import quarry.core.job.Runtimes;
+import quarry.core.kernel.Env;
+import quarry.model.Malformed;
+import quarry.wire.MembersMessage.Announcement;
+
+/**
+ * What a peer says that it can do. A claim only ever keeps a peer out of a draw: it adds nothing to
+ * its odds against another peer that has the runtime.
+ *
+ * @param protocol the newest that it speaks, or 0 if it has not said
+ */
+public record Abilities(int protocol, List<String> runtimes) {
+  public static final Abilities UNSAID = new Abilities(0, List.of());
+
+  private static final int MAX_RUNTIMES = 8;
+
+  public Abilities {
+    runtimes = List.copyOf(runtimes);
+  }
+
+  static Abilities of(Env env) {
+    return new Abilities(env.network().newestProtocol(), env.workers().runtimes());
+  }
+
+  static Abilities of(Announcement said) {
+    return said.getProtocol() == 0 && said.getRuntimesCount() == 0
+        ? UNSAID
+        : new Abilities(said.getProtocol(), said.getRuntimesList());
+  }
+
+  /** Throws {@link Malformed} if the announcement's are past their limits. */
+  static void check(Announcement said) {
+    Malformed.unless(said.getProtocol() >= 0, "a protocol is out of range");
+    Malformed.unless(said.getRuntimesCount() <= MAX_RUNTIMES, "a peer names too many runtimes");
+    said.getRuntimesList().forEach(Runtimes::checkName);
+  }
+
+  /** Nobody announces a numbered runtime, which has no name, so nobody is ruled out for one. */
+  public boolean has(String runtime) {
+    return runtime.isEmpty() || runtimes.contains(runtime);
+  }
+}

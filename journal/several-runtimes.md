@@ -1,0 +1,55 @@
+# Peers that differ in protocol and runtime
+
+**Problem.** A peer spoke one protocol and had one runtime, and said neither to anyone. A peer without a job's runtime could only refuse after it had been drawn, and
+`status` then blamed its memory. Both rolling upgrades and a second language need a peer that has several workers, and says which.
+
+## Names
+
+A runtime was a number, 25003, and retirement took it modulo 1,000. It is now a name, which is only compared for equality. A job has a name or an old number and never
+both, and a name starts with a letter, so no job can be read in two ways. Named jobs hash their scope under a new purpose.
+
+Every numbered job of a release is retired, as no peer has such a runtime any more. A named one is retired by the charter. Whoever verifies a record has no charter of
+that day, so it works as a revocation does: each keeper votes by its own charter, and the quorum is the proof.
+
+The simulator's jobs keep their number 1 unless a test names a runtime, and nobody is ruled out for a number. That keeps every seed's trace as it was. The cost is that
+most simulations do not pass through the filters below, and leave out about 13 bytes of each announcement.
+
+## Who is drawn
+
+Liars can claim every runtime. If 600 of 30,000 members lie, and ten honest ones have a new runtime, 98% of its checkers are liars.
+
+| Option | Why not, or why |
+|---|---|
+| Busy unless there are enough for a panel | The plan. The liars make up that number by themselves |
+| The operator lists the runtimes that may be used | Safe only if the operator looks first, and a step that someone must remember |
+| Count the machines that have it, in the member list | Exact and cheap, but 600 liars may have 38,400 machines |
+| **Busy unless half of a sample of 64 members have it, and enough for a panel** | Chosen. A liar's odds in a draw are then about doubled at most. By the binomial tail a runtime that a quarter have passes about once in 70,000 tries |
+
+The gateway's witnesses take their own samples, and nominate nobody if those fall short. A lying gateway therefore cannot start such a job alone.
+
+This bounds the odds only at the start. If members drop a runtime while its job runs, the liars' share grows. f + 1 signatures are still needed, and the sizes of panels
+still follow the whole grid. A peer should keep a runtime until the charter retires it.
+
+A draw tries members at random, and after a few misses walks the list. The first idea was one more condition in the draw's filter. But then a rare runtime is mostly left to the
+walk, which favours whoever follows a long run of unwanted machines, and a member can make that run with their own. So a machine without the runtime uses up no try, up to 512 times.
+
+Lenders, calls for help and parked thieves use the same announcement. Boards do not: they may name an idle peer that is then offered nothing.
+
+## Workers
+
+| Option | Why not, or why |
+|---|---|
+| A whole pool for each runtime | Each could fill its heap and its annex, so two runtimes double what a volunteer allowed |
+| One process, changed over between runtimes | Jobs of two runtimes could not run side by side, and each change costs a start and the compiled code |
+| Move memory between the processes as they need it | A JVM's cap is fixed when it starts |
+| **Ordinary workers divide one heap equally, and all take turns in one annex** | Chosen. The caps add up to what they did with one runtime. A task that outgrows its share moves to the annex, which has the whole heap |
+
+A worker's first message gives the version of its pipe, and the peer ends one that it does not know. If one runtime's worker cannot start, the peer declines that runtime's
+jobs and goes on with the others. It still announces the runtime.
+
+## Protocols
+
+A hello always had two numbers, and both were the same. A link now uses the highest in both ranges, and the charter's `oldest_protocol` raises the lower end, on open links too.
+`Network.protocolWith` gives `core` the link's protocol, or the announced one for a peer that it has no link to.
+
+Three kinds of work message and the checker's took an unknown kind for a malformed one. All now count it and go on.
