@@ -90,5 +90,6 @@ the analysis of array stores missed, by `groupingBy` into an array that the job'
 
 - A task may add a key to a shared tree and remove it again. Plain Java shows later tasks the new shape, and here they get the old one. Only a comparator
   that breaks its contract can tell, and the answer is the same under every cut. The same holds for a tree of numbers or strings in a shared task.
+- An inner sublist that travels apart from an outer one, through a shared task or from more than 32 deep, no longer grows it. The outer one then throws `ConcurrentModificationException`.
 - A `hashCode` that counts its calls sees the one made on arrival. Java leaves that number open.
 - Under `any`, a true task outweighs one that failed at or after a write, and nobody sees the write. To count that failure, every `any` would have to wait for all the tasks to the left of a true one.

@@ -222,8 +222,8 @@ class Decoder extends Reader {
     Object table;
     try {
       table = Parts.build(kind, parts);
-    } catch (RuntimeException e) {
-      if (!runsJobCode || isUntrusted) {
+    } catch (Throwable e) {
+      if (!runsJobCode || isUntrusted || !TaskFailure.isTheJobs(e)) {
         throw e;
       }
       throw cannotHash(PerTaskState.isUsed() ? Hints.KEYS_USE_PER_TASK : Hints.KEYS_THROW);

@@ -363,9 +363,10 @@ final class Encoder {
     List<@Nullable Object> parts = new ArrayList<>();
     try {
       Parts.addElements(value, parts);
-    } catch (TaskFailure tooLarge) {
-      throw tooLarge;
-    } catch (RuntimeException ofTheJobsOwnCode) {
+    } catch (Throwable e) {
+      if (!TaskFailure.isTheJobs(e)) {
+        throw e;
+      }
       noFace(value);
       return;
     }

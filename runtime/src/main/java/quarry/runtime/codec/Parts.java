@@ -56,6 +56,13 @@ final class Parts {
   private static final MethodHandle CHANGES = JdkFields.getter(AbstractList.class, "modCount");
   private static final MethodHandle SET_CHANGES = JdkFields.setter(AbstractList.class, "modCount");
 
+  /** The public way to make such an entry would hash its key. */
+  private static final Class<?> SNAPSHOT =
+      new LinkedHashMap<>(Map.of(0, 0)).firstEntry().getClass();
+
+  private static final MethodHandle SET_KEY = JdkFields.setter(SNAPSHOT, "key");
+  private static final MethodHandle SET_VALUE = JdkFields.setter(SNAPSHOT, "value");
+
   private Parts() {}
 
   static List<@Nullable Object> of(Kind kind, Object object) {
@@ -226,8 +233,12 @@ final class Parts {
       case ENTRY -> new AbstractMap.SimpleEntry<>(first, parts.get(1));
       case READ_ONLY_ENTRY -> new AbstractMap.SimpleImmutableEntry<>(first, parts.get(1));
       case NULL_FREE_ENTRY -> Map.entry(first, parts.get(1));
-      case SNAPSHOT_ENTRY ->
-          new LinkedHashMap<>(Collections.singletonMap(first, parts.get(1))).firstEntry();
+      case SNAPSHOT_ENTRY -> {
+        Object entry = new LinkedHashMap<>(Map.of(0, 0)).firstEntry();
+        JdkFields.write(SET_KEY, entry, first);
+        JdkFields.write(SET_VALUE, entry, parts.get(1));
+        yield entry;
+      }
       case BITS -> BitSet.valueOf((long[]) first);
       case TEXT -> new StringBuilder((String) first);
       case ATOMIC_BOOLEAN -> new AtomicBoolean((boolean) first);

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.sandbox.support.JobFields;
 
 /**
  * Finds writes that would be lost. In plain Java a task sees what the tasks before it did to an
@@ -83,7 +82,8 @@ final class Watch {
     if (kind == null) {
       return Bulk.copyOf(object);
     } else if (kind.isOwn()) {
-      return JobFields.fieldValues(object);
+      // The first part only names its class.
+      return Parts.of(kind, object).stream().skip(1).toList();
     }
     List<@Nullable Object> parts = Parts.of(kind, object);
     return kind == Kind.BITS || kind == Kind.TEXT

@@ -227,7 +227,7 @@ final class Caller {
       throw TaskFailure.mistake("solve() must give a Witnessed value");
     }
     // The check sees what is passed on, and cannot change that.
-    ByteString value = codec.encode(claim.value(), Style.CONTENTS);
+    ByteString value = taskCodec.pack(claim.value(), Style.CONTENTS).rope().bytes();
     planner.bytes = value.size();
     planner.encodedBytes = witnessed.size();
     Object outcome = Held.of(Packing.of(Rope.of(value)));

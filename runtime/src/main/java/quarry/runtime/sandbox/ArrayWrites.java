@@ -91,9 +91,9 @@ final class ArrayWrites {
         add(new Write(place, operand, array));
       }
     }
-    // A buffer may wrap any array, and the job's map may offer any as a group's accumulator.
-    if ((Buffer.class.isAssignableFrom(owner) && call.name().stringValue().matches("put.*|compact"))
-        || (call.name().equalsString("groupingBy") && call.typeSymbol().parameterCount() == 3)) {
+    // A buffer may wrap any array.
+    if (Buffer.class.isAssignableFrom(owner)
+        && call.name().stringValue().matches("put.*|compact")) {
       ALL.forEach(array -> found.accept(place.method, array));
     }
   }

@@ -91,6 +91,10 @@ final class Footprints {
   }
 
   private void visit(JobClass.Method method, InvokeInstruction call) {
+    // Any task may use this collector, whose map may offer any array as a group's accumulator.
+    if (call.name().equalsString("groupingBy") && call.typeSymbol().parameterCount() == 3) {
+      writtenByCallbacks.addAll(ArrayWrites.ALL);
+    }
     if (call.opcode() != Opcode.INVOKESTATIC) {
       calls(method, call.name().stringValue() + call.type().stringValue());
     }
