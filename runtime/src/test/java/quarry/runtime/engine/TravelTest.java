@@ -81,7 +81,7 @@ class TravelTest {
           iterator      | Travel.java:\\d+. cannot travel.* the collection and an index
           outdated sublist | Travel.java:\\d+. cannot travel.* changed in size
           static array  | Travel.java:\\d+. changes an array in Travel.WEIGHTS.* read-only
-          static list   | Travel.java:\\d+. changes .* in Travel.GROUPS.* read-only
+          static list   | Travel.java:\\d+. may change .* in Travel.GROUPS.* read-only
           late maker    | changes what it captures.* make the tasks in a loop
           evicting map  | Travel.\\d+ .in Give.value at Travel.java:\\d+. cannot travel
           tally         | changes .* .in Use.value at Travel.java:\\d+.* return the data
