@@ -81,6 +81,8 @@ public record QuarryCommand(Profile profile, Contact via, History history, Timel
             .redirectErrorStream(false)
             .redirectError(Redirect.appendTo(log.toFile()))
             .redirectOutput(Redirect.PIPE);
+    // A command that remembered the end would not ask the grid a second time.
+    builder.command().add(1, "-Dquarry.seen=off");
     builder.environment().put("XDG_CACHE_HOME", "" + profile.folder());
     Process process = builder.start();
     try {

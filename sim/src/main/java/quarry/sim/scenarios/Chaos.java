@@ -113,10 +113,11 @@ public final class Chaos {
     world.runFor(faultPhaseMs);
     faults.heal();
     long healedMs = world.nowMs();
-    grid.finish(HEALED_LIMIT_MS);
+    boolean isFinished = grid.finish(HEALED_LIMIT_MS);
     long recoveryMs = world.nowMs() - healedMs;
+    // A stranding takes time and restarts peers, so it could rescue a job that is stuck.
     Optional<Violation> stranded =
-        all && random.nextInt(3) == 0
+        all && isFinished && random.nextInt(3) == 0
             ? new Stranding(grid, faults, random).play(settings.collusion())
             : Optional.empty();
     world.runFor(AFTERMATH_MS);
