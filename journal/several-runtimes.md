@@ -53,3 +53,14 @@ A hello always had two numbers, and both were the same. A link now uses the high
 `Network.protocolWith` gives `core` the link's protocol, or the announced one for a peer that it has no link to.
 
 Three kinds of work message and the checker's took an unknown kind for a malformed one. All now count it and go on.
+
+## What went wrong
+
+- A thief's `Room` first held a predicate over runtimes. But rooms are compared, to see whether a pledge has changed, so it now holds the announced values.
+- `quarry peers --json` and the HTTP list build the same object in two places, and only the first got the new fields. The test that holds answers against the API's description found it.
+
+## What was run
+
+The simulator's 1,211 tests showed no change of a pinned seed. Four peers of release 0.3.0 made a result, an export and an unfinished job, and were then started by this build from the
+same folders. The result and the export verified, the unfinished job ended as retired, and a new job ran. `LaterReleaseTest` certifies a job of a second worker program on real peers.
+No run has mixed two real releases, since there is only one that speaks protocol 4.
