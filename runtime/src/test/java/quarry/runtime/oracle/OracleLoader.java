@@ -109,10 +109,16 @@ final class OracleLoader extends ClassLoader {
         });
   }
 
-  /** A static method or a constructor first initialises marked classes, as it would any other. */
+  /**
+   * A static method, a constructor or a task first initialises marked classes, as it would any
+   * other.
+   */
   private CodeTransform rewriting(ClassModel type, MethodModel method) {
     boolean initialises =
         method.methodName().equalsString(INIT_NAME)
+            || (!method.flags().has(AccessFlag.STATIC)
+                && !method.flags().has(AccessFlag.PRIVATE)
+                && method.methodType().stringValue().endsWith(")Lquarry/api/Step;"))
             || (method.flags().has(AccessFlag.STATIC) && !method.flags().has(AccessFlag.SYNTHETIC));
     return new CodeTransform() {
       @Override

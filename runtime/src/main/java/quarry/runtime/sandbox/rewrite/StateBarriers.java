@@ -15,11 +15,14 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LineNumber;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.constant.ClassDesc;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Pattern;
+import quarry.api.Step;
+import quarry.runtime.sandbox.classes.Checker;
 import quarry.runtime.sandbox.classes.Conversions;
 import quarry.runtime.sandbox.classes.DataFlow;
 import quarry.runtime.sandbox.classes.JobClass;
@@ -29,15 +32,15 @@ import quarry.runtime.sandbox.classes.Triggers;
 import quarry.runtime.sandbox.support.Frozen;
 import quarry.runtime.sandbox.support.Initialisers;
 import quarry.runtime.sandbox.support.PerTaskState;
+import quarry.runtime.sandbox.support.Platform;
 
 /**
  * Writes one method's checks on static state: the barriers on fields, the guard on initialisers,
  * and the way to the {@code PerTask} fields. {@link InstructionRewriter} guards the arrays.
  */
 final class StateBarriers {
-  private static final Pattern FINDS_CONSTANTS =
-      Pattern.compile(
-          "java/\\w+/(Enum\\w*\\.[\\w<>]+\\(Ljava/lang/Class;|Class\\.getEnumConstants)");
+  private static final Set<Class<?>> FIND_CONSTANTS =
+      Set.of(Enum.class, EnumSet.class, EnumMap.class);
 
   private final JobClass.Method method;
   private final JobClass self;
@@ -67,6 +70,12 @@ final class StateBarriers {
       method.code().stream().filter(LineNumber.class::isInstance).limit(1).forEach(code::with);
       List<JobClass> needed = Triggers.initialisedWith(self, reach.classes);
       needed.subList(0, needed.size() - 1).forEach(type -> use(type, self.type()));
+    } else if (method.isVirtual()
+        && method.type.returnType().equals(Platform.describe(Step.class))) {
+      // A task that has travelled was made by no instruction.
+      Triggers.initialisedWith(self, reach.classes).stream()
+          .filter(type -> type.perTask.isWholeClass())
+          .forEach(type -> use(type, self.type()));
     }
   }
 
@@ -101,13 +110,17 @@ final class StateBarriers {
     for (JobClass type : Triggers.of(instruction, method, reach)) {
       use(type, namedBy(instruction));
     }
-    if (instruction instanceof InvokeInstruction call
-        && FINDS_CONSTANTS
-            .matcher(call.owner().asInternalName() + "." + call.name() + call.type())
-            .lookingAt()) {
+    if (instruction instanceof InvokeInstruction call && findsConstants(call)) {
       boolean isOnTop = call.typeSymbol().parameterCount() < 2;
       SupportCalls.call(isOnTop ? code.dup() : code.dup2().pop(), Initialisers.class, "naming");
     }
+  }
+
+  private boolean findsConstants(InvokeInstruction call) {
+    return reach.checker.check(call) instanceof Checker.Call jdk
+        && (call.name().equalsString("getEnumConstants")
+            || (FIND_CONSTANTS.contains(jdk.owner())
+                && call.type().stringValue().startsWith("(Ljava/lang/Class;")));
   }
 
   void writeAfter(int at) {
