@@ -1,10 +1,8 @@
 package quarry.runtime.sandbox;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import quarry.runtime.sandbox.classes.Refusal;
 import quarry.runtime.sandbox.classes.UnpackedJar;
 import quarry.runtime.sandbox.support.Frozen;
@@ -17,13 +15,11 @@ public final class JobCode {
   private final Handover handover;
   private final Class<?> mainClass;
   private final List<Class<?>> classes;
-  private final Map<String, Class<?>> byName;
 
   JobCode(Class<?> mainClass, List<Class<?>> classes, Frozen frozen, Handover handover) {
     this.handover = handover;
     this.mainClass = mainClass;
     this.classes = List.copyOf(classes);
-    this.byName = classes.stream().collect(Collectors.toUnmodifiableMap(Class::getName, c -> c));
     this.frozen = frozen;
   }
 
@@ -74,11 +70,6 @@ public final class JobCode {
 
   /** The job's own class with this {@link Class#getName() name}. Never a class of the JDK. */
   public Optional<Class<?>> find(String name) {
-    return Optional.ofNullable(byName.get(name));
-  }
-
-  /** Whether the class is one of this job's own. */
-  public boolean owns(Class<?> type) {
-    return type.equals(byName.get(type.getName()));
+    return classes.stream().filter(type -> type.getName().equals(name)).findFirst();
   }
 }

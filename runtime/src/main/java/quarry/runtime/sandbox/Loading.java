@@ -163,15 +163,12 @@ final class Loading {
             : error;
     String name = className.replace('.', '/');
     String why = describe(cause);
+    // The reason becomes a constant of each class that uses the failed one.
+    String brief = why.substring(0, Math.min(why.length(), MAX_REASON_LENGTH));
     boolean outOfFuel = error instanceof StepStopped stop && stop.reason() == Reason.FUEL;
-    if (outOfFuel || classes.isAuthors(name) || uninitialised.put(name, shorten(why)) != null) {
+    if (outOfFuel || classes.isAuthors(name) || uninitialised.put(name, brief) != null) {
       throw new Refusal("the static initialiser of " + className + " failed: " + why, cause);
     }
-  }
-
-  /** The reason becomes a constant of each class that uses the failed one. */
-  private static String shorten(String why) {
-    return why.length() <= MAX_REASON_LENGTH ? why : why.substring(0, MAX_REASON_LENGTH) + "...";
   }
 
   private static String describe(Throwable thrown) {
