@@ -51,7 +51,7 @@ asks the identity table, and clears the bit of a clone.
 The other ways were a flag on the meter, which each read would load, and a second round of rewriting, which runs all initialisers twice.
 
 **One holder for each class, not for each field.** With one for each field, `@PerTask int n = 5; @PerTask int[] a = new int[n];` would size the array by whatever the task had done to `n`.
-A marked class starts where the JVM would start it, at a `new` or a static call too, since its block may register it somewhere.
+A marked class starts where the JVM would start it, at a `new` or a static call too, since its block may register it somewhere. It also starts when one of its tasks runs, since no instruction made a task that has travelled.
 
 ## Wrong guesses
 
@@ -75,7 +75,7 @@ A marked class starts where the JVM would start it, at a `new` or a static call 
 
 | | 0.3.0 | Now |
 |---|---|---|
-| lines in the sandbox | 25,793 | 11,900 |
+| lines in the sandbox | 25,793 | 11,999 |
 
 Of that fall, 320 lines only moved, to the codec.
 
