@@ -15,3 +15,6 @@
 **Test.** `WaitReasonsTest.noFaultLeavesAWaitUnexplained`, which now plays twelve seeds. Before, it failed in five of the first twenty.
 
 **What failed.** Saying so only when close keepers had not answered cured too few seeds: the ranking was the larger cause.
+
+**A reason with no wait.** That fix said "these figures may lag" of a job that was getting on, in 19 of 60 seeds of `aJobThatGetsOnHasNoReason`, which passed by its one seed until the draws shifted.
+The figures that are shown were often 2 s old while a close keeper saw progress. The limit is now 4 s unless no close keeper answers. That leaves 1 of 60, and no wait of over 5 s went unexplained in 60 seeds with faults.

@@ -83,6 +83,7 @@ public final class Certifier {
   /** Questions that need no other vote are settled before this returns. */
   public void certify(Job job, List<Question> questions, boolean awaited) {
     questions.forEach(question -> itemTimes.ran(job, question.item.getCpuMicros() / 1000));
+    questions.forEach(question -> question.whenWithdrawn(() -> pursueDissent(job, question)));
     start(job, questions, awaited ? Inquiry.Purpose.AWAITED : Inquiry.Purpose.ROUTINE, env.self());
   }
 
@@ -166,6 +167,19 @@ public final class Certifier {
     } else {
       over.run();
     }
+  }
+
+  /**
+   * A backup often overtakes a task whose voters differ. That dissent may be the only sign of a bug
+   * that has won elsewhere in the job, so a panel still judges it, and can fail no job.
+   */
+  private void pursueDissent(Job job, Question withdrawn) {
+    withdrawn.against(withdrawn.ownAnswer).stream()
+        .filter(ballot -> job.reliesOn(ballot.voter(), env.trust()))
+        .findFirst()
+        .ifPresent(other ->
+            dispute(
+                job, withdrawn.item, withdrawn.own, other.mask(), other.vote(), true, () -> {}));
   }
 
   void carried(Job job, Question question, Hash answer, List<Vote> votes) {

@@ -127,7 +127,12 @@ public final class Question {
   }
 
   void whenWithdrawn(Runnable action) {
-    withdrawn = action;
+    Runnable earlier = withdrawn;
+    withdrawn =
+        () -> {
+          earlier.run();
+          action.run();
+        };
   }
 
   boolean isOpen() {

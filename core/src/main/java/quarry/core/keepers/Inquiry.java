@@ -204,8 +204,9 @@ abstract class Inquiry {
     if (!freshest.getWaitReason().isEmpty()) {
       return freshest.getWaitReason();
     }
-    boolean mayLag = freshest.getIsLagging() || workOf(freshest) != workOf(shown);
-    long limitMs = Timings.EXPLAIN_MS + (mayLag ? -Timings.TICK_MS : Timings.TICK_MS);
+    // While a close keeper sees progress, the figures that are shown are seldom far behind.
+    long limitMs =
+        Timings.EXPLAIN_MS + (freshest.getIsLagging() ? -Timings.TICK_MS : Timings.TICK_MS);
     if (reports.stream()
         .anyMatch(it -> workOf(it) == workOf(shown) && it.getMsSinceProgress() >= limitMs)) {
       return "some of its keepers have had no news of it lately, so these figures may lag";

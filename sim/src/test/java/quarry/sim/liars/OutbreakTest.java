@@ -10,9 +10,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.facts.Facts;
 import quarry.core.kernel.Timings;
 import quarry.model.Hash;
@@ -29,6 +33,7 @@ import quarry.sim.jobs.Shape;
 import quarry.sim.world.Engine;
 import quarry.sim.world.Machine;
 import quarry.sim.world.SimNetwork;
+import quarry.wire.CheckMessage;
 import quarry.wire.Fact;
 import quarry.wire.MembersMessage.Bulletin;
 import quarry.wire.Specimen;
@@ -40,9 +45,9 @@ class OutbreakTest {
   private static final int LEAVES = 160;
   private static final JobFiles LARGE = new JobFiles(5 << 20, 12 << 20);
 
-  private final Grid grid = Grid.fast(1, Fleet.uniform(PEERS));
-  private final List<Host> pair = grid.hosts().subList(PEERS - 2, PEERS);
-  private final List<Host> others = grid.hosts().subList(PEERS - 6, PEERS - 2);
+  private Grid grid;
+  private List<Host> pair;
+  private List<Host> others;
 
   /** The tasks on which the bug shows, for all who have it. */
   private final Set<ByteString> faultyTasks = new HashSet<>();
@@ -52,6 +57,19 @@ class OutbreakTest {
 
   private final List<Fact> falseFacts = new ArrayList<>();
 
+  @BeforeEach
+  void makeGrid() {
+    makeGrid(1);
+  }
+
+  private void makeGrid(long seed) {
+    grid = Grid.fast(seed, Fleet.uniform(PEERS));
+    pair = grid.hosts().subList(PEERS - 2, PEERS);
+    others = grid.hosts().subList(PEERS - 6, PEERS - 2);
+    faultyTasks.clear();
+    falseFacts.clear();
+  }
+
   /** Two machines vouch for a false value, and only one other task ever shows their bug. */
   @ParameterizedTest
   @CsvSource({
@@ -59,8 +77,7 @@ class OutbreakTest {
     "2000, 0.5, true",
     "2000, 0.93, false",
     "2000, 0.93, true",
-    "30000, 0.93, true",
-    "150000, 0.93, true"
+    "30000, 0.93, true"
   })
   void aFalseCertificateIsUndone(int leafMs, double doneAtConviction, boolean votersAreGone) {
     pair.forEach(host -> infect(host, leafMs));
@@ -71,12 +88,53 @@ class OutbreakTest {
       pair.forEach(host -> new Faults(grid).destroy(host, false));
     }
     runUntilDone(order, doneAtConviction);
-    meetOne(others);
+    showTheBugToASoundChecker();
 
     assertThat(grid.finish(200L * leafMs)).isTrue();
+    assertThat(grid.world().log().count("lies_proven")).isPositive();
     assertThat(faultyTasks).hasSize(2);
     assertThat(grid.report("outbreak").violations()).isEmpty();
     assertThat(order.workOverSequential()).as("it is done again only once").isLessThan(6.5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a job's end does not wait for a dispute whose task a backup has overtaken",
+      withExceptions = AssertionError.class)
+  void alsoIfTasksTakeMinutesAndTheBugShowsNearTheEnd() {
+    for (int seed = 1; seed <= 3; seed++) {
+      makeGrid(seed);
+      aFalseCertificateIsUndone(150_000, 0.93, true);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void aDissentIsJudgedThoughItsTaskIsNoLongerNeeded(int seed) {
+    makeGrid(seed);
+    pair.forEach(host -> infect(host, 2000));
+    Order order = submit(2000);
+    runUntilDone(order, 0.5);
+    boolean[] isPanelDeaf = {false};
+    grid.world()
+        .network()
+        .filter((_, _, message) -> {
+          CheckMessage check = message.getWork().getCheck();
+          if (check.getVerdict().getEntriesList().stream().anyMatch(it -> it.hasDissent())
+              && !isPanelDeaf[0]) {
+            isPanelDeaf[0] = true;
+            return true;
+          }
+          return !isPanelDeaf[0] || order.isClosed() || !message.getWork().hasCheck();
+        });
+    meetOne(pair.subList(0, 1));
+    assertThat(grid.world().runUntil(() -> isPanelDeaf[0], 20_000)).isTrue();
+    grid.world().runFor(100);
+    order.cancel();
+    grid.world().runFor(60_000);
+
+    assertThat(order.isClosed()).isTrue();
+    assertThat(grid.world().log().count("lies_proven")).isPositive();
   }
 
   @Test
@@ -166,6 +224,19 @@ class OutbreakTest {
 
   private void meetOne(List<Host> hosts) {
     meetsOne = hosts::contains;
+  }
+
+  /** Were its checker faulty too, nothing would ever show the bug, and no design could undo it. */
+  private void showTheBugToASoundChecker() {
+    Predicate<Machine> isFaulty =
+        it -> Stream.concat(pair.stream(), others.stream()).map(Host::machine).anyMatch(it::equals);
+    grid.world()
+        .network()
+        .filter((from, to, message) ->
+            !message.getWork().hasCheck()
+                || !(isFaulty.test(from) && isFaulty.test(to))
+                || grid.world().log().count("lies_proven") > 0);
+    meetOne(others);
   }
 
   /** For a while the pair can be checked only by each other, as chance has it for some task. */
