@@ -45,7 +45,7 @@ collection, so `free.remove(at); ...; free.add(at)` would fail though it is righ
 
 | | 0.3.0 | Now |
 |---|---|---|
-| Lines in `codec` | 8,752 | 6,971, and 320 that came from the sandbox |
+| Lines in `codec` | 8,752 | 7,184, and 320 that came from the sandbox |
 | Its largest cycle of classes | 38 | 2 |
 | Members of `Handover` that it uses | 34 | 6 |
 | Marks before an object | 8 | 2 |
