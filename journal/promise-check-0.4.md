@@ -1,0 +1,73 @@
+# Checking the promises of 0.4.0
+
+**The problem.** This release replaced the sandbox, and changed the handling of disk errors, keepers that cannot write, stranded jobs, shared bugs, a profile's memory and the signed formats, all at once.
+Its authors also changed fault tests and judges, which can hide a fault as well as a bad fix can.
+
+**Method.** A model that wrote none of the product ran [`audit.promises`](../audit/README.md#every-promise-on-one-machine) with seeds drawn at random, and read the changes to the fault tests.
+It changed nothing in the check. The table has every run that it began, in order. Fixes were still landing, so each run had a clone pinned to its commit.
+One loaded line and one light line usually shared nine cores. Builds and other tests shared them too, and the machine's load was 40 to 200 on 32 cores.
+Workers have the lowest priority, so a slow job is weak evidence. A wrong value or a second end is not affected by that.
+
+## The runs
+
+| Commit | Options | Saved | Calls | Violations |
+|---|---|---|---|---|
+| 79f0c3b9 | `--seed 90062425` | 771 | 19,752 | None. Overloaded: short jobs took up to 323 s, and one wait for work could not be measured |
+| 79f0c3b9 | `--seed 250098041 --no-load unwritable_at_work hung_gateway failed_reads` | 18 | 1,162 | None. Overloaded: a short job took 205 s |
+| 79f0c3b9 | `--seed 513343102 --peers 5 --no-load emptied_cancel restored_cancel all_restored` | 9 | 162 | None |
+| 79f0c3b9 | `--seed 78120922 --peers 9 --no-load emptied_cancel restored_cancel last_five` | 13 | 229 | None |
+| f4c85ad0 | `--seed 1012858204 --peers 8 --no-load no_room cramped rot full_disks queued_retry amnesia` | 15 | 233 | None |
+| f4c85ad0 | `--seed 877802369 --peers 5 --slots 3 --heap 512 --no-load snoop overflow glutton rivals heavy comb` | 31 | 571 | None |
+| 0d7bf450 | `--seed 4712 unwritable_at_work` | 162 | 2,182 | None. The slowest answer took 4.1 s, and the two long jobs ended within a minute |
+
+### The failed run with bad disks under load
+
+[Its author's run](unwritable-keepers.md) of `--seed 4712 unwritable_at_work` saved 43 jobs and had five violations: two long jobs did not end, and three answers took 12 to 19 s.
+Its four cores were 100% busy throughout. The record points to starvation:
+
+- Each late job had got about 17 s of CPU, one in 337 s and one in 243 s. Both had all eight keepers and running tasks.
+- The answer of 12 s came before any disk had failed, just after every peer had been restarted. The four other submissions of those seconds took 8.5 to 10.2 s.
+- The two slower answers were the command's, whose time includes starting a JVM and compiling. Both were correct busy replies. The record cannot say how much of the time that start took.
+
+The same seed on nine cores, 77% busy, drew the same faults on the same peers and had no violation. That run was to test the explanation, and does not cancel the first.
+The commit differed as well, so it does not prove that load was the only cause.
+
+### A misleading alarm
+
+After `damage`, two peers logged `disk_writes_failed` 213 times, for payloads that they had rightly deleted as damaged: the file to sync was gone.
+Neither gave up its seats, and no promise broke. But an operator who reads that alarm will look for a full or failing drive. It is open.
+
+## The examples and real jobs, with kills and a liar
+
+At 0d7bf450, 30 jobs ran at f = 1 on 12 real peers, three at a time, through the command. They were all 14 examples, and 16 runs of 12 model-written jobs that are not in this repository:
+games, branch and bound, cubature, big numbers, wavefronts, sorting, and large captures and heaps. A thirteenth, whose steps never end, was left out.
+Two peers were killed about every 15 s, 26 in all, and 14 of them lost their disks. Such a kill fell within 22 of the jobs.
+The twelfth peer was the lab's liar, pardoned every 14 s so that it could go on. It told 541 lies, and only it was shunned.
+
+All 30 gave what `quarry run` gives, to two readers. Six of the jobs have a plain Java program. Five agree exactly, and the cubature, whose program splits in another order, agrees within its tolerance.
+A wavefront that changes an array which another task holds failed at that line, on the grid as under `run`. With a `clone()` there it gave the plain value.
+
+## Are the fault tests as strict as before?
+
+I read each test, scenario and judge that lost a line since 546e2d86.
+
+| Change | Verdict |
+|---|---|
+| `chaos-all` strands a job after the storm, in a third of its seeds | **Weaker, and mended.** The verdict came after it, so a job that had missed its limit got up to an hour more, and restarted keepers. The stranding is now played only if every job has ended. Seeds that ended in time draw as before |
+| `-Dquarry.seen=off` | **One gap, mended.** The audit's commands and peers, the simulator and the tests' own clients forget. The lab's command remembered, so in the drill of lying gateways its second reading could come from its memory. It now forgets. Peers of `grid up` in tests, and the Python package's tests, still remember; they test clients, and `audit.promises` covers the same clients without memory |
+| `LastFiveTest` | Six expected failures became passing tests, with the same faults and seeds. They ask for less, a value that is not final, but through every peer, and they fail if an end appears. No passing test changed. Only one of the six keeps the demand for a final end, as an expected failure |
+| `SharedBugTest` | Stricter: it waits 40 s, where it waited 300 |
+| `OutbreakTest`, new in this release and then changed | **Weaker than its first form.** It now forces a sound checker, which the promise's condition allows, and its row with tasks of 150 s is an expected failure. The rows that remain use one seed, and [other seeds convict nobody in time](bugs/dropped-dissent.md). So they show that the mechanism works, and no rate |
+| The simulator's rule for a late answer | As strict up to 1 MiB, which covers every earlier scenario. Beyond that it allows 4 s for each megabyte, as the guarantee allows time for carrying. That is lax on a fast link: 17 MiB get 77 s |
+| The simulator's rule for a wrong result | Stricter: an outcome that is not final must be right too, and is no end |
+| `rare-bug` | Its job now has 17 MiB of input, and its limit of 10 hours grew by 10 to 40 minutes. It is a measurement, and no test runs it |
+| `chaos-all`'s strains | Three more kinds, so each earlier kind is drawn in one case of seven, not four. A disk that fails for good counts as one of the two losses |
+| `Shape.DRAWN` in three tests | The same shapes as before |
+| The audit's `stranded` | Stricter. It excuses a job of which no peer reports a keeper, which trusts the product, but at least one must remain, and all must end when the keepers return |
+| The audit's judge and Python client, and `--final` in the lab | Stricter or the same: each still waits for the end |
+| `Strain`'s `@PerTask` | It is the upgrade step, and the expected value is unchanged |
+| `ChainTest`, `DeckTest`, `DaemonTest`, `UpgradeTest`, `PageTest` | The same or stricter |
+
+## Not checked
+
+The check is still going on.
