@@ -54,8 +54,12 @@ public final class Checker {
     void agreed(Job job, PeerId host, CheckItem item, Fact fact);
   }
 
-  /** Hears once that an audit has ended, with the panel that it called, or was given up. */
+  /** Hears how an audit goes. */
   interface Auditor {
+    /** It has found another answer than the host's, and calls a panel. */
+    void dissented();
+
+    /** Said once, when it has ended, with the panel that it called, or was given up. */
     void over(boolean isContradicted);
   }
 
@@ -598,6 +602,7 @@ public final class Checker {
               && (job.collusion() == 0
                   || env.random().nextLong(1 + evaluation.cpuMicros) < CHEAP_MICROS)) {
             hasCalledPanel = true;
+            Optional.ofNullable(key.auditor()).ifPresent(Auditor::dissented);
             Vote vote = request.getEntries(i).getVote();
             certifier.dispute(
                 job, timed(evaluation), fact, mask, vote, false, () -> key.over(true));

@@ -48,9 +48,13 @@ final class Discords {
     if (!sides.isEmpty()) {
       discord.setTask(question.item.getTask()).addAllSides(sides);
     }
-    for (Member keeper : members.surest(Job.keepersKey(job.id().a()), LIKELY_KEEPERS)) {
+    for (Member keeper : likelyKeepers(members, job)) {
       WorkMessages.send(env, keeper.peer(), discord);
     }
+  }
+
+  static List<Member> likelyKeepers(Members members, Job job) {
+    return members.surest(Job.keepersKey(job.id().a()), LIKELY_KEEPERS);
   }
 
   /** The fewest signers that each of two answers needs. */

@@ -16,9 +16,12 @@ import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
+import quarry.core.members.Member;
+import quarry.core.members.Members;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.model.Weight;
+import quarry.wire.AuditNotice;
 import quarry.wire.CheckItem;
 import quarry.wire.CheckMessage;
 import quarry.wire.Vote;
@@ -26,7 +29,8 @@ import quarry.wire.Vote;
 /**
  * Countersigns batches of jobs with no collusion allowed for, and runs a few of their items at
  * random. Nobody builds on a fact without a witness, so a host cannot keep work out of the draw.
- * The signatures wait for the audit, and so does the job's end.
+ * The signatures wait for the audit. A backup may make them needless, so the job's keepers are told
+ * of the few audits that are slow or find a difference, and the job's end waits for those too.
  */
 public final class Witness {
   private static final double AUDIT_RATE = 0.015;
@@ -43,6 +47,7 @@ public final class Witness {
   private static final long MAX_WAITING_BYTES = 64 << 20;
 
   private final Env env;
+  private final Members members;
   private final Library library;
   private final Checker checker;
 
@@ -60,8 +65,11 @@ public final class Witness {
 
   private final Map<OwnerId, Integer> waiting = new HashMap<>();
 
-  public Witness(Env env, Library library, Checker checker) {
+  private long audits;
+
+  public Witness(Env env, Members members, Library library, Checker checker) {
     this.env = env;
+    this.members = members;
     this.library = library;
     this.checker = checker;
   }
@@ -178,6 +186,8 @@ public final class Witness {
     final long inquiry;
     final Job job;
     final CheckMessage.Verdict verdict;
+    final long audit = audits++;
+    boolean isAnnounced;
     boolean isOver;
 
     HeldVerdict(Identity host, long inquiry, Job job, CheckMessage.Verdict verdict) {
@@ -187,15 +197,30 @@ public final class Witness {
       this.verdict = verdict;
     }
 
-    void await(CheckMessage.Request audit) {
-      checker.audit(host, audit, this);
+    void await(CheckMessage.Request request) {
+      checker.audit(host, request, this);
       remind(CheckMessage.newBuilder().setWaitMs(0));
+      // An audit's own claim of time has spare fuel in it, and the verdict has the host's.
+      if (!isOver
+          && verdict.getEntriesList().stream()
+              .anyMatch(entry -> entry.getCpuMicros() >= Timings.LONG_CHECK_MICROS)) {
+        announce(false);
+      }
+    }
+
+    @Override
+    public void dissented() {
+      announce(false);
     }
 
     /** A refusal would send the host to another witness, who may not have the proof yet. */
     @Override
     public void over(boolean isContradicted) {
       isOver = true;
+      if (isAnnounced) {
+        // After a panel the lease runs out, which gives its proof time to reach the keepers.
+        announce(!isContradicted);
+      }
       if (!isContradicted && job.reliesOn(host, env.trust())) {
         reply(host, inquiry, CheckMessage.newBuilder().setVerdict(verdict));
       }
@@ -204,10 +229,23 @@ public final class Witness {
     private void remind(CheckMessage.Builder word) {
       if (!isOver) {
         reply(host, inquiry, word);
-        env.clock()
-            .after(
-                Timings.STILL_WANTED_MS,
-                () -> remind(CheckMessage.newBuilder().setStillWanted(true)));
+        env.clock().after(Timings.STILL_WANTED_MS, this::renew);
+      }
+    }
+
+    private void renew() {
+      if (!isOver) {
+        announce(false);
+        remind(CheckMessage.newBuilder().setStillWanted(true));
+      }
+    }
+
+    private void announce(boolean hasPassed) {
+      isAnnounced = true;
+      var notice =
+          AuditNotice.newBuilder().setJobId(job.id().bytes()).setAudit(audit).setPassed(hasPassed);
+      for (Member keeper : Discords.likelyKeepers(members, job)) {
+        WorkMessages.send(env, keeper.peer(), notice);
       }
     }
   }

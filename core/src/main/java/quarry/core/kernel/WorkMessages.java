@@ -1,6 +1,7 @@
 package quarry.core.kernel;
 
 import quarry.core.identity.PeerId;
+import quarry.wire.AuditNotice;
 import quarry.wire.CheckMessage;
 import quarry.wire.Discord;
 import quarry.wire.HomeMessage;
@@ -26,6 +27,10 @@ public final class WorkMessages {
 
   public static void send(Env env, PeerId to, Discord.Builder message) {
     send(env, to, WorkMessage.newBuilder().setDiscord(message));
+  }
+
+  public static void send(Env env, PeerId to, AuditNotice.Builder message) {
+    send(env, to, WorkMessage.newBuilder().setAuditNotice(message));
   }
 
   private static void send(Env env, PeerId to, WorkMessage.Builder message) {

@@ -34,6 +34,7 @@ import quarry.core.placement.Retries;
 import quarry.core.placement.Site;
 import quarry.core.placement.Stalls;
 import quarry.model.Hash;
+import quarry.wire.AuditNotice;
 import quarry.wire.Discord;
 import quarry.wire.Fact;
 import quarry.wire.LoanMessage;
@@ -58,6 +59,7 @@ final class KeptRoot implements Lent, Offering {
   private final RootHolders holders;
   private final Retries retries = new Retries();
   private final DiscordTally discords;
+  private final OpenAudits audits;
   private final RootStatus status;
   private final RecentPace recentPace = new RecentPace();
   private final Hash rootId;
@@ -95,6 +97,7 @@ final class KeptRoot implements Lent, Offering {
     env = services.env();
     account = services.scheduler().open(job);
     discords = new DiscordTally(env, services.standing().members(), job);
+    audits = new OpenAudits(env.clock(), this::audited);
     rootId = job.rootId();
     status = new RootStatus(env.clock());
     lending = services.lender().lending(this);
@@ -198,6 +201,12 @@ final class KeptRoot implements Lent, Offering {
     Certified failure = discords.hear(discord, committee);
     if (failure != null && payloads == null) {
       end(failure, env.self().peer());
+    }
+  }
+
+  void hear(Identity witness, AuditNotice notice) {
+    if (job().collusion() == 0 && job().reliesOn(witness, env.trust())) {
+      audits.hear(witness.peer(), notice);
     }
   }
 
@@ -334,6 +343,9 @@ final class KeptRoot implements Lent, Offering {
     List<Payload> named = fact.fact().getOutcome().getPayloadsList();
     fact.voters().forEach(voter -> services.payloads().heldBy(job(), named, voter.peer()));
     services.payloads().heard(job(), named, loan.holder(), result.getStockList());
+    if (job().collusion() == 0) {
+      audits.hold(env.clock().nowMs() - lending.sinceMs(), pace(0).stepMs());
+    }
     end(fact, loan.holder());
     return true;
   }
@@ -399,15 +411,31 @@ final class KeptRoot implements Lent, Offering {
         tellKeeper();
       }
     } else {
-      outcome = null;
       // A fact whose bytes nobody serves counts as absent. The next holder is told, or it would
       // find the same fact.
       unserved = fetched.missing();
-      Objects.requireNonNull(payloads).release();
-      payloads = null;
-      lending.setHasHistory(true);
+      dropOutcome();
       failed(holder, "the result's data was at no peer that answered");
     }
+  }
+
+  /** An audit that the outcome has waited for may have convicted a member that it rests on. */
+  private void audited() {
+    if (closed || outcome == null) {
+      return;
+    } else if (roomless.isEmpty() && provenance.isDiscredited(job(), outcome)) {
+      env.monitor().event("audits_outcomes_dropped", "job " + job().id());
+      dropOutcome();
+    } else {
+      tellKeeper();
+    }
+  }
+
+  private void dropOutcome() {
+    outcome = null;
+    Objects.requireNonNull(payloads).release();
+    payloads = null;
+    lending.setHasHistory(true);
   }
 
   private void fetchAgain(Certified fact, PeerId holder) {
@@ -421,7 +449,7 @@ final class KeptRoot implements Lent, Offering {
   /** Later, since the keeper may well drop the job in answer. */
   private void tellKeeper() {
     Fact known = outcome;
-    if (known != null) {
+    if (known != null && !audits.isHolding()) {
       env.clock()
           .after(
               0,
@@ -491,6 +519,8 @@ final class KeptRoot implements Lent, Offering {
     if (!roomless.isEmpty()) {
       return "it has its result, and the keeper that says so has no room on its disk for %d MB of it"
           .formatted(Stalls.megabytes(roomless));
+    } else if (outcome != null && audits.isHolding()) {
+      return "it has its result, which waits for an audit that is still under way";
     } else if (outcome != null) {
       return "it has its result, and its keepers have yet to agree on its end";
     } else if (payloads != null) {

@@ -95,7 +95,7 @@ public final class Work {
             certifier,
             new Salvage(env, members)::offer,
             this::stopIfEnded);
-    witness = new Witness(env, library, checker);
+    witness = new Witness(env, members, library, checker);
     Screening screening = new Screening(bulletins, certifier, this::doubt);
     provenance.screenBy(screening::hasOutbreak);
     if (defences.specimens()) {
@@ -177,6 +177,9 @@ public final class Work {
         case DISCORD ->
             Optional.ofNullable(roots.of(Hash.from(message.getDiscord().getJobId())))
                 .ifPresent(root -> root.hear(message.getDiscord()));
+        case AUDIT_NOTICE ->
+            Optional.ofNullable(roots.of(Hash.from(message.getAuditNotice().getJobId())))
+                .ifPresent(root -> root.hear(from, message.getAuditNotice()));
         case KIND_NOT_SET -> ignoreUnknown();
       }
     } finally {

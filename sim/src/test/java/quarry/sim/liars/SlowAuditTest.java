@@ -4,18 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.kernel.Network;
 import quarry.core.kernel.WorkMessages;
+import quarry.core.loans.Deadline;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
+import quarry.sim.grid.Order;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
+import quarry.wire.AuditNotice;
 import quarry.wire.CheckMessage;
 
 /** At f = 0 a job's end waits for the audits under way, but not for ever. Times are simulated. */
@@ -27,10 +30,29 @@ class SlowAuditTest {
     assertConvictedInTime(leaves, leafMs, 60, (_, _) -> {});
   }
 
+  /** A backup does the audited work again meanwhile, so the job no longer needs the held batch. */
   @Test
-  @ExpectedToFail(
-      value = "a cheat need not wait for its audit, and the next witness signs",
-      withExceptions = AssertionError.class)
+  void norWhenABackupOvertakesTheAudit() {
+    assertConvictedInTime(48, 10_000, 60, (grid, _) -> delayPanels(grid, 20_000));
+  }
+
+  @Test
+  void aJobWaitsForAnAnnouncedAuditAndNoLonger() {
+    long plainMs = endMs(0, 0);
+
+    assertThat(plainMs).isLessThan(15_000);
+    assertThat(endMs(0, 20)).as("the last lease lasts 3 s").isBetween(23_000L, 24_000L);
+  }
+
+  @Test
+  void falseNoticesDelayAJobByAFewStepsAndOnlyAtFZero() {
+    long mostMs = 4 * Deadline.ofStep(2_000);
+
+    assertThat(endMs(0, 600) - endMs(0, 0)).isBetween(mostMs - 3_000, mostMs + 3_000);
+    assertThat(endMs(1, 600)).isLessThan(endMs(1, 0) + 3_000);
+  }
+
+  @Test
   void norWithThatOfACheatWhoChangesAuditors() {
     assertConvictedInTime(48, 10_000, 300, SlowAuditTest::leaveEachAuditor);
   }
@@ -86,6 +108,37 @@ class SlowAuditTest {
       }
     }
     assertThat(convictions).isGreaterThan(10);
+  }
+
+  /** How long a job of 2 s steps takes, if a member announces an audit for so many seconds. */
+  private static long endMs(int collusion, int noticeSeconds) {
+    Grid grid = new Grid(1, Fleet.uniform(12)).start();
+    long startMs = grid.world().nowMs();
+    Order order = grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 16, 2_000), collusion);
+    grid.world().runFor(500);
+    var notice = AuditNotice.newBuilder().setJobId(order.id().bytes()).setAudit(-1);
+    var witness = grid.hosts().getLast().machine().env();
+    for (int s = 1; s <= noticeSeconds; s++) {
+      for (Host keeper : grid.hosts()) {
+        grid.world()
+            .after(1000L * s - 500, () -> WorkMessages.send(witness, keeper.machine().id(), notice));
+      }
+    }
+    assertThat(grid.finish(120_000)).isTrue();
+    assertThat(grid.report("announced").violations()).isEmpty();
+    return grid.world().nowMs() - startMs;
+  }
+
+  /** Calls for a panel are lost for this long after the first. */
+  private static void delayPanels(Grid grid, long delayMs) {
+    AtomicLong firstMs = new AtomicLong(Long.MAX_VALUE);
+    grid.world()
+        .network()
+        .filter((_, _, message) -> {
+          long nowMs = grid.world().nowMs();
+          return !message.getWork().getCheck().getRequest().getDispute()
+              || nowMs - firstMs.accumulateAndGet(nowMs, Math::min) >= delayMs;
+        });
   }
 
   /** The cheat takes a witness's word that it is auditing for a refusal. */
