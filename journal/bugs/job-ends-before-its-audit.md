@@ -34,9 +34,9 @@ So a witness now also runs a member's first item of 16 to 133 ms, on top of its 
 A lying witness can hold a batch for eight times as long as before.
 
 **What is left.** A cheat who does not wait, but shows the batch to another witness, may still be convicted too late. So may one whose audit waits past the host's patience.
-The first happened in 10 of 300 jobs of 48 leaves of 10 s, and `SlowAuditTest.norWithThatOfACheatWhoChangesAuditors` is expected to fail.
+The first happened in 10 of 300 jobs of 48 leaves of 10 s, and `SlowAuditTest.norWithThatOfACheatWhoChangesAuditors` was expected to fail until the second fix below.
 No fix can stop that cheat's wrong result: it keeps the first signature that comes without an audit, and some witness gives one unless every item is run again, which is f = 1.
-Only the conviction could come sooner, and neither way was built. Announcing each audit to the keepers makes their load grow with the grid. A wait at every job's end has no safe length, since the audit may queue.
+Only the conviction could come sooner, and neither way was built at first. Announcing each audit to the keepers makes their load grow with the grid. A wait at every job's end has no safe length, since the audit may queue.
 Lies that no audit draws pass as before: `CaughtCheatTest.aMachineThatSpoilsSomeDozenSlowTasksIsCaught` is still expected to fail. The promise of a right result allows for f liars, and here f is 0.
 
 **What failed.** Leaving the tiniest items out of the run of luck made more short jobs wrong (10 of 400). Letting them add to it but never end it cost 1.068 times the work, against a limit of 1.06.
@@ -52,3 +52,44 @@ Lies that no audit draws pass as before: `CaughtCheatTest.aMachineThatSpoilsSome
 
 Hidden audits would pass the test, but only because its cheat goes by what a witness says. The wrong results stay, and the wait rests on the time that the cheat claims for its item, so it can shorten that too.
 More audits make a wrong result rarer, at nearly the price of f = 1, but never impossible: if any item can be accepted with no second run, a cheat who lies in just that one wins with that chance.
+
+## It came back: a backup overtakes the audit
+
+**How it showed.** The sweep of 48 leaves of 10 s failed at seed 35 after an unrelated change. The bug was old, and the test's 60 seeds had missed it: release 0.3.0 fails 2 of seeds 1 to 400.
+
+**Cause.** "The job cannot end without that batch" was false. A held signature holds only that copy of the work. Five traces showed three ways past it:
+
+- The host's loan looks late, so a backup runs the leaf again. That takes one step, while an audit and its panel take two, and a third if the audit waits for a core (seeds 51, 224 and 272).
+- After a hand-over two peers do the same join. The other's is signed first, and the job ends while the panel on the faulty one sits (seed 35). No leaf runs twice.
+- The faulty machine is the *auditor* of an honest host. Its own panel convicts it, after the job has stopped needing the batch (seed 174).
+
+The first guess was only the first way. Not running an awaited step again would have missed the second, and lets a host put its backup off by claiming an audit.
+Waiting when a value contradicts an earlier holder's would have missed the third, where both holders agree. Neither was built.
+
+**Fix.** A witness tells the job's keepers of an audit, but only if the item claims 1.5 s or more, the audit has lasted 2 s, or it has found a difference. The many quick audits that pass
+send nothing, which was the objection to announcing them all. A notice is a lease of 3 s. A keeper holds the outcome while any lease runs (`work/OpenAudits`), and then drops it if it rests on a convicted member.
+A notice can be slower than the outcome, so every outcome also has a grace of 1% of the job's age, and at most 1 s. Nothing is sent or held at f >= 1.
+
+| 12 simulated peers, 48 leaves of 10 s, one machine goes bad | Wrong | Of those, with a conviction |
+|---|---|---|
+| before, 1,000 seeds | 262 | 11 |
+| after, 1,000 seeds | 242 | 0 |
+
+Notices shift the simulator's draws, so that alone could be luck. But keepers dropped an outcome in 11 of those jobs. With the notices sent and the hold switched off, all 11 end wrong and convict late.
+With the hold and no grace, one does (seed 35). The other 242 are jobs in which no audit drew a lie, as before.
+
+**Cost.** Honest jobs on 12 simulated peers. Work over sequential is the same to two decimals.
+
+| Leaves | Seeds | Seconds |
+|---|---|---|
+| 64 of 50 ms | 24 | 1.38 to 1.39 |
+| 1,600 of 50 ms | 8 | 9.35 to 9.45 |
+| 48 of 10 s | 60 | 50.0 to 51.0 |
+
+Any member can send false notices, and so delay a job at f = 0 by 3.6 s and eight of its longest steps, where a step counts as at most a minute. No notice moves that limit.
+A dropped outcome is dear, as the loans have been released by then: the 11 jobs took 68 to 127 s, where the wrong answer took 46 to 62 s. The keepers' load from notices was not measured in a large grid.
+
+**Test.** `SlowAuditTest.norWhenABackupOvertakesTheAudit` delays the panels, and 29 of its 60 seeds fail without the fix. Two directed tests check the wait and its limit.
+The cheat who changes auditors is now convicted in time on all 300 seeds of its test, though it still wins whenever no audit draws a lie.
+
+**What is left.** A conviction still comes too late if the audit outlasts the limit, if a keeper misses its notices, or if a quick audit finds its difference only after the grace.

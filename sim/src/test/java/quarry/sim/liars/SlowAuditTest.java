@@ -113,7 +113,6 @@ class SlowAuditTest {
   /** How long a job of 2 s steps takes, if a member announces an audit for so many seconds. */
   private static long endMs(int collusion, int noticeSeconds) {
     Grid grid = new Grid(1, Fleet.uniform(12)).start();
-    long startMs = grid.world().nowMs();
     Order order = grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 16, 2_000), collusion);
     grid.world().runFor(500);
     var notice = AuditNotice.newBuilder().setJobId(order.id().bytes()).setAudit(-1);
@@ -121,12 +120,13 @@ class SlowAuditTest {
     for (int s = 1; s <= noticeSeconds; s++) {
       for (Host keeper : grid.hosts()) {
         grid.world()
-            .after(1000L * s - 500, () -> WorkMessages.send(witness, keeper.machine().id(), notice));
+            .after(
+                1000L * s - 500, () -> WorkMessages.send(witness, keeper.machine().id(), notice));
       }
     }
     assertThat(grid.finish(120_000)).isTrue();
     assertThat(grid.report("announced").violations()).isEmpty();
-    return grid.world().nowMs() - startMs;
+    return order.tookMs();
   }
 
   /** Calls for a panel are lost for this long after the first. */
