@@ -52,4 +52,4 @@ At full size, for one job of 30 s tasks that fills the grid, it gives:
 
 A larger grid is the safer one, so f has no reason to follow its size. f = 2 would cost a third of the goodput, and would still miss at 30,000.
 A bug that depends on more than the task gives no specimen. Nor did a job of over 16 MiB, and "near 0" assumed that no faulty voter sleeps and that the job lasts:
-[shared bugs in large jobs](shared-bugs-in-large-jobs.md) replaces this design of specimens.
+[shared bugs in large jobs](bugs-in-large-jobs.md) replaces this design of specimens.

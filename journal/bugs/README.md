@@ -6,6 +6,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 ## Wrong answers
 
 - [One member could change a certified result through the table of shared tasks](poisoned-table.md)
+- [A dissent was dropped when its task was no longer needed](dropped-dissent.md)
 - [An argument arrived changed, on Windows and from Python](arguments-that-changed.md)
 - [With several slots, the search table gave another task's value](torn-table-entry.md)
 - [bestMove gave a losing move](losing-best-move.md)

@@ -15,5 +15,6 @@ That dissent was the only sign of a bug that had already won elsewhere in the jo
 In 5 of 49 and 1 of 11 of those in which a false value was certified, nobody was convicted before the end. Some of these never compared the faulty run at all, and I did not count which.
 With tasks of 150 s, five times the stated limit, all of three seeds ended wrong. That row of the test had passed by its seed, and is now expected to fail.
 
-[The model](../shared-bugs-in-large-jobs.md) takes every dispute to end in time. If a share q of them do not, its floor of 0.37% becomes 0.37% / (1 - q), which passes 0.5% at about a quarter.
-Only disputes in a job's last few task lengths are at risk, so this matters for short jobs. It is the same gap as [an audit that a backup overtakes](job-ends-before-its-audit.md).
+[The model](../bugs-in-large-jobs.md) takes every dispute to end in time. If a share q of them do not, its floor of 0.37% becomes 0.37% / (1 - q), which passes 0.5% at about a quarter.
+Only disputes in a job's last few task lengths are at risk, so this matters for short jobs. It is the gap that [notices to the keepers](job-ends-before-its-audit.md) closed for audits at f = 0.
+A host with a dissent could send the same notice. That was not tried: it would let any liar hold any job's end for eight steps, so its cost to the bounds on a liar's delay has to be measured first.

@@ -18,8 +18,7 @@ import quarry.wire.Vote;
 /**
  * Tests this machine on {@link Specimens}, in the jobs whose data it has anyway. After an outbreak
  * a host must pass the job's specimen before its facts count, so that no fact rests on machines
- * with the bug alone, wherever those are by then. journal/shared-bugs-in-large-jobs.md has the
- * odds.
+ * with the bug alone, wherever those are by then. journal/bugs-in-large-jobs.md has the odds.
  */
 public final class Screening {
   /** A peer that has no part in a job fetches no more for its specimen than the news may take. */
