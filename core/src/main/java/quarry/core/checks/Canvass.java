@@ -33,15 +33,13 @@ final class Canvass {
 
   private final Env env;
   private final Deck deck;
-  private final String runtime;
   private final Map<PeerId, Deck.Card> asked = new LinkedHashMap<>();
   private final List<Bid> bids = new ArrayList<>();
   private long dueMs;
 
-  Canvass(Env env, Deck deck, String runtime) {
+  Canvass(Env env, Deck deck) {
     this.env = env;
     this.deck = deck;
-    this.runtime = runtime;
   }
 
   boolean isUnderWay() {
@@ -62,7 +60,7 @@ final class Canvass {
             : ask.getAsk().getMicros() >= Timings.LONG_CHECK_MICROS
                 ? SPARE_CARDS_IF_LONG
                 : SPARE_CARDS;
-    List<Deck.Card> cards = deck.draw(needed + spare, runtime, wanted);
+    List<Deck.Card> cards = deck.draw(needed + spare, wanted);
     for (Deck.Card card : cards) {
       if (ask == null || card.isOverdue() || cards.size() <= needed) {
         bids.add(new Bid(card, 0, false));
@@ -79,7 +77,7 @@ final class Canvass {
 
   /** A witness signs most batches at once, however busy it is. Says whether there was one. */
   boolean startWithWitness(Predicate<Identity> wanted) {
-    deck.drawWitness(runtime, wanted).forEach(card -> bids.add(new Bid(card, 0, false)));
+    deck.drawWitness(wanted).forEach(card -> bids.add(new Bid(card, 0, false)));
     return !bids.isEmpty();
   }
 

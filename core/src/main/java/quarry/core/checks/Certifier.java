@@ -45,7 +45,7 @@ public final class Certifier {
   final Standing standing;
   final Scrutiny scrutiny;
   final Payloads payloads;
-  final Deck deck;
+  final Decks decks;
   final Discords discords;
   final ItemTimes itemTimes;
   final LieProofs lies;
@@ -71,7 +71,7 @@ public final class Certifier {
     this.scrutiny = scrutiny;
     this.lies = lies;
     itemTimes = new ItemTimes(env.clock());
-    deck = new Deck(env, standing.members());
+    decks = new Decks(env, standing.members());
     discords = new Discords(env, standing.members());
   }
 

@@ -18,8 +18,9 @@ import quarry.core.members.Member;
 import quarry.core.members.Members;
 
 /**
- * The peers that this one has drawn to check it, and has not used yet. Each draw is used exactly
- * once. A peer that claims to be free can so change which batch it gets, but not how many.
+ * The peers that this one has drawn to check its jobs of one runtime, and has not used yet. Each
+ * draw is used exactly once. A peer that claims to be free can so change which batch it gets, but
+ * not how many.
  *
  * <p>Draws come from a small pool that is replaced one by one, so that links stay open and job code
  * stays warm, yet no pairing lasts.
@@ -42,6 +43,7 @@ final class Deck {
 
   private final Env env;
   private final Members members;
+  private final String runtime;
   private final List<Member> pool = new ArrayList<>();
   private final List<Card> cards = new ArrayList<>();
 
@@ -55,22 +57,21 @@ final class Deck {
 
   private int shown;
 
-  Deck(Env env, Members members) {
+  Deck(Env env, Members members, String runtime) {
     this.env = env;
     this.members = members;
+    this.runtime = runtime;
   }
 
-  /**
-   * Takes up to {@code count} cards of different people, all of them wanted and with the runtime.
-   */
-  List<Card> draw(int count, String runtime, Predicate<Identity> wanted) {
+  /** Takes up to {@code count} cards of different people, all of them wanted. */
+  List<Card> draw(int count, Predicate<Identity> wanted) {
     refresh();
     Set<Person> taken = new HashSet<>();
     Predicate<Member> fit = it -> wanted.test(it.identity()) && !taken.contains(it.person());
     List<Card> drawn = new ArrayList<>();
     for (Iterator<Card> each = cards.iterator(); each.hasNext() && drawn.size() < count; ) {
       Card card = each.next();
-      if (card.member().abilities().has(runtime) && fit.test(card.member())) {
+      if (fit.test(card.member())) {
         each.remove();
         taken.add(card.member().person());
         drawn.add(card);
@@ -83,14 +84,11 @@ final class Deck {
   }
 
   /** The same witness as last time, if it will do: only it can tell how long ago an audit was. */
-  List<Card> drawWitness(String runtime, Predicate<Identity> wanted) {
-    if (witness != null
-        && !isGone(witness)
-        && witness.abilities().has(runtime)
-        && wanted.test(witness.identity())) {
+  List<Card> drawWitness(Predicate<Identity> wanted) {
+    if (witness != null && !isGone(witness) && wanted.test(witness.identity())) {
       return List.of(new Card(witness, 0));
     }
-    List<Card> drawn = draw(1, runtime, wanted);
+    List<Card> drawn = draw(1, wanted);
     witness = drawn.isEmpty() ? null : drawn.getFirst().member();
     shown = 0;
     return drawn;
@@ -137,7 +135,8 @@ final class Deck {
     Set<Person> taken = new HashSet<>(Set.of(env.self().person()));
     pool.forEach(member -> taken.add(member.person()));
     pool.addAll(
-        members.sample(
+        members.sampleWith(
+            runtime,
             POOL_SIZE - pool.size(),
             it ->
                 !taken.contains(it.person()) && benchedMs.getOrDefault(it.peer(), nowMs) <= nowMs));

@@ -72,6 +72,7 @@ final class Inquiry {
   private final Job job;
   private final List<Question> questions;
   private final Count count;
+  private final Deck deck;
   private final Canvass canvass;
   private final Turnout turnout;
 
@@ -103,7 +104,8 @@ final class Inquiry {
     sinceMs = env.clock().nowMs();
     micros = micros(questions);
     count = new Count(job, env.trust(), certifier.standing, certifier.scrutiny);
-    canvass = new Canvass(env, certifier.deck, job.runtime());
+    deck = certifier.decks.of(job.runtime());
+    canvass = new Canvass(env, deck);
     turnout = new Turnout(env.clock());
     witnessed =
         purpose != Purpose.DISPUTE
@@ -181,7 +183,7 @@ final class Inquiry {
       engagements--;
       if (witnessed) {
         // Or the batch would go back to it with each new date.
-        certifier.deck.bench(from.peer());
+        deck.bench(from.peer());
       }
       if (purpose != Purpose.DISPUTE) {
         laterClocks.put(from.person(), wallMs);
@@ -206,7 +208,7 @@ final class Inquiry {
     engagements -= wasEngaged ? 1 : 0;
     boolean involved = wasEngaged || asked != null;
     if (involved) {
-      certifier.deck.bench(peer);
+      deck.bench(peer);
     }
     return involved;
   }
@@ -219,7 +221,7 @@ final class Inquiry {
     List<Question> sent = engagement.questions;
     Malformed.unless(verdict.getEntriesCount() == sent.size(), "a verdict has the wrong length");
     if (witnessed) {
-      certifier.deck.witnessed(from.peer(), sent.size());
+      deck.witnessed(from.peer(), sent.size());
     }
     boolean isWhole = true;
     Progress.Builder first = sent.getFirst().cost;
@@ -234,7 +236,7 @@ final class Inquiry {
         record(from, question, entry);
         continue;
       }
-      certifier.deck.bench(from.peer());
+      deck.bench(from.peer());
       if (!entry.hasLacks()) {
         question.unproven(from.person(), entry.getTrouble());
       } else if (question.payloads.contains(entry.getLacks())
@@ -476,7 +478,7 @@ final class Inquiry {
     engaged.forEach((peer, engagement) -> {
       WorkMessages.send(env, peer, CheckMessage.newBuilder().setInquiry(id).setWithdraw(true));
       if (engagement.dueMs <= env.clock().nowMs()) {
-        certifier.deck.bench(peer);
+        deck.bench(peer);
       }
     });
     certifier.closed(this);

@@ -6,21 +6,31 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import quarry.core.Script;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Person;
+import quarry.core.job.Job;
+import quarry.core.kernel.ForwardingWorkers;
+import quarry.sim.grid.Fleet;
+import quarry.sim.grid.Grid;
+import quarry.sim.grid.Host;
+import quarry.wire.StepOrder;
+import quarry.wire.StepReport;
 
 class DeckTest {
+  private static final String RUNTIME = "java-25.4";
+
   private final Script script = new Script();
-  private final Deck deck = new Deck(script.env, script.members);
+  private final Deck deck = new Deck(script.env, script.members, "");
 
   @Test
   void winningEveryCanvassGetsAPeerNoMoreTurns() {
     Map<PeerId, Integer> turns = new HashMap<>();
     PeerId eager = null;
     for (int batch = 0; batch < 1000; batch++) {
-      List<Deck.Card> cards = deck.draw(4, "", _ -> true);
+      List<Deck.Card> cards = deck.draw(4, _ -> true);
       eager = eager == null ? cards.getFirst().member().peer() : eager;
       Deck.Card taken = cards.getFirst();
       for (Deck.Card card : cards) {
@@ -42,7 +52,7 @@ class DeckTest {
     Set<Person> excluded = Set.of(script.who(0).person(), script.who(1).person());
 
     for (int draw = 0; draw < 50; draw++) {
-      assertThat(deck.draw(3, "", it -> !excluded.contains(it.person())))
+      assertThat(deck.draw(3, it -> !excluded.contains(it.person())))
           .isNotEmpty()
           .extracting(card -> card.member().peer())
           .doesNotHaveDuplicates()
@@ -54,7 +64,47 @@ class DeckTest {
   void aBenchedPeerIsNotDrawnWhileOthersCanBe() {
     deck.bench(script.id(2));
     for (int draw = 0; draw < 50; draw++) {
-      assertThat(deck.draw(1, "", _ -> true).getFirst().member().peer()).isNotEqualTo(script.id(2));
+      assertThat(deck.draw(1, _ -> true).getFirst().member().peer()).isNotEqualTo(script.id(2));
     }
+  }
+
+  @Test
+  void aMemberWithoutTheRuntimeDoesNotJamTheDeck() {
+    Grid grid = new Grid(1, Fleet.uniform(8));
+    List<Host> hosts = grid.hosts();
+    Host lacking = hosts.getLast();
+    grid.forEveryHost(host -> announce(host, host == lacking ? List.of() : List.of(RUNTIME)));
+    grid.start();
+    Host own = hosts.getFirst();
+    Deck mixed = new Decks(own.machine().env(), own.peer().membership().members()).of(RUNTIME);
+    for (int draw = 0; draw < 100; draw++) {
+      mixed.draw(1, _ -> true);
+    }
+
+    PeerId benched = hosts.get(1).machine().env().self().peer();
+    mixed.bench(benched);
+    Map<PeerId, Integer> turns = new HashMap<>();
+    for (int draw = 0; draw < 500; draw++) {
+      turns.merge(mixed.draw(1, _ -> true).getFirst().member().peer(), 1, Integer::sum);
+    }
+    assertThat(turns).doesNotContainKey(benched).hasSize(5);
+    assertThat(turns.values()).allSatisfy(count -> assertThat(count).isBetween(99, 101));
+  }
+
+  private static void announce(Host host, List<String> names) {
+    host.machine()
+        .wrap(env ->
+            env.withWorkers(
+                new ForwardingWorkers(env.workers()) {
+                  @Override
+                  public List<String> runtimes() {
+                    return names;
+                  }
+
+                  @Override
+                  public Step run(Job job, StepOrder order, Consumer<StepReport> done) {
+                    return env.workers().run(job, order, done);
+                  }
+                }));
   }
 }
