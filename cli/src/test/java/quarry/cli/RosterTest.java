@@ -111,6 +111,24 @@ class RosterTest {
   }
 
   @Test
+  void aRunAfterOneThatWasKilledNamesTheFilesThatItWrites() throws IOException {
+    invite(CLEAN.getBytes(UTF_8)).expect(Exit.OK);
+    Files.delete(file("007"));
+    assertThat(invite(CLEAN.getBytes(UTF_8), "--json").expect(Exit.OK).out())
+        .contains("\"written\":[\"007\"]");
+  }
+
+  @Test
+  void aRunRemovesTheKeysThatAKilledOneLeftInDrafts() throws IOException {
+    invite(CLEAN.getBytes(UTF_8)).expect(Exit.OK);
+    Path draft = Files.move(file("007"), dir.resolve("out/.draft10021294196583562340"));
+    Path letter = Files.writeString(dir.resolve("out/.draft-letter"), "Dear member");
+    invite(CLEAN.getBytes(UTF_8)).expect(Exit.OK);
+    assertThat(draft).doesNotExist();
+    assertThat(letter).exists();
+  }
+
+  @Test
   void aRenewalKeepsKeysAndTermsAndLetsNoRevokedMemberBackIn() throws IOException {
     invite(CLEAN.getBytes(UTF_8), "--valid=10d").expect(Exit.OK);
     var key = Invitation.read(file("Zoë-李")).member().getOwnerKey();

@@ -2,6 +2,7 @@ package quarry.cli.coop;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -10,8 +11,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import quarry.cli.Problem;
@@ -30,13 +33,21 @@ final class Enrolment {
   /** Each file is synced, and a disk takes many syncs at once nearly as fast as one. */
   private static final int WRITERS = 64;
 
-  /** What a run did. Each list has members' names, in the roster's order. */
+  private static final Pattern DRAFT =
+      Pattern.compile(Pattern.quote(PrivateFiles.DRAFT_PREFIX) + "[0-9]{8,20}");
+
+  /**
+   * What a run did. Each list has members' names, in the roster's order.
+   *
+   * @param written those whose files it wrote, which may be on unchanged terms
+   */
   record Outcome(
       List<String> invited,
       List<String> renewed,
       List<String> revoked,
       List<String> losingRights,
-      int unchanged) {}
+      int unchanged,
+      List<String> written) {}
 
   private final Cooperative cooperative;
   private final Path folder;
@@ -84,9 +95,10 @@ final class Enrolment {
     if (!contacts.isEmpty()) {
       cooperative.setContacts(contacts);
     }
-    writeAll(cooperative.invite(all));
+    removeDrafts();
+    List<String> written = writeAll(cooperative.invite(all));
     int unchanged = all.size() - invited.size() - renewed.size();
-    return new Outcome(invited, renewed, revoked, losingRights, unchanged);
+    return new Outcome(invited, renewed, revoked, losingRights, unchanged, written);
   }
 
   private void requireSound(Roster roster) {
@@ -121,22 +133,37 @@ final class Enrolment {
     }
   }
 
-  private void writeAll(List<Invitation> invitations) throws IOException {
+  /** A run that was killed leaves members' keys in hidden files. */
+  private void removeDrafts() throws IOException {
+    DirectoryStream.Filter<Path> isDraft =
+        file -> DRAFT.matcher(String.valueOf(file.getFileName())).matches();
+    try (DirectoryStream<Path> drafts = Files.newDirectoryStream(folder, isDraft)) {
+      for (Path draft : drafts) {
+        Files.deleteIfExists(draft);
+      }
+    }
+  }
+
+  private List<String> writeAll(List<Invitation> invitations) throws IOException {
     try {
-      var _ = invitations.stream().gather(Gatherers.mapConcurrent(WRITERS, this::write)).toList();
+      return invitations.stream()
+          .gather(Gatherers.mapConcurrent(WRITERS, this::write))
+          .flatMap(Optional::stream)
+          .toList();
     } catch (UncheckedIOException e) {
       throw new IOException(e.getMessage() + ". Run the same command again to write the rest", e);
     }
   }
 
-  /** A file whose certificate and contacts still hold keeps its date, which shows what to send. */
-  private Path write(Invitation invitation) {
+  /** Returns the member's name, unless their file's certificate and contacts still hold. */
+  private Optional<String> write(Invitation invitation) {
     Path file = fileOf(invitation.member().getName());
     try {
-      if (!Files.exists(file) || !Invitation.read(file).admitsAs(invitation)) {
-        invitation.write(file);
+      if (Files.exists(file) && Invitation.read(file).admitsAs(invitation)) {
+        return Optional.empty();
       }
-      return file;
+      invitation.write(file);
+      return Optional.of(invitation.member().getName());
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }

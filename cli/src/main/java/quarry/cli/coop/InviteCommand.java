@@ -142,10 +142,16 @@ public final class InviteCommand implements Callable<Integer> {
     answer.put("renewed", done.renewed());
     answer.put("revoked", done.revoked());
     answer.put("unchanged", done.unchanged());
+    answer.put("written", done.written());
     output.answer(
         answer,
-        "%,d invited, %,d renewed and %,d unchanged. Their files are in %s. Send each privately: it holds that member's key."
-            .formatted(done.invited().size(), done.renewed().size(), done.unchanged(), into));
+        "%,d invited, %,d renewed and %,d unchanged. Their files are in %s, and this run wrote %,d. Send each privately: it holds that member's key."
+            .formatted(
+                done.invited().size(),
+                done.renewed().size(),
+                done.unchanged(),
+                into,
+                done.written().size()));
   }
 
   private void noteAny(String format, List<String> names) {
