@@ -64,3 +64,24 @@ Three kinds of work message and the checker's took an unknown kind for a malform
 The simulator's 1,211 tests showed no change of a pinned seed. Four peers of release 0.3.0 made a result, an export and an unfinished job, and were then started by this build from the
 same folders. The result and the export verified, the unfinished job ended as retired, and a new job ran. `LaterReleaseTest` certifies a job of a second worker program on real peers.
 No run has mixed two real releases, since there is only one that speaks protocol 4.
+
+## A second reading
+
+An independent tester read the change and ran real processes. It found one fault: [a member without the runtime jammed the deck](bugs/member-without-a-runtime-jams-the-deck.md).
+The same runs found [two in `invite --from`](bugs/killed-roster-run.md).
+
+| Tried on real processes | What happened |
+|---|---|
+| Eight folders of 0.3.0 with certified, audited, failed, cancelled and running jobs | All were listed and read. The running one ended as "runtime retired" |
+| Exports, invitations, a revocation and the operator's folder of 0.3.0 | All held. Exports verified, and the list of members and a job's profile were the same |
+| Idempotency keys of 0.3.0 | The same request gave the same ID, and another request 409 |
+| Four tickets of 0.3.0, cut off in an upload | Two that had been saved gave their values. Two that had not got no answer while 12 of 20 peers were still old, and then ended as retired |
+| A client and a peer of 0.3.0 | Refused, with both protocols and "Install the latest release". 0.3.0 cannot verify the export of a job that this release retired |
+| 8 of 20 peers upgraded, the others still running | Six submissions of six were saved, and ended |
+| 6 or all 8 peers paused; 6 of 8 with no slots; a grid that had just started | Never busy for want of the runtime |
+| 11 of 20 peers stopped by a signal | Busy once for want of keepers, and saved 5 s later |
+
+These were only read, and no lying peer was run: additions are hashed as they are, capped and never parsed; one keeper's motion to retire gets no honest vote; a draw picks the owner
+first, so more machines or runtimes add no odds; and a refusal needs more gateways than may lie.
+
+The rule of half is applied when keepers are reserved, to the runtime that the client names there. Keepers do not compare that with the job's, so a researcher's changed client can skip the rule for their own job.
