@@ -422,9 +422,12 @@ final class Custody implements Tenure.Holder {
     }
     OwnerId researcher = chain.job().owner();
     boolean isNew = chain.rank() == 1 && pastIn(chain) != Past.UNKNOWN;
-    if (store.find(chain.id()) != null
+    Entry held = store.find(chain.id());
+    if (held != null
         || (isNew ? door.overload(researcher, 2) == null : door.admitsSaved(researcher))) {
-      adopt(chain, source, chain.hasEnded() ? endedMs : context.wallMs());
+      // Nobody signs the date of an end, and one that is too early would cut its retention short.
+      long believedMs = held == null ? endedMs : Math.max(endedMs, held.sinceMs);
+      adopt(chain, source, chain.hasEnded() ? believedMs : context.wallMs());
     }
   }
 
