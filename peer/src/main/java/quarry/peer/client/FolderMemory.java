@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -31,6 +32,9 @@ public final class FolderMemory implements Memory {
   public static final String FOLDER_NAME = "seen";
 
   private static final Duration LIMIT = Duration.ofSeconds(2);
+
+  /** More than any record, so a larger file is damaged. */
+  private static final long MAX_FILE_BYTES = 64 << 20;
 
   /** Writes to different keys seldom wait for each other's syncs. */
   private static final int STRIPES = 32;
@@ -116,7 +120,7 @@ public final class FolderMemory implements Memory {
   }
 
   private ByteString read(Hash key, int maxBytes) throws IOException {
-    if (!Presence.exists(fileOf(key), witness)) {
+    if (!Presence.exists(fileOf(key), witness) || Files.size(fileOf(key)) > MAX_FILE_BYTES) {
       return ByteString.EMPTY;
     }
     return ByteString.copyFrom(PrivateFiles.readBytes(fileOf(key), maxBytes));
@@ -138,7 +142,8 @@ public final class FolderMemory implements Memory {
     try {
       return new Answer.Got<>(DiskWait.get(LIMIT, folder, work));
     } catch (IOException e) {
-      return new Answer.Unknown<>("cannot use what this profile remembers: " + e.getMessage());
+      return new Answer.Unknown<>(
+          "cannot use what this profile remembers in " + folder + ": " + e.getMessage());
     }
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -57,6 +58,17 @@ class FolderMemoryTest {
     assertThat(read()).isInstanceOf(Answer.Unknown.class).asString().contains("has not answered");
     // A writer frees the thread that waits for one.
     Files.write(file(), new byte[0]);
+  }
+
+  @Test
+  void aFileThatIsLargerThanAnyRecordIsReplacedUnread() throws IOException {
+    Files.createDirectories(file().getParent());
+    try (RandomAccessFile sparse = new RandomAccessFile(file().toFile(), "rw")) {
+      sparse.setLength(65 << 20);
+    }
+    assertThat(read().map(ByteString::size)).isEqualTo(new Answer.Got<>(0));
+    assertThat(setIfAbsent("value").join()).isEqualTo(read());
+    assertThat(file()).hasContent("value");
   }
 
   private Path file() {
