@@ -7,6 +7,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 
 - [One member could change a certified result through the table of shared tasks](poisoned-table.md)
 - [A dissent was dropped when its task was no longer needed](dropped-dissent.md)
+- [An outcome that was known to be false became a job's end](discredited-outcome-becomes-the-end.md)
 - [An argument arrived changed, on Windows and from Python](arguments-that-changed.md)
 - [With several slots, the search table gave another task's value](torn-table-entry.md)
 - [bestMove gave a losing move](losing-best-move.md)
@@ -95,6 +96,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 
 ## Lost jobs and results
 
+- [One keeper could make a result expire within an hour](backdated-end.md)
 - [A busy grid stopped replacing keepers](busy-heirs.md)
 - [Keepers left before their heirs had heard](whole-committee-leaves.md)
 - [A result was not copied past full peers](results-stop-at-full-peers.md)
@@ -192,6 +194,8 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 
 ## Other jobs and calls that did not end, or were late
 
+- [A large value was never shown while one keeper alone could store it](large-value-beside-bad-disks.md)
+- [On six members, a disk that keeps relapsing has its jobs handed over again and again (open)](relapsing-disk-hands-over.md)
 - [A job whose step left a graph of over 4 MiB never ended](large-graph-never-ends.md)
 - [A job whose tasks fit no worker stopped other researchers' jobs](hungry-job-stops-others.md)
 - [The cache dropped values that joins waited for](waiting-values-are-evicted.md)

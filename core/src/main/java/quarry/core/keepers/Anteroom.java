@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import quarry.core.identity.PeerId;
+import quarry.wire.Motion;
 import quarry.wire.Payload;
 import quarry.wire.Proposal;
 
@@ -23,7 +24,7 @@ final class Anteroom {
   /** Long enough for another job's next try. */
   private static final long GIVE_WAY_MS = 3 * RETRY_MS;
 
-  /** Takes a valid motion, and whether this keeper may vote for it as far as its value goes. */
+  /** Takes a valid motion, and whether this keeper may vote for it as far as its outcome goes. */
   interface Admission {
     void admit(int seat, Proposal proposal, boolean stored);
   }
@@ -103,7 +104,7 @@ final class Anteroom {
   void receive(int seat, Proposal proposal) {
     List<Payload> payloads = Vault.payloadsOf(proposal.getMotion());
     if (payloads.isEmpty()) {
-      admission.admit(seat, proposal, true);
+      admitStored(seat, proposal);
     } else if (vault.has(chain.id(), payloads)) {
       Motions.requireEnding(chain, proposal);
       hold(seat, proposal);
@@ -159,7 +160,15 @@ final class Anteroom {
     if (bound) {
       Map<Integer, Proposal> admitted = new TreeMap<>(waiting);
       waiting.clear();
-      admitted.forEach((seat, proposal) -> admission.admit(seat, proposal, true));
+      admitted.forEach(this::admitStored);
     }
+  }
+
+  /** A keeper that slept through a conviction may bring an outcome that others know to be void. */
+  private void admitStored(int seat, Proposal proposal) {
+    Motion motion = proposal.getMotion();
+    boolean isDiscredited =
+        motion.hasOutcome() && context.roots().isDiscredited(chain.job(), motion.getOutcome());
+    admission.admit(seat, proposal, !isDiscredited);
   }
 }

@@ -130,7 +130,7 @@ final class Desk {
       tell.getRefusalBuilder().setReason(hindrance.getReason());
     }
     tell.setCramped(tenure != null && tenure.isCramped());
-    tell.setMute(tenure != null && tenure.isMute());
+    tell.setMute(tenure != null && (tenure.isMute() || context.disk().isFailing()));
     watch.toldReceipt = !tell.getReceipt().isEmpty();
     context.send(gateway, KeepersMessage.newBuilder().setTell(tell));
   }

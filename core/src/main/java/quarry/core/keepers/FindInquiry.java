@@ -193,7 +193,7 @@ final class FindInquiry extends Inquiry {
       } else if (serving.size() - mute < shape.quorum()) {
         progress.setWaitReason(
             mute
-                + " of its keepers cannot store their votes. Their disks may be full or out of inodes");
+                + " of its keepers cannot store their votes or its value. Their disks may be full or out of inodes");
       }
       found
           .setProgress(progress)

@@ -1,7 +1,9 @@
 package quarry.core.keepers;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -20,6 +22,9 @@ final class Runs {
   private final BiConsumer<Hash, Fact> certified;
   private final Consumer<Hash> changed;
   private final Set<Hash> running = new HashSet<>();
+
+  /** What the roots that have finished came to. */
+  private final Map<Hash, Fact> outcomes = new HashMap<>();
 
   Runs(
       Context context,
@@ -43,12 +48,18 @@ final class Runs {
     Hash id = chain.id();
     if (!Retirement.appliesTo(chain.job()) && !undecided.isCancelling(id)) {
       running.add(id);
-      context.roots().keep(chain.job(), lenders, resumed, fact -> certified.accept(id, fact));
+      context.roots().keep(chain.job(), lenders, resumed, fact -> finished(id, fact));
       changed.accept(id);
     }
   }
 
+  private void finished(Hash id, Fact outcome) {
+    outcomes.put(id, outcome);
+    certified.accept(id, outcome);
+  }
+
   void stop(Hash id) {
+    outcomes.remove(id);
     if (running.remove(id)) {
       context.roots().drop(id);
     }
@@ -60,6 +71,10 @@ final class Runs {
     Undecided.Waiting discredited = undecided.dropDiscredited(chain.job());
     if (discredited != null) {
       tenure.withdraw(discredited.hash());
+      stop(entry.id);
+    }
+    Fact own = outcomes.get(entry.id);
+    if (own != null && context.roots().isDiscredited(chain.job(), own)) {
       stop(entry.id);
     }
     if (!entry.goesOnAlone && tenure.findsNoQuorum() && mayGoOnAlone(entry, tenure)) {

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.keepers.Chain;
 import quarry.core.keepers.Keepers;
 import quarry.sim.faults.DiskFault;
@@ -123,6 +124,21 @@ class BadDisksTest {
     }
     assertThat(bench.count("disk_writes_failed")).isZero();
     assertThat(bench.seated(job.id()).epoch()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("on six members, the spare seat is vacated and filled again at every relapse")
+  void aDiskThatKeepsRelapsingCostsFewHandOvers() {
+    Bench bench = new Bench(1, 6).start();
+    Chain job = bench.save();
+    SimDisk disk = bench.keepersOf(job).getFirst().machine.disk();
+    for (int i = 0; i < 30; i++) {
+      disk.setFull(true);
+      bench.world.runFor(20_000);
+      disk.setFull(false);
+      bench.world.runFor(10_000);
+    }
+    assertThat(bench.seated(job.id()).epoch()).isLessThan(20);
   }
 
   /** A trial would hang, and be noticed. */

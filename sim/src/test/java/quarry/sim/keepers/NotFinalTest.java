@@ -8,14 +8,17 @@ import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.client.Answer;
 import quarry.core.client.JobStatus;
 import quarry.core.client.Submitted;
 import quarry.core.keepers.Chain;
 import quarry.model.Hash;
+import quarry.sim.faults.DiskFault;
 import quarry.sim.world.SimDisk;
 import quarry.sim.world.SimNetwork;
+import quarry.sim.world.SimPayloads.Content;
 import quarry.wire.ClientReply;
 import quarry.wire.Fact;
 import quarry.wire.Failure;
@@ -306,6 +309,56 @@ class NotFinalTest {
     bench.assertAnswer(job.id());
   }
 
+  @ParameterizedTest(name = "with payloads: {0}")
+  @ValueSource(booleans = {false, true})
+  void aKeeperThatSleptThroughTheConvictionCannotMakeThatOutcomeTheEnd(boolean isLarge) {
+    Bench bench = new Bench(1, 8).start();
+    Chain job = strand(bench, 3);
+    Outcome lie = isLarge ? withPayload(LIE, bench.up()) : LIE;
+    bench.finish(job.id(), lie);
+    bench.world.runFor(40_000);
+    Station sleeper = bench.keepersOf(job).getFirst();
+    sleeper.machine.powerOff();
+    bench.outcomes.clear();
+    bench.discredited.add(lie);
+    bench.keepersOf(job).stream().skip(3).forEach(it -> it.machine.restart());
+    bench.world.runFor(20_000);
+    sleeper.machine.restart();
+    bench.world.runFor(30_000);
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
+  /** Nobody votes for it, so the keepers would wait for ever on roots that have finished. */
+  @Test
+  void anOutcomeThatIsDiscreditedOnItsWayToTheKeepersIsMadeAgain() {
+    Bench bench = new Bench(1, 8).start();
+    Chain job = bench.save();
+    bench.world.runFor(2_000);
+    bench.discredited.add(LIE);
+    bench.finish(job.id(), LIE);
+    bench.world.runFor(5_000);
+    bench.outcomes.put(job.id(), VALUE);
+    bench.assertAnswer(job.id());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FULL", "HUNG", "PAYLOADS_FULL", "PAYLOADS_HUNG"})
+  void theOneKeeperThatCanStoreALargeValueGivesIt(DiskFault fault) {
+    Bench bench = new Bench(1, 8).start();
+    Chain job = bench.save();
+    bench.world.runFor(2_000);
+    Outcome large = withPayload(VALUE, bench.stations.subList(7, 8));
+    List<Station> bad = bench.stations.subList(0, 7);
+    bad.forEach(it -> fault.set(it.machine.disk(), true));
+    bench.finish(job.id(), large);
+    assertThat(bench.notFinal(job.id()).outcome()).isEqualTo(large);
+    assertThat(bench.status(job.id()).progress().getWaitReason()).contains("7 of its keepers");
+    bad.forEach(it -> fault.set(it.machine.disk(), false));
+    bench.world.runFor(60_000);
+    assertThat(bench.end(job.id()).outcome()).isEqualTo(large);
+  }
+
   @Test
   void aGatewayCannotForgeOne() {
     Bench bench = new Bench(1, 8).start();
@@ -403,6 +456,12 @@ class NotFinalTest {
     assertThat(bench.retry(bench.client(), job.record())).isInstanceOf(Submitted.Unknown.class);
     bench.world.runFor(60_000);
     assertThat(bench.ran).isEmpty();
+  }
+
+  private static Outcome withPayload(Outcome outcome, List<Station> holders) {
+    Content value = Content.synthetic(1, 3 << 20);
+    holders.forEach(it -> it.machine.disk().payloads().make(value));
+    return outcome.toBuilder().addPayloads(value.payload()).build();
   }
 
   private static void offer(Station gateway, Chain job, Fact outcome) {

@@ -1,0 +1,16 @@
+# An outcome that was known to be false became a job's end
+
+**How it showed.** A stranded job had an outcome that was not final, and one of its three keepers was switched off. The outcome's voters were then convicted, and the other two withdrew it.
+Five keepers came back, and then the sleeper. The job ended with the false value in 5 of 5 seeds, although every keeper knew of the conviction. An outbreak would do the same.
+
+**Found by.** Reading where a keeper asks whether an outcome is discredited, and then the simulator. Release 0.3.0 kept no outcome on disk.
+
+**Cause.** A keeper asked only about the outcome that it stored itself. One that came from another keeper, or from its own disk at a start, went before the committee unasked.
+It was not stored, because it was discredited, and so it was never withdrawn either.
+
+**Fix.** The anteroom, through which every outcome passes, lets no keeper vote for one that it knows to be discredited. The keeper can still follow a quorum that has locked it, as with a value that it cannot fetch.
+Refusing the message would have stopped such a committee for good. A keeper whose own root came to a discredited outcome lends the root again, since otherwise nobody would.
+
+**Test.** `NotFinalTest`: `aKeeperThatSleptThroughTheConvictionCannotMakeThatOutcomeTheEnd` and `anOutcomeThatIsDiscreditedOnItsWayToTheKeepersIsMadeAgain`. Both gave the false value before.
+
+**What stays open.** A whole quorum that slept through the conviction can decide before the proof reaches it. The result then names the convicted members, as any does that is found out after its end.
