@@ -108,6 +108,26 @@ class OutbreakTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a job's end does not wait for machines that are cut off to run a specimen",
+      withExceptions = AssertionError.class)
+  void alsoIfTheOtherFaultyMachinesAreCutOffUntilTheEnd() {
+    pair.forEach(host -> infect(host, 2000));
+    others.forEach(host -> infect(host, 2000));
+    Order order = submit(2000);
+    certifyAFalseValue(2000);
+    Faults faults = new Faults(grid);
+    pair.forEach(host -> faults.destroy(host, false));
+    runUntilDone(order, 0.93);
+    showTheBugToASoundChecker();
+    grid.world().runUntil(() -> grid.world().log().count("lies_proven") > 0, 100_000);
+    faults.split(it -> others.stream().map(Host::machine).anyMatch(it::equals), 60_000);
+
+    grid.finish(600_000);
+    assertThat(grid.report("outbreak").violations()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
   void aDissentIsJudgedThoughItsTaskIsNoLongerNeeded(int seed) {
