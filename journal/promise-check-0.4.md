@@ -4,7 +4,8 @@
 Its authors also changed fault tests and judges, which can hide a fault as well as a bad fix can.
 
 **Method.** A model that wrote none of the product ran [`audit.promises`](../audit/README.md#every-promise-on-one-machine) with seeds drawn at random, and read the changes to the fault tests.
-It changed nothing in the check. The table has every run that it began, in order. Fixes were still landing, so each run had a clone pinned to its commit.
+It changed no rule of the check, and added one scenario: `stranded` stops the clients first, so `stranded_at_work` kills a quorum while they go on.
+The table has every run that it began, in order. Fixes were still landing, so each run had a clone pinned to its commit.
 One loaded line and one light line usually shared nine cores. Builds and other tests shared them too, and the machine's load was 40 to 200 on 32 cores.
 Workers have the lowest priority, so a slow job is weak evidence. A wrong value or a second end is not affected by that.
 
@@ -19,6 +20,11 @@ Workers have the lowest priority, so a slow job is weak evidence. A wrong value 
 | f4c85ad0 | `--seed 1012858204 --peers 8 --no-load no_room cramped rot full_disks queued_retry amnesia` | 15 | 233 | None |
 | f4c85ad0 | `--seed 877802369 --peers 5 --slots 3 --heap 512 --no-load snoop overflow glutton rivals heavy comb` | 31 | 571 | None |
 | 0d7bf450 | `--seed 4712 unwritable_at_work` | 162 | 2,182 | None. The slowest answer took 4.1 s, and the two long jobs ended within a minute |
+| 0d7bf450 | `--seed 511343169 --no-load unwritable` | 17 | 231 | None |
+| 0d7bf450 | `--seed 923199089 --peers 13 --liars 1 --laptops stranded` | 18 | 614 | None |
+| 0d7bf450 | `--seed 20188716 unwritable_at_work` | 135 | 2,048 | None |
+| 0d7bf450 | `--seed 970397152 --peers 8 --no-load true_bounds long_shared graphs bulk` | 27 | 300 | None |
+| 0d7bf450 | `--seed 170543284 --peers 13 --liars 1 stranded_at_work` | 59 | 1,268 | None |
 
 ### The failed run with bad disks under load
 

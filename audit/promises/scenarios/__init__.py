@@ -23,6 +23,7 @@ from audit.promises.scenarios.crashes import (
     shutdown,
     sleepers,
     stranded,
+    stranded_at_work,
     strike,
     workers,
 )
@@ -103,7 +104,7 @@ EXTRA += [
     all_restored,
 ]
 EXTRA += [evictions, cached_inputs, overfill, locked, roomless]
-EXTRA += [unwritable, unwritable_at_work, hung_gateway, failed_reads]
+EXTRA += [unwritable, unwritable_at_work, hung_gateway, failed_reads, stranded_at_work]
 EXTRA += [revoke, revoke_busy, revoke_researcher, renewal, new_contacts]
 EXTRA += [snoop, overflow, glutton, comb, rivals, heavy]
 EXTRA += [deepest, widest, graphs, bulk, slow_links, long_shared, true_bounds]

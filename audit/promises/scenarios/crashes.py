@@ -242,6 +242,25 @@ def stranded(run: Run) -> None:
             run.gone.append(peer)
 
 
+def stranded_at_work(run: Run) -> None:
+    """A quorum goes in the midst of the clients' jobs, and the clients go on."""
+    run.hold(10)
+    for kind, size in [("rounds", 12), ("capture", 30), ("input", 40), ("text", 20), ("waves", 3)]:
+        run.submit(run.job(kind, size, 200))
+    victims = run.pick(len(run.live()) - 4)
+    run.fault("kill", victims)
+    each(victims, Peer.kill)
+    caught = [job for job in run.jobs if job.saved and not job.end]
+    time.sleep(15)
+    # A cancellation stops a stranded job's work, so no outcome is owed.
+    asked = {e["name"] for e in select(run.record, "cancel")}
+    owed = [job for job in caught if job.name not in asked and not has_no_keeper(run, job)]
+    run.expect("P51", "some stranded jobs have a keeper left", owed, len(owed))
+    expect_outcomes(run, f"{len(owed)} jobs without a quorum give their outcomes", owed)
+    each(victims, run.restart)
+    run.expect_ends("P51", "they end when their keepers return", caught, 120)
+
+
 def stop(run: Run, victims: list[Peer]) -> None:
     run.fault("terminate", victims)
 
