@@ -35,10 +35,6 @@ public final class JobFields {
         .toList();
   }
 
-  static List<Field> instanceFields(Object object) {
-    return INSTANCE_FIELDS.get(object.getClass());
-  }
-
   /** In the order of {@link #fieldValues}. */
   public static List<String> fieldNames(Class<?> type) {
     return INSTANCE_FIELDS.get(type).stream().map(Field::getName).toList();
@@ -62,7 +58,7 @@ public final class JobFields {
       Constructor<?> blank = type.getDeclaredConstructor(Shape.class);
       blank.setAccessible(true);
       Object object = blank.newInstance((Object) null);
-      List<Field> fields = instanceFields(object);
+      List<Field> fields = INSTANCE_FIELDS.get(object.getClass());
       for (int i = 0; i < fields.size(); i++) {
         fields.get(i).set(object, values.get(i));
       }
@@ -74,7 +70,7 @@ public final class JobFields {
 
   public static List<@Nullable Object> fieldValues(Object object) {
     List<@Nullable Object> values = new ArrayList<>();
-    instanceFields(object).forEach(field -> values.add(read(field, object)));
+    INSTANCE_FIELDS.get(object.getClass()).forEach(field -> values.add(read(field, object)));
     return values;
   }
 

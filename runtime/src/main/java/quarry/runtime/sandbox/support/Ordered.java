@@ -42,6 +42,10 @@ public final class Ordered {
   }
 
   public static <E> Set<E> copyOf(Collection<E> elements) {
+    if (elements instanceof Set<E> same
+        && JdkViews.inside(same) instanceof HashTables.WithoutNulls) {
+      return same;
+    }
     Set<E> set = new HashTables.WithoutNulls<>();
     set.addAll(List.copyOf(elements));
     return Collections.unmodifiableSet(adopt(set));
@@ -56,14 +60,13 @@ public final class Ordered {
   }
 
   public static Map<Object, Object> ofEntries(Map.Entry<?, ?>[] entries) {
-    Map<Object, Object> map = new HashTables.WithoutNullKeys<>();
-    for (Map.Entry<?, ?> entry : entries) {
-      putOnce(map, entry.getKey(), entry.getValue());
-    }
-    return Collections.unmodifiableMap(adopt(map));
+    return mapOf(Stream.of(entries).flatMap(e -> Stream.of(e.getKey(), e.getValue())).toArray());
   }
 
   public static <K, V> Map<K, V> copyOf(Map<K, V> entries) {
+    if (JdkViews.inside(entries) instanceof HashTables.WithoutNullKeys) {
+      return entries;
+    }
     Map<K, V> map = new HashTables.WithoutNullKeys<>();
     entries.forEach((key, value) -> putOnce(map, key, value));
     return Collections.unmodifiableMap(adopt(map));
