@@ -69,6 +69,8 @@ A marked class starts where the JVM would start it, at a `new` or a static call 
 - **"A composed comparator holds only its arguments."** `nullsFirst(own).reversed()` keeps what the job's `reversed` returned, and tasks shared a counter in it. The walk now reads the real fields, which also removed a tag from the allow-list.
 - **"Freezing runs no job code."** A read-only wrapper asks the job's map for its views. That code could assign a static, or change an object that the walk had passed. Assignments now end before the walk, which repeats until it has run no job code.
 - **"Each use of an enum is an instruction."** `EnumSet.allOf` gets the constants by reflection and keeps them, which hid a cycle. To check the class literal was not enough, since a `Class` can come from a field. The JDK's calls that take one are checked.
+- **Left open.** A marked class's block that sets another marked class does not run in a continuation that uses none of its fields, and a marked field's initialiser sees its class finished. A closing batch found four
+  programs of each kind. To start the class in each of its lambdas and methods would rebuild its memo in every continuation, and fail each key whose `hashCode` calls a method. Both are in the manual's table.
 - A static empty array is left out of the frozen set. Otherwise `list.toArray(NONE)` would count as a write.
 
 ## Numbers
