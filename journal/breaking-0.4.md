@@ -35,6 +35,7 @@ In two of those three there was no outbreak at all, and in the other only four p
 | Where | Trial |
 |---|---|
 | 8 real peers, 6 killed | A small value, one of 3 MiB and a failure were each given as not final by the command and by Python. Nothing was exported, and `--output` wrote only `FILE.not-final`. After all had been down and come back, each ended as it had been shown, and a job that was cancelled meanwhile ended as cancelled |
+| 8 real peers, with the fixes | All were killed just after a submission, and two started again. The command and HTTP gave the value of 3 MiB as not final, and it later became the end. With `disk_mb` then at 1 on all, it could still be read, and a new job was busy. `leave` gave up after 20 s when its own syncs hung |
 | 5 real peers | Files in `seen/` that were cut short, random or open to all; a plain file or a dead link in its place; four racing submissions of one name. With every database emptied, one read gave a small result back to the grid |
 | 6 real peers | A running peer's folder was moved away for 25 s and back: nothing was made in its place, and it kept jobs again. A peer whose syncs hang raised its alarm, and another stopped 36 s after SIGTERM |
 | simulator | Eight kinds of bad disk and then a loss, on 5, 6 and 7 members. A large value beside four bad disks of eight keepers, and through a restart of both survivors. A large outcome that is discredited while its keepers stay up |
