@@ -1,6 +1,6 @@
 # Trying to break the mechanisms of 0.4.0
 
-A model that had written none of them read the code of [outcomes that are not final](not-final.md), [failing disks](failing-disks.md), [a profile's memory](profile-memory.md) and [outbreaks](shared-bugs-in-large-jobs.md).
+A model that had written none of them read the code of [outcomes that are not final](not-final.md), [failing disks](failing-disks.md), [a profile's memory](profile-memory.md) and [outbreaks](bugs-in-large-jobs.md).
 It then tried its suspicions in the simulator, and used small grids of real processes as a researcher would. It had about half an hour on three crowded cores, so each real run was made once, and no time in it is a measurement.
 
 ## What broke

@@ -43,6 +43,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 
 ## Plain Java
 
+- [A job with Guava 33.8.0 was refused](stale-type-annotations.md)
 - [The analysis of static fields guessed "harmless"](static-fields-guessed-harmless.md)
 - [A read-only sorted map lost its comparator](read-only-map-loses-its-order.md)
 - [An object did not stay one object](one-object-became-two.md)
@@ -234,6 +235,8 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 
 ## Other broken promises
 
+- [One member without a job's runtime jammed the deck of checkers](member-without-a-runtime-jams-the-deck.md)
+- [A roster run that was killed left keys behind](killed-roster-run.md)
 - [The release archive lacked the Python package](archive-lacks-the-python-package.md)
 - [A saved job was told "busy"](busy-but-saved.md)
 - [Python cut callbacks off at exit, and `verify` refused keys that collide](callbacks-cut-off-and-colliding-keys.md)

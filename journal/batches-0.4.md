@@ -1,0 +1,33 @@
+# Aimed batches against the frozen sandbox
+
+**The bar** was two batches of 100 programs with no silent difference from plain Java, written independently after the last change. **It is not met.** Four models that had written none of the code wrote the programs,
+and ran them with `scripts/compare-jobs`: under [the oracle](oracle.md), as `quarry run` does, and under many cuts.
+
+| Batch | Aimed at | Programs | Plain Java's value | Stop or are refused | Differ, or depend on the cut |
+|---|---|---|---|---|---|
+| first | writes, initialisers, `@PerTask` | 104 | 30 | 64 | 10, with the oracle's own faults |
+| second | the same, and 36 ordinary programs | 102 | 45 | 49 | 8 |
+| third | the fixes | 113 | 41 | 67 | 5 |
+| first | views, hashing, own classes, `any` | 105 | 58 | 25 | 22 |
+| second | joins, slots, searches, large arrays | 106 | 80 | 20 | 5 |
+| **closing** | static state | 100 | 69 | 22 | **9** |
+| **closing** | travel | 103 | 76 | 22 | **5** |
+
+In the closing batches no outcome depended on the cut, and all 81 programs that were written as a researcher would write them were right, or stopped with a true message. [Frozen statics](frozen-statics.md) and [travel](travel.md) have the faults and their fixes.
+Whatever was not mended is a row in [the manual's table](../docs/sandbox.md), which is an admission and not a cure.
+
+## What the closing batches found
+
+| Kind | Programs | Why it stays, or what would end it |
+|---|---|---|
+| A marked class's block sets another marked class, and is not started by a continuation | 4 | A rule that a marked initialiser may not change another class, checked as it runs |
+| A marked field's initialiser sees its class finished, and not as it was at that line | 4 | It is what running the initialiser again means. Refusing one that reads a changeable field of its own class would end it |
+| Identity and idle changes of `Set.of` and `Map.of` | 3 | Java leaves these open. `copyOf` was mended |
+| An analysis that trusts generics, or looks only at records' `equals` | 2 | See [travel](travel.md) |
+
+## What it taught
+
+- **An oracle with the same definition shares the definition's surprises.** It printed "same" for the eight programs of the first two kinds, and for the worst fault of the early batches, in which the failure's own advice led to a wrong value.
+  Testers found those only by reading the values, or by running the source with its marks removed. A marked program of one task should equal its unmarked self, and that check is not yet automatic.
+- **The differences changed their nature.** Under 0.3.0 each batch found 8 to 52, in rules that guessed. Now they gather where `@PerTask` meets the order of initialisers, and where the runtime substitutes a JDK class.
+- One is natural code: `found[0] = i; return true` under `any`, where another true task outweighs the stopped one. Failing the job for it would make every `any` wait for the tasks to its left, which is `first`.
