@@ -24,6 +24,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
+import quarry.api.CheckedTask;
+import quarry.api.SharedTask;
 import quarry.api.Witnessed;
 import quarry.runtime.codec.Arrivals.Arrival;
 import quarry.runtime.sandbox.support.GuardedViews;
@@ -206,6 +208,9 @@ final class Encoder {
     changeable += isWritable ? 1 : 0;
     boolean isLabelled = label != Labels.NONE;
     if (draft == null) {
+      if (style == Style.VALUE && Labels.isWatched(label) && runsSharedTask()) {
+        throw cannotTravel(stableName(value), Hints.UNDECLARED);
+      }
       put(isLabelled ? Labels.mark(label) : ByteString.EMPTY);
     } else if (draft.lent != null) {
       boolean isLent = isLabelled || (inLent && schema.needsIdentity(value));
@@ -222,6 +227,13 @@ final class Encoder {
         put(run.holders.add(value, draft, out.size()));
       }
     }
+  }
+
+  /** Its arguments are watched, and not lent, only if its declared value cannot hold them. */
+  private boolean runsSharedTask() {
+    return run.running != null
+        && SharedTask.class.isAssignableFrom(run.running)
+        && !CheckedTask.class.isAssignableFrom(run.running);
   }
 
   private void put(ByteString marks) {

@@ -6,7 +6,10 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import quarry.runtime.sandbox.classes.Conversions;
 import quarry.runtime.sandbox.classes.JobClass;
@@ -36,26 +39,25 @@ final class Comparisons {
         .filter(type -> !type.name.contains(AddedNames.LAMBDA))
         .flatMap(type -> type.methods.values().stream())
         .filter(reach::isReached)
-        .anyMatch(method -> isOwnEquals(method) || comparesObjects(method, reach.classes));
+        .anyMatch(
+            method -> isOwnEquals(method, reach.classes) || comparesObjects(method, reach.classes));
   }
 
   /** It may deny that a copy is equal, where the JDK's hash tables would not have asked. */
-  private static boolean isOwnEquals(JobClass.Method method) {
-    return method.owner.isRecord()
-        && method.signature().equals("equals(Ljava/lang/Object;)Z")
-        && isOwnHashOrEquals(method);
-  }
-
-  /** Whether it has one of those names, and is not what the compiler gives a record. */
-  private static boolean isOwnHashOrEquals(JobClass.Method method) {
-    if (!method.name.matches("equals|hashCode")) {
+  private static boolean isOwnEquals(JobClass.Method method, JobClasses classes) {
+    if (!method.signature().equals("equals(Ljava/lang/Object;)Z")) {
       return false;
+    } else if (!method.owner.isRecord()) {
+      return classes.ancestry(method.owner).platform().stream()
+          .anyMatch(it ->
+              it == Comparator.class
+                  || Collection.class.isAssignableFrom(it)
+                  || Map.class.isAssignableFrom(it));
     }
     List<?> code = method.code().stream().filter(Instruction.class::isInstance).toList();
-    return !(method.owner.isRecord()
-        && code.size() == 3 + method.type.parameterCount()
-        && code.get(code.size() - 2) instanceof InvokeInstruction call
-        && call.name().stringValue().startsWith(AddedNames.HELPER));
+    return !(code.size() == 4
+        && code.get(2) instanceof InvokeInstruction call
+        && call.name().stringValue().startsWith(AddedNames.HELPER)); // As javac writes it.
   }
 
   private static boolean comparesObjects(JobClass.Method method, JobClasses classes) {
