@@ -24,7 +24,24 @@ Workers have the lowest priority, so a slow job is weak evidence. A wrong value 
 | 0d7bf450 | `--seed 923199089 --peers 13 --liars 1 --laptops stranded` | 18 | 614 | None |
 | 0d7bf450 | `--seed 20188716 unwritable_at_work` | 135 | 2,048 | None |
 | 0d7bf450 | `--seed 970397152 --peers 8 --no-load true_bounds long_shared graphs bulk` | 27 | 300 | None |
+| 0d7bf450 | `--seed 470159562 --no-load revoke_busy revoke_researcher renewal locked` | 19 | 231 | None |
 | 0d7bf450 | `--seed 170543284 --peers 13 --liars 1 stranded_at_work` | 59 | 1,268 | None |
+| 0d7bf450 | `--seed 631860163 --peers 7 --slots 2 --mix tricky --cancels 0.3 strike split old_disks damage blackout` | 230 | 3,246 | None |
+| 0d7bf450 | `--seed 738970660 --no-load slow_leave leave_and_crash` | 17 | 201 | None |
+| fdbe50d1 | `--seed 117660700 --laptops --mix data stranded_at_work strike blackout` | 234 | 4,040 | None |
+| fdbe50d1 | `--seed 79491438 --peers 8 --no-load evictions cached_inputs overfill` | 32 | 683 | None |
+| fdbe50d1 | `--seed 308777028 --peers 13 --liars 1 --mix searches --cancels 0.3 strike old_disks split damage blackout` | 325 | 9,072 | **One answer took 16.2 s.** The workers starved, and I raised their priority at the end, so this run says nothing on lost jobs. See below |
+
+### A resumption can answer late (open)
+
+In the run with seed 308777028, `submit --resume` began just after every peer was killed, and said after 16.2 s that nothing was saved. That reply was right, and late.
+Starting was slow then: a reading by the command that succeeded took 6.7 s. But the promise allows only 3 s after a slow start, and the code shows a cause that needs no load.
+`GridClient.resumption` looks up the old job with a time limit of its own, and fetches its files with no overall limit. Only then does the command deduct what the user has waited, and the save still gets 3 s.
+`--retry` has one deadline for all of that, and `--resume` needs the same. Release 0.3.0 has the same order. It was found after the code was frozen, so it is not fixed and has no test. I did not reproduce it on quiet cores.
+
+The same run looked like a stall: no job ended for three minutes across two blackouts. I had started a second loaded line on its cores, which was my mistake.
+The kernel showed that the busiest step threads had run for under 1.2 s and waited 4 to 31 s for a core. I gave that run's workers the normal priority, and 21 jobs ended in the next 48 s, and then all the rest.
+So it was starvation. Left alone, the run would probably have reported lost jobs.
 
 ### The failed run with bad disks under load
 
@@ -76,4 +93,6 @@ I read each test, scenario and judge that lost a line since 546e2d86.
 
 ## Not checked
 
-The check is still going on.
+No run had `long_idle` and the rest of its line (waits for work, clocks, setbacks), two liars, `stubborn`, `flood`, `widest`, `deepest`, `slow_links`, `crowded`, `new_contacts`, `second_leave`, or the grids of 18 and 70 peers.
+P54 (a shared bug in a large job), P55 and P56 were not checked from outside, and neither were members with different runtimes. No run had a liar in a job at f = 0, so the wait for audits was exercised only by honest peers.
+Only the last rows of the table are on the final commit.
