@@ -14,3 +14,6 @@ Refusing the message would have stopped such a committee for good. A keeper whos
 **Test.** `NotFinalTest`: `aKeeperThatSleptThroughTheConvictionCannotMakeThatOutcomeTheEnd` and `anOutcomeThatIsDiscreditedOnItsWayToTheKeepersIsMadeAgain`. Both gave the false value before.
 
 **What stays open.** A whole quorum that slept through the conviction can decide before the proof reaches it. The result then names the convicted members, as any does that is found out after its end.
+
+**What failed.** The fix at first covered the failure `unrepeatable` too. A job with two answers has an outbreak and convictions, so keepers refused that failure, and some such jobs ended with a value.
+`UnrepeatableTest` caught it in five of six rows. That failure is now exempt, as it rests on no earlier work.

@@ -42,6 +42,11 @@ public final class DiscordTally {
     this.job = job;
   }
 
+  /** Whether the fact is the failure that a tally gives. */
+  public static boolean isVerdict(Job job, Fact fact) {
+    return fact.getOutcome().equals(Discords.failure(job).getOutcome());
+  }
+
   /** Gives the root's failure, once enough have signed it. Throws on a forgery. */
   public @Nullable Certified hear(Discord discord, List<PeerId> committee) {
     Signatures signatures = env.trust().signatures();

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import quarry.core.checks.DiscordTally;
 import quarry.core.facts.Provenance;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
@@ -72,6 +73,7 @@ final class KeptRoots implements Roots {
 
   @Override
   public boolean isDiscredited(Job job, Fact outcome) {
-    return provenance.isDiscredited(job, outcome);
+    // A job that does not repeat convicts the very members who sign that it does not.
+    return !DiscordTally.isVerdict(job, outcome) && provenance.isDiscredited(job, outcome);
   }
 }
