@@ -6,7 +6,7 @@ Its authors also changed fault tests and judges, which can hide a fault as well 
 **Method.** A model that wrote none of the product ran [`audit.promises`](../audit/README.md#every-promise-on-one-machine) with seeds drawn at random, and read the changes to the fault tests.
 It changed no rule of the check, and added one scenario: `stranded` stops the clients first, so `stranded_at_work` kills a quorum while they go on.
 The table has every run that it began, in order. Fixes were still landing, so each run had a clone pinned to its commit.
-One loaded line and one light line usually shared nine cores. Builds and other tests shared them too, and the machine's load was 40 to 200 on 32 cores.
+One loaded line and one light line usually shared nine cores. Builds and other tests shared them too, and the machine's load was 35 to 200 on 32 cores.
 Workers have the lowest priority, so a slow job is weak evidence. A wrong value or a second end is not affected by that.
 
 ## The runs
@@ -31,6 +31,9 @@ Workers have the lowest priority, so a slow job is weak evidence. A wrong value 
 | fdbe50d1 | `--seed 117660700 --laptops --mix data stranded_at_work strike blackout` | 234 | 4,040 | None |
 | fdbe50d1 | `--seed 79491438 --peers 8 --no-load evictions cached_inputs overfill` | 32 | 683 | None |
 | fdbe50d1 | `--seed 308777028 --peers 13 --liars 1 --mix searches --cancels 0.3 strike old_disks split damage blackout` | 325 | 9,072 | **One answer took 16.2 s.** The workers starved, and I raised their priority at the end, so this run says nothing on lost jobs. See below |
+| 25e5e390 | `--seed 547669711 --peers 5 --no-load emptied_cancel restored_cancel all_restored` | 9 | 169 | None |
+| 25e5e390 | `--seed 667062887 --peers 5 --mix tricky calm strike` | 58 | 1,850 | None |
+| b49dc366 | `--seed 208101449 --peers 10 --liars 1 --stretch 2 --no-load strike` | 20 | 360 | None |
 
 ### A resumption can answer late (open)
 
@@ -95,4 +98,4 @@ I read each test, scenario and judge that lost a line since 546e2d86.
 
 No run had `long_idle` and the rest of its line (waits for work, clocks, setbacks), two liars, `stubborn`, `flood`, `widest`, `deepest`, `slow_links`, `crowded`, `new_contacts`, `second_leave`, or the grids of 18 and 70 peers.
 P54 (a shared bug in a large job), P55 and P56 were not checked from outside, and neither were members with different runtimes. No run had a liar in a job at f = 0, so the wait for audits was exercised only by honest peers.
-Only the last rows of the table are on the final commit.
+The last product commit, b49dc366, changes two lines of 25e5e390, and had only the last run.
