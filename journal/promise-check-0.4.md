@@ -31,6 +31,7 @@ Workers have the lowest priority, so a slow job is weak evidence. A wrong value 
 | fdbe50d1 | `--seed 117660700 --laptops --mix data stranded_at_work strike blackout` | 234 | 4,040 | None |
 | fdbe50d1 | `--seed 79491438 --peers 8 --no-load evictions cached_inputs overfill` | 32 | 683 | None |
 | fdbe50d1 | `--seed 308777028 --peers 13 --liars 1 --mix searches --cancels 0.3 strike old_disks split damage blackout` | 325 | 9,072 | **One answer took 16.2 s.** The workers starved, and I raised their priority at the end, so this run says nothing on lost jobs. See below |
+| 25e5e390 | `--seed 64841788` | 1075 | 26,254 | **Ten answers took 11 to 28 s, and two jobs missed their 90 s in `farewell`.** Every job ended right. See below |
 | 25e5e390 | `--seed 547669711 --peers 5 --no-load emptied_cancel restored_cancel all_restored` | 9 | 169 | None |
 | 25e5e390 | `--seed 667062887 --peers 5 --mix tricky calm strike` | 58 | 1,850 | None |
 | b49dc366 | `--seed 208101449 --peers 10 --liars 1 --stretch 2 --no-load strike` | 20 | 360 | None |
@@ -45,6 +46,16 @@ Starting was slow then: a reading by the command that succeeded took 6.7 s. But 
 The same run looked like a stall: no job ended for three minutes across two blackouts. I had started a second loaded line on its cores, which was my mistake.
 The kernel showed that the busiest step threads had run for under 1.2 s and waited 4 to 31 s for a core. I gave that run's workers the normal priority, and 21 jobs ended in the next 48 s, and then all the rest.
 So it was starvation. Left alone, the run would probably have reported lost jobs.
+
+### The default line failed its time limits on 25e5e390
+
+To finish in time I ran other lines and a build on the same nine cores, which were 98 to 100% busy in every scenario that had a violation. All 1,075 jobs ended, each with one right end.
+
+- Eight late answers were the command's, one of them to a resumption. Plain readings by the command took 8 to 10 s within 15 s of each, so a slow start is likely, and the promise allows for that. The record does not time the start.
+- Two late answers, of 19 and 20 s, were HTTP busy replies from peers that had just been restarted. A cold compiler on full cores may explain them. That is not shown.
+- In `farewell`, two of three long jobs had not ended 90 s after four peers stopped. They ended after 190 s, when those peers were back. Short jobs took up to 148 s then, so starvation is likely, but this run cannot rule out that they waited for the peers.
+
+In its last two scenarios, once the other lines had ended, the slowest of 287 answers took 8.6 s. The whole default line has not passed on the final commit.
 
 ### The failed run with bad disks under load
 
