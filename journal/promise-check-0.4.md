@@ -3,7 +3,7 @@
 **The problem.** This release replaced the sandbox, and changed the handling of disk errors, keepers that cannot write, stranded jobs, shared bugs, a profile's memory and the signed formats, all at once.
 Its authors also changed fault tests and judges, which can hide a fault as well as a bad fix can.
 
-**Method.** A model that wrote none of the product ran [`audit.promises`](../audit/README.md#every-promise-on-one-machine) with seeds drawn at random, and read the changes to the fault tests.
+**Method.** A model that wrote none of the product ran [`audit.promises`](../audit/README.md#every-promise-on-one-machine) with seeds drawn at random (but for two diagnoses), and read the changes to the fault tests.
 It changed no rule of the check, and added one scenario: `stranded` stops the clients first, so `stranded_at_work` kills a quorum while they go on.
 The table has every run that it began, in order. Fixes were still landing, so each run had a clone pinned to its commit.
 One loaded line and one light line usually shared nine cores. Builds and other tests shared them too, and the machine's load was 35 to 200 on 32 cores.
@@ -35,6 +35,7 @@ Workers have the lowest priority, so a slow job is weak evidence. A wrong value 
 | 25e5e390 | `--seed 547669711 --peers 5 --no-load emptied_cancel restored_cancel all_restored` | 9 | 169 | None |
 | 25e5e390 | `--seed 667062887 --peers 5 --mix tricky calm strike` | 58 | 1,850 | None |
 | b49dc366 | `--seed 208101449 --peers 10 --liars 1 --stretch 2 --no-load strike` | 20 | 360 | None |
+| b49dc366 | `--seed 64841788 split farewell` | 154 | 2,249 | None. A diagnosis of the default line's failure, alone on its cores |
 
 ### A resumption can answer late (open)
 
@@ -54,6 +55,9 @@ To finish in time I ran other lines and a build on the same nine cores, which we
 - Eight late answers were the command's, one of them to a resumption. Plain readings by the command took 8 to 10 s within 15 s of each, so a slow start is likely, and the promise allows for that. The record does not time the start.
 - Two late answers, of 19 and 20 s, were HTTP busy replies from peers that had just been restarted. A cold compiler on full cores may explain them. That is not shown.
 - In `farewell`, two of three long jobs had not ended 90 s after four peers stopped. They ended after 190 s, when those peers were back. Short jobs took up to 148 s then, so starvation is likely, but this run cannot rule out that they waited for the peers.
+
+The four peers also logged that they could not hand everything over in time.
+Alone on the cores, with the same seed, `split` and `farewell` had no violation: the slowest answer took 6.3 s, and the three jobs took 16, 64 and 79 s of their 90. That supports starvation, and does not cancel the failure.
 
 In its last two scenarios, once the other lines had ended, the slowest of 287 answers took 8.6 s. The whole default line has not passed on the final commit.
 
@@ -109,4 +113,4 @@ I read each test, scenario and judge that lost a line since 546e2d86.
 
 No run had `long_idle` and the rest of its line (waits for work, clocks, setbacks), two liars, `stubborn`, `flood`, `widest`, `deepest`, `slow_links`, `crowded`, `new_contacts`, `second_leave`, or the grids of 18 and 70 peers.
 P54 (a shared bug in a large job), P55 and P56 were not checked from outside, and neither were members with different runtimes. No run had a liar in a job at f = 0, so the wait for audits was exercised only by honest peers.
-The last product commit, b49dc366, changes two lines of 25e5e390, and had only the last run.
+The last product commit, b49dc366, changes two lines of 25e5e390, and had only the two runs that name it.
