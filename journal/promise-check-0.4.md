@@ -61,6 +61,12 @@ Alone on the cores, with the same seed, `split` and `farewell` had no violation:
 
 In its last two scenarios, once the other lines had ended, the slowest of 287 answers took 8.6 s. The whole default line has not passed on the final commit.
 
+Afterwards `--seed 640915 farewell` ran alone at b49dc366, on twelve cores that were 81% busy. Its 70 jobs had no violation, and the slowest answer took 3.9 s. That fits starvation, but it is another seed, and one run.
+
+### The simulator's sweep
+
+`chaos-all` passed 48 fresh seeds at b49dc366 (from 7330000, with 235 jobs). Of 96 at 25e5e390, seed 7320000 overflowed the stack in the simulator's own oracle, which was not traced. The other 95 passed.
+
 ### The failed run with bad disks under load
 
 [Its author's run](unwritable-keepers.md) of `--seed 4712 unwritable_at_work` saved 43 jobs and had five violations: two long jobs did not end, and three answers took 12 to 19 s.
