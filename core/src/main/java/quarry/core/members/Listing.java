@@ -48,6 +48,10 @@ final class Listing {
 
   final int witnesses;
   final boolean alive;
+
+  /** Whether unlisted peers may register with it while it is alive. */
+  final boolean registers;
+
   final Tier tier;
   final long fingerprint;
   final long campusBit;
@@ -75,6 +79,7 @@ final class Listing {
     tag = tagOf(peer);
     version = 2 * entry.getAnnouncement().getIncarnation() + (witnesses > 0 ? 1 : 0);
     alive = witnesses == 0 && !entry.getAnnouncement().getLeft();
+    registers = Contacts.isDialable(member);
     tier = Tier.of(member);
     // Leaves out who testified, so that two verdicts on one death make equal lists.
     fingerprint =

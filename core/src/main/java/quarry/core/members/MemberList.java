@@ -170,20 +170,23 @@ final class MemberList {
   }
 
   List<Member> sample(int count, Predicate<Member> wanted) {
-    return sampleWith("", count, wanted);
+    return sample(Arc.ALL, "", count, wanted);
   }
 
   /**
    * A machine without the runtime uses up no try. Else a rare runtime would mostly be left to the
    * walk, in which a member gains by putting many such machines before one that has it.
    */
-  List<Member> sampleWith(String runtime, int count, Predicate<Member> anyWanted) {
+  List<Member> sample(Arc arc, String runtime, int count, Predicate<Member> anyWanted) {
     Predicate<Member> wanted = member -> member.abilities().has(runtime) && anyWanted.test(member);
+    int before = roster.ownersBefore(Group.LIVE, arc.first());
+    int owners = roster.live > 1 ? roster.ownersIn(Group.LIVE, arc) : 0;
     int freeTries = MAX_FREE_TRIES;
     List<Member> drawn = new ArrayList<>();
     int tries = 4 * Math.min(count, roster.live) + 4;
-    while (tries-- > 0 && drawn.size() < count && roster.live > 1) {
-      List<Listing> machines = roster.liveOwner(env.random().nextInt(roster.liveOwners));
+    while (tries-- > 0 && drawn.size() < count && owners > 0) {
+      int rank = (before + env.random().nextInt(owners)) % roster.liveOwners;
+      List<Listing> machines = roster.owner(Group.LIVE, rank);
       Member member = machines.get(env.random().nextInt(machines.size())).member();
       if (!member.abilities().has(runtime) && freeTries-- > 0) {
         tries++;
@@ -191,10 +194,13 @@ final class MemberList {
       draw(member, wanted, drawn);
     }
     // Few are wanted or few are left, so look in order. That finds all of them in a small grid.
-    if (drawn.size() < count && roster.live > 1) {
+    if (drawn.size() < count && owners > 0) {
       int first = env.random().nextInt(roster.live);
       for (int i = 0; i < Math.min(roster.live, MAX_SAMPLE_WALK) && drawn.size() < count; i++) {
-        draw(roster.at((first + i) % roster.live, true).member(), wanted, drawn);
+        Listing next = roster.at((first + i) % roster.live, true);
+        if (arc.contains(next.position)) {
+          draw(next.member(), wanted, drawn);
+        }
       }
     }
     return drawn;

@@ -49,6 +49,14 @@ public interface Members {
   }
 
   /**
+   * As {@link #sampleWith}, among the owners on the arc. In a large grid it finds nobody until a
+   * round trip or two after the first call for an arc, which may be one for no peers.
+   */
+  default List<Member> sampleIn(Arc arc, String runtime, int count, Predicate<Member> wanted) {
+    return sampleWith(runtime, count, it -> arc.contains(it.owner()) && wanted.test(it));
+  }
+
+  /**
    * Up to {@code count} live, relied-on peers of different owners, in an order that depends only on
    * the key and the list, and that changes little when the list does. Steady peers come first, and
    * an owner gains nothing from having many machines. The time taken does not grow with the grid.

@@ -36,6 +36,9 @@ final class Roster {
   final int size;
   final int live;
   final int liveOwners;
+  private final int registrarOwners;
+  private final int steadyOwners;
+  private final int alwaysOnOwners;
 
   /** Campus bits of live peers. In a branch they may include those of peers that have gone. */
   private final long steadyCampuses;
@@ -54,14 +57,10 @@ final class Roster {
     long steady = 0;
     long casual = 0;
     int alive = 0;
-    int owners = 0;
-    Listing last = null;
     for (Listing listing : sorted) {
       sum += listing.fingerprint;
       if (listing.alive) {
         alive++;
-        owners += last == null || last.position != listing.position ? 1 : 0;
-        last = listing;
         alwaysOn |= listing.tier == Tier.ALWAYS_ON ? listing.campusBit : 0;
         steady |= Tier.STEADY.includes(listing.tier) ? listing.campusBit : 0;
         casual |= listing.tier == Tier.CASUAL ? listing.campusBit : 0;
@@ -70,7 +69,10 @@ final class Roster {
     digest = sum;
     size = sorted.length;
     live = alive;
-    liveOwners = owners;
+    liveOwners = countOwners(Group.LIVE, sorted, sorted.length);
+    registrarOwners = countOwners(Group.REGISTRARS, sorted, sorted.length);
+    steadyOwners = countOwners(Group.STEADY, sorted, sorted.length);
+    alwaysOnOwners = countOwners(Group.ALWAYS_ON, sorted, sorted.length);
     alwaysOnCampuses = alwaysOn;
     steadyCampuses = steady;
     casualCampuses = casual;
@@ -86,12 +88,27 @@ final class Roster {
     size = base.size - removed.size + added.size;
     live = base.live - removed.live + added.live;
     liveOwners = base.liveOwners - removed.liveOwners + added.liveOwners;
+    registrarOwners = base.registrarOwners - removed.registrarOwners + added.registrarOwners;
+    steadyOwners = base.steadyOwners - removed.steadyOwners + added.steadyOwners;
+    alwaysOnOwners = base.alwaysOnOwners - removed.alwaysOnOwners + added.alwaysOnOwners;
     alwaysOnCampuses = base.alwaysOnCampuses | added.alwaysOnCampuses;
     steadyCampuses = base.steadyCampuses | added.steadyCampuses;
     casualCampuses = base.casualCampuses | added.casualCampuses;
     this.children = children;
     listings = EMPTY.listings;
     tags = EMPTY.tags;
+  }
+
+  private static int countOwners(Group group, Listing[] sorted, int end) {
+    int owners = 0;
+    Listing last = null;
+    for (int i = 0; i < end; i++) {
+      if (group.has(sorted[i])) {
+        owners += last == null || last.position != sorted[i].position ? 1 : 0;
+        last = sorted[i];
+      }
+    }
+    return owners;
   }
 
   static int digit(long position, int depth) {
@@ -202,19 +219,52 @@ final class Roster {
     }
   }
 
-  /** The live machines of the owner that comes at this index among those who have any. */
-  List<Listing> liveOwner(int index) {
+  /** How many owners have a machine in the group. */
+  int owners(Group group) {
+    return switch (group) {
+      case LIVE -> liveOwners;
+      case REGISTRARS -> registrarOwners;
+      case STEADY -> steadyOwners;
+      case ALWAYS_ON -> alwaysOnOwners;
+    };
+  }
+
+  /** How many of the group's owners stand before the position. */
+  int ownersBefore(Group group, long position) {
+    int count = 0;
+    Roster node = this;
+    for (int depth = 0; node.children != null; depth++) {
+      int digit = digit(position, depth);
+      for (int way = 0; way < digit; way++) {
+        count += node.children[way].owners(group);
+      }
+      node = node.children[digit];
+    }
+    int end = 0;
+    while (end < node.size && Long.compareUnsigned(node.listings[end].position, position) < 0) {
+      end++;
+    }
+    return count + countOwners(group, node.listings, end);
+  }
+
+  int ownersIn(Group group, Arc arc) {
+    int upToLast = arc.last() == -1 ? owners(group) : ownersBefore(group, arc.last() + 1);
+    return upToLast - ownersBefore(group, arc.first()) + (arc.wraps() ? owners(group) : 0);
+  }
+
+  /** The group's machines of the owner that comes at this index among those who have any. */
+  List<Listing> owner(Group group, int index) {
     int left = index;
     if (children != null) {
       int way = 0;
-      while (left >= children[way].liveOwners) {
-        left -= children[way++].liveOwners;
+      while (left >= children[way].owners(group)) {
+        left -= children[way++].owners(group);
       }
-      return children[way].liveOwner(left);
+      return children[way].owner(group, left);
     }
     List<Listing> machines = new ArrayList<>(1);
     for (Listing listing : listings) {
-      if (listing.alive) {
+      if (group.has(listing)) {
         if (!machines.isEmpty() && machines.getFirst().position != listing.position) {
           if (left-- == 0) {
             break;

@@ -60,12 +60,17 @@ record View(MemberList list, Contacts contacts, Links links, Repair repair) impl
 
   @Override
   public List<Member> sample(int count, Predicate<Member> wanted) {
-    return list.sample(count, wanted);
+    return sampleWith("", count, wanted);
   }
 
   @Override
   public List<Member> sampleWith(String runtime, int count, Predicate<Member> wanted) {
-    return list.sampleWith(runtime, count, wanted);
+    return sampleIn(Arc.ALL, runtime, count, wanted);
+  }
+
+  @Override
+  public List<Member> sampleIn(Arc arc, String runtime, int count, Predicate<Member> wanted) {
+    return list.sample(arc, runtime, count, wanted);
   }
 
   @Override
