@@ -8,8 +8,10 @@
 
 **A wrong guess.** The first two tries passed: one had the first keepers, and the other waited only for the hour for which any new record is kept.
 
-**Fix.** A peer that has a job as running believes no end from before it stored that record. Its date then spreads as the latest claim.
+**Fix.** A peer that has a job as running dates the end to when it learns of it. Its date then spreads as the latest claim.
 
 **Test.** `BackdatedEndTest`.
 
-**What stays open.** Such a liar can still have the retention count from the job's last hand-over, or from its saving, and not from its end.
+**What failed.** The first fix believed any date after the peer had stored the running job. So a job that ran for longer than the retention could still be made to expire at once.
+
+**The price.** A keeper that sleeps through the end starts the retention again when it returns, once.

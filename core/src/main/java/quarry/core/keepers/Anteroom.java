@@ -24,6 +24,12 @@ final class Anteroom {
   /** Long enough for another job's next try. */
   private static final long GIVE_WAY_MS = 3 * RETRY_MS;
 
+  /** An outcome of this age may have outlived a conviction that a whole quorum slept through. */
+  private static final long STALE_MS = 30_000;
+
+  /** Long enough for a peer that is back in the grid to pull the bulletins that it has missed. */
+  private static final long NEWS_MS = 8_000;
+
   /** Takes a valid motion, and whether this keeper may vote for it as far as its outcome goes. */
   interface Admission {
     void admit(int seat, Proposal proposal, boolean stored);
@@ -43,6 +49,10 @@ final class Anteroom {
   /** By their senders' seats: outcomes whose value is here, and not yet with a quorum. */
   private final Map<Integer, Proposal> waiting = new TreeMap<>();
 
+  /** By their senders' seats: stale outcomes that wait until {@link #hasNewsAtMs}. */
+  private final Map<Integer, Proposal> stale = new TreeMap<>();
+
+  private long hasNewsAtMs = Long.MAX_VALUE;
   private ByteString held = ByteString.EMPTY;
   private long unstoredBytes;
   private long givesWayUntilMs = Long.MIN_VALUE;
@@ -169,6 +179,33 @@ final class Anteroom {
     Motion motion = proposal.getMotion();
     boolean isDiscredited =
         motion.hasOutcome() && context.roots().isDiscredited(chain.job(), motion.getOutcome());
-    admission.admit(seat, proposal, !isDiscredited);
+    admission.admit(seat, proposal, !isDiscredited && !waitsForNews(seat, proposal));
+  }
+
+  /** A seat waits only once, so that a false date cannot hold the end up for longer. */
+  private boolean waitsForNews(int seat, Proposal proposal) {
+    Motion motion = proposal.getMotion();
+    if (!motion.hasOutcome()
+        || context.wallMs() - STALE_MS < motion.getAccount().getEndedMs()
+        || context.nowMs() >= hasNewsAtMs) {
+      return false;
+    }
+    Motions.requireEnding(chain, proposal);
+    if (stale.isEmpty()) {
+      hasNewsAtMs = context.nowMs() + NEWS_MS;
+      context.env().clock().after(NEWS_MS, this::admitStale);
+    }
+    stale.put(seat, proposal);
+    return true;
+  }
+
+  private void admitStale() {
+    hasNewsAtMs = Long.MIN_VALUE;
+    stale.forEach((seat, proposal) -> {
+      if (!closed) {
+        admitStored(seat, proposal);
+      }
+    });
+    stale.clear();
   }
 }

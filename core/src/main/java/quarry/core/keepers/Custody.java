@@ -426,8 +426,7 @@ final class Custody implements Tenure.Holder {
     if (held != null
         || (isNew ? door.overload(researcher, 2) == null : door.admitsSaved(researcher))) {
       // Nobody signs the date of an end, and one that is too early would cut its retention short.
-      long believedMs = held == null ? endedMs : Math.max(endedMs, held.sinceMs);
-      adopt(chain, source, chain.hasEnded() ? believedMs : context.wallMs());
+      adopt(chain, source, chain.hasEnded() && held == null ? endedMs : context.wallMs());
     }
   }
 

@@ -13,11 +13,29 @@ import quarry.wire.KeepersMessage;
 
 /** Nobody signs the date of an end, and the retention counts from it. */
 class BackdatedEndTest {
-  private final Bench bench = new Bench(1, 20).start();
+  private static final long HOUR_MS = 3_600_000;
+
+  private final Bench bench = new Bench(1, 20);
 
   @Test
   void theFirstKeeperToSeeAnEndCannotMakeItExpire() {
-    Chain job = outliveTheFirstKeepers(bench.save());
+    Chain job = outliveTheFirstKeepers(bench.start().save());
+    endBackdated(job);
+    bench.world.runFor(2 * HOUR_MS);
+    bench.assertAnswer(job.id());
+  }
+
+  @Test
+  void norIfTheJobRanForLongerThanTheRetention() {
+    bench.world.cooperative().amend(charter -> charter.setRetentionMs(3 * HOUR_MS));
+    Chain job = outliveTheFirstKeepers(bench.start().save());
+    bench.world.runFor(3 * HOUR_MS);
+    endBackdated(job);
+    bench.world.runFor(2 * HOUR_MS);
+    bench.assertAnswer(job.id());
+  }
+
+  private void endBackdated(Chain job) {
     Station liar = bench.keepersOf(job).getFirst();
     SimNetwork.Undo delay =
         bench
@@ -38,8 +56,6 @@ class BackdatedEndTest {
     liar.machine.powerOff();
     bench.up().forEach(it -> it.keepers.serve(liar.signer().identity(), request, _ -> {}));
     delay.undo();
-    bench.world.runFor(2 * 3_600_000);
-    bench.assertAnswer(job.id());
   }
 
   /** Those keep a record for as long as their tokens hold, whatever its date. */

@@ -329,6 +329,22 @@ class NotFinalTest {
     bench.assertAnswer(job.id());
   }
 
+  @Test
+  void aQuorumThatSleptThroughTheConvictionWaitsForTheNews() {
+    Bench bench = new Bench(1, 8).start();
+    Chain job = strand(bench, 3);
+    bench.finish(job.id(), LIE);
+    bench.world.runFor(40_000);
+    bench.outcomes.clear();
+    bench.up().forEach(it -> it.machine.powerOff());
+    bench.stations.forEach(it -> it.machine.restart());
+    bench.world.runFor(4_000);
+    bench.discredited.add(LIE);
+    bench.world.runFor(30_000);
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
   /** Nobody votes for it, so the keepers would wait for ever on roots that have finished. */
   @Test
   void anOutcomeThatIsDiscreditedOnItsWayToTheKeepersIsMadeAgain() {
