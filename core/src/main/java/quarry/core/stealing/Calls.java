@@ -61,16 +61,16 @@ final class Calls {
   private final Env env;
   private final Members members;
   private final Lifelines lifelines;
-  private final Crew crew;
+  private final PledgedCores pledged;
   private final Alarm alarm;
   private final Lru<Hash, Cause> causes = new Lru<>(MAX_JOBS);
   private long paidMs = Long.MIN_VALUE;
 
-  Calls(Env env, Members members, Lifelines lifelines, Crew crew, Runnable wake) {
+  Calls(Env env, Members members, Lifelines lifelines, PledgedCores pledged, Runnable wake) {
     this.env = env;
     this.members = members;
     this.lifelines = lifelines;
-    this.crew = crew;
+    this.pledged = pledged;
     alarm = new Alarm(env.clock(), wake);
   }
 
@@ -198,7 +198,9 @@ final class Calls {
 
   private void send(Call.Builder call, List<PeerId> peers) {
     List<PeerId> called =
-        peers.stream().filter(peer -> !crew.has(peer) && !peer.equals(env.self().peer())).toList();
+        peers.stream()
+            .filter(peer -> !pledged.has(peer) && !peer.equals(env.self().peer()))
+            .toList();
     StealingMessage.Builder message = StealingMessage.newBuilder().setCall(call);
     called.stream().limit(afford(called.size())).forEach(peer -> Wire.send(env, peer, message));
   }

@@ -16,7 +16,7 @@ import quarry.wire.StealingMessage.Pledge;
  * number changes: were two to push tasks at one core, one task would wait or travel back.
  */
 final class Pledges {
-  /** The least time between two rises, so that a crew's cores cannot flood their patron. */
+  /** The least time between two rises, so that pledged cores cannot flood their patron. */
   private static final long RISE_GAP_MS = 100;
 
   private static final long PATRON_MS = 10_000;
@@ -69,7 +69,7 @@ final class Pledges {
       long larger = workload.running().stream().filter(step -> comesAfter(step, call)).count();
       int cores = Math.clamp(larger, 1, Thief.MAX_TASKS_ASKED);
       Call brief = call.toBuilder().clearSubmission().build();
-      yields.put(caller, new Yield(brief, cores, env.clock().nowMs() + 2 * Crew.YIELD_MS));
+      yields.put(caller, new Yield(brief, cores, env.clock().nowMs() + 2 * PledgedCores.YIELD_MS));
       send(
           caller,
           Room.of(workload.heapMib()),
@@ -90,7 +90,7 @@ final class Pledges {
     if (patron == null) {
       return;
     }
-    if (nowMs >= (pledged > 0 ? risenMs + Crew.PLEDGE_MS : patronUntilMs)) {
+    if (nowMs >= (pledged > 0 ? risenMs + PledgedCores.PLEDGE_MS : patronUntilMs)) {
       setPatron(null);
       return;
     }

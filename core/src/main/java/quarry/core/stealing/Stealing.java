@@ -55,7 +55,7 @@ public final class Stealing implements Finder {
   private final Thief thief;
   private final Lifelines lifelines;
   private final Pledges pledges;
-  private final Crew crew;
+  private final PledgedCores pledged;
   private final Calls calls;
   private final Victim victim;
   private final Claims claims;
@@ -81,8 +81,8 @@ public final class Stealing implements Finder {
     lifelines = new Lifelines(env, members);
     thief = new Thief(env, members, workload, lifelines);
     pledges = new Pledges(env, workload, thief);
-    crew = new Crew(env);
-    calls = new Calls(env, members, lifelines, crew, this::changed);
+    pledged = new PledgedCores(env);
+    calls = new Calls(env, members, lifelines, pledged, this::changed);
     claims = new Claims(env, members, workload, shares, thief);
     victim = new Victim(env, members, workload, shares);
     boards = new Boards(env, members);
@@ -104,7 +104,7 @@ public final class Stealing implements Finder {
     if (lending) {
       return;
     }
-    List<Surplus> surplus = pushToCrew();
+    List<Surplus> surplus = pushToPledged();
     shares.changed(workload.running(), surplus);
     thief.seek();
     pledges.changed();
@@ -136,7 +136,7 @@ public final class Stealing implements Finder {
 
   @Override
   public int thievesWaiting() {
-    return crew.cores() + victim.thievesWaiting();
+    return pledged.cores() + victim.thievesWaiting();
   }
 
   @Override
@@ -189,7 +189,7 @@ public final class Stealing implements Finder {
   public void unreachable(PeerId peer) {
     thief.unreachable(peer);
     pledges.unreachable(peer);
-    crew.unreachable(peer);
+    pledged.unreachable(peer);
     victim.passed(peer);
     boards.unreachable(peer);
     listings.forEach(listing -> listing.unreachable(peer));
@@ -211,7 +211,7 @@ public final class Stealing implements Finder {
   }
 
   /** Returns what is left. */
-  private List<Surplus> pushToCrew() {
+  private List<Surplus> pushToPledged() {
     List<Surplus> surplus = workload.surplus();
     int tasks = 0;
     for (Surplus spare : surplus) {
@@ -219,7 +219,7 @@ public final class Stealing implements Finder {
     }
     lending = true;
     try {
-      return crew.push(tasks, this::push) == 0 ? surplus : workload.surplus();
+      return pledged.push(tasks, this::push) == 0 ? surplus : workload.surplus();
     } finally {
       lending = false;
     }
@@ -242,7 +242,7 @@ public final class Stealing implements Finder {
 
   private void pledged(Identity from, Pledge pledge) {
     if (admits(from)) {
-      crew.pledged(from, pledge);
+      pledged.pledged(from, pledge);
       if (!pledge.getJobId().isEmpty()) {
         calls.answered(Hash.from(pledge.getJobId()));
       }

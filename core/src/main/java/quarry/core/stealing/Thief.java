@@ -98,7 +98,7 @@ final class Thief {
     return unclaimedSlots() > 0;
   }
 
-  /** The patron hears of idle cores anyway, and has enough requests from its crew. */
+  /** The patron hears of idle cores anyway, and has enough requests from those it called. */
   void setPatron(@Nullable PeerId patron) {
     this.patron = patron;
   }

@@ -11,7 +11,7 @@ import quarry.model.Hash;
 import quarry.wire.StealingMessage.Pledge;
 
 /** The cores that other peers have pledged to this one. A task goes to them unasked, in one hop. */
-final class Crew {
+final class PledgedCores {
   /** A pledge that is not used this soon is forgotten at both ends. */
   static final long PLEDGE_MS = 3_000;
 
@@ -47,7 +47,7 @@ final class Crew {
   private final Env env;
   private final LinkedHashMap<PeerId, Hand> hands = new LinkedHashMap<>(2);
 
-  Crew(Env env) {
+  PledgedCores(Env env) {
     this.env = env;
   }
 

@@ -15,7 +15,7 @@ import quarry.sim.world.Machine;
 import quarry.wire.Submission;
 
 /** A job's root gathers idle peers, and sends them tasks unasked. All times are simulated. */
-class CrewTest {
+class PledgesTest {
   private static final int PEERS = 48;
   private static final long HOP_MS = 40;
   private static final long TASK_MS = 100;
@@ -27,7 +27,7 @@ class CrewTest {
   private final Pool host = field.pools().getFirst();
   private final Job job = Batch.job(field.newResearcher(), 0, 0);
 
-  CrewTest() {
+  PledgesTest() {
     field
         .world()
         .network()
