@@ -161,9 +161,13 @@ def idle(grid: Grid) -> dict[str, Any]:
     }
 
 
-def main(system: str, start: Callable[[], Grid], args: argparse.Namespace) -> NoReturn:
+def require_isolation() -> None:
     if [name for _, name in socket.if_nameindex()] != ["lo"] or os.getppid() != 1:
         sys.exit("run this through isolated.sh, which also ends the cluster's processes")
+
+
+def main(system: str, start: Callable[[], Grid], args: argparse.Namespace) -> NoReturn:
+    require_isolation()
     results, sys.stdout = sys.stdout, sys.stderr  # Ray prints its warnings to stdout.
     grid = start()
     for job in args.jobs:

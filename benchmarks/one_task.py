@@ -2,6 +2,7 @@
 through the command line, and through the HTTP API on one connection."""
 
 import json
+import os
 import statistics
 import subprocess
 import tempfile
@@ -12,11 +13,12 @@ from pathlib import Path
 from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
+QUARRY = Path(os.environ.get("QUARRY", ROOT / "quarry"))
 JOB = ROOT / "examples/Tree.java"
 
 
 def quarry(*words: str | Path) -> str:
-    command = [ROOT / "quarry", *words]
+    command = [QUARRY, *words]
     return subprocess.run(command, check=True, capture_output=True, text=True).stdout
 
 
@@ -30,18 +32,24 @@ def by_command(profile: Path) -> Callable[[int], int]:
 
 
 def by_http(profile: Path) -> Callable[[int], int]:
+    submit = submitter(profile, JOB)
+    return lambda seed: submit(arguments(seed))
+
+
+def submitter(profile: Path, source: Path, **options: int) -> Callable[[list[str]], int]:
+    """Runs the job with some arguments, through the HTTP API on one connection."""
     connection = HTTPConnection((profile / "http-url").read_text().strip().removeprefix("http://"))
     headers = {"Authorization": f"Bearer {(profile / 'http-token').read_text().strip()}"}
-    sources = {JOB.name: JOB.read_text()}
+    sources = {source.name: source.read_text()}
 
     def call(method: str, path: str, body: bytes | None = None) -> Any:
         connection.request(method, path, body, headers)
         return json.load(connection.getresponse())
 
-    def solve(seed: int) -> int:
-        request = json.dumps({"sources": sources, "args": arguments(seed)}).encode()
+    def solve(words: list[str]) -> int:
+        request = json.dumps({"sources": sources, "args": words, **options}).encode()
         job = call("POST", "/v1/jobs", request)["id"]
-        return int(call("GET", f"/v1/jobs/{job}/result?wait=30")["value"])
+        return int(call("GET", f"/v1/jobs/{job}/result?wait=300")["value"])
 
     return solve
 

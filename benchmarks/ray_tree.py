@@ -80,6 +80,18 @@ def drive(root: Task) -> int:
     return top.values[0]
 
 
+as_remote: Any = functools.cache(remote)
+
+
+def call(function: Any, *arguments: Any) -> Any:
+    """Submits a task whose arguments may be references to the results of others."""
+    return as_remote(function).remote(*arguments)
+
+
+def value_of(reference: Any) -> int:
+    return int(ray.get(reference))
+
+
 class RayGrid:
     def __init__(self, args: argparse.Namespace) -> None:
         # Ray has no switch for either. The API server starts even with include_dashboard=False,

@@ -50,10 +50,14 @@ def step(task: Task, node_pid: int) -> int | list[Task]:
             log.write(b"L\n" if task.leaves == 1 else b"%d\n" % task.depth)
     if task.leaves > 1:
         return children(task)
-    end = time.thread_time() + task.leaf_ms / 1000
+    burn(task.leaf_ms)
+    return task.ident
+
+
+def burn(ms: float) -> None:
+    end = time.thread_time() + ms / 1000
     while time.thread_time() < end:
         hashlib.sha256(_BLOCK)
-    return task.ident
 
 
 def sequential(task: Task) -> int:

@@ -6,7 +6,8 @@ import quarry.wire.Outcome;
 import quarry.wire.Vertex;
 
 /** What a synthetic task returns: a small graph, written from its result down. */
-sealed interface Expr {
+sealed interface Expr
+    permits Expr.Done, Expr.Spawn, Expr.Then, Expr.Gate, Expr.Fork, Expr.Inside, Mesh {
   static Done value(ByteString value) {
     return new Done(Outcome.newBuilder().setValue(value).build());
   }

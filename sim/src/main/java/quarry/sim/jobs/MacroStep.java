@@ -2,7 +2,9 @@ package quarry.sim.jobs;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Cuts;
 import quarry.model.Values;
@@ -116,6 +118,11 @@ final class MacroStep {
   private Expr reduce(Expr expr) {
     return switch (expr) {
       case Expr.Done _, Expr.Inside _ -> expr;
+      case Mesh _ -> {
+        // A real worker cuts a large graph of slots within its first few cells.
+        isCut = true;
+        yield expr;
+      }
       case Expr.Spawn(Node node) -> tryInline(node, ByteString.EMPTY, expr);
       case Expr.Then then when then.next().op() == Node.Op.CHECK -> {
         checksLeft++;
@@ -210,6 +217,7 @@ final class MacroStep {
         sides.forEach(side -> gate.addInputs(waiting(shared, side)));
         yield add(gate);
       }
+      case Mesh mesh -> list(mesh, mesh.ends(), new HashMap<>());
       case Expr.Inside(Node node, Expr rest) -> {
         int last = emit(rest);
         List<String> inner = List.copyOf(vertices.get(last).getPathList());
@@ -217,6 +225,24 @@ final class MacroStep {
         yield last;
       }
     };
+  }
+
+  /** Appends the cells that have no vertex yet, depth first, and then the list of them all. */
+  private int list(Mesh mesh, int[] cells, Map<Integer, Integer> vertexOfCell) {
+    Vertex.Builder list = vertex(Vertex.Kind.ALL);
+    for (int cell : cells) {
+      Integer at = vertexOfCell.get(cell);
+      if (at == null) {
+        int[] needs = mesh.needs(cell);
+        at =
+            needs.length == 0
+                ? add(vertex(Vertex.Kind.SPAWN), mesh.task(cell))
+                : waiting(list(mesh, needs, vertexOfCell), mesh.task(cell));
+        vertexOfCell.put(cell, at);
+      }
+      list.addInputs(at);
+    }
+    return add(list);
   }
 
   private int waiting(int input, Node next) {

@@ -33,7 +33,11 @@ public record Node(JobSpec spec, Op op, int depth, long a, long b) {
     REFINE,
     CHECK,
     /** One of two tasks that spawn the same halves of a tree. The second has {@code ~a}. */
-    TWIN
+    TWIN,
+    /** The task that returns a {@link Mesh}. */
+    MESH,
+    /** Cell {@code a} of a mesh: a continuation that forwards to a leaf. */
+    CELL
   }
 
   /** Null for bytes that no honest step makes. */

@@ -2,6 +2,7 @@ package quarry.sim.jobs;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -89,8 +90,28 @@ public final class Oracle {
         List<Expr> fed = sides.stream().<Expr>map(side -> new Expr.Then(value, side)).toList();
         yield first.then(gate(Vertex.Kind.ALL, fed));
       }
+      case Mesh mesh -> mesh(mesh);
       case Expr.Inside _ -> throw new IllegalArgumentException("only steps make this");
     };
+  }
+
+  private static Answer mesh(Mesh mesh) {
+    List<Answer> cells = new ArrayList<>();
+    for (int cell = 0; cell < mesh.cells(); cell++) {
+      cells.add(then(listOf(mesh.needs(cell), cells), mesh.task(cell)));
+    }
+    Answer ends = listOf(mesh.ends(), cells);
+    long cpuUs = cells.stream().mapToLong(Answer::cpuUs).sum();
+    long tasks = cells.stream().mapToLong(Answer::tasks).sum();
+    return new Answer(ends.outcome, cpuUs, ends.criticalPathUs, cpuUs, tasks);
+  }
+
+  /** The values of some cells, which never fail, and the longest path to any. It costs nothing. */
+  private static Answer listOf(int[] chosen, List<Answer> cells) {
+    List<Answer> inputs = Arrays.stream(chosen).mapToObj(cells::get).toList();
+    List<ByteString> values = inputs.stream().map(it -> it.outcome.getValue()).toList();
+    long pathUs = inputs.stream().mapToLong(Answer::criticalPathUs).max().orElse(0);
+    return new Answer(MacroStep.passed(Vertex.Kind.ALL, values).outcome(), 0, pathUs, 0, 0);
   }
 
   private static Answer then(Answer input, Node next) {

@@ -36,10 +36,21 @@ public enum Shape {
   /** A balanced tree in which, at two levels, each subtree has two parents. */
   SHARED,
   /** As {@link #ROUNDS}, but each round is a tree of ranges, as a real wide join is. */
-  WIDE_ROUNDS;
+  WIDE_ROUNDS,
+  /** A mesh whose cells each need only the one above. With one row it is a wide {@code allOf}. */
+  COLUMNS,
+  /** A mesh whose cells each need the three nearest of the row before. */
+  STENCIL,
+  /** A mesh whose cells each need the one above, and three others at random. */
+  SCATTERED;
 
   /** Those that random tests draw from. What a seed does depends on this list. */
   public static final List<Shape> DRAWN = List.copyOf(EnumSet.range(BINARY, SHARED));
+
+  /** Whether its root returns one graph of slots, in {@code depth} rows. */
+  public boolean isMesh() {
+    return this == COLUMNS || this == STENCIL || this == SCATTERED;
+  }
 
   /** Whether a grid may run tasks that the sequential run never comes to. */
   public boolean speculates() {

@@ -40,6 +40,7 @@ final class Tasks {
       case WIDE -> new Node(spec, Op.WIDE, 0, 0, spec.leaves());
       case CHAIN -> new Node(spec, Op.LINK, 0, 0, 0);
       case ROUNDS, WIDE_ROUNDS -> new Node(spec, Op.ROUND, 0, 0, 0);
+      case COLUMNS, STENCIL, SCATTERED -> new Node(spec, Op.MESH, 0, 0, 0);
       case GAME -> new Node(spec, Op.POSITION, 0, 0, moves);
       default -> new Node(spec, Op.TREE, 0, 0, spec.leaves());
     };
@@ -80,7 +81,7 @@ final class Tasks {
           task.spec().shape() == Shape.WIDE_ROUNDS
               ? step.a() >>> ROUND_SHIFT >= task.a()
               : step.depth() > task.depth();
-      case SPINE, LINK, POSITION -> step.depth() >= task.depth();
+      case SPINE, LINK, POSITION, MESH, CELL -> step.depth() >= task.depth();
       case COMBINE, NEGATE -> false;
     };
   }
@@ -104,6 +105,8 @@ final class Tasks {
       case SPINE -> spine(node);
       case WIDE -> combine(node, range(node));
       case RANGE -> range(node);
+      case MESH -> combine(node, new Mesh(node));
+      case CELL -> new Expr.Spawn(node.child(Op.LEAF, Mix.of(node.a(), input), 0));
       case LINK -> link(node);
       case ROUND -> round(node, Mix.of(node.a(), input));
       case POSITION -> position(node);

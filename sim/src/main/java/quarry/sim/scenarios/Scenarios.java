@@ -79,6 +79,10 @@ public final class Scenarios {
         new Scenario(
             "burst-scarce", "burst, with hardly more idle cores than tasks", Searches::scarceBurst),
         new Scenario("fill", "short jobs, each alone on an idle grid", LoneJobs::fill),
+        new Scenario(
+            "graphs",
+            "stencils, rounds and wide joins, each alone on 256 cores in four sites",
+            Graphs::run),
         new Scenario("small-behind", "a small job behind 100 large ones", LoneJobs::behind),
         new Scenario("flood", "one researcher fills the grid with 100 jobs", FairShares::run),
         new Scenario(

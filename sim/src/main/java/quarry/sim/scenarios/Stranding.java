@@ -3,6 +3,7 @@ package quarry.sim.scenarios;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import quarry.core.keepers.Committee;
 import quarry.sim.faults.Faults;
 import quarry.sim.grid.Grid;
@@ -18,7 +19,8 @@ import quarry.sim.jobs.Shape;
  */
 final class Stranding {
   private static final long LIMIT_MS = 1_200_000;
-  private static final List<Shape> SHAPES = List.of(Shape.values());
+  private static final List<Shape> SHAPES =
+      Stream.of(Shape.values()).filter(shape -> !shape.isMesh()).toList();
 
   private final Grid grid;
   private final Faults faults;
