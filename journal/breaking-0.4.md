@@ -13,7 +13,7 @@ It then tried its suspicions in the simulator, and used small grids of real proc
 | A file of 3 GB in `seen/` made `result` hang, as an error killed the thread that was to answer. And the message for an unreadable file named no folder | real processes | fixed: a file that is larger than any record is replaced unread |
 | [A relapsing disk causes hand-overs without end on six members](bugs/relapsing-disk-hands-over.md) | a sweep in the simulator | open |
 | A split just after a conviction leaves a false certificate standing | a sweep in the simulator | open, see below |
-| `leave` waits in silence, for over 100 s, if only the peer's syncs hang. It deletes nothing, and the peer stops once the disk is back | real processes | open, with no test |
+| `leave` waits in silence, for over 100 s, if only the peer's syncs hang. It deletes nothing, and the peer stops once the disk is back | real processes | fixed: its answer is an empty file, and is no longer synced |
 
 The first two have one shape: a rule was checked where a value is made or stored, and not where it arrives from another peer.
 

@@ -65,9 +65,10 @@ public record Controls(Path folder) {
     return take(LEAVE_FILE_NAME);
   }
 
-  /** The answer is in a name, since an empty file needs no free space on the disk. */
+  /** The answer is in a name, which needs neither free space nor a sync that may hang. */
   public void answerLeave(boolean handedOver) throws IOException {
-    PrivateFiles.write(folder.resolve(handedOver ? AGREED_FILE_NAME : REFUSED_FILE_NAME), "");
+    Path file = folder.resolve(handedOver ? AGREED_FILE_NAME : REFUSED_FILE_NAME);
+    DiskWait.run(DiskWait.PATIENT, file, () -> Files.write(file, new byte[0]));
   }
 
   /** Whether the peer could pass everything on, once it has said. */
