@@ -47,8 +47,8 @@ public final class Peer {
     this.env = env;
     membership = new Membership(env, rosters);
     Env joined = env.withNetwork(membership.network());
-    blobs = new BlobStore(joined);
     payloads = new PayloadStore(joined, membership.members());
+    blobs = new BlobStore(joined, payloads);
     work =
         new Work(joined, membership.members(), membership.bulletins(), blobs, payloads, defences);
     stealing = new Stealing(joined, membership.members(), work.workload());
@@ -57,7 +57,6 @@ public final class Peer {
 
   /** Joins the grid through the contacts, and through any peers that the disk remembers. */
   public void start(Member.Presence presence, List<Member> contacts, int slots) {
-    blobs.start();
     payloads.start();
     membership.start(presence, contacts);
     work.start(stealing, keepers::ifEnded, slots);

@@ -14,6 +14,7 @@ import quarry.wire.Payload;
 public final class PayloadHash {
   public static final int CHUNK_BYTES = 256 << 10;
   public static final long MAX_BYTES = 256L << 20;
+  public static final int MAX_UNSPLIT_BYTES = 1 << 20;
 
   private static volatile IntFunction<MessageDigest> digests = _ -> Hasher.digest();
 
@@ -52,6 +53,20 @@ public final class PayloadHash {
     return Payload.newBuilder().setHash(hash).setSize(sizeBytes).build();
   }
 
+  /** The name of bytes that are hashed in one piece, as a chunk of a job's blob is. */
+  public static Payload inOnePiece(Hash chunk, long sizeBytes) {
+    return Payload.newBuilder()
+        .setHash(chunk.bytes())
+        .setSize(sizeBytes)
+        .setUnsplit(sizeBytes > CHUNK_BYTES)
+        .build();
+  }
+
+  /** The size of each of the payload's chunks but the last. */
+  public static int chunkBytes(Payload payload) {
+    return payload.getUnsplit() ? MAX_UNSPLIT_BYTES : CHUNK_BYTES;
+  }
+
   public ByteString index() {
     return index;
   }
@@ -76,7 +91,7 @@ public final class PayloadHash {
   /** Whether any bytes could have this name. */
   public static boolean isSound(Payload payload) {
     return payload.getHash().size() == Hash.BYTES
-        && payload.getSize() > 0
-        && payload.getSize() <= MAX_BYTES;
+        && payload.getSize() > (payload.getUnsplit() ? CHUNK_BYTES : 0)
+        && payload.getSize() <= (payload.getUnsplit() ? MAX_UNSPLIT_BYTES : MAX_BYTES);
   }
 }

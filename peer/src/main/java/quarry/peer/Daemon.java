@@ -14,10 +14,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import quarry.core.Peer;
-import quarry.core.blobs.Chunks;
 import quarry.core.keepers.Keepers;
 import quarry.core.kernel.Workers;
-import quarry.model.Hash;
 import quarry.peer.disk.FilePayloadDisk;
 import quarry.peer.disk.FolderLock;
 import quarry.peer.disk.NativeSha256;
@@ -97,7 +95,6 @@ public final class Daemon implements AutoCloseable {
     workers =
         new ProcessWorkers(
             loop,
-            chunk -> Chunks.read(disk, Hash.from(chunk)),
             payloadFiles,
             options.hooks().runtimes(),
             new ProcessWorkers.Options(

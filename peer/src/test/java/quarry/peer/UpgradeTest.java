@@ -28,6 +28,8 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.core.blobs.Chunks;
+import quarry.core.job.Job;
 import quarry.core.keepers.Chain;
 import quarry.model.Hash;
 import quarry.peer.client.ExportedResult;
@@ -107,12 +109,23 @@ class UpgradeTest {
   }
 
   @Test
+  void aJobsCodeHasMovedIntoFilesAndCanStillBeDownloaded() throws IOException {
+    Job job = client.status(client.resolve("kinds")).chain().job();
+    assertThat(client.download(job, job.body().getCode()))
+        .hasSize((int) job.body().getCode().getSize());
+    assertThat(peers)
+        .filteredOn(
+            peer -> Chunks.payloads(job.blobs()).stream().allMatch(peer.payloadFiles()::has))
+        .hasSize(3);
+  }
+
+  @Test
   void earlierReleasesAreToldThatWhatThisOneStoresIsNewer() throws SQLException {
     try (Connection database =
             DriverManager.getConnection("jdbc:sqlite:" + folder.resolve("peer-0/peer.db"));
         Statement statement = database.createStatement();
         ResultSet version = statement.executeQuery("PRAGMA user_version")) {
-      assertThat(version.getInt(1)).isEqualTo(3);
+      assertThat(version.getInt(1)).isEqualTo(4);
     }
   }
 

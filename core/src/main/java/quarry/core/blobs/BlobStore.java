@@ -1,53 +1,52 @@
 package quarry.core.blobs;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
-import quarry.core.kernel.Disk;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.PayloadDisk.Written;
+import quarry.core.payloads.PayloadStore;
+import quarry.core.payloads.Payloads;
+import quarry.core.payloads.Pins;
 import quarry.core.transfer.Download;
 import quarry.core.transfer.Store;
 import quarry.core.transfer.Terms;
 import quarry.core.transfer.Transfers;
 import quarry.model.Hash;
-import quarry.model.Incoming;
 import quarry.model.Malformed;
-import quarry.wire.KeptBlobs;
+import quarry.model.PayloadHash;
 import quarry.wire.Message;
 import quarry.wire.Part;
+import quarry.wire.Payload;
 import quarry.wire.TransferMessage;
 
 /**
- * Stores blobs and moves them between peers. Every method that takes a job throws {@link Malformed}
- * if its manifests fail {@link Chunks#check}, except {@code fetch}, which calls it unavailable.
+ * Treats the chunks of a job's blobs, which are payloads, as one. Every method that takes a job
+ * throws {@link Malformed} if its manifests fail {@link Chunks#check}, except {@code fetch}, which
+ * calls it unavailable.
  */
 public final class BlobStore implements Blobs {
-  /** Limits on blobs that nothing holds: released ones, and those that clients have uploaded. */
-  public static final long CACHE_BYTES = 1L << 30;
+  /** The table of a keeper's pins. */
+  public static final String TABLE = "kept_files_1";
 
-  public static final int CACHE_JOBS = 256;
+  // Limits on what is held only because clients are uploading it.
+  private static final long MAX_UPLOAD_BYTES = 1L << 30;
+  private static final int MAX_UPLOADS = 256;
 
-  /** They take from the room for values, so those that are idle may fill only this part of it. */
-  private static final int IDLE_SHARE = 16;
-
-  /** An upload is idle once no client has asked about it for this long. */
+  /** An upload is left to the cache once no client has asked about it for this long. */
   private static final long UPLOAD_MS = 20_000;
 
-  private static final String KEPT_TABLE = "kept_blobs_1";
-
   private final Env env;
-  private final Shelf shelf;
+  private final PayloadStore payloads;
+  private final Pins pins;
   private final Transfers transfers;
 
   /** The least recently used come first. */
@@ -55,31 +54,22 @@ public final class BlobStore implements Blobs {
 
   private boolean sweeping;
 
-  public BlobStore(Env env) {
+  /** Before the payloads start. */
+  public BlobStore(Env env, PayloadStore payloads) {
     this.env = env;
-    shelf = new Shelf(env.disk());
+    this.payloads = payloads;
+    pins = payloads.pins(TABLE);
     transfers =
         new Transfers(
             env,
             Terms.BLOBS,
-            new ShelvedParts(),
+            new StoredParts(),
             message -> Message.newBuilder().setBlobs(message).build());
   }
 
-  /** Takes up the keeper's holds that the disk records, and frees every other chunk. */
-  public void start() {
-    for (ByteString key : env.disk().keys(KEPT_TABLE)) {
-      try {
-        KeptBlobs kept =
-            Incoming.parse(KeptBlobs.parser(), requireNonNull(env.disk().get(KEPT_TABLE, key)));
-        Holding holding = add(new Holding(Hash.from(key), kept.getBlobsList()));
-        holding.uses.add(Use.KEEPING);
-        holding.kept = true;
-      } catch (InvalidProtocolBufferException | Malformed e) {
-        env.monitor().event("blobs_damaged_records", String.valueOf(e.getMessage()));
-      }
-    }
-    shelf.takeStock();
+  /** The listener hears of each kept job that loses a chunk. */
+  public void onLoss(Consumer<Hash> listener) {
+    pins.onLoss(listener);
   }
 
   /**
@@ -87,16 +77,17 @@ public final class BlobStore implements Blobs {
    * keeper's own record of the job would otherwise leave the blobs there for good.
    */
   public void keepOnly(Predicate<Hash> wantedJob) {
-    for (Holding holding : List.copyOf(holdings.values())) {
-      if (!wantedJob.test(holding.job)) {
-        release(holding, Use.KEEPING);
-      }
-    }
+    Stream.concat(pins.jobs().stream(), List.copyOf(holdings.keySet()).stream())
+        .filter(wantedJob.negate())
+        .forEach(job -> release(job, Use.KEEPING));
   }
 
   /** The job's chunks that are not on the disk, each once, the code's first. */
   public List<Hash> missing(Job job) {
-    return missing(uploading(job));
+    return uploading(job).chunks.stream()
+        .filter(chunk -> !payloads.isHere(chunk))
+        .map(chunk -> Hash.from(chunk.getHash()))
+        .toList();
   }
 
   /**
@@ -105,39 +96,54 @@ public final class BlobStore implements Blobs {
    * DISK_FULL.
    */
   public void accept(Job job, ByteString chunk, Consumer<Result> done) {
-    Holding holding = uploading(job);
-    Hash hash = Chunks.hash(chunk);
-    Malformed.unless(holding.isPart(hash, chunk.size()), "a chunk is no part of its job");
-    shelf.put(
-        hash,
+    Payload name = PayloadHash.inOnePiece(Chunks.hash(chunk), chunk.size());
+    Malformed.unless(uploading(job).chunks.contains(name), "a chunk is no part of its job");
+    payloads.put(
+        job.id(),
+        name,
         chunk,
         written -> {
-          if (!written) {
-            emptyCache();
+          if (written != Written.STORED) {
+            dropUploads();
           }
-          done.accept(written ? Result.STORED : Result.DISK_FULL);
+          done.accept(written == Written.STORED ? Result.STORED : Result.DISK_FULL);
         });
   }
 
   /** Whether the job's blobs are whole, and held for a keeper on the disk. */
   public boolean isKept(Hash job) {
-    Holding holding = holdings.get(job);
-    return holding != null && holding.kept;
+    return pins.isWhole(job);
   }
 
   /** How much a fetch of the job's blobs still lacks, or 0 if none has begun. */
   public long missingBytes(Hash job) {
     Holding holding = holdings.get(job);
-    return holding == null ? 0 : missing(holding).stream().mapToLong(holding.chunks::get).sum();
+    return holding == null ? 0 : payloads.missingBytes(holding.chunks);
   }
 
-  /** A chunk of a job that is held or cached, or null. */
-  public @Nullable ByteString chunk(Hash hash) {
-    return shelf.has(hash) ? Chunks.read(env.disk(), hash) : null;
+  /** Gives a chunk of the job, later, or null if it is not here. */
+  public void read(Job job, Hash hash, Consumer<@Nullable ByteString> done) {
+    Chunks.check(job.body());
+    List<Payload> named =
+        Chunks.payloads(job.blobs()).stream()
+            .filter(chunk -> chunk.getHash().equals(hash.bytes()))
+            .toList();
+    Malformed.unless(!named.isEmpty(), "the chunk is no part of the job");
+    Payloads.Hold hold = payloads.holdFiles(job.id(), named);
+    payloads.read(
+        named.getFirst(),
+        bytes -> {
+          done.accept(bytes);
+          hold.release();
+        });
   }
 
   @Override
   public void fetch(Job job, Use use, List<PeerId> sources, Consumer<Result> done) {
+    if (use == Use.KEEPING && isKept(job.id())) {
+      env.clock().after(0, () -> done.accept(Result.STORED));
+      return;
+    }
     Holding holding;
     try {
       holding = holdingOf(job);
@@ -165,15 +171,17 @@ public final class BlobStore implements Blobs {
   @Override
   public boolean has(Job job) {
     Holding holding = holdings.get(job.id());
-    return holding != null && missing(holding).isEmpty();
+    try {
+      List<Payload> chunks = holding != null ? holding.chunks : Chunks.payloads(job.blobs());
+      return chunks.stream().allMatch(payloads::isHere);
+    } catch (Malformed e) {
+      return false;
+    }
   }
 
   @Override
   public void release(Job job, Use use) {
-    Holding holding = holdings.get(job.id());
-    if (holding != null) {
-      release(holding, use);
-    }
+    release(job.id(), use);
   }
 
   public void receive(Identity from, TransferMessage message) {
@@ -184,52 +192,65 @@ public final class BlobStore implements Blobs {
     transfers.unreachable(peer);
   }
 
+  /** Makes room on a full disk: lets go of uploads, and of all files that are only cached. */
+  public void dropUploads() {
+    trimUploads(0, 0);
+    payloads.evictSpareFiles();
+  }
+
   private void fetched(Holding holding, Download.End end) {
     // A client may have brought what no peer served.
     Result result =
-        missing(holding).isEmpty()
+        payloads.missingBytes(holding.chunks) == 0
             ? Result.STORED
             : end == Download.End.FULL ? Result.DISK_FULL : Result.UNAVAILABLE;
     holding.download = null;
     List<Holding.Waiter> waiters = List.copyOf(holding.waiters);
     holding.waiters.clear();
     for (Holding.Waiter waiter : waiters) {
-      if (result == Result.STORED) {
-        holding.uses.add(waiter.use());
-      }
-      if (result == Result.STORED && waiter.use() == Use.KEEPING && !holding.kept) {
-        keep(holding, waiter.done());
+      if (result == Result.STORED && waiter.use() == Use.KEEPING) {
+        pin(holding, waiter.done());
       } else {
+        holding.isWorkedOn |= result == Result.STORED;
         env.clock().after(0, () -> waiter.done().accept(result));
       }
     }
+    dropIfIdle(holding);
     if (result == Result.DISK_FULL) {
       // Makes room for the caller's next try.
-      emptyCache();
+      dropUploads();
     }
   }
 
-  private void keep(Holding holding, Consumer<Result> done) {
-    ByteString record = KeptBlobs.newBuilder().addAllBlobs(holding.blobs).build().toByteString();
-    int releases = holding.keeperReleases;
-    env.disk()
-        .write(
-            List.of(new Disk.Change(KEPT_TABLE, holding.job.bytes(), record)),
-            written -> {
-              if (holding.keeperReleases != releases) {
-                done.accept(Result.UNAVAILABLE);
-                return;
-              }
-              holding.kept |= written;
-              if (!holding.kept) {
-                release(holding, Use.KEEPING);
-                emptyCache();
-              }
-              done.accept(holding.kept ? Result.STORED : Result.DISK_FULL);
-            });
+  private void pin(Holding holding, Consumer<Result> done) {
+    holding.pinning++;
+    holding.wantsPin = true;
+    pins.add(
+        holding.job,
+        holding.chunks,
+        pinned -> {
+          holding.pinning--;
+          dropIfIdle(holding);
+          if (!holding.wantsPin) {
+            pins.release(holding.job);
+            done.accept(Result.UNAVAILABLE);
+          } else if (pinned) {
+            done.accept(Result.STORED);
+          } else {
+            dropUploads();
+            done.accept(Result.DISK_FULL);
+          }
+        });
   }
 
-  private void release(Holding holding, Use use) {
+  private void release(Hash job, Use use) {
+    if (use == Use.KEEPING) {
+      pins.release(job);
+    }
+    Holding holding = holdings.get(job);
+    if (holding == null) {
+      return;
+    }
     for (Holding.Waiter waiter : holding.waiters) {
       if (waiter.use() == use) {
         env.clock().after(0, () -> waiter.done().accept(Result.UNAVAILABLE));
@@ -240,51 +261,26 @@ public final class BlobStore implements Blobs {
       holding.download.cancel();
       holding.download = null;
     }
-    if (holding.uses.remove(use) && use == Use.KEEPING) {
-      holding.kept = false;
-      holding.keeperReleases++;
-      // If this fails, keepOnly releases the hold after the next start.
-      env.disk().write(List.of(new Disk.Change(KEPT_TABLE, holding.job.bytes(), null)), _ -> {});
-    }
-    trimCache(CACHE_BYTES, CACHE_JOBS);
-    trimIdle(idleBytes());
-  }
-
-  /** As {@link #emptyCache}, but spares what clients are uploading. */
-  public void dropIdle() {
-    trimIdle(0);
-  }
-
-  /** Frees the space of jobs that nobody here uses now. */
-  public void emptyCache() {
-    trimCache(0, 0);
-  }
-
-  private List<Hash> missing(Holding holding) {
-    return holding.chunks.keySet().stream().filter(chunk -> !shelf.has(chunk)).toList();
+    holding.wantsPin &= use != Use.KEEPING;
+    holding.isWorkedOn &= use != Use.WORKING;
+    dropIfIdle(holding);
   }
 
   private Holding holdingOf(Job job) {
     Holding holding = holdings.remove(job.id());
-    if (holding != null) {
-      holdings.put(job.id(), holding);
-      return holding;
+    if (holding == null) {
+      Chunks.check(job.body());
+      List<Payload> chunks = Chunks.payloads(job.blobs());
+      holding = new Holding(job.id(), chunks, payloads.holdFiles(job.id(), chunks));
     }
-    Chunks.check(job.body());
-    holding = add(new Holding(job.id(), job.blobs()));
-    trimCache(CACHE_BYTES, CACHE_JOBS);
-    return holding;
-  }
-
-  private Holding add(Holding holding) {
-    holdings.put(holding.job, holding);
-    shelf.refer(holding.chunks.keySet());
+    holdings.put(job.id(), holding);
     return holding;
   }
 
   private Holding uploading(Job job) {
     Holding holding = holdingOf(job);
     holding.uploadingUntilMs = env.clock().nowMs() + UPLOAD_MS;
+    trimUploads(MAX_UPLOAD_BYTES, MAX_UPLOADS);
     sweepLater();
     return holding;
   }
@@ -301,7 +297,7 @@ public final class BlobStore implements Blobs {
               UPLOAD_MS / 4,
               () -> {
                 sweeping = false;
-                trimIdle(idleBytes());
+                List.copyOf(holdings.values()).forEach(this::dropIfIdle);
                 if (holdings.values().stream().anyMatch(this::isUploading)) {
                   sweepLater();
                 }
@@ -309,63 +305,45 @@ public final class BlobStore implements Blobs {
     }
   }
 
-  private long idleBytes() {
-    return env.payloadDisk().roomBytes() / IDLE_SHARE;
-  }
-
-  private void trimIdle(long maxBytes) {
-    trim(holding -> !isUploading(holding), maxBytes, CACHE_JOBS);
-  }
-
-  private void trimCache(long maxBytes, int maxJobs) {
-    trim(_ -> true, maxBytes, maxJobs);
-  }
-
-  private void trim(Predicate<Holding> counted, long maxBytes, int maxJobs) {
+  private void trimUploads(long maxBytes, int maxJobs) {
     long bytes = 0;
     int jobs = 0;
     for (Holding holding : List.copyOf(holdings.values()).reversed()) {
-      if (holding.uses.isEmpty() && holding.download == null && counted.test(holding)) {
+      if (!holding.isInUse()) {
         bytes += holding.bytes;
         if (++jobs > maxJobs || bytes > maxBytes) {
-          holdings.remove(holding.job);
-          shelf.drop(holding.chunks.keySet());
+          holding.uploadingUntilMs = Long.MIN_VALUE;
+          dropIfIdle(holding);
         }
       }
     }
   }
 
-  /** The shelf as transfers see it. */
-  private final class ShelvedParts implements Store {
+  private void dropIfIdle(Holding holding) {
+    if (!holding.isInUse() && !isUploading(holding) && holdings.remove(holding.job, holding)) {
+      holding.hold.release();
+    }
+  }
+
+  /** The payloads as the transfers of blobs see them. */
+  private final class StoredParts implements Store {
     @Override
     public boolean has(Part part) {
-      return belongs(part) && shelf.has(Hash.from(part.getChunk()));
+      return payloads.isHere(payloadOf(part));
     }
 
     @Override
     public void read(Part part, Consumer<@Nullable ByteString> done) {
-      done.accept(chunk(Hash.from(part.getChunk())));
+      payloads.read(payloadOf(part), done);
     }
 
     @Override
     public void write(Part part, ByteString bytes, Consumer<Written> done) {
-      env.payloadDisk()
-          .hash(
-              bytes,
-              hash -> {
-                if (bytes.size() != part.getSize() || !hash.bytes().equals(part.getChunk())) {
-                  done.accept(Written.FALSE);
-                } else if (belongs(part)) {
-                  shelf.put(hash, bytes, put -> done.accept(put ? Written.STORED : Written.FULL));
-                } else {
-                  done.accept(Written.FULL);
-                }
-              });
+      payloads.put(Hash.from(part.getWhole().getHash()), payloadOf(part), bytes, done);
     }
 
-    private boolean belongs(Part part) {
-      Holding holding = holdings.get(Hash.from(part.getWhole().getHash()));
-      return holding != null && holding.isPart(Hash.from(part.getChunk()), part.getSize());
+    private static Payload payloadOf(Part part) {
+      return PayloadHash.inOnePiece(Hash.from(part.getChunk()), part.getSize());
     }
   }
 }

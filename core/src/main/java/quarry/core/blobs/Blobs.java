@@ -11,7 +11,7 @@ public interface Blobs {
   enum Use {
     /** As a keeper: durable, and still held after a restart. */
     KEEPING,
-    /** To run steps: cached for a while after the release. */
+    /** To run steps: cached after the release, and across restarts. */
     WORKING
   }
 

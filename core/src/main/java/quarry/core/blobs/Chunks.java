@@ -6,23 +6,21 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import quarry.core.kernel.Disk;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.model.PayloadHash;
 import quarry.wire.Blob;
+import quarry.wire.Payload;
 import quarry.wire.Submission;
 
 /** How bytes become a {@link Blob} and its chunks, and the limits on a job's blobs. */
 public final class Chunks {
-  public static final int CHUNK_BYTES = 1 << 20;
+  public static final int CHUNK_BYTES = PayloadHash.MAX_UNSPLIT_BYTES;
   public static final long MAX_CODE_BYTES = 64L << 20;
   public static final long MAX_INPUT_BYTES = 256L << 20;
   public static final int MAX_INPUTS = 256;
-
-  static final String TABLE = "chunks_1";
 
   private Chunks() {}
 
@@ -50,9 +48,20 @@ public final class Chunks {
     return PayloadHash.ofChunk(chunk);
   }
 
-  /** A chunk as a {@link BlobStore} left it on the disk, or null if it is not there. */
-  public static @Nullable ByteString read(Disk disk, Hash chunk) {
-    return disk.get(TABLE, chunk.bytes());
+  /** The name under which a chunk of a blob is stored. */
+  public static Payload payload(Blob blob, int chunk) {
+    long leftBytes = blob.getSize() - (long) chunk * CHUNK_BYTES;
+    return PayloadHash.inOnePiece(
+        Hash.from(blob.getChunkHashes(chunk)), Math.min(leftBytes, CHUNK_BYTES));
+  }
+
+  /** The blobs' chunks in order, each once. */
+  public static List<Payload> payloads(List<Blob> blobs) {
+    return blobs.stream()
+        .flatMap(
+            blob -> IntStream.range(0, blob.getChunkHashesCount()).mapToObj(i -> payload(blob, i)))
+        .distinct()
+        .toList();
   }
 
   /** Throws {@link Malformed}, in words fit for the submitter, unless the manifests are sound. */

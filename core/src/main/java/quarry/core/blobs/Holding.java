@@ -1,57 +1,45 @@
 package quarry.core.blobs;
 
 import java.util.ArrayList;
-import java.util.EnumSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.core.payloads.Payloads;
 import quarry.core.transfer.Download;
 import quarry.model.Hash;
-import quarry.wire.Blob;
 import quarry.wire.Part;
 import quarry.wire.Payload;
 
-/** One job's chunks on this peer: which they are, why they are held, and who waits for them. */
+/** One job's chunks while they are uploaded, fetched or worked on, and who waits for them. */
 final class Holding {
   record Waiter(Blobs.Use use, Consumer<Blobs.Result> done) {}
 
   final Hash job;
-  final List<Blob> blobs;
-
-  /** The size of each distinct chunk, the code's first. */
-  final Map<Hash, Integer> chunks = new LinkedHashMap<>();
-
+  final List<Payload> chunks;
+  final Payloads.Hold hold;
   final long bytes;
-  final Set<Blobs.Use> uses = EnumSet.noneOf(Blobs.Use.class);
   final List<Waiter> waiters = new ArrayList<>();
 
   @Nullable Download download;
+  boolean isWorkedOn;
 
-  /** Whether the disk is known to say that a keeper holds these chunks. */
-  boolean kept;
+  /** How many pins are being written. */
+  int pinning;
 
-  /** Tells a write of that record whether a release has overtaken it. */
-  int keeperReleases;
+  /** Whether a keeper still wants those. */
+  boolean wantsPin;
 
   long uploadingUntilMs = Long.MIN_VALUE;
 
-  Holding(Hash job, List<Blob> blobs) {
+  Holding(Hash job, List<Payload> chunks, Payloads.Hold hold) {
     this.job = job;
-    this.blobs = blobs;
-    for (Blob blob : blobs) {
-      for (int i = 0; i < blob.getChunkHashesCount(); i++) {
-        long left = blob.getSize() - (long) i * Chunks.CHUNK_BYTES;
-        chunks.put(Hash.from(blob.getChunkHashes(i)), (int) Math.min(left, Chunks.CHUNK_BYTES));
-      }
-    }
-    bytes = chunks.values().stream().mapToLong(size -> size).sum();
+    this.chunks = chunks;
+    this.hold = hold;
+    bytes = chunks.stream().mapToLong(Payload::getSize).sum();
   }
 
-  boolean isPart(Hash chunk, int sizeBytes) {
-    return chunks.getOrDefault(chunk, -1) == sizeBytes;
+  boolean isInUse() {
+    return isWorkedOn || pinning > 0 || !waiters.isEmpty();
   }
 
   /** Its name in transfers. */
@@ -61,8 +49,8 @@ final class Holding {
 
   List<Part> parts() {
     Part.Builder part = Part.newBuilder().setWhole(whole());
-    return chunks.entrySet().stream()
-        .map(chunk -> part.setChunk(chunk.getKey().bytes()).setSize(chunk.getValue()).build())
+    return chunks.stream()
+        .map(chunk -> part.setChunk(chunk.getHash()).setSize((int) chunk.getSize()).build())
         .toList();
   }
 }

@@ -50,6 +50,8 @@ public final class Library {
   public void open(Job job, PeerId source, Consumer<Boolean> ready) {
     Entry entry = entries.computeIfAbsent(job.id(), _ -> new Entry());
     entry.users++;
+    // A file may have been found damaged since.
+    entry.stored &= blobs.has(job);
     if (entry.stored) {
       ready.accept(true);
       return;

@@ -221,7 +221,7 @@ final class Custody implements Tenure.Holder {
     if (!entry.durable) {
       return entry.failed ? Holding.NONE : Holding.SAVING;
     }
-    if (entry.hasEnded() && entry.keepsBlobs && !context.blobs().isKept(entry.id)) {
+    if (entry.keepsBlobs && !context.blobs().isKept(entry.id)) {
       return entry.failed ? Holding.NO_BLOBS : Holding.SAVING;
     }
     return Holding.WHOLE;
@@ -233,7 +233,10 @@ final class Custody implements Tenure.Holder {
     return holding != Holding.NONE && patrol.doubts(entry.id) ? Holding.SAVING : holding;
   }
 
-  /** Fetches an ended job's code and inputs. They are for a replay, so its record does not wait. */
+  /**
+   * Fetches the code and inputs of a job whose record does not wait: it has ended, or they were
+   * lost.
+   */
   void fetchBlobs(Entry entry, PeerId source) {
     if (entry.fetchingBlobs) {
       return;

@@ -9,6 +9,7 @@ import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.keepers.Limits.Load;
 import quarry.core.kernel.Disk;
+import quarry.core.transport.DefaultCaps;
 import quarry.model.Hash;
 import quarry.wire.Busy;
 import quarry.wire.KeepersMessage;
@@ -80,7 +81,6 @@ final class Door {
         KeepersMessage.Willing.newBuilder().setCall(probe.getCall());
     Busy overload = overload(OwnerId.from(probe.getOwnerKey()), 1);
     if (overload == null && vault.keepsOut(probe.getBlobBytes())) {
-      context.blobs().dropIdle();
       overload = busy(Busy.Cause.DISK_FULL, "results leave the keepers no room for the job's data");
     }
     if (overload != null) {
@@ -168,10 +168,14 @@ final class Door {
   }
 
   private void tested(boolean written) {
-    boolean writable = written && context.env().disk().hasRoom();
-    if (!context.env().disk().hasRoom()) {
-      context.blobs().emptyCache();
+    Disk disk = context.env().disk();
+    // The reserve is for the hand-overs, votes and results of saved jobs.
+    long fileRoomBytes = disk.freeBytes() / 100 * (100 - DefaultCaps.RESERVED_DISK_PERCENT);
+    boolean hasRoom = disk.hasRoom() && context.payloads().heldFileBytes() <= fileRoomBytes;
+    if (!hasRoom) {
+      context.blobs().dropUploads();
     }
+    boolean writable = written && hasRoom;
     List<Consumer<Boolean>> waiting = List.copyOf(waitingForDisk);
     waitingForDisk.clear();
     waiting.forEach(waiter -> waiter.accept(writable));

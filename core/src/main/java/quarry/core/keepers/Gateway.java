@@ -341,13 +341,10 @@ final class Gateway {
   private void getChunk(ClientRequest.GetChunk request, Call call) {
     Job job = Job.verify(request.getSubmission(), context.signatures());
     Hash hash = Hash.from(request.getHash());
-    Malformed.unless(
-        job.blobs().stream()
-            .anyMatch(blob -> blob.getChunkHashesList().contains(request.getHash())),
-        "the chunk is no part of the job");
-    if (answerWithChunk(hash, call)) {
-      return;
-    }
+    answerWithChunk(job, hash, call, () -> fetchChunk(job, hash, call));
+  }
+
+  private void fetchChunk(Job job, Hash hash, Call call) {
     call.after(Inquiry.LONGEST_MS, () -> call.busy(Busy.Cause.OVERLOAD, "the data is on its way"));
     List<PeerId> sources = Context.peers(context.closest(job.id().a(), Context.REACH));
     context
@@ -357,18 +354,27 @@ final class Gateway {
             Blobs.Use.KEEPING,
             sources,
             _ -> {
-              if (!answerWithChunk(hash, call)) {
-                call.busy(Busy.Cause.TOO_FEW_PEERS, "no peer has the job's data");
-              }
+              answerWithChunk(
+                  job,
+                  hash,
+                  call,
+                  () -> call.busy(Busy.Cause.TOO_FEW_PEERS, "no peer has the job's data"));
               custody.releaseBlobs(job);
             });
   }
 
-  private boolean answerWithChunk(Hash hash, Call call) {
-    ByteString chunk = context.blobs().chunk(hash);
-    if (chunk != null) {
-      call.answer(ClientReply.newBuilder().setChunk(chunk));
-    }
-    return chunk != null;
+  private void answerWithChunk(Job job, Hash hash, Call call, Runnable otherwise) {
+    context
+        .blobs()
+        .read(
+            job,
+            hash,
+            chunk -> {
+              if (chunk == null) {
+                otherwise.run();
+              } else {
+                call.answer(ClientReply.newBuilder().setChunk(chunk));
+              }
+            });
   }
 }

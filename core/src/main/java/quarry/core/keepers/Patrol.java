@@ -3,13 +3,17 @@ package quarry.core.keepers;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import quarry.core.payloads.Pins;
 import quarry.model.Hash;
+import quarry.wire.Payload;
 
 /**
- * Reads every kept value after a start and once a day, one at a time. A result may go unread for
- * weeks, and its damaged copies must not count all that time.
+ * Reads all that is pinned after a start and once a day, a job at a time. A result may go unread
+ * for weeks, and its damaged copies must not count all that time.
  */
 final class Patrol {
   private static final long ROUND_MS = 24 * 3_600_000;
@@ -24,21 +28,22 @@ final class Patrol {
     this.context = context;
     this.vault = vault;
     this.damaged = damaged;
+    context.blobs().onLoss(damaged);
   }
 
   /** After the vault has started. */
   void start() {
-    unread.addAll(vault.jobs());
+    unread.addAll(jobs());
     round();
   }
 
-  /** Whether the job's value is from before this start, and has yet to be read. */
+  /** Whether the job's payloads are from before this start, and have yet to be read. */
   boolean doubts(Hash id) {
     return unread.contains(id);
   }
 
   private void round() {
-    due.addAll(vault.jobs());
+    due.addAll(jobs());
     readNext();
   }
 
@@ -48,7 +53,16 @@ final class Patrol {
       context.env().clock().after(ROUND_MS, this::round);
       return;
     }
-    context.env().payloadDisk().check(vault.keptFor(id), () -> read(id));
+    List<Payload> payloads = pins().flatMap(pins -> pins.of(id).stream()).toList();
+    context.env().payloadDisk().check(payloads, () -> read(id));
+  }
+
+  private Stream<Pins> pins() {
+    return context.payloads().allPins().stream();
+  }
+
+  private List<Hash> jobs() {
+    return pins().flatMap(pins -> pins.jobs().stream()).distinct().toList();
   }
 
   private void read(Hash id) {

@@ -1,30 +1,26 @@
 package quarry.core.keepers;
 
-import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
-import quarry.core.kernel.Disk;
 import quarry.core.payloads.Payloads;
+import quarry.core.payloads.Pins;
 import quarry.model.Hash;
-import quarry.wire.KeptValue;
 import quarry.wire.Motion;
 import quarry.wire.Payload;
 
 /**
- * Keeps the payloads of jobs' values, which a record only names. To everyone else they are a cache.
- * Here they are synced, and held again after a restart, for as long as the record is kept.
+ * Pins the payloads of jobs' values, which a record only names, for as long as the record is kept.
+ * It shares their room among researchers.
  */
 final class Vault {
   private static final String TABLE = "keeper_values_1";
@@ -41,11 +37,14 @@ final class Vault {
     }
   }
 
-  /** While a job runs, this may be several outcomes' payloads, since any could be decided. */
-  private record Kept(OwnerId owner, Set<Payload> payloads, Payloads.Hold hold) {}
+  private record Kept(OwnerId owner, long bytes) {}
 
   private final Context context;
   private final Store store;
+
+  /** While a job runs, its pin may have several outcomes' payloads, since any could be decided. */
+  private final Pins pins;
+
   private final Map<Hash, Kept> kept = new HashMap<>();
   private final Map<OwnerId, Long> bytesByOwner = new HashMap<>();
   private final Set<Deposit> deposits = new HashSet<>();
@@ -54,6 +53,7 @@ final class Vault {
   Vault(Context context, Store store) {
     this.context = context;
     this.store = store;
+    pins = context.payloads().valuePins(TABLE);
   }
 
   static List<Payload> payloadsOf(Motion motion) {
@@ -66,13 +66,12 @@ final class Vault {
 
   /** After the store has loaded. */
   void start() {
-    for (ByteString key : context.env().disk().keys(TABLE)) {
-      KeptValue row = Store.read(context.env(), TABLE, key, KeptValue.parser());
-      Entry entry = store.find(Hash.from(key));
-      if (row == null || entry == null) {
-        write(Hash.from(key), List.of(), _ -> {});
+    for (Hash id : pins.jobs()) {
+      Entry entry = store.find(id);
+      if (entry == null) {
+        pins.release(id);
       } else {
-        hold(entry.id, entry.owner, row.getPayloadsList());
+        recount(id, entry.owner);
       }
     }
   }
@@ -85,11 +84,11 @@ final class Vault {
   }
 
   /**
-   * Whether a new job's data would fit, but not beside the values. The database minds only its own
-   * size. Data that is too large even so is left to that, as it may be there already.
+   * Whether a new job's data would fit, but not beside the values. Files mind only their own size.
+   * Data that is too large even so is left to that, as it may be there already.
    */
   boolean keepsOut(long blobBytes) {
-    long freeBytes = context.env().disk().freeBytes();
+    long freeBytes = context.env().disk().freeBytes() - context.payloads().heldFileBytes();
     return blobBytes > Math.max(0, freeBytes - bytes) && blobBytes <= freeBytes;
   }
 
@@ -118,27 +117,18 @@ final class Vault {
     return kept.containsKey(id);
   }
 
-  List<Hash> jobs() {
-    return kept.keySet().stream().sorted().toList();
-  }
-
   List<Payload> keptFor(Hash id) {
-    Kept held = kept.get(id);
-    return held == null ? List.of() : List.copyOf(held.payloads());
+    return pins.of(id);
   }
 
   /** Whether these would outlast a power cut. */
   boolean has(Hash id, List<Payload> payloads) {
-    Kept held = kept.get(id);
-    return payloads.isEmpty()
-        || (held != null
-            && held.payloads().containsAll(payloads)
-            && context.payloads().missingBytes(payloads) == 0);
+    return pins.covers(id, payloads);
   }
 
   /** Whether a file that was kept for the job has gone, or was damaged. */
   boolean hasLost(Hash id) {
-    return !has(id, keptFor(id));
+    return keeps(id) && !pins.isWhole(id);
   }
 
   /** Fetches and keeps them. The callback runs once, and at once if there is nothing to try. */
@@ -167,16 +157,16 @@ final class Vault {
     }
     List<Payload> needed =
         entry == null ? List.of() : payloadsOf(store.record(entry).getEnd().getMotion());
-    if (!held.payloads().equals(new HashSet<>(needed))) {
-      hold(id, held.owner(), needed);
-      write(id, needed, _ -> {});
+    if (!new HashSet<>(pins.of(id)).equals(new HashSet<>(needed))) {
+      pins.retain(id, needed);
+      recount(id, held.owner());
     }
   }
 
   /** Lets go of a running job's value, on which no vote of this keeper may rest. */
   void release(Hash id) {
-    hold(id, Objects.requireNonNull(kept.get(id)).owner(), List.of());
-    write(id, List.of(), _ -> {});
+    pins.release(id);
+    recount(id, Objects.requireNonNull(kept.get(id)).owner());
   }
 
   /** The last value may pass the share, so that any value that fits the room can be kept. */
@@ -205,45 +195,35 @@ final class Vault {
   }
 
   private long roomBytes() {
-    return context.env().payloadDisk().roomBytes();
+    return Math.max(
+        0, context.env().payloadDisk().roomBytes() - context.payloads().heldFileBytes());
   }
 
   private long eighths(int count) {
     return roomBytes() / 8 * count;
   }
 
-  private void hold(Hash id, OwnerId owner, List<Payload> payloads) {
-    Kept before;
-    if (payloads.isEmpty()) {
-      before = kept.remove(id);
-    } else {
-      Kept now =
-          new Kept(owner, new LinkedHashSet<>(payloads), context.payloads().hold(id, payloads));
-      before = kept.put(id, now);
-      account(now, 1);
-    }
+  /** After a change to the job's pin. */
+  private void recount(Hash id, OwnerId owner) {
+    Kept before = kept.remove(id);
     if (before != null) {
       account(before, -1);
-      before.hold().release();
+    }
+    if (pins.has(id)) {
+      Kept now = new Kept(owner, keptBytes(id));
+      kept.put(id, now);
+      account(now, 1);
     }
   }
 
   private void account(Kept held, int times) {
-    long change = times * bytesOf(held.payloads());
+    long change = times * held.bytes();
     bytes += change;
     bytesByOwner.merge(held.owner(), change, (a, b) -> a + b == 0 ? null : a + b);
     context.env().monitor().gauge("keepers_value_bytes", bytes);
   }
 
-  private void write(Hash id, List<Payload> payloads, Consumer<Boolean> done) {
-    ByteString row =
-        payloads.isEmpty()
-            ? null
-            : KeptValue.newBuilder().addAllPayloads(payloads).build().toByteString();
-    context.env().disk().write(List.of(new Disk.Change(TABLE, id.bytes(), row)), done);
-  }
-
-  /** One value on its way in: fetched, then synced, then written down. */
+  /** One value on its way in: fetched, then pinned. */
   private final class Deposit {
     private final Job job;
     private final List<Payload> payloads;
@@ -259,46 +239,22 @@ final class Vault {
 
     private void fetched(Payloads.Fetched fetched) {
       if (fetched.missing().isEmpty()) {
-        context.env().payloadDisk().syncNow(payloads, this::synced);
+        pins.add(job.id(), payloads, this::pinned);
       } else {
         end(false);
       }
     }
 
-    private void synced(boolean synced) {
-      if (!synced || has(job.id(), payloads)) {
-        end(synced);
-        return;
-      }
-      Kept before = kept.get(job.id());
-      List<Payload> all =
-          Stream.concat(
-                  before == null ? Stream.empty() : before.payloads().stream(), payloads.stream())
-              .distinct()
-              .toList();
-      write(
-          job.id(),
-          all,
-          written -> {
-            if (written && !Objects.equals(kept.get(job.id()), before)) {
-              // Another change has overtaken this row.
-              synced(true);
-            } else {
-              if (written) {
-                hold(job.id(), job.owner(), all);
-                tidy(job.id());
-              }
-              end(written);
-            }
-          });
+    private void pinned(boolean pinned) {
+      recount(job.id(), job.owner());
+      tidy(job.id());
+      end(pinned);
     }
 
     private void end(boolean stored) {
       deposits.remove(this);
       hold.release();
       if (!stored) {
-        // Code and inputs that nobody uses take from the same disk.
-        context.blobs().dropIdle();
         context.env().monitor().count("keepers_values_not_stored", 1);
       }
       done.accept(stored);

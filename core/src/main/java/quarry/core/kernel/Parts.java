@@ -16,7 +16,7 @@ public final class Parts {
   private Parts() {}
 
   public static List<Part> of(Payload payload) {
-    return IntStream.range(first(payload), PayloadHash.chunks(payload.getSize()))
+    return IntStream.range(first(payload), chunks(payload))
         .mapToObj(number -> of(payload, number))
         .toList();
   }
@@ -24,13 +24,13 @@ public final class Parts {
   public static Part of(Payload payload, int number) {
     long size =
         number == INDEX
-            ? (long) Hash.BYTES * PayloadHash.chunks(payload.getSize())
-            : Math.min(PayloadHash.CHUNK_BYTES, payload.getSize() - chunkOffset(number));
+            ? (long) Hash.BYTES * chunks(payload)
+            : Math.min(PayloadHash.chunkBytes(payload), payload.getSize() - chunkOffset(number));
     return Part.newBuilder().setWhole(payload).setNumber(number).setSize((int) size).build();
   }
 
   public static int count(Payload payload) {
-    return PayloadHash.chunks(payload.getSize()) - first(payload);
+    return chunks(payload) - first(payload);
   }
 
   /** Whether it is a part of the payload that it names. */
@@ -38,7 +38,7 @@ public final class Parts {
     Payload whole = part.getWhole();
     return PayloadHash.isSound(whole)
         && part.getNumber() >= first(whole)
-        && part.getNumber() < PayloadHash.chunks(whole.getSize())
+        && part.getNumber() < chunks(whole)
         && part.equals(of(whole, part.getNumber()));
   }
 
@@ -53,14 +53,23 @@ public final class Parts {
     if (part.getNumber() == INDEX) {
       return PayloadHash.ofIndex(ByteString.copyFrom(bytes.duplicate())).bytes().equals(name);
     }
-    ByteString hashes = first(part.getWhole()) == INDEX ? index : name;
+    return namesChunk(part, PayloadHash.ofChunk(bytes), index);
+  }
+
+  /** The same for a part that is a chunk, given the hash of its bytes. */
+  public static boolean namesChunk(Part part, Hash chunk, ByteString index) {
+    ByteString hashes = first(part.getWhole()) == INDEX ? index : part.getWhole().getHash();
     int at = part.getNumber() * Hash.BYTES;
     return at + Hash.BYTES <= hashes.size()
-        && PayloadHash.ofChunk(bytes).bytes().equals(hashes.substring(at, at + Hash.BYTES));
+        && chunk.bytes().equals(hashes.substring(at, at + Hash.BYTES));
   }
 
   private static int first(Payload payload) {
-    return payload.getSize() > PayloadHash.CHUNK_BYTES ? INDEX : 0;
+    return chunks(payload) > 1 ? INDEX : 0;
+  }
+
+  private static int chunks(Payload payload) {
+    return (int) Math.ceilDiv(payload.getSize(), PayloadHash.chunkBytes(payload));
   }
 
   private static long chunkOffset(int number) {

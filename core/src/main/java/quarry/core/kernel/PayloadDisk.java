@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quarry.model.Hash;
 import quarry.wire.Part;
 import quarry.wire.Payload;
 
@@ -18,7 +17,7 @@ public interface PayloadDisk {
 
   /** What happens to the disk unasked. */
   interface Listener {
-    /** A worker has written it. This comes before the step's report. */
+    /** It was put, or a worker has written it. That comes before the step's report. */
     void made(Payload payload);
 
     /** Its file is damaged, or cannot be read. One that can be again is {@link #made} anew. */
@@ -52,6 +51,9 @@ public interface PayloadDisk {
    */
   void write(Part part, ByteString bytes, Consumer<Written> done);
 
+  /** Checks and stores a payload of one part. The listener hears of it before the callback. */
+  void put(Payload payload, ByteString bytes, Consumer<Written> done);
+
   /** Soon makes a whole payload outlive the process and a power cut. */
   void sync(Payload payload);
 
@@ -68,7 +70,4 @@ public interface PayloadDisk {
   void abandon(Payload payload);
 
   void delete(Payload payload);
-
-  /** Names a chunk that is stored elsewhere. */
-  void hash(ByteString chunk, Consumer<Hash> done);
 }

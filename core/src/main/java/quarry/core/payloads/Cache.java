@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.PayloadDisk;
@@ -31,8 +32,9 @@ final class Cache implements PayloadDisk.Listener {
   /** The payloads of quiet jobs may fill a quarter of the room, in case one is resumed. */
   private static final int QUIET_SHARE = 4;
 
-  /** Of payloads that nothing holds: the files, and those only heard of. It bounds the memory. */
-  private static final int MAX_UNHELD = 32_768;
+  // These bound the memory for payloads that nothing holds.
+  private static final int MAX_SPARE = 1 << 18;
+  private static final int MAX_HEARD_OF = 1 << 15;
 
   /** What is needed may take so many times the room of the rest, where new values first land. */
   private static final int NEEDED_PER_SPARE = 7;
@@ -44,6 +46,7 @@ final class Cache implements PayloadDisk.Listener {
 
   private final Env env;
   private final PayloadDisk disk;
+  private final Consumer<Payload> onLoss;
   private final Map<Payload, Entry> entries = new HashMap<>();
   private final Map<Hash, Interest> interests = new HashMap<>();
 
@@ -60,10 +63,14 @@ final class Cache implements PayloadDisk.Listener {
   /** The whole sizes of what is held, and is here or on its way. */
   private long claimedBytes;
 
+  /** The part of those that is jobs' code and inputs. */
+  private long claimedFileBytes;
+
   private long startedMs;
   private boolean sweeping;
 
-  Cache(Env env) {
+  Cache(Env env, Consumer<Payload> onLoss) {
+    this.onLoss = onLoss;
     this.env = env;
     disk = env.payloadDisk();
   }
@@ -96,7 +103,7 @@ final class Cache implements PayloadDisk.Listener {
     Entry entry = entry(payload);
     entry.interest = by;
     touch(entry);
-    while (heardOf.size() > MAX_UNHELD) {
+    while (heardOf.size() > MAX_HEARD_OF) {
       remove(heardOf.getFirst());
     }
     return entry;
@@ -117,12 +124,12 @@ final class Cache implements PayloadDisk.Listener {
 
   /** Makes a change to whether an entry is held, here or on its way, and keeps the books. */
   void change(Entry entry, Runnable change) {
-    claimedBytes -= claimOf(entry);
+    claim(entry, -1);
     spareBytes -= spare.remove(entry) ? entry.payload.getSize() : 0;
     neededBytes -= needed.remove(entry) ? entry.payload.getSize() : 0;
     heardOf.remove(entry);
     change.run();
-    claimedBytes += claimOf(entry);
+    claim(entry, 1);
     entry.usedMs = env.clock().nowMs();
     if (entry.holds > 0) {
       return;
@@ -137,8 +144,15 @@ final class Cache implements PayloadDisk.Listener {
     }
   }
 
-  boolean hasRoomFor(Payload payload) {
-    return claimedBytes + payload.getSize() <= disk.roomBytes();
+  /** Files outrank values, and may take all that the owner's limit leaves. */
+  boolean hasRoomFor(Entry entry) {
+    return entry.isFile
+        ? claimedFileBytes + entry.payload.getSize() <= env.disk().freeBytes()
+        : claimedBytes + entry.payload.getSize() <= disk.roomBytes();
+  }
+
+  long claimedFileBytes() {
+    return claimedFileBytes;
   }
 
   /** Room is made as bytes come, so that a false name costs the cache nothing. */
@@ -184,6 +198,7 @@ final class Cache implements PayloadDisk.Listener {
     if (entry != null && entry.here) {
       env.monitor().event("payloads_damaged", Hash.from(payload.getHash()).toString());
       discard(entry);
+      onLoss.accept(payload);
     }
   }
 
@@ -197,15 +212,19 @@ final class Cache implements PayloadDisk.Listener {
     trimTo(diskBytes - bytes, null);
   }
 
+  void evictSpareFiles() {
+    spare.stream().filter(entry -> entry.isFile).toList().forEach(this::discard);
+  }
+
   void trim() {
     trimTo(disk.roomBytes(), null);
   }
 
   private void trimTo(long bytes, @Nullable Entry newest) {
-    while (diskBytes > bytes || spare.size() > MAX_UNHELD) {
+    while (diskBytes > bytes || spare.size() > MAX_SPARE) {
       boolean hasSpare = !spare.isEmpty() && !spare.getFirst().equals(newest);
       boolean takesNeeded =
-          spare.size() <= MAX_UNHELD && (!hasSpare || neededBytes > NEEDED_PER_SPARE * spareBytes);
+          spare.size() <= MAX_SPARE && (!hasSpare || neededBytes > NEEDED_PER_SPARE * spareBytes);
       Entry next = takesNeeded ? oldestOfLargestJob(newest) : null;
       if (next != null) {
         env.monitor().count("payloads_evicted_though_needed", 1);
@@ -238,8 +257,11 @@ final class Cache implements PayloadDisk.Listener {
     return entries.computeIfAbsent(payload, Entry::new);
   }
 
-  private static long claimOf(Entry entry) {
-    return entry.holds > 0 && (entry.here || entry.arrival != null) ? entry.payload.getSize() : 0;
+  private void claim(Entry entry, int times) {
+    if (entry.holds > 0 && (entry.here || entry.arrival != null)) {
+      claimedBytes += times * entry.payload.getSize();
+      claimedFileBytes += entry.isFile ? times * entry.payload.getSize() : 0;
+    }
   }
 
   private void setHere(Entry entry) {

@@ -34,6 +34,10 @@ final class Entry {
   @Nullable Interest interest;
 
   @Nullable Arrival arrival;
+
+  /** It is of some job's code or inputs, and so cannot be made again. */
+  boolean isFile;
+
   boolean here;
   int holds;
 

@@ -1,5 +1,6 @@
 package quarry.core.payloads;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -14,6 +15,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Parts;
+import quarry.core.kernel.PayloadDisk.Written;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
 import quarry.core.transfer.Download;
@@ -38,11 +40,12 @@ public final class PayloadStore implements Payloads {
   private final CachedParts parts;
   private final Transfers transfers;
   private final Needs needs;
+  private final List<Pins> pins = new ArrayList<>();
 
   public PayloadStore(Env env, Members members) {
     this.env = env;
     this.members = members;
-    cache = new Cache(env);
+    cache = new Cache(env, lost -> pins.forEach(table -> table.lost(lost)));
     needs = new Needs(env, members, cache);
     parts = new CachedParts(cache, env.payloadDisk());
     transfers =
@@ -56,6 +59,34 @@ public final class PayloadStore implements Payloads {
   /** Takes up what an earlier process left on the disk. */
   public void start() {
     cache.start();
+    pins.forEach(Pins::start);
+  }
+
+  /** Pins for files, which that table records. Call it before {@link #start}. */
+  public Pins pins(String table) {
+    pins.add(new Pins(env, table, this::holdFiles, this::isHere));
+    return pins.getLast();
+  }
+
+  /** The same for values. */
+  public Pins valuePins(String table) {
+    pins.addFirst(new Pins(env, table, this::hold, this::isHere));
+    return pins.getFirst();
+  }
+
+  /** Those for values come first. */
+  public List<Pins> allPins() {
+    return List.copyOf(pins);
+  }
+
+  /** Deletes the files that nothing holds. */
+  public void evictSpareFiles() {
+    cache.evictSpareFiles();
+  }
+
+  /** Of the files that are held, and are here or on their way. */
+  public long heldFileBytes() {
+    return cache.claimedFileBytes();
   }
 
   public void receive(Identity from, TransferMessage message) {
@@ -87,7 +118,17 @@ public final class PayloadStore implements Payloads {
   /** For a caller that knows who should have them, the likeliest first. */
   public Hold fetch(
       Hash job, List<Payload> payloads, List<PeerId> sources, Consumer<Fetched> done) {
-    Claim claim = new Claim(job, payloads);
+    return fetch(new Claim(job, payloads, false), payloads, sources, done);
+  }
+
+  @Override
+  public Hold fetchFiles(
+      Hash job, List<Payload> files, List<PeerId> sources, Consumer<Fetched> done) {
+    return fetch(new Claim(job, files, true), files, sources, done);
+  }
+
+  private Hold fetch(
+      Claim claim, List<Payload> payloads, List<PeerId> sources, Consumer<Fetched> done) {
     for (Entry entry : claim.entries) {
       sources.reversed().forEach(entry::heldBy);
       offerSources(entry);
@@ -107,7 +148,38 @@ public final class PayloadStore implements Payloads {
   }
 
   public Hold hold(Hash job, List<Payload> payloads) {
-    return new Claim(job, payloads);
+    return new Claim(job, payloads, false);
+  }
+
+  @Override
+  public Hold holdFiles(Hash job, List<Payload> files) {
+    return new Claim(job, files, true);
+  }
+
+  @Override
+  public void put(Hash job, Payload file, ByteString bytes, Consumer<Written> done) {
+    Claim claim = new Claim(job, List.of(file), true);
+    Consumer<Written> end =
+        written -> {
+          done.accept(written);
+          claim.release();
+        };
+    if (claim.entries.isEmpty() || Parts.count(file) > 1) {
+      env.clock().after(0, () -> end.accept(Written.FALSE));
+    } else if (isHere(file) || cache.hasRoomFor(claim.entries.getFirst())) {
+      env.payloadDisk().put(file, bytes, end);
+    } else {
+      env.clock().after(0, () -> end.accept(Written.FULL));
+    }
+  }
+
+  @Override
+  public void read(Payload payload, Consumer<@Nullable ByteString> done) {
+    if (isHere(payload) && Parts.count(payload) == 1) {
+      parts.read(Parts.of(payload, 0), done);
+    } else {
+      env.clock().after(0, () -> done.accept(null));
+    }
   }
 
   @Override
@@ -211,7 +283,7 @@ public final class PayloadStore implements Payloads {
     return peer.equals(env.self().peer());
   }
 
-  private boolean isHere(Payload payload) {
+  public boolean isHere(Payload payload) {
     Entry entry = cache.find(payload);
     return entry != null && entry.here;
   }
@@ -240,7 +312,7 @@ public final class PayloadStore implements Payloads {
   private void await(Entry entry, Runnable waiter) {
     if (entry.arrival != null) {
       entry.arrival.waiters.add(waiter);
-    } else if (!cache.hasRoomFor(entry.payload)) {
+    } else if (!cache.hasRoomFor(entry)) {
       env.monitor().count("payloads_without_room", 1);
       entry.lackedRoom = true;
       waiter.run();
@@ -250,6 +322,7 @@ public final class PayloadStore implements Payloads {
       cache.change(entry, () -> entry.arrival = arrival);
       arrival.download =
           transfers.download(
+              entry.isFile ? Terms.BLOBS : Terms.PAYLOADS,
               entry.payload,
               Parts.of(entry.payload),
               end -> {
@@ -280,7 +353,7 @@ public final class PayloadStore implements Payloads {
     private int awaited;
     private boolean released;
 
-    Claim(Hash job, List<Payload> payloads) {
+    Claim(Hash job, List<Payload> payloads, boolean areFiles) {
       interest = payloads.isEmpty() ? null : cache.interestOf(job);
       if (interest != null) {
         interest.holds++;
@@ -288,7 +361,12 @@ public final class PayloadStore implements Payloads {
             job,
             payloads,
             entry -> {
-              cache.change(entry, () -> entry.holds++);
+              cache.change(
+                  entry,
+                  () -> {
+                    entry.holds++;
+                    entry.isFile |= areFiles;
+                  });
               entries.add(entry);
             });
       }

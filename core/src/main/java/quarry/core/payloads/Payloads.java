@@ -1,16 +1,21 @@
 package quarry.core.payloads;
 
+import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
+import quarry.core.kernel.PayloadDisk.Written;
+import quarry.model.Hash;
 import quarry.wire.Payload;
 import quarry.wire.Stock;
 
 /**
- * The large parts of tasks and values: those that are here, and who is said to hold the others. It
- * is a cache. A payload that nobody serves is made again by the step that made it.
+ * All bytes that are named by their hash: those that are here, and who is said to hold the others.
+ * A <em>value</em> is a large part of a task or of its result, and is made again if nobody serves
+ * it. A <em>file</em> is a piece of a job's code or inputs, which nothing can make again.
  */
 public interface Payloads {
   /** A claim on payloads, which keeps them here once they have come. */
@@ -35,6 +40,18 @@ public interface Payloads {
 
   /** Keeps those that are here, as after a step whose report names them. */
   Hold hold(Job job, List<Payload> payloads);
+
+  /** Gets files, with far more patience than values. The likeliest sources come first. */
+  Hold fetchFiles(Hash job, List<Payload> files, List<PeerId> sources, Consumer<Fetched> done);
+
+  /** Keeps those files that are here or that come. */
+  Hold holdFiles(Hash job, List<Payload> files);
+
+  /** Checks and caches a file of one part, as from a client. The callback runs once, later. */
+  void put(Hash job, Payload file, ByteString bytes, Consumer<Written> done);
+
+  /** Gives a payload of one part, later, or null if it is not here. */
+  void read(Payload payload, Consumer<@Nullable ByteString> done);
 
   /** Whether any of these is missing because this peer had no room for it. */
   boolean lackedRoomFor(List<Payload> payloads);

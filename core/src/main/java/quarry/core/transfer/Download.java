@@ -97,13 +97,13 @@ public final class Download {
   private boolean ended;
   private Clock.@Nullable Timer rest;
 
-  Download(Transfers transfers, Payload whole, List<Part> parts, Consumer<End> done) {
+  Download(Transfers transfers, Terms terms, Payload whole, List<Part> parts, Consumer<End> done) {
     this.transfers = transfers;
     this.whole = whole;
     this.parts = parts;
     this.done = done;
     clock = transfers.env.clock();
-    terms = transfers.terms;
+    this.terms = terms;
     small = whole.getSize() <= Network.BULK_BYTES;
     total = transfers.total(small);
   }

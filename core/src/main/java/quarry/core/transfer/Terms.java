@@ -11,7 +11,7 @@ package quarry.core.transfer;
  */
 public record Terms(
     String name, int tries, long insistsAfterMs, long patienceMs, long ownerBytesPerS) {
-  /** Nothing replaces a job's code, and it is read from the database on the peer's thread. */
+  /** Nothing replaces a job's code and inputs. */
   public static final Terms BLOBS = new Terms("blobs", 6, 4000, 35_000, 64 << 20);
 
   /** A payload can be made again, which is often quicker than waiting. */

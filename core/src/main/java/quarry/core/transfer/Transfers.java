@@ -47,7 +47,13 @@ public final class Transfers {
 
   /** Prepares to get those parts that the store lacks. A whole has one download at a time. */
   public Download download(Payload whole, List<Part> parts, Consumer<Download.End> done) {
-    Download download = new Download(this, whole, parts, done);
+    return download(terms, whole, parts, done);
+  }
+
+  /** The same, with the tries and the patience of other terms. */
+  public Download download(
+      Terms patience, Payload whole, List<Part> parts, Consumer<Download.End> done) {
+    Download download = new Download(this, patience, whole, parts, done);
     if (downloads.putIfAbsent(whole, download) != null) {
       throw new IllegalStateException("two downloads of one whole");
     }

@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import quarry.core.blobs.BlobStore;
 import quarry.core.job.Job;
 import quarry.core.kernel.Disk;
 import quarry.core.kernel.ForwardingWorkers;
@@ -32,7 +33,7 @@ final class Stocktaker extends ForwardingWorkers {
   Stock take() {
     return new Stock(
         jobsIn("keeper_records_1"),
-        jobsIn("keeper_votes_1", "kept_blobs_1"),
+        jobsIn("keeper_votes_1", BlobStore.TABLE),
         loaded.stream().map(Hash::hex).collect(Collectors.toSet()));
   }
 
@@ -57,7 +58,7 @@ final class Stocktaker extends ForwardingWorkers {
   private Set<String> jobsIn(String... tables) {
     return Stream.of(tables)
         .flatMap(table -> disk.keys(table).stream())
-        .map(key -> Hash.from(key).hex())
+        .map(key -> Hash.from(key.substring(0, Hash.BYTES)).hex())
         .collect(Collectors.toSet());
   }
 }

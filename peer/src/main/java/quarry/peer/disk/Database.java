@@ -26,7 +26,7 @@ import quarry.core.kernel.Disk;
 final class Database implements AutoCloseable {
   static final int PAGE_BYTES = 4096;
 
-  private static final int SCHEMA_VERSION = 3;
+  private static final int SCHEMA_VERSION = 4;
   private static final int LAST_LIKELY_VERSION = 31;
   private static final int SPARE_PAGES = 1024;
   private static final String SELECT_ROWS = "SELECT name, key, value, checksum FROM entries";
@@ -78,7 +78,7 @@ final class Database implements AutoCloseable {
         // Null in the rows of version 1.
         execute("ALTER TABLE entries ADD COLUMN checksum INTEGER");
       }
-      // Version 3 has the same tables, with records that earlier releases would misread.
+      // Later versions have the same columns, with rows that earlier releases would misread.
       execute("PRAGMA user_version = " + SCHEMA_VERSION);
       execute("COMMIT");
     }

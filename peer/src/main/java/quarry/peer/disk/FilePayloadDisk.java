@@ -29,7 +29,6 @@ import quarry.core.kernel.Monitor;
 import quarry.core.kernel.Network;
 import quarry.core.kernel.Parts;
 import quarry.core.kernel.PayloadDisk;
-import quarry.model.Hash;
 import quarry.model.PayloadHash;
 import quarry.wire.Part;
 import quarry.wire.Payload;
@@ -183,6 +182,24 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
   }
 
   @Override
+  public void put(Payload payload, ByteString bytes, Consumer<Written> done) {
+    run(bytes.size(), () -> put(payload, bytes), done);
+  }
+
+  private Written put(Payload payload, ByteString bytes) {
+    if (!payload.equals(PayloadHash.inOnePiece(PayloadHash.ofChunk(bytes), bytes.size()))) {
+      return Written.FALSE;
+    }
+    try {
+      files.put(payload, bytes);
+      return Written.STORED;
+    } catch (IOException e) {
+      monitor.event("disk_writes_failed", e.toString());
+      return Written.FULL;
+    }
+  }
+
+  @Override
   public void sync(Payload payload) {
     chore(syncs, () -> files.sync(payload));
   }
@@ -235,6 +252,9 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
     try {
       files.syncAll(payloads);
       return true;
+    } catch (NoSuchFileException _) {
+      // One was damaged or evicted, which says nothing of writes. The listener has been told.
+      return false;
     } catch (IOException e) {
       monitor.event("disk_writes_failed", e.toString());
       return false;
@@ -262,11 +282,6 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
     if (file != null) {
       chore(chores, () -> Files.deleteIfExists(file));
     }
-  }
-
-  @Override
-  public void hash(ByteString chunk, Consumer<Hash> done) {
-    run(chunk.size(), () -> PayloadHash.ofChunk(chunk), done);
   }
 
   /** Syncs what it can in a few seconds. The peer's thread must have stopped. */

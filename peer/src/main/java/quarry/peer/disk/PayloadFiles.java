@@ -44,7 +44,8 @@ import quarry.wire.Payload;
 public final class PayloadFiles {
   public static final String FOLDER_NAME = "payloads";
 
-  private static final Pattern LASTING_NAME = Pattern.compile("([0-9a-f]{64})-([0-9]{1,9})\\.1");
+  private static final Pattern LASTING_NAME =
+      Pattern.compile("([0-9a-f]{64})-([0-9]{1,9})\\.(1|unsplit)");
 
   /** Left free on the drive: the code and inputs of a largest job, and the database's reserve. */
   private static final long RESERVED_DRIVE_BYTES = 384 << 20;
@@ -78,6 +79,7 @@ public final class PayloadFiles {
   private final Map<Payload, Path> unreadable = new ConcurrentHashMap<>();
   private final AtomicLong drafts = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong passedChecks = new AtomicLong();
   private volatile long limitBytes = Long.MAX_VALUE;
   private volatile Consumer<Payload> onMade = _ -> {};
   private volatile Consumer<Payload> onLost = _ -> {};
@@ -94,6 +96,7 @@ public final class PayloadFiles {
               Payload.newBuilder()
                   .setHash(Hash.fromHex(name.group(1)).bytes())
                   .setSize(Long.parseLong(name.group(2)))
+                  .setUnsplit(!name.group(3).equals("1"))
                   .build();
           stored.put(payload, new Stored(file));
           usedBytes.addAndGet(payload.getSize());
@@ -148,6 +151,25 @@ public final class PayloadFiles {
       }
       onMade.accept(payload);
       return payload;
+    } catch (IOException e) {
+      Files.deleteIfExists(draft);
+      throw e;
+    }
+  }
+
+  /** Stores bytes that are hashed in one piece, whatever the limit. The name must be theirs. */
+  public void put(Payload payload, ByteString bytes) throws IOException {
+    Path draft = newDraft();
+    try {
+      if (!has(payload)) {
+        try (FileChannel out = FileChannel.open(draft, CREATE_NEW, WRITE)) {
+          writeAll(out, bytes.asReadOnlyByteBuffer());
+        }
+        if (!adopt(payload, draft)) {
+          Files.delete(draft);
+        }
+      }
+      onMade.accept(payload);
     } catch (IOException e) {
       Files.deleteIfExists(draft);
       throw e;
@@ -216,6 +238,7 @@ public final class PayloadFiles {
     }
     if (isWhole && checks) {
       found.checked(payload);
+      passedChecks.incrementAndGet();
     }
     return isWhole ? file : null;
   }
@@ -279,8 +302,10 @@ public final class PayloadFiles {
         throw new NoSuchFileException(lastingName(payload));
       }
     }
-    PrivateFiles.syncName(folder.resolve(lastingName(payloads.getFirst())));
-    PrivateFiles.syncName(folder);
+    if (!payloads.isEmpty()) {
+      PrivateFiles.syncName(folder.resolve(lastingName(payloads.getFirst())));
+      PrivateFiles.syncName(folder);
+    }
   }
 
   /** Makes the payload outlive a power cut, if it is here. One that cannot be synced is dropped. */
@@ -319,6 +344,11 @@ public final class PayloadFiles {
       e.addSuppressed(lose(payload, found));
       throw e;
     }
+  }
+
+  /** How often a file has been read whole and found right. */
+  public long checks() {
+    return passedChecks.get();
   }
 
   public long usedBytes() {
@@ -405,6 +435,9 @@ public final class PayloadFiles {
 
   private static boolean isWhole(FileChannel file, Payload payload) throws IOException {
     try {
+      if (payload.getUnsplit()) {
+        return isWholeInOnePiece(file, payload);
+      }
       PayloadHash hash = pass(file, payload.getSize(), _ -> {});
       ByteBuffer index = ByteBuffer.allocate(storedIndex(hash).size());
       fill(file, index);
@@ -415,6 +448,17 @@ public final class PayloadFiles {
         throw e;
       }
       return false;
+    }
+  }
+
+  private static boolean isWholeInOnePiece(FileChannel file, Payload payload) throws IOException {
+    ByteBuf room = pooled((int) payload.getSize());
+    try {
+      ByteBuffer bytes = room.nioBuffer();
+      fill(file, bytes);
+      return PayloadHash.ofChunk(bytes.flip()).bytes().equals(payload.getHash());
+    } finally {
+      room.release();
     }
   }
 
@@ -467,6 +511,9 @@ public final class PayloadFiles {
   }
 
   private static String lastingName(Payload payload) {
-    return Hash.from(payload.getHash()).hex() + "-" + payload.getSize() + ".1";
+    return Hash.from(payload.getHash()).hex()
+        + "-"
+        + payload.getSize()
+        + (payload.getUnsplit() ? ".unsplit" : ".1");
   }
 }

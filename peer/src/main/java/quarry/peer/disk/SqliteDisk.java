@@ -163,6 +163,7 @@ public final class SqliteDisk implements Disk, AutoCloseable {
     try {
       writing.prepareToWrite();
       Stamps found = new Stamps(folder, writing);
+      BlobMigration.run(writing, folder);
       long bytes = writing.usedBytes();
       return new Opened(writing, new Database(file), found, bytes);
     } catch (IOException | UncheckedIOException | SQLException e) {

@@ -1,11 +1,13 @@
 package quarry.peer.workers;
 
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.ReadableByteChannel;
+import org.jspecify.annotations.Nullable;
 import quarry.model.Named;
 import quarry.model.Piece;
 import quarry.peer.disk.PayloadFiles;
@@ -61,6 +63,20 @@ final class PayloadPipe {
     }
     ToWorker message = ToWorker.newBuilder().setFetched(answer.setSize(size)).build();
     outbox.send(message, size, out -> copy(file, size, out));
+  }
+
+  void sendChunk(long program, @Nullable Payload chunk) {
+    ToWorker.Chunk.Builder answer = ToWorker.Chunk.newBuilder().setProgram(program);
+    try {
+      if (chunk != null) {
+        ByteBuffer bytes = ByteBuffer.allocate((int) chunk.getSize());
+        files.read(chunk, 0, bytes);
+        answer.setData(UnsafeByteOperations.unsafeWrap(bytes.array()));
+      }
+    } catch (IOException missing) {
+      // The empty answer says so.
+    }
+    outbox.send(ToWorker.newBuilder().setChunk(answer).build());
   }
 
   private static void copy(FileChannel file, int size, OutputStream out) throws IOException {

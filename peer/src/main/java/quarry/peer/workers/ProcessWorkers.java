@@ -2,7 +2,6 @@ package quarry.peer.workers;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +10,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
 import quarry.core.kernel.Workers;
@@ -57,7 +55,6 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   private static final int DEATHS_BEFORE_TRIAL = 2;
 
   private final Executor peerThread;
-  private final Function<ByteString, @Nullable ByteString> chunks;
   private final PayloadFiles payloads;
   private final Options options;
   private final Appetites appetites;
@@ -72,18 +69,13 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   /** While a report's callback runs, the step that the worker has begun. */
   private @Nullable RunningStep begun;
 
-  /**
-   * {@code chunks} reads a blob's chunk by its hash, or gives null. It runs on the peer's thread.
-   * {@code commands} are by the names of their runtimes.
-   */
+  /** {@code commands} are by the names of their runtimes. */
   public ProcessWorkers(
       Executor peerThread,
-      Function<ByteString, @Nullable ByteString> chunks,
       PayloadFiles payloads,
       Map<String, WorkerCommand> commands,
       Options options) {
     this.peerThread = peerThread;
-    this.chunks = chunks;
     this.payloads = payloads;
     this.options = options;
     this.commands = Map.copyOf(commands);
@@ -229,7 +221,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   private WorkerProcess launch(String runtime, Options its) {
     WorkerCommand command = requireNonNull(commands.get(runtime), runtime);
     WorkerProcess worker =
-        new WorkerProcess(command, its, peerThread, chunks, payloads, new News(sharedBy(runtime)));
+        new WorkerProcess(command, its, peerThread, payloads, new News(sharedBy(runtime)));
     alive.add(worker);
     if (closed) {
       worker.kill();

@@ -10,11 +10,13 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quarry.peer.disk.PayloadFiles;
 import quarry.peer.volunteer.Windows;
 import quarry.runtime.worker.Frames;
 import quarry.runtime.worker.Worker;
 import quarry.wire.FromWorker;
+import quarry.wire.Payload;
 import quarry.wire.ToWorker;
 
 /** A worker's process and the two threads on its pipes, so that the peer never waits for it. */
@@ -57,6 +59,11 @@ final class WorkerPipe {
 
   void send(ToWorker.Builder message) {
     outbox.send(message.build());
+  }
+
+  /** Sends a chunk of a program's file, or says that there is none. */
+  void sendChunk(long program, @Nullable Payload chunk) {
+    Thread.startVirtualThread(() -> payloads.sendChunk(program, chunk));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // If it never started there is nothing to end.

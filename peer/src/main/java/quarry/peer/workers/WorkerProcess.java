@@ -1,18 +1,18 @@
 package quarry.peer.workers;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import quarry.core.blobs.Chunks;
 import quarry.core.job.Job;
 import quarry.peer.disk.PayloadFiles;
 import quarry.wire.Blob;
 import quarry.wire.FromWorker;
+import quarry.wire.Payload;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.ToWorker;
@@ -43,7 +43,6 @@ final class WorkerProcess {
   private static final long LARGE_PROGRAM_BYTES = 16 << 20;
 
   private final WorkerPipe pipe;
-  private final Function<ByteString, @Nullable ByteString> chunks;
   private final Listener listener;
   private final long maxProgramBytes;
   private final Map<Long, RunningStep> runs = new LinkedHashMap<>();
@@ -59,10 +58,8 @@ final class WorkerProcess {
       WorkerCommand command,
       ProcessWorkers.Options options,
       Executor peerThread,
-      Function<ByteString, @Nullable ByteString> chunks,
       PayloadFiles files,
       Listener listener) {
-    this.chunks = chunks;
     this.listener = listener;
     maxProgramBytes = ((long) options.heapMiB() << 20) / 3;
     pipe =
@@ -217,10 +214,7 @@ final class WorkerProcess {
       return;
     }
     if (message.hasNeed()) {
-      ToWorker.Chunk.Builder chunk =
-          ToWorker.Chunk.newBuilder().setProgram(message.getNeed().getProgram());
-      ByteString data = read(message.getNeed());
-      pipe.send(ToWorker.newBuilder().setChunk(data == null ? chunk : chunk.setData(data)));
+      pipe.sendChunk(message.getNeed().getProgram(), chunkFor(message.getNeed()));
       return;
     }
     RunningStep step = runs.get(message.getReport().getRun());
@@ -233,13 +227,13 @@ final class WorkerProcess {
   }
 
   /** A worker can ask only for the chunks of programs that it was given. */
-  private @Nullable ByteString read(FromWorker.Need need) {
+  private @Nullable Payload chunkFor(FromWorker.Need need) {
     for (Map.Entry<List<Blob>, Long> program : programs.entrySet()) {
       if (program.getValue() == need.getProgram()
           && Integer.toUnsignedLong(need.getFile()) < program.getKey().size()) {
         Blob blob = program.getKey().get(need.getFile());
         return Integer.toUnsignedLong(need.getChunk()) < blob.getChunkHashesCount()
-            ? chunks.apply(blob.getChunkHashes(need.getChunk()))
+            ? Chunks.payload(blob, need.getChunk())
             : null;
       }
     }

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.core.blobs.Chunks;
 import quarry.core.kernel.Disk.Change;
 import quarry.peer.DiskFaults;
 import quarry.peer.Metrics;
@@ -38,7 +39,13 @@ public class FailingDiskTest {
 
   @ParameterizedTest
   @ValueSource(
-      classes = {SoundDatabase.class, RestoredDatabase.class, Payloads.class, StaleHandles.class})
+      classes = {
+        SoundDatabase.class,
+        RestoredDatabase.class,
+        Payloads.class,
+        OldBlobs.class,
+        StaleHandles.class
+      })
   void nothingIsLostOrMistaken(Class<?> episode, @TempDir Path scratch) throws Exception {
     DiskFaults.run(episode, scratch);
   }
@@ -186,6 +193,46 @@ public class FailingDiskTest {
       synced = List.of();
       try (Stream<Path> all = Files.list(folder.resolve(PayloadFiles.FOLDER_NAME))) {
         for (Path file : all.filter(it -> it.toString().endsWith("-5000.1")).toList()) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+
+  /**
+   * The move of a job's code out of the database stops at each call, as if the power had failed.
+   * The files that were not synced are lost then, since a start deletes them.
+   */
+  public static final class OldBlobs implements DiskFaults.Episode {
+    private static final Chunks.Split CODE =
+        Chunks.split("code", ByteString.copyFrom(Arrays.copyOf(BYTES, 3000)));
+    private static final Chunks.Split INPUT = Chunks.split("input", KEY);
+
+    private final Path folder;
+    private final byte[] old;
+
+    public OldBlobs(Path folder) throws IOException {
+      this.folder = folder;
+      try (SqliteDisk disk = open(folder)) {
+        BlobMigrationTest.keepAsOf3(disk, KEY, CODE, INPUT);
+      }
+      old = Files.readAllBytes(folder.resolve(SqliteDisk.FILE_NAME));
+    }
+
+    @Override
+    public void act() throws IOException {
+      open(folder).close();
+    }
+
+    @Override
+    public void verify() throws IOException {
+      try (SqliteDisk disk = open(folder)) {
+        BlobMigrationTest.assertMoved(disk, folder, KEY, CODE, INPUT);
+      }
+      assertThat(SetAside.files(folder)).isEmpty();
+      Files.write(folder.resolve(SqliteDisk.FILE_NAME), old);
+      try (Stream<Path> all = Files.list(folder.resolve(PayloadFiles.FOLDER_NAME))) {
+        for (Path file : all.toList()) {
           Files.delete(file);
         }
       }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -60,6 +61,20 @@ class PayloadFilesTest {
       assertThat(tail.array()).isEqualTo(Arrays.copyOfRange(bytes, size - 100, size));
     }
     assertThat(onDisk()).hasSize(4);
+  }
+
+  @Test
+  void aDamagedPayloadThatIsToBeSyncedIsNoFailedWrite() throws IOException {
+    PayloadFiles files = new PayloadFiles(folder);
+    Metrics metrics = new Metrics(_ -> {});
+    try (FilePayloadDisk disk = new FilePayloadDisk(files, Runnable::run, metrics)) {
+      Payload payload = write(files, bytes(5000));
+      Files.write(onDisk().getFirst(), new byte[5000]);
+      CompletableFuture<Boolean> synced = new CompletableFuture<>();
+      disk.syncNow(List.of(payload), synced::complete);
+      assertThat(synced.join()).isFalse();
+    }
+    assertThat(metrics.events()).isEmpty();
   }
 
   @Test

@@ -129,7 +129,7 @@ class SqliteDiskTest {
 
   @Test
   void aFileFromANewerReleaseIsLeftAlone() throws Exception {
-    sql("PRAGMA user_version = 4");
+    sql("PRAGMA user_version = 5");
     assertThatThrownBy(() -> new SqliteDisk(folder, 1, loop, metrics))
         .hasMessageContaining("newer Quarry");
   }

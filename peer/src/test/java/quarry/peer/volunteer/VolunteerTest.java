@@ -132,7 +132,6 @@ class VolunteerTest {
     try (var real =
         new ProcessWorkers(
             Runnable::run,
-            _ -> null,
             new PayloadFiles(folder),
             Hooks.NONE.runtimes(),
             ProcessWorkers.Options.DEFAULT)) {

@@ -6,11 +6,11 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +29,7 @@ import quarry.core.kernel.Workers;
 import quarry.model.Hash;
 import quarry.model.Join;
 import quarry.model.Named;
+import quarry.model.PayloadHash;
 import quarry.peer.Hooks;
 import quarry.peer.disk.PayloadFiles;
 import quarry.runtime.codec.PlainValues;
@@ -48,13 +49,12 @@ final class LonePeer implements AutoCloseable {
   private record Ready(Job job, Task task, Consumer<StepReport> done) {}
 
   final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
-  final Map<ByteString, ByteString> chunks = new HashMap<>();
-  final List<ByteString> asked = new ArrayList<>();
   final PayloadFiles payloads;
   final ProcessWorkers workers;
   final List<Ran> log = new ArrayList<>();
   int slots = 2;
 
+  private final Path folder;
   private final ArrayDeque<Ready> ready = new ArrayDeque<>();
   private final Set<Workers.Step> running = new LinkedHashSet<>();
 
@@ -65,19 +65,32 @@ final class LonePeer implements AutoCloseable {
 
   LonePeer(Path folder, Map<String, WorkerCommand> runtimes, int heapMiB, String... flags)
       throws IOException {
+    this.folder = folder;
     payloads = new PayloadFiles(folder);
     workers =
         new ProcessWorkers(
             events::add,
-            this::chunk,
             payloads,
             runtimes,
             new ProcessWorkers.Options(heapMiB, List.of(flags), false));
   }
 
-  private ByteString chunk(ByteString hash) {
-    asked.add(hash);
-    return chunks.get(hash);
+  void store(ByteString chunk) {
+    try {
+      payloads.put(PayloadHash.inOnePiece(Chunks.hash(chunk), chunk.size()), chunk);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Spoils the payload's file. */
+  void damage(Payload payload) throws IOException {
+    payloads.sync(payload);
+    try (var files =
+        Files.newDirectoryStream(
+            folder.resolve(PayloadFiles.FOLDER_NAME), Hash.from(payload.getHash()).hex() + "*")) {
+      Files.write(files.iterator().next(), new byte[0]);
+    }
   }
 
   Job job(JobPackage job) {
@@ -98,7 +111,7 @@ final class LonePeer implements AutoCloseable {
 
   private Blob blob(String name, byte[] bytes) {
     Chunks.Split split = Chunks.split(name, ByteString.copyFrom(bytes));
-    split.chunks().forEach(chunk -> chunks.put(Chunks.hash(chunk).bytes(), chunk));
+    split.chunks().forEach(this::store);
     return split.blob();
   }
 

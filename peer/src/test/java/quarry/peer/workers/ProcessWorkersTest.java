@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import quarry.core.blobs.Chunks;
 import quarry.core.job.Job;
 import quarry.core.kernel.Workers;
 import quarry.runtime.job.JobPackage;
@@ -280,23 +281,21 @@ class ProcessWorkersTest {
     byte[] data = new byte[3 << 20];
     data[(2 << 20) + 1] = 7;
     Job job = job("input", (2 << 20) - 2, Files.write(folder.resolve("data"), data));
-    ByteString hash = job.body().getInputs(0).getChunkHashes(2);
-    ByteString chunk = peer.chunks.remove(hash);
+    peer.damage(Chunks.payload(job.body().getInputs(0), 2));
     assertThat(await(start(job)).getTrouble()).contains("not on this machine");
-    peer.chunks.put(hash, chunk);
+    peer.store(ByteString.copyFrom(data, 2 << 20, 1 << 20));
     assertThat(valueOf(await(start(job)))).isEqualTo(7);
   }
 
   @Test
   void aJobThatWasPreparedNeedsNothingMoreFromTheDisk() throws Exception {
     Job job = job("input", 0, Files.write(folder.resolve("data"), new byte[] {0, 0, 0, 9}));
-    peer.asked.clear();
+    long checks = peer.payloads.checks();
     workers.prepare(job);
-    while (peer.asked.size() < 2) {
-      peer.events.take().run();
-    }
+    // The worker asks for the code and then for the input, and each read is checked.
+    peer.passUntil(() -> peer.payloads.checks() == checks + 2);
     assertThat(valueOf(await(start(job)))).isEqualTo(9);
-    assertThat(peer.asked).hasSize(2);
+    assertThat(peer.payloads.checks()).isEqualTo(checks + 2);
   }
 
   @Test

@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.Set;
 import quarry.core.blobs.Chunks;
 import quarry.core.job.Job;
-import quarry.model.Hash;
 import quarry.sim.world.Engine;
 import quarry.wire.Blob;
+import quarry.wire.Payload;
 
 /** What tasks read of a job's input: 1 MB for five minutes of CPU, each at a place of its own. */
 final class InputReads {
@@ -20,7 +20,7 @@ final class InputReads {
       return Engine.Reads.NONE;
     }
     Blob input = job.body().getInputs(0);
-    Set<Hash> chunks = new HashSet<>();
+    Set<Payload> chunks = new HashSet<>();
     long bytes = 0;
     for (Object task : ran) {
       Node node = (Node) task;
@@ -28,7 +28,7 @@ final class InputReads {
         long length = Math.min(input.getSize(), Tasks.costUs(node) / CPU_US_PER_BYTE);
         long start = (long) (Tasks.placeOf(node) * (double) (input.getSize() - length));
         for (long at = start / Chunks.CHUNK_BYTES; at * Chunks.CHUNK_BYTES < start + length; at++) {
-          chunks.add(Hash.from(input.getChunkHashes((int) at)));
+          chunks.add(Chunks.payload(input, (int) at));
         }
         bytes += length;
       }

@@ -3,7 +3,7 @@ package quarry.sim.world;
 import java.util.List;
 import java.util.Set;
 import quarry.core.job.Job;
-import quarry.model.Hash;
+import quarry.wire.Payload;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
@@ -59,7 +59,7 @@ public interface Engine {
   }
 
   /** The bytes of its job's inputs that a step reads, and the chunks in which they lie. */
-  record Reads(long bytes, Set<Hash> chunks) {
+  record Reads(long bytes, Set<Payload> chunks) {
     public static final Reads NONE = new Reads(0, Set.of());
   }
 

@@ -1,7 +1,9 @@
 package quarry.sim.world;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -9,8 +11,11 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import quarry.core.blobs.BlobStore;
 import quarry.core.kernel.Disk;
 import quarry.core.transport.DefaultCaps;
+import quarry.wire.Payload;
+import quarry.wire.Pinned;
 
 /** A machine's disk. A write takes a few milliseconds to sync, and nothing sees it until then. */
 public final class SimDisk implements Disk {
@@ -19,14 +24,19 @@ public final class SimDisk implements Disk {
   private static final long BYTES_PER_US = 200;
   private static final long NO_QUOTA = Long.MAX_VALUE;
 
-  /** The contents at one moment. */
+  /** The tables and kept jobs' files at one moment. It leaves out values. */
   public static final class Snapshot {
-    public static final Snapshot EMPTY = new Snapshot(Map.of(), 0);
+    public static final Snapshot EMPTY = new Snapshot(Map.of(), Map.of(), 0);
 
     private final Map<String, SortedMap<ByteString, ByteString>> tables;
+    private final Map<Payload, SimPayloads.File> files;
     private final long lineage;
 
-    private Snapshot(Map<String, SortedMap<ByteString, ByteString>> tables, long lineage) {
+    private Snapshot(
+        Map<String, SortedMap<ByteString, ByteString>> tables,
+        Map<Payload, SimPayloads.File> files,
+        long lineage) {
+      this.files = files;
       this.tables = copy(tables);
       this.lineage = lineage;
     }
@@ -158,7 +168,24 @@ public final class SimDisk implements Disk {
   }
 
   public Snapshot snapshot() {
-    return new Snapshot(tables, lineage);
+    return new Snapshot(tables, keptFiles(), lineage);
+  }
+
+  /** Deletes all payloads but kept jobs' files. */
+  public void loseValues() {
+    payloads.restore(keptFiles());
+  }
+
+  private Map<Payload, SimPayloads.File> keptFiles() {
+    List<Payload> kept = new ArrayList<>();
+    for (ByteString key : keys(BlobStore.TABLE)) {
+      try {
+        kept.addAll(Pinned.parseFrom(get(BlobStore.TABLE, key)).getPayloadsList());
+      } catch (InvalidProtocolBufferException e) {
+        throw new IllegalStateException(e);
+      }
+    }
+    return payloads.copyOf(kept);
   }
 
   /** Copies a backup's files into the data folder, which a real disk notices. */
@@ -182,7 +209,7 @@ public final class SimDisk implements Disk {
             .mapToLong(SimDisk::size)
             .sum();
     lineage = snapshot.lineage;
-    payloads.loseAll();
+    payloads.restore(snapshot.files);
   }
 
   /** Of the writes that were not yet reported, some first ones made it and the rest are lost. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.kernel.Parts;
 import quarry.core.kernel.PayloadDisk;
-import quarry.model.Hash;
 import quarry.model.PayloadHash;
 import quarry.wire.Part;
 import quarry.wire.Payload;
@@ -60,7 +60,7 @@ public final class SimPayloads implements PayloadDisk {
     }
   }
 
-  private static final class File {
+  static final class File {
     final Map<Integer, ByteString> parts = new HashMap<>(2);
     long writtenMs;
     boolean synced;
@@ -85,7 +85,9 @@ public final class SimPayloads implements PayloadDisk {
     Payload payload = content.payload();
     if (!files.containsKey(payload)) {
       File file = new File();
-      file.parts.put(Parts.INDEX, Content.indexOf(content.chunks()));
+      if (content.chunks().size() > 1) {
+        file.parts.put(Parts.INDEX, Content.indexOf(content.chunks()));
+      }
       for (int i = 0; i < content.chunks().size(); i++) {
         file.parts.put(i, content.chunks().get(i));
       }
@@ -139,8 +141,16 @@ public final class SimPayloads implements PayloadDisk {
     files.values().removeIf(file -> !file.synced);
   }
 
-  public void loseAll() {
+  /** A backup of those of the payloads that are here. */
+  Map<Payload, File> copyOf(List<Payload> payloads) {
+    Map<Payload, File> copy = new LinkedHashMap<>(files);
+    copy.keySet().retainAll(new HashSet<>(payloads));
+    return copy;
+  }
+
+  void restore(Map<Payload, File> backup) {
     files.clear();
+    files.putAll(backup);
   }
 
   @Override
@@ -181,7 +191,7 @@ public final class SimPayloads implements PayloadDisk {
   private Written store(Part part, ByteString bytes, File draft) {
     Payload payload = part.getWhole();
     ByteString index = draft.parts.getOrDefault(Parts.INDEX, ByteString.EMPTY);
-    if (!Parts.matches(part, bytes.asReadOnlyByteBuffer(), index)) {
+    if (!matches(part, bytes, index)) {
       return Written.FALSE;
     } else if (full) {
       return Written.FULL;
@@ -250,8 +260,24 @@ public final class SimPayloads implements PayloadDisk {
   }
 
   @Override
-  public void hash(ByteString chunk, Consumer<Hash> done) {
-    later(chunk.size(), () -> done.accept(machine.world().chunkHashes.of(chunk)));
+  public void put(Payload payload, ByteString bytes, Consumer<Written> done) {
+    later(payload.getSize(), () -> unlessHung(() -> done.accept(put(payload, bytes))));
+  }
+
+  private Written put(Payload payload, ByteString bytes) {
+    if (!matches(Parts.of(payload, 0), bytes, ByteString.EMPTY)) {
+      return Written.FALSE;
+    } else if (full && !has(payload)) {
+      return Written.FULL;
+    }
+    make(new Content(payload, List.of(bytes)));
+    return Written.STORED;
+  }
+
+  private boolean matches(Part part, ByteString bytes, ByteString index) {
+    return part.getNumber() == Parts.INDEX
+        ? Parts.matches(part, bytes.asReadOnlyByteBuffer(), index)
+        : Parts.namesChunk(part, machine.world().chunkHashes.of(bytes), index);
   }
 
   private void keep(Payload payload, File file) {

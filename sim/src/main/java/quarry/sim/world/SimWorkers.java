@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quarry.core.blobs.Chunks;
 import quarry.core.job.Job;
 import quarry.core.kernel.Workers;
 import quarry.model.Hash;
+import quarry.wire.Payload;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 
@@ -192,8 +192,8 @@ final class SimWorkers implements Workers {
         StepReport.Builder death = StepReport.newBuilder().setTrouble("a task needs more memory");
         return new Engine.Step(death.build(), DYING_FUEL, List.of());
       }
-      for (Hash chunk : machine.world().engine().reads(job, planned).chunks()) {
-        if (Chunks.read(machine.disk(), chunk) == null) {
+      for (Payload chunk : machine.world().engine().reads(job, planned).chunks()) {
+        if (!machine.disk().payloads().has(chunk)) {
           StepReport.Builder lack = StepReport.newBuilder().setTrouble("an input is not here");
           return new Engine.Step(lack.build(), 0, List.of());
         }

@@ -24,7 +24,10 @@ import quarry.core.blobs.Chunks;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
+import quarry.core.kernel.Env;
 import quarry.core.kernel.Network;
+import quarry.core.members.Membership;
+import quarry.core.payloads.PayloadStore;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.sim.world.Machine;
@@ -64,8 +67,10 @@ class BlobStoreTest {
     machine.boot(env -> {
       Network network =
           (to, message) -> faults.getOrDefault(machine, env.network()).send(to, message);
-      var store = new BlobStore(env.withNetwork(network));
-      store.start();
+      Env faulty = env.withNetwork(network);
+      var payloads = new PayloadStore(faulty, new Membership(env, world.rosters()).members());
+      var store = new BlobStore(faulty, payloads);
+      payloads.start();
       stores.put(machine, store);
       return new Host(store);
     });
@@ -114,9 +119,22 @@ class BlobStoreTest {
     return results.getFirst();
   }
 
+  private ByteString read(Job job, Hash chunk) {
+    List<ByteString> read = new ArrayList<>();
+    stores.get(fetcher).read(job, chunk, read::add);
+    world.runFor(10);
+    return read.getFirst();
+  }
+
+  /** Leaves no room for what is only cached. */
+  private int chunksHeldOn(Machine machine) {
+    machine.disk().payloads().setRoomBytes(0);
+    return chunksOn(machine);
+  }
+
   private int chunksOn(Machine machine) {
     world.runFor(100);
-    return machine.disk().keys("chunks_1").size();
+    return machine.disk().payloads().fileCount();
   }
 
   private static long served(Machine machine) {
@@ -175,7 +193,7 @@ class BlobStoreTest {
     assertThat(fetch(job, WORKING, 10)).isEqualTo(STORED);
     assertThat(world.network().traffic(fetcher).messages()).isEqualTo(2);
     Hash jar = Hash.from(job.body().getCode().getChunkHashes(0));
-    assertThat(stores.get(fetcher).chunk(jar)).isEqualTo(contents.get(jar));
+    assertThat(read(job, jar)).isEqualTo(contents.get(jar));
   }
 
   @Test
@@ -228,8 +246,7 @@ class BlobStoreTest {
         });
     assertThat(fetch(job, WORKING, 5000, liar, slow, silent, crashed, gateway)).isEqualTo(STORED);
     assertThat(world.log().count("blobs_false_chunks")).isEqualTo(1);
-    contents.forEach(
-        (hash, data) -> assertThat(data.equals(stores.get(fetcher).chunk(hash))).isTrue());
+    contents.forEach((hash, data) -> assertThat(data.equals(read(job, hash))).isTrue());
   }
 
   @Test
@@ -256,15 +273,15 @@ class BlobStoreTest {
   }
 
   @Test
-  void aKeepersHoldOutlivesAPowerCutAndNothingElseDoes() {
+  void aKeepersHoldOutlivesAPowerCutAndNoOtherHoldDoes() {
     Job kept = uploaded(2, gateway);
     assertThat(fetch(uploaded(2, gateway), WORKING, 2000, gateway)).isEqualTo(STORED);
     begin(fetcher, uploaded(8, gateway), KEEPING, gateway);
     stores.get(fetcher).fetch(kept, KEEPING, List.of(gateway.id()), _ -> fetcher.powerOff());
     assertThat(world.runUntil(() -> !fetcher.isUp(), 5000)).isTrue();
     fetcher.restart();
-    assertThat(stores.get(fetcher).missing(kept)).isEmpty();
-    assertThat(chunksOn(fetcher)).isEqualTo(3);
+    assertThat(stores.get(fetcher).isKept(kept.id())).isTrue();
+    assertThat(chunksHeldOn(fetcher)).isEqualTo(3);
     stores.get(fetcher).keepOnly(_ -> false);
     world.runFor(100);
     fetcher.crash();
@@ -284,23 +301,20 @@ class BlobStoreTest {
     assertThat(served(gateway)).isEqualTo(300);
     stores.get(fetcher).release(released, WORKING);
     assertThat(chunksOn(fetcher)).isEqualTo(3);
-    for (int i = 0; i < 4; i++) {
-      stores
-          .get(fetcher)
-          .missing(
-              job(
-                  manifest("jar", 1),
-                  manifest("a", 256 << 20).toBuilder()
-                      .clearChunkHashes()
-                      .addAllChunkHashes(randomHashes())
-                      .build()));
-    }
-    assertThat(chunksOn(fetcher)).isEqualTo(2);
+    assertThat(chunksHeldOn(fetcher)).isEqualTo(2);
     assertThat(stores.get(fetcher).missing(held)).isEmpty();
   }
 
-  private List<ByteString> randomHashes() {
-    return random.longs(256).mapToObj(bits -> new Hash(bits, 0, 0, 0).bytes()).toList();
+  @Test
+  void codeThatWasWorkedOnIsStillCachedAfterARestart() {
+    Job job = uploaded(2, gateway);
+    assertThat(fetch(job, WORKING, 2000, gateway)).isEqualTo(STORED);
+    stores.get(fetcher).release(job, WORKING);
+    world.runFor(3_600_000);
+    fetcher.powerOff();
+    fetcher.restart();
+    assertThat(stores.get(fetcher).has(job)).isTrue();
+    assertThat(fetch(job, WORKING, 10)).isEqualTo(STORED);
   }
 
   @Test
@@ -323,6 +337,6 @@ class BlobStoreTest {
     stores.get(gateway).release(job, KEEPING);
     world.runFor(5000);
     assertThat(List.of(fetching, holding)).containsOnly(List.of(UNAVAILABLE));
-    assertThat(gateway.disk().keys("kept_blobs_1")).isEmpty();
+    assertThat(gateway.disk().keys(BlobStore.TABLE)).isEmpty();
   }
 }

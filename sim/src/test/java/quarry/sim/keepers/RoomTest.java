@@ -48,8 +48,9 @@ class RoomTest {
 
   @Test
   void jobsThatWereSavedTogetherFillOnlyTheirResearchersShare() {
+    int codeBytes = 100;
     Bench bench = new Bench(1, 8).start();
-    bench.stations.forEach(it -> setRoom(it, 20 * MB));
+    bench.stations.forEach(it -> setRoom(it, 20 * MB + codeBytes));
     List<Chain> jobs = Stream.generate(() -> bench.save()).limit(12).toList();
     for (int i = 0; i < jobs.size(); i++) {
       finish(bench, jobs.get(i), Content.synthetic(i, 2 * MB));
@@ -226,8 +227,12 @@ class RoomTest {
     Chain job = bench.save(bench.draft().addInputs(bench.blob("in", ByteString.copyFrom(data))));
     bench.finish(job.id());
     bench.world.runFor(40_000);
-    Hash chunk = Hash.from(job.job().body().getInputs(0).getChunkHashes(0));
-    assertThat(bench.stations).allMatch(it -> Chunks.read(it.machine.disk(), chunk) == null);
+    Payload chunk = Chunks.payload(job.job().body().getInputs(0), 0);
+    Chain next = bench.save();
+    finish(bench, next, Content.synthetic(1, 20 * MB - 1000));
+    bench.end(next.id());
+    bench.world.runFor(10_000);
+    assertThat(bench.keepersOf(next)).noneMatch(it -> it.machine.disk().payloads().has(chunk));
   }
 
   @Test

@@ -71,7 +71,7 @@ class SlowHeirsTest {
     bench.world.runFor(90_000);
     assertThat(attempt.reply).isInstanceOf(Submitted.Saved.class);
     // The gateway would need no copy.
-    bench.stations.forEach(it -> it.blobs.emptyCache());
+    bench.stations.forEach(it -> it.blobs.dropUploads());
     return bench.seated(bench.ticketOf(attempt).id());
   }
 

@@ -152,8 +152,8 @@ final class Station implements Program, Roots {
   private Program launch(Env env) {
     roots.clear();
     membership = new Membership(env, bench.world.rosters());
-    blobs = new BlobStore(env);
     payloads = new PayloadStore(env, membership.members());
+    blobs = new BlobStore(env, payloads);
     keepers = new Keepers(env, membership.members(), blobs, payloads, this, bench.limits);
     List<Member> contacts = new ArrayList<>();
     for (Station other : bench.up().reversed()) {
@@ -161,7 +161,6 @@ final class Station implements Program, Roots {
         contacts.add(other.machine.member());
       }
     }
-    blobs.start();
     payloads.start();
     membership.start(machine.member().presence(), contacts);
     keepers.start();

@@ -88,7 +88,7 @@ class ChaosTest {
     Grid grid = finished(Shape.BULKY);
     assertThat(grid.report("control").violations()).isEmpty();
     new Faults(grid).blackout(1000);
-    grid.hosts().forEach(host -> host.machine().disk().payloads().loseAll());
+    grid.hosts().forEach(host -> host.machine().disk().loseValues());
     grid.world().runFor(10_000);
     assertThat(grid.report("control").violations())
         .singleElement()

@@ -83,7 +83,7 @@ class PayloadJobsTest {
       grid.newResearcher(0).submit(BULKY, 1);
       grid.world().runFor(15_000);
       new Faults(grid).blackout(3_000);
-      grid.hosts().forEach(host -> host.machine().disk().payloads().loseAll());
+      grid.hosts().forEach(host -> host.machine().disk().loseValues());
       finish(grid);
       assertThat(grid.world().log().count("work_payloads_lost")).isPositive();
     }
