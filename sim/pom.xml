@@ -11,7 +11,8 @@
 
   <properties>
     <!-- As for quarry lab. -->
-    <test.tuning>-XX:+UseParallelGC -XX:+UseCompactObjectHeaders</test.tuning>
+    <!-- As for `quarry lab`: deep inlining costs more to compile than it saves. -->
+    <test.tuning>-XX:+UseParallelGC -XX:+UseCompactObjectHeaders -XX:FreqInlineSize=100 -XX:MaxInlineLevel=6 -XX:InlineSmallCode=1000 -XX:+IgnoreUnrecognizedVMOptions -XX:+UseTransparentHugePages</test.tuning>
   </properties>
 
   <dependencies>

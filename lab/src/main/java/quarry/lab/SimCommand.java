@@ -96,7 +96,9 @@ final class SimCommand implements Callable<Integer> {
     }
     FleetOptions options = fleet == null ? FleetOptions.USUAL : fleet.options();
     try {
-      return run(scenario, new Settings(peers, seed, collusion, options));
+      return run(
+          scenario,
+          new Settings(peers, seed, collusion, options, seeds == 1 ? output::note : _ -> {}));
     } catch (Settings.Unfit e) {
       throw Problem.usage(String.valueOf(e.getMessage()));
     }

@@ -16,4 +16,11 @@ public interface Monitor {
 
   /** The task is done again, since what this peer had of it rested on a proven liar. */
   default void discredited(Job job, Task task) {}
+
+  /**
+   * Hands over a protocol's {@code checkInvariants}, once for the life of the process. The
+   * simulator runs it between the peer's events, and a real peer never does. It must change
+   * nothing, not even the order of an {@code Lru}, and throw if an invariant is broken.
+   */
+  default void watchInvariants(Runnable check) {}
 }

@@ -36,6 +36,11 @@ public final class Grid {
   private static final int CONTACTS = 3;
   private static final int PARALLEL_PEERS = 1000;
 
+  /** Peers with a {@link Daemon} have several times as many events. */
+  private static final int PARALLEL_PEERS_WITH_LINES = 200;
+
+  private static final int FAST_EVENTS_PER_INVARIANT_CHECK = 1009;
+
   /** The time of the world when {@link #start} returns. */
   public static final long SETTLE_MS = 5000;
 
@@ -93,16 +98,19 @@ public final class Grid {
 
   /** The operator vouches for the machines whose indexes pass the test. */
   public static Grid fast(long seed, Fleet fleet, IntPredicate alwaysOn) {
-    return new Grid(worldFor(seed, fleet), fleet, alwaysOn);
+    return new Grid(worldFor(seed, fleet, PARALLEL_PEERS), fleet, alwaysOn);
   }
 
   /** As {@link #fast}, for a caller that adds the fleet's hosts itself. */
   public static Grid unpeopled(long seed, Fleet fleet) {
-    return new Grid(fleet, worldFor(seed, fleet));
+    return new Grid(fleet, worldFor(seed, fleet, PARALLEL_PEERS_WITH_LINES));
   }
 
-  private static World worldFor(long seed, Fleet fleet) {
-    return fleet.peers() < PARALLEL_PEERS ? new World(seed) : World.parallel(seed);
+  private static World worldFor(long seed, Fleet fleet, int parallelFrom) {
+    World world =
+        fleet.peers() < parallelFrom ? new World(seed) : World.parallel(seed, fleet.peers());
+    world.checkInvariantsEvery(FAST_EVENTS_PER_INVARIANT_CHECK);
+    return world;
   }
 
   /** Starts every host with the list of them all, and lets them open their links. */

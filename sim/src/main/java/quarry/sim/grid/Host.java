@@ -82,6 +82,7 @@ public final class Host {
   /** Takes its idle cores out of what the grid is offered, and allows others to shun it. */
   public void markDishonest() {
     honest = false;
+    machine.monitor().excuseFromInvariants();
     observe();
   }
 

@@ -103,7 +103,8 @@ public final class Scenarios {
       throw new Settings.Unfit("fleet needs " + FleetScript.MIN_PEERS + " peers or more");
     }
     return FleetRun.play(
-        FleetScript.write(peers, settings.seed(), settings.collusion(), settings.fleet()));
+        FleetScript.write(peers, settings.seed(), settings.collusion(), settings.fleet()),
+        settings.progress());
   }
 
   public static Optional<Scenario> find(String name) {

@@ -1,5 +1,6 @@
 package quarry.sim.scenarios;
 
+import java.util.function.Consumer;
 import quarry.core.keepers.Shape;
 import quarry.sim.scenarios.fleet.FleetOptions;
 
@@ -9,8 +10,10 @@ import quarry.sim.scenarios.fleet.FleetOptions;
  * @param peers 0 for the scenario's own choice
  * @param collusion the f of its jobs
  * @param fleet for the scenario of that name
+ * @param progress is told how far a long run has come
  */
-public record Settings(int peers, long seed, int collusion, FleetOptions fleet) {
+public record Settings(
+    int peers, long seed, int collusion, FleetOptions fleet, Consumer<String> progress) {
   public static final int MIN_PEERS = 8;
   public static final int MAX_PEERS = 100_000;
 
@@ -37,7 +40,7 @@ public record Settings(int peers, long seed, int collusion, FleetOptions fleet) 
   }
 
   public Settings(int peers, long seed, int collusion) {
-    this(peers, seed, collusion, FleetOptions.USUAL);
+    this(peers, seed, collusion, FleetOptions.USUAL, _ -> {});
   }
 
   public Settings(int peers, long seed) {
@@ -49,6 +52,6 @@ public record Settings(int peers, long seed, int collusion, FleetOptions fleet) 
   }
 
   public Settings withSeed(long other) {
-    return new Settings(peers, other, collusion, fleet);
+    return new Settings(peers, other, collusion, fleet, progress);
   }
 }

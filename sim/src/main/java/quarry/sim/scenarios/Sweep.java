@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import quarry.sim.history.Mean;
@@ -40,7 +40,7 @@ public record Sweep(
     Map<Long, String> failures = new ConcurrentSkipListMap<>();
     Map<String, Map<Long, Double>> samples = new ConcurrentSkipListMap<>();
     List<Future<?>> runs = new ArrayList<>();
-    try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+    try (ExecutorService pool = new ForkJoinPool(threads)) {
       for (int i = 0; i < seeds; i++) {
         long seed = first.seed() + i;
         Runnable one =

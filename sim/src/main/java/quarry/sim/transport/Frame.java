@@ -61,9 +61,24 @@ sealed interface Frame {
    * @param name tells the sender's long messages apart
    */
   record Relayed(
-      Identity sender, PeerId to, @Nullable Message message, Hash name, int announcedBytes)
+      Identity sender,
+      PeerId to,
+      @Nullable Message message,
+      Hash name,
+      int announcedBytes,
+      String kind)
       implements Frame {
     private static final int SIGNATURE_BYTES = 64;
+
+    Relayed(Identity sender, PeerId to, @Nullable Message message, Hash name, int announcedBytes) {
+      this(
+          sender,
+          to,
+          message,
+          name,
+          announcedBytes,
+          message == null ? TrafficKinds.SIGNALS : TrafficKinds.of(message));
+    }
 
     @Override
     public int bytes() {
@@ -73,11 +88,6 @@ sealed interface Frame {
         return address + signature + bytesOf(message);
       }
       return announcedBytes == 0 ? address : 2 * address + signature;
-    }
-
-    @Override
-    public String kind() {
-      return message == null ? TrafficKinds.SIGNALS : TrafficKinds.of(message);
     }
 
     Relayed emptied() {

@@ -181,6 +181,7 @@ final class Link {
     arrivingUntilMs = Math.max(arrivingUntilMs, endMs);
     if (Trickle.isSlow(bytes, withinMs)) {
       slowUntilMs = Math.max(slowUntilMs, endMs + Trickle.LASTS_MS);
+      owner.links.noteSlow(this);
     }
   }
 
@@ -197,7 +198,10 @@ final class Link {
     switch (frame) {
       case Signal.PING -> write(Signal.PONG);
       case Signal.PONG -> {}
-      case Signal.SLOW -> readSlowlyTicks = LinkRules.SLOW_TICKS;
+      case Signal.SLOW -> {
+        readSlowlyTicks = LinkRules.SLOW_TICKS;
+        owner.links.noteSlow(this);
+      }
       case Signal.CROWDED -> crowdedThereTicks = LinkRules.CROWDED_TICKS;
       case Signal.BYE -> {
         retire();

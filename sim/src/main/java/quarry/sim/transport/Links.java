@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import quarry.core.identity.PeerId;
 import quarry.core.kernel.Clock;
 import quarry.core.transport.LinkRules;
 import quarry.core.transport.RateLimit;
@@ -26,6 +27,10 @@ final class Links {
   private final Clock clock;
   private final RateLimit dials = new RateLimit(LinkRules.DIALS_PER_SECOND);
   private final Set<Link> open = new LinkedHashSet<>();
+
+  /** Holds every open link that is slow, so that a relay need not look through hundreds. */
+  private final Set<Link> latelySlow = new LinkedHashSet<>();
+
   private long dialsDueUntilMs = Long.MIN_VALUE;
 
   Links(SimTransport owner) {
@@ -44,11 +49,27 @@ final class Links {
 
   void forget(Link link) {
     open.remove(link);
+    latelySlow.remove(link);
+  }
+
+  void noteSlow(Link link) {
+    if (open.contains(link)) {
+      latelySlow.add(link);
+    }
+  }
+
+  void addSlowSendersTo(Set<PeerId> senders) {
+    for (Link link : latelySlow) {
+      if (link.sendsSlowly()) {
+        senders.add(link.peer());
+      }
+    }
   }
 
   /** Whether this machine's own line may be full. */
   boolean isCrowded() {
-    return open.stream().anyMatch(Link::isSlow);
+    latelySlow.removeIf(link -> !link.isSlow());
+    return !latelySlow.isEmpty();
   }
 
   /** Later, a link is added to the routes, or else the action runs. */
@@ -135,6 +156,9 @@ final class Links {
 
   private void admit(Link link) {
     open.add(link);
+    if (link.isSlow()) {
+      noteSlow(link);
+    }
     owner.routes.add(link);
     if (open.size() > LinkRules.makesRoomAbove(LinkRules.MAX_LINKS)) {
       machine.monitor().count(SimTransport.LINKS_EVICTED, 1);

@@ -100,7 +100,7 @@ public final class SimTransport implements Network {
   @Override
   public Set<PeerId> slowSenders() {
     Set<PeerId> slow = new LinkedHashSet<>(relaying.slowSenders());
-    links.all().stream().filter(Link::sendsSlowly).forEach(link -> slow.add(link.peer()));
+    links.addSlowSendersTo(slow);
     return slow;
   }
 

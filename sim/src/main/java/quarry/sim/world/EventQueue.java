@@ -15,11 +15,9 @@ final class EventQueue {
   private final @Nullable Event[] wheel = new Event[BUCKETS];
   private final PriorityQueue<Event> beyondWheel = new PriorityQueue<>();
   private long bucket;
-  private long order;
 
-  void add(Event event, long atUs) {
-    event.atUs = atUs;
-    event.order = order++;
+  void add(Event event) {
+    long atUs = event.atUs;
     long ahead = (atUs >> BUCKET_SHIFT) - bucket;
     if (ahead <= 0) {
       due.add(event);

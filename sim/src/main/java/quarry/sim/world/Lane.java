@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.kernel.Clock;
@@ -15,7 +15,7 @@ import quarry.core.members.Rosters;
 /**
  * Some machines, with a clock, an event queue and all else that their events change. Lanes run side
  * by side for a window at a time. What one does to another waits in its mail until the next window,
- * and is then taken in a fixed order, so the trace does not depend on the threads.
+ * and is ranked by its sender, so the trace does not depend on the threads.
  */
 final class Lane {
   /** No message is faster than this. */
@@ -45,17 +45,16 @@ final class Lane {
   private @Nullable Rosters rosters;
   private @Nullable SimulationFailure failure;
 
-  /** For each lane, what is sent to it in this window, and what was sent in the last. */
-  private List<List<Event>> mail;
+  /** The letters for this lane, the latest first: those sent in even windows, and in odd ones. */
+  private final AtomicReferenceArray<@Nullable Event> mail = new AtomicReferenceArray<>(2);
 
-  private List<List<Event>> sealedMail;
+  /** Ranks the events that this lane schedules, for itself or for others. */
+  private long scheduled;
 
-  Lane(World world, int index, int lanes, SplittableRandom random) {
+  Lane(World world, int index, SplittableRandom random) {
     this.world = world;
     this.index = index;
     this.random = random;
-    mail = Stream.<List<Event>>generate(ArrayList::new).limit(lanes).toList();
-    sealedMail = Stream.<List<Event>>generate(ArrayList::new).limit(lanes).toList();
   }
 
   /** Made when its first machine boots, by which time all are enrolled. */
@@ -80,7 +79,13 @@ final class Lane {
   }
 
   void schedule(Event event, long atUs) {
-    queue.add(event, Math.max(atUs, nowUs));
+    stamp(event, Math.max(atUs, nowUs));
+    queue.add(event);
+  }
+
+  private void stamp(Event event, long atUs) {
+    event.atUs = atUs;
+    event.order = scheduled++ * (World.MAX_SIDE_LANES + 1) + index;
   }
 
   Clock.Timer afterUs(long delayUs, Runnable action) {
@@ -94,8 +99,8 @@ final class Lane {
     if (to == this) {
       schedule(event, atUs);
     } else {
-      event.atUs = atUs;
-      mail.get(to.index).add(event);
+      stamp(event, atUs);
+      event.nextInBucket = to.mail.getAndSet(world.parity, event);
     }
   }
 
@@ -108,25 +113,24 @@ final class Lane {
     }
   }
 
-  void sealMail() {
-    List<List<Event>> emptied = sealedMail;
-    sealedMail = mail;
-    mail = emptied;
-  }
-
-  void takeMail(List<Lane> senders) {
-    for (Lane sender : senders) {
-      List<Event> letters = sender.sealedMail.get(index);
-      if (!letters.isEmpty()) {
-        letters.forEach(event -> schedule(event, event.atUs));
-        letters.clear();
-      }
+  private void takeMail() {
+    Event letter = mail.get(1 - world.parity);
+    if (letter != null) {
+      mail.set(1 - world.parity, null);
+    }
+    while (letter != null) {
+      Event next = letter.nextInBucket;
+      letter.nextInBucket = null;
+      letter.atUs = Math.max(letter.atUs, nowUs);
+      queue.add(letter);
+      letter = next;
     }
   }
 
   /** If simulated code throws, this stops there, and {@link #throwAnyFailure} tells of it. */
   void runTo(long endUs) {
     try {
+      takeMail();
       for (Event event = queue.poll(endUs); event != null; event = queue.poll(endUs)) {
         if (!event.cancelled) {
           nowUs = event.atUs;
@@ -136,7 +140,7 @@ final class Lane {
         }
       }
       nowUs = endUs;
-    } catch (RuntimeException | AssertionError | StackOverflowError e) {
+    } catch (RuntimeException | Error e) {
       String where = running == null ? "the world" : running.toString();
       failure = new SimulationFailure(world.seed(), nowUs / 1000, where, e);
     }

@@ -1,6 +1,5 @@
 package quarry.sim.world;
 
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import quarry.core.transport.LinkRules;
@@ -31,9 +30,14 @@ public final class Line {
     }
   }
 
+  private static final class Meter {
+    long frames;
+    long bytes;
+  }
+
   private final double usPerByte;
   private final boolean behindNat;
-  private final Map<String, Use> uses = new HashMap<>();
+  private final Map<String, Meter> meters = new HashMap<>();
   private long usedBytes;
   private long ceilingBytes = Long.MAX_VALUE;
   private long smallFreeUs;
@@ -57,7 +61,9 @@ public final class Line {
 
   /** The same by kind of traffic. */
   public Map<String, Use> uses() {
-    return Collections.unmodifiableMap(uses);
+    Map<String, Use> uses = new HashMap<>();
+    meters.forEach((kind, meter) -> uses.put(kind, new Use(meter.frames, meter.bytes)));
+    return uses;
   }
 
   public void setCeilingBytes(long ceilingBytes) {
@@ -70,7 +76,9 @@ public final class Line {
 
   void meter(String kind, int bytes) {
     usedBytes += bytes;
-    uses.merge(kind, new Use(1, bytes), Use::plus);
+    Meter meter = meters.computeIfAbsent(kind, _ -> new Meter());
+    meter.frames++;
+    meter.bytes += bytes;
   }
 
   boolean hasRoomToQueue(long nowUs) {

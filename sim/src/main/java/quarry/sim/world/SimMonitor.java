@@ -8,6 +8,8 @@ import quarry.wire.Task;
 
 /** One machine's counters and gauges. They outlive its restarts. */
 public final class SimMonitor implements Monitor {
+  boolean keepsInvariants = true;
+
   private final Machine machine;
   private final Map<String, long[]> values = new HashMap<>();
 
@@ -41,6 +43,16 @@ public final class SimMonitor implements Monitor {
   @Override
   public void discredited(Job job, Task task) {
     machine.alone(() -> machine.world().engine().discredited(job, task, machine.world().nowUs()));
+  }
+
+  @Override
+  public void watchInvariants(Runnable check) {
+    machine.process().invariants.add(check);
+  }
+
+  /** A liar's protocols are fed lies by their own workers and disk. */
+  public void excuseFromInvariants() {
+    keepsInvariants = false;
   }
 
   private long[] cell(String name) {

@@ -1,6 +1,8 @@
 package quarry.sim.world;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import quarry.core.kernel.Clock;
 
 /** One run of a program, from boot to crash: its thread, its clocks and its workers. */
@@ -10,6 +12,7 @@ final class SimProcess implements Clock {
 
   final Machine machine;
   final SimWorkers workers;
+  final List<Runnable> invariants = new ArrayList<>();
   Program program = (_, _) -> {};
   boolean alive = true;
 
@@ -21,6 +24,7 @@ final class SimProcess implements Clock {
 
   private long busyUntilUs;
   private boolean draining;
+  private int uncheckedEvents;
 
   SimProcess(Machine machine, long clockOriginUs) {
     this.machine = machine;
@@ -79,6 +83,7 @@ final class SimProcess implements Clock {
   void stop() {
     alive = false;
     waiting.clear();
+    invariants.clear();
     workers.stop();
     program = (_, _) -> {};
   }
@@ -105,6 +110,12 @@ final class SimProcess implements Clock {
     spend(EVENT_COST_US);
     event.handle();
     machine.afterEvent.run();
+    if (++uncheckedEvents >= machine.world().eventsPerInvariantCheck) {
+      uncheckedEvents = 0;
+      if (alive && machine.monitor().keepsInvariants) {
+        invariants.forEach(Runnable::run);
+      }
+    }
   }
 
   private static final class Alarm extends ProcessEvent {

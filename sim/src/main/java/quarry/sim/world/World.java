@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
-import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Clock;
@@ -23,13 +22,19 @@ public final class World {
 
   private static final long CONDITION_EVERY_MS = 10;
 
-  /** The trace depends on this, so it is not the number of cores. */
-  private static final int SIDE_LANES = 40;
+  /** The trace depends on the number of lanes, so that follows the machines and not the cores. */
+  static final int MAX_SIDE_LANES = 256;
 
-  /** A window with fewer takes less time than waking the threads does. */
-  private static final int EVENTS_WORTH_THREADS = 10;
+  private static final int MIN_SIDE_LANES = 24;
+  private static final int MACHINES_PER_LANE = 16;
+
+  /** Whether an odd number of windows has begun. */
+  int parity;
 
   final ChunkHashes chunkHashes = new ChunkHashes();
+
+  /** A check walks a peer's whole state. A prime falls on every event of a repeating pattern. */
+  int eventsPerInvariantCheck = Integer.getInteger("quarry.sim.invariants", 13);
 
   private final long seed;
   private final SplittableRandom random;
@@ -44,10 +49,10 @@ public final class World {
   /** The test's own actions run here, while all other lanes stand still. */
   private final Lane main;
 
+  private final LaneThreads threads;
   private Engine engine = Engine.NONE;
   private Costs costs = Costs.LIGHT;
   private boolean sideLanesRunning;
-  private boolean busy;
 
   /** A world on one thread, where any code may touch anything. */
   public World(long seed) {
@@ -60,9 +65,10 @@ public final class World {
     cooperative = new Cooperative(random.nextLong());
     network = new SimNetwork(this);
     for (int i = 0; i <= sideLanes; i++) {
-      lanes.add(new Lane(this, i, sideLanes + 1, random.split()));
+      lanes.add(new Lane(this, i, random.split()));
     }
     main = lanes.getFirst();
+    threads = new LaneThreads(lanes.subList(1, lanes.size()));
   }
 
   /**
@@ -70,8 +76,9 @@ public final class World {
    * observers and the network's filters must change nothing but their own machine, except through
    * {@link Machine#alone}.
    */
-  public static World parallel(long seed) {
-    return new World(seed, SIDE_LANES);
+  public static World parallel(long seed, int machines) {
+    return new World(
+        seed, Math.clamp(machines / MACHINES_PER_LANE, MIN_SIDE_LANES, MAX_SIDE_LANES));
   }
 
   public boolean isParallel() {
@@ -123,13 +130,18 @@ public final class World {
     this.costs = costs;
   }
 
+  /** Each process checks its protocols' invariants after every so many of its events. */
+  public void checkInvariantsEvery(int events) {
+    eventsPerInvariantCheck = events;
+  }
+
   /** Adds a machine of a new owner. It is off until it is booted. */
   public Machine addMachine(int campus) {
     return addMachine(campus, cooperative.newOwner(campus));
   }
 
   public Machine addMachine(int campus, Cooperative.Owner owner) {
-    Lane lane = isParallel() ? lanes.get(1 + machines.size() % SIDE_LANES) : main;
+    Lane lane = isParallel() ? lanes.get(1 + machines.size() % (lanes.size() - 1)) : main;
     return add(lane, campus, owner);
   }
 
@@ -186,21 +198,16 @@ public final class World {
   }
 
   private void runSideLanesTo(long untilUs) {
-    lanes.forEach(Lane::sealMail);
+    parity = 1 - parity;
     sideLanesRunning = true;
-    long eventsBefore = events();
-    StreamSupport.stream(lanes.subList(1, lanes.size()).spliterator(), busy)
-        .forEach(lane -> {
-          lane.takeMail(lanes);
-          lane.runTo(untilUs);
-        });
+    threads.runTo(untilUs);
     sideLanesRunning = false;
-    busy = events() - eventsBefore >= EVENTS_WORTH_THREADS;
-    main.takeMail(lanes);
     for (Lane lane : lanes) {
       lane.throwAnyFailure();
-      lane.deferred.forEach(Runnable::run);
-      lane.deferred.clear();
+      if (!lane.deferred.isEmpty()) {
+        lane.deferred.forEach(Runnable::run);
+        lane.deferred.clear();
+      }
     }
   }
 

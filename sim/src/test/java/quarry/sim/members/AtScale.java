@@ -22,7 +22,7 @@ final class AtScale {
   private long beganRealNs;
 
   private AtScale(int peers) {
-    grid = MemberGrid.converged(World.parallel(1), peers);
+    grid = MemberGrid.converged(World.parallel(1, peers), peers);
     world = grid.world;
   }
 

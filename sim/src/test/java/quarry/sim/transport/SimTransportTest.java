@@ -137,7 +137,7 @@ class SimTransportTest {
     try (ForkJoinPool pool = new ForkJoinPool(threads)) {
       return pool.submit(
               () -> {
-                World world = World.parallel(1);
+                World world = World.parallel(1, 0);
                 world.setCosts(Costs.MEASURED);
                 Grid grid = Wired.grid(world, PEERS, SimTransportTest::halfNat).start();
                 var waits = grid.measureWaits();

@@ -26,7 +26,7 @@ class ParallelWorldTest {
 
   @Test
   void aMachineThatTouchesTheWorldIsNamed() {
-    World world = World.parallel(7);
+    World world = World.parallel(7, 1);
     Machine machine = world.addMachine(0);
     machine.boot(_ -> (_, _) -> {});
     machine.env().clock().after(5, () -> world.after(1, () -> {}));
@@ -42,7 +42,7 @@ class ParallelWorldTest {
   }
 
   private static Report play() {
-    Grid grid = new Grid(World.parallel(1), Fleet.volunteers(60));
+    Grid grid = new Grid(World.parallel(1, 60), Fleet.volunteers(60));
     Cast.alone(grid.hosts().getFirst(), Lie.ALWAYS_WRONG, 0);
     grid.start();
     Faults faults = new Faults(grid);

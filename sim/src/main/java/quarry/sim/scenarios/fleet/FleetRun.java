@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import quarry.core.identity.PeerId;
 import quarry.core.transport.LinkRules;
@@ -56,8 +57,10 @@ public final class FleetRun {
     }
   }
 
-  public static Report play(FleetScript script) {
-    return new FleetRun(script).play();
+  public static Report play(FleetScript script, Consumer<String> progress) {
+    FleetRun run = new FleetRun(script);
+    new Progress(run.grid, run.zeroMs, progress).tellLater();
+    return run.play();
   }
 
   private Report play() {

@@ -63,7 +63,7 @@ class FleetTest {
     // Inputs would take minutes to spread.
     FleetOptions options =
         FleetOptions.lasting(FleetOptions.MIN_LENGTH_MS).leavingOut(Set.of(Ingredient.INPUTS));
-    Report report = FleetRun.play(FleetScript.write(FleetScript.MIN_PEERS, 1, 1, options));
+    Report report = FleetRun.play(FleetScript.write(FleetScript.MIN_PEERS, 1, 1, options), _ -> {});
 
     assertThat(report.violations()).isEmpty();
     assertThat(report.number("goodput_while_full")).isCloseTo(0.35, within(0.16));
