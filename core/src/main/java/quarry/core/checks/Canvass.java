@@ -32,14 +32,23 @@ final class Canvass {
   record Bid(Deck.Card card, long waitMs, boolean isOffer) {}
 
   private final Env env;
-  private final Deck deck;
+
   private final Map<PeerId, Deck.Card> asked = new LinkedHashMap<>();
   private final List<Bid> bids = new ArrayList<>();
+  private Deck deck;
   private long dueMs;
 
   Canvass(Env env, Deck deck) {
     this.env = env;
     this.deck = deck;
+  }
+
+  /** Gives back the cards in hand, if later ones are to come from another deck. */
+  void drawFrom(Deck next) {
+    if (next != deck) {
+      end();
+      deck = next;
+    }
   }
 
   boolean isUnderWay() {

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cores.Account;
@@ -20,6 +21,7 @@ import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.members.Standing;
 import quarry.core.payloads.Payloads;
+import quarry.core.stealing.Crew;
 import quarry.model.Hash;
 import quarry.wire.CheckItem;
 import quarry.wire.CheckMessage;
@@ -78,6 +80,11 @@ public final class Certifier {
   /** The listener hears of each lie that is proven here. */
   public void onProof(Consumer<Specimen> listener) {
     onProof = listener;
+  }
+
+  /** Says who checks each job. */
+  public void drawFrom(Function<Job, Crew> crews) {
+    decks.drawFrom(crews);
   }
 
   /** Questions that need no other vote are settled before this returns. */

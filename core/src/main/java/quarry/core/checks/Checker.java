@@ -459,7 +459,9 @@ public final class Checker {
       prepaidMicros -= paidMicros;
       // A step also pays for the slots that its memory has kept from the job's other steps.
       long roomMicros = stepMicros * slots.count() / env.workers().stepsThatFit(job);
-      rations.charge(owner, Math.max(stepMicros, roomMicros) - paidMicros);
+      long micros = Math.max(stepMicros, roomMicros) - paidMicros;
+      rations.charge(
+          owner, certifier.decks.isInCrewOf(job) ? micros / Rations.CREW_FACTOR : micros);
     }
 
     /** Its host would wait out the ration, since it hears that this peer is still at it. */

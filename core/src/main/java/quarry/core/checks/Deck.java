@@ -16,6 +16,7 @@ import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
+import quarry.core.stealing.Crew;
 
 /**
  * The peers that this one has drawn to check its jobs of one runtime, and has not used yet. Each
@@ -51,6 +52,7 @@ final class Deck {
   private final Lru<PeerId, Long> benchedMs = new Lru<>(POOL_SIZE);
 
   private long replacedMs;
+  private Crew crew = Crew.WHOLE_GRID;
 
   /** The witness that is shown every batch for now, and how many items it has seen. */
   private @Nullable Member witness;
@@ -61,6 +63,12 @@ final class Deck {
     this.env = env;
     this.members = members;
     this.runtime = runtime;
+  }
+
+  /** Later draws are from this crew. */
+  Deck from(Crew crew) {
+    this.crew = crew;
+    return this;
   }
 
   /** Takes up to {@code count} cards of different people, all of them wanted. */
@@ -78,7 +86,7 @@ final class Deck {
       }
     }
     if (drawn.isEmpty()) {
-      members.sampleWith(runtime, count, fit).forEach(member -> drawn.add(new Card(member, 0)));
+      standIns(crew, count, fit).forEach(member -> drawn.add(new Card(member, 0)));
     }
     return drawn;
   }
@@ -119,6 +127,12 @@ final class Deck {
     cards.removeIf(card -> card.member().peer().equals(peer));
   }
 
+  /** The nearest beyond the crew, so that all hosts of a job turn to the same few. */
+  private List<Member> standIns(Crew among, int count, Predicate<Member> fit) {
+    List<Member> found = among.sample(members, env.random(), runtime, count, fit);
+    return found.isEmpty() && !among.isWholeGrid() ? standIns(among.times(1.5), count, fit) : found;
+  }
+
   private void refresh() {
     pool.removeIf(this::isGone);
     cards.removeIf(card -> isGone(card.member()));
@@ -135,7 +149,9 @@ final class Deck {
     Set<Person> taken = new HashSet<>(Set.of(env.self().person()));
     pool.forEach(member -> taken.add(member.person()));
     pool.addAll(
-        members.sampleWith(
+        crew.sample(
+            members,
+            env.random(),
             runtime,
             POOL_SIZE - pool.size(),
             it ->

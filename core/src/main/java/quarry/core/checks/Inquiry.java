@@ -104,7 +104,7 @@ final class Inquiry {
     sinceMs = env.clock().nowMs();
     micros = micros(questions);
     count = new Count(job, env.trust(), certifier.standing, certifier.scrutiny);
-    deck = certifier.decks.of(job.runtime());
+    deck = certifier.decks.of(job);
     canvass = new Canvass(env, deck);
     turnout = new Turnout(env.clock());
     witnessed =
@@ -294,6 +294,10 @@ final class Inquiry {
             Math.min(Math.min(heardByMs, engagement.lastMs), nowMs + Timings.CHECK_SLACK_MS);
       }
       missing -= engagement.dueMs > nowMs ? 1 : 0;
+    }
+    if (purpose == Purpose.DISPUTE || open().stream().anyMatch(Question::isContested)) {
+      // A few liars may be most of a crew, so a panel comes from the whole grid.
+      canvass.drawFrom(certifier.decks.of(job.runtime()));
     }
     missing -= engageSoonest(missing);
     if (missing <= 0 || nowMs >= canvass.dueMs()) {

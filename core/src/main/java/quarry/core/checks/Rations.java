@@ -14,6 +14,9 @@ final class Rations {
   /** In a small grid each owner needs a larger part. */
   private static final int MAX_PARTS = 8;
 
+  /** A host has few checkers in a crew, so each gives its checks of that job so much more time. */
+  static final int CREW_FACTOR = 4;
+
   private static final double SPARE_PARTS = 0.25;
 
   private static final long BURST_MS = 20_000;

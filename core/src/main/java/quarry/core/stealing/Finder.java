@@ -40,6 +40,12 @@ public interface Finder {
    */
   long rank(OwnerId researcher);
 
+  /** Who checks the job. */
+  Crew crewOf(Job job);
+
+  /** The peer has asked for a check, so it has tasks of a job whose files are here. */
+  void checksFor(PeerId host);
+
   /** Whether the researcher has clearly more of the grid than others who want it. */
   boolean isRich(OwnerId researcher);
 }

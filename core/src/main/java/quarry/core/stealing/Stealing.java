@@ -145,6 +145,14 @@ public final class Stealing implements Finder {
   }
 
   @Override
+  public Crew crewOf(Job job) {
+    return Crew.WHOLE_GRID;
+  }
+
+  @Override
+  public void checksFor(PeerId host) {}
+
+  @Override
   public boolean isRich(OwnerId researcher) {
     return shares.isRich(researcher);
   }

@@ -148,6 +148,7 @@ public final class Work {
     this.ends = ends;
     this.finder = finder;
     scheduler.rankBy(finder::rank);
+    certifier.drawFrom(finder::crewOf);
     scheduler.slots().weighBy(finder::isRich);
     scheduler.throttleBy(certifier::isFarAhead);
     scheduler.slots().setCount(slots);
@@ -233,6 +234,10 @@ public final class Work {
           certifier.receive(from, message);
       case SHOW -> witness.receive(from, message);
       case KIND_NOT_SET -> ignoreUnknown();
+      case REQUEST -> {
+        checker.receive(from, message);
+        finder().checksFor(from.peer());
+      }
       default -> checker.receive(from, message);
     }
   }

@@ -9,6 +9,7 @@ import quarry.core.kernel.Clock;
 import quarry.core.kernel.Env;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
+import quarry.core.stealing.Crew;
 import quarry.core.stealing.Demand;
 import quarry.core.stealing.Finder;
 import quarry.core.stealing.Workload;
@@ -69,6 +70,14 @@ final class RandomStealing implements Finder {
   public int thievesWaiting() {
     return 0;
   }
+
+  @Override
+  public Crew crewOf(Job job) {
+    return Crew.WHOLE_GRID;
+  }
+
+  @Override
+  public void checksFor(PeerId host) {}
 
   @Override
   public boolean isRich(OwnerId researcher) {
