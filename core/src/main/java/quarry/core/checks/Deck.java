@@ -28,6 +28,7 @@ import quarry.core.stealing.Crew;
  */
 final class Deck {
   private static final int POOL_SIZE = 10;
+  private static final double WIDENING = 1.5;
 
   /** A draw that has lost so many times to one that could start sooner is used as it is. */
   private static final int MAX_PASSES = 16;
@@ -130,7 +131,9 @@ final class Deck {
   /** The nearest beyond the crew, so that all hosts of a job turn to the same few. */
   private List<Member> standIns(Crew among, int count, Predicate<Member> fit) {
     List<Member> found = among.sample(members, env.random(), runtime, count, fit);
-    return found.isEmpty() && !among.isWholeGrid() ? standIns(among.times(1.5), count, fit) : found;
+    return found.isEmpty() && !among.isWholeGrid()
+        ? standIns(among.times(WIDENING), count, fit)
+        : found;
   }
 
   private void refresh() {

@@ -56,6 +56,12 @@ final class Board implements Uplink.Source {
   /** Tasks go before backups but for one deal in so many, since the tasks may be made up. */
   private static final int BACKUPS_TURN = 8;
 
+  /** Likewise for the poorest researchers, of whom a taker may only say that it has tasks. */
+  private static final int BLIND_TURN = 4;
+
+  /** Shares that differ by less are alike. */
+  private static final int SHARE_STEP_PERCENT = 30;
+
   /** A peer, or with {@code post} the lower board that it holds. */
   private record Key(PeerId peer, @Nullable Post post) {}
 
@@ -80,6 +86,7 @@ final class Board implements Uplink.Source {
     boolean served;
     boolean onlyBackups;
     int memoryMib;
+    int sharePercent;
 
     Child(Identity identity, Report report) {
       this.identity = identity;
@@ -134,6 +141,7 @@ final class Board implements Uplink.Source {
     child.wanted = Math.min(report.getWanted(), from == null ? MAX_NAMES : MAX_WANTED);
     child.onlyBackups = report.getOnlyBackups();
     child.memoryMib = report.getMemoryMib();
+    child.sharePercent = report.getSharePercent();
     child.wantedAgain = child.served ? child.wanted : 0;
     child.served &= child.wanted > 0;
     if (!report.getIdleLeftOut()) {
@@ -252,6 +260,10 @@ final class Board implements Uplink.Source {
     // One with many tasks still has some when the thief comes. But so says a liar: hence by chance.
     if (env.random().nextBoolean()) {
       takers.sort(Comparator.comparingInt(taker -> -taker.stillWants()));
+    }
+    // An idle peer that goes to a poor researcher spares a busy one the change of jobs.
+    if (env.random().nextInt(BLIND_TURN) > 0) {
+      takers.sort(Comparator.comparingInt(taker -> taker.sharePercent / SHARE_STEP_PERCENT));
     }
     takers.sort(Comparator.comparing(taker -> taker.onlyBackups != backupsFirst));
     List<Child> served = takers.subList(0, Math.clamp(affordableNotices(), 1, takers.size()));
@@ -424,6 +436,15 @@ final class Board implements Uplink.Source {
       least = child.stillWants() > 0 ? Math.min(least, child.memoryMib) : least;
     }
     return least == Integer.MAX_VALUE ? 0 : least;
+  }
+
+  @Override
+  public int sharePercent() {
+    return children.values().stream()
+        .filter(child -> child.stillWants() > 0)
+        .mapToInt(child -> child.sharePercent)
+        .min()
+        .orElse(0);
   }
 
   @Override

@@ -61,12 +61,20 @@ final class Calls {
   private final Env env;
   private final Members members;
   private final Lifelines lifelines;
+  private final Crews crews;
   private final PledgedCores pledged;
   private final Alarm alarm;
   private final Lru<Hash, Cause> causes = new Lru<>(MAX_JOBS);
   private long paidMs = Long.MIN_VALUE;
 
-  Calls(Env env, Members members, Lifelines lifelines, PledgedCores pledged, Runnable wake) {
+  Calls(
+      Env env,
+      Members members,
+      Lifelines lifelines,
+      Crews crews,
+      PledgedCores pledged,
+      Runnable wake) {
+    this.crews = crews;
     this.env = env;
     this.members = members;
     this.lifelines = lifelines;
@@ -148,13 +156,23 @@ final class Calls {
       send(call, draw(spare.demand().job(), Math.min(spare.tasks(), CALLED_WHEN_HELD_UP)));
     }
     int size = (int) Math.min(MAX_CIRCLE, CIRCLE * Math.sqrt(call.getAttainedMicros() / 1e6));
-    List<Member> circle =
-        members.closest(
-            spare.demand().job().id(),
-            1 + size,
-            it -> it.abilities().has(spare.demand().job().runtime()));
-    send(
-        call.setInCircle(true), size == 0 ? List.of() : circle.stream().map(Member::peer).toList());
+    send(call.setInCircle(true), size == 0 ? List.of() : circle(spare.demand().job(), 1 + size));
+  }
+
+  /** The same for all of the job's hosts. A crew loads the job in any case, to check it. */
+  private List<PeerId> circle(Job job, int size) {
+    Crew crew = crews.of(job);
+    return crew.isWholeGrid()
+        ? members.closest(job.id(), size, it -> it.abilities().has(job.runtime())).stream()
+            .map(Member::peer)
+            .toList()
+        : peersOf(crew.times(Math.min(1, size / (crew.fraction() * members.size()))), job, size);
+  }
+
+  private List<PeerId> peersOf(Crew crew, Job job, int count) {
+    return crew.sample(members, env.random(), job.runtime(), count, _ -> true).stream()
+        .map(Member::peer)
+        .toList();
   }
 
   /** How many of so many calls may go now. A peer may host hundreds of young jobs at once. */
@@ -186,6 +204,9 @@ final class Calls {
 
   /** Lifelines go first, as their links may be open. */
   private List<PeerId> draw(Job job, int count) {
+    if (!crews.of(job).isWholeGrid()) {
+      return peersOf(crews.of(job), job, count);
+    }
     List<PeerId> called = new ArrayList<>(lifelines.peers());
     Collections.shuffle(called, env.random());
     if (called.size() < count) {

@@ -34,7 +34,9 @@ final class Census {
     Malformed.unless(
         rows == usage.getCenticoresCount() && rows == usage.getTurnsCount(),
         "a usage table is ragged");
-    Malformed.unless(rows <= maxRows && usage.getLevel() >= 0, "a usage table is too large");
+    Malformed.unless(
+        rows <= maxRows && usage.getLevel() >= 0 && usage.getTotal() >= 0,
+        "a usage table is too large");
     long total = 0;
     for (int i = 0; i < rows; i++) {
       Malformed.unless(
@@ -64,7 +66,11 @@ final class Census {
           .toList()
           .forEach(sums::remove);
     }
-    return table(sums).setLevel(level(sums)).build();
+    long total = sums.values().stream().mapToLong(Long::longValue).sum();
+    return table(sums)
+        .setLevel(level(sums))
+        .setTotal(Math.clamp(total, 0, Integer.MAX_VALUE))
+        .build();
   }
 
   static Usage.Builder table(NavigableMap<Row, Long> centicores) {
@@ -91,7 +97,8 @@ final class Census {
 
   /** The rows of {@code totals} for the researchers that {@code named} has, and one at least. */
   static Usage select(Usage totals, Usage named) {
-    Usage.Builder table = Usage.newBuilder().setLevel(totals.getLevel());
+    Usage.Builder table =
+        Usage.newBuilder().setLevel(totals.getLevel()).setTotal(totals.getTotal());
     for (long researcher : named.getResearchersList().stream().distinct().toList()) {
       int first = firstRow(totals, researcher);
       if (first < 0) {

@@ -7,6 +7,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
@@ -36,6 +37,10 @@ final class Claims {
   private static final double CLAIMS_PER_DEBT = 0.3;
 
   private static final double SMALL_SHARE_CLAIMS = 6;
+
+  /** Claims reach beyond the crew by its own size for each so long that it has not sufficed. */
+  private static final long WIDENING_MS = 30_000;
+
   private static final int MAX_CLAIMS = 8;
   private static final long CLAIM_GAP_MS = 100;
 
@@ -55,13 +60,15 @@ final class Claims {
   private final Members members;
   private final Workload workload;
   private final Shares shares;
+  private final Crews crews;
   private final Thief thief;
 
   private @Nullable PeerId askedForPoorer;
   private long grantedMs;
   private long claimedMs;
 
-  Claims(Env env, Members members, Workload workload, Shares shares, Thief thief) {
+  Claims(Env env, Members members, Workload workload, Shares shares, Crews crews, Thief thief) {
+    this.crews = crews;
     this.env = env;
     this.members = members;
     this.workload = workload;
@@ -146,7 +153,10 @@ final class Claims {
     }
     for (Member peer : members.sample(1, _ -> true)) {
       if (thief.askWhileBusy(
-          peer.peer(), Ask.newBuilder().setBelowCenticores((int) (100 * level)))) {
+          peer.peer(),
+          Ask.newBuilder()
+              .addAllOnlyFor(crews.preferredJobs())
+              .setBelowCenticores((int) (100 * level)))) {
         askedForPoorer = peer.peer();
       }
     }
@@ -186,7 +196,12 @@ final class Claims {
             .setOwedMs(Math.clamp(owedMs, 0, Integer.MAX_VALUE))
             .setTurn(spare.demand().turn())
             .setBackup(spare.tasks() == 0);
-    for (Member peer : count == 0 ? List.<Member>of() : members.sample(count, _ -> true)) {
+    Job job = spare.demand().job();
+    Crew crew = crews.of(job).times(1 + (double) owedMs / WIDENING_MS);
+    for (Member peer :
+        count == 0
+            ? List.<Member>of()
+            : crew.sample(members, env.random(), job.runtime(), count, _ -> true)) {
       env.monitor().count("stealing_claims_sent", 1);
       Wire.send(env, peer.peer(), StealingMessage.newBuilder().setClaim(claim));
     }

@@ -31,7 +31,7 @@ public record Crew(List<Long> starts, double fraction) {
   static final long TERM_MS = 24 * 3_600_000;
 
   /** A larger crew would spare few peers a job. */
-  private static final double MAX_FRACTION = 0.5;
+  static final double MAX_FRACTION = 0.5;
 
   public static Crew of(OwnerId researcher, long wallMs, double fraction) {
     if (fraction > MAX_FRACTION) {

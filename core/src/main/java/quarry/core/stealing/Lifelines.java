@@ -3,6 +3,7 @@ package quarry.core.stealing;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -31,12 +32,17 @@ final class Lifelines {
   /** On a small grid it is made again in the same spell too, before the quiet link is closed. */
   private static final long RENEW_MS = 40_000;
 
+  private static final long COLLEAGUE_MS = 60_000;
+
   private static final class Lifeline {
     final boolean near;
     long parkedMs = Long.MIN_VALUE;
 
     /** When it last answered or made an offer. */
     long heardMs = Long.MIN_VALUE;
+
+    /** When it last lent this peer a task, or had it check one. */
+    long workedWithMs = Long.MIN_VALUE;
 
     Lifeline(boolean near) {
       this.near = near;
@@ -86,6 +92,17 @@ final class Lifelines {
     while (lifelines.size() > capacity()) {
       lifelines.pollFirstEntry();
     }
+  }
+
+  /** Notes a peer that has tasks of a job whose files are here. */
+  void workedWith(PeerId peer) {
+    keep(peer);
+    Objects.requireNonNull(lifelines.get(peer)).workedWithMs = env.clock().nowMs();
+  }
+
+  boolean isColleague(PeerId peer) {
+    Lifeline lifeline = lifelines.get(peer);
+    return lifeline != null && lifeline.workedWithMs > env.clock().nowMs() - COLLEAGUE_MS;
   }
 
   /** Notes that the peer will make an offer when it has work. */

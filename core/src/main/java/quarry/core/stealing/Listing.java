@@ -35,6 +35,8 @@ final class Listing implements Uplink.Source {
     /** The least that its spare tasks need. */
     int memoryMib();
 
+    int sharePercent();
+
     /** The most that a task on its idle core can have. */
     int heapMib();
 
@@ -167,6 +169,11 @@ final class Listing implements Uplink.Source {
   @Override
   public int memoryMib() {
     return subject.memoryMib();
+  }
+
+  @Override
+  public int sharePercent() {
+    return subject.sharePercent();
   }
 
   @Override

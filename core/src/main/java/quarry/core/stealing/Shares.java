@@ -160,6 +160,11 @@ final class Shares {
     return believed(levels, told -> told.table().getLevel() / 100.0);
   }
 
+  /** The cores in use in the whole grid; negative if that is not known. */
+  double total() {
+    return believed(levels, told -> told.table().getTotal() / 100.0);
+  }
+
   boolean isRich(OwnerId researcher) {
     double level = level();
     return level > 0 && allCores(researcher) > RICH_ABOVE * level;

@@ -52,6 +52,7 @@ public final class Stealing implements Finder {
   private final Members members;
   private final Workload workload;
   private final Shares shares;
+  private final Crews crews;
   private final Thief thief;
   private final Lifelines lifelines;
   private final Pledges pledges;
@@ -78,12 +79,13 @@ public final class Stealing implements Finder {
     this.members = members;
     this.workload = workload;
     shares = new Shares(env.clock());
+    crews = new Crews(env, members, shares);
     lifelines = new Lifelines(env, members);
-    thief = new Thief(env, members, workload, lifelines);
+    thief = new Thief(env, members, workload, lifelines, crews);
     pledges = new Pledges(env, workload, thief);
     pledged = new PledgedCores(env);
-    calls = new Calls(env, members, lifelines, pledged, this::changed);
-    claims = new Claims(env, members, workload, shares, thief);
+    calls = new Calls(env, members, lifelines, crews, pledged, this::changed);
+    claims = new Claims(env, members, workload, shares, crews, thief);
     victim = new Victim(env, members, workload, shares);
     boards = new Boards(env, members);
   }
@@ -105,7 +107,9 @@ public final class Stealing implements Finder {
       return;
     }
     List<Surplus> surplus = pushToPledged();
-    shares.changed(workload.running(), surplus);
+    List<Demand> running = workload.running();
+    running.forEach(step -> crews.used(step.job()));
+    shares.changed(running, surplus);
     thief.seek();
     pledges.changed();
     victim.changed(surplus);
@@ -122,6 +126,7 @@ public final class Stealing implements Finder {
 
   @Override
   public void borrowed(Identity lender, Job job) {
+    crews.used(job);
     thief.borrowed(lender.peer());
     claims.borrowed(lender.peer(), job.owner());
     if (madeRoom) {
@@ -146,11 +151,15 @@ public final class Stealing implements Finder {
 
   @Override
   public Crew crewOf(Job job) {
-    return Crew.WHOLE_GRID;
+    return crews.of(job);
   }
 
   @Override
-  public void checksFor(PeerId host) {}
+  public void checksFor(PeerId host) {
+    if (crews.divideTheGrid()) {
+      lifelines.workedWith(host);
+    }
+  }
 
   @Override
   public boolean isRich(OwnerId researcher) {
@@ -349,7 +358,7 @@ public final class Stealing implements Finder {
   private final class Subject implements Listing.Subject {
     @Override
     public long idleSinceMs() {
-      return thief.idleSinceMs();
+      return thief.takesAnyJobFromMs();
     }
 
     @Override
@@ -370,6 +379,11 @@ public final class Stealing implements Finder {
     @Override
     public int memoryMib() {
       return victim.memoryMib();
+    }
+
+    @Override
+    public int sharePercent() {
+      return victim.sharePercent();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package quarry.core.stealing;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,12 @@ final class Thief {
 
   private static final int INTRODUCTION_BURST = 8;
 
+  /** For so long it asks only for the jobs that it has. The rest of two seconds is for any. */
+  private static final long LOADED_ONLY_MS = 500;
+
+  /** Boards know who is poorest, so for this long they alone find it a job that it lacks. */
+  private static final long BOARDS_FIRST_MS = 300;
+
   private static final long BACKUPS_AFTER_MS = 300;
 
   /** Speculative tasks count as backups, and must still reach an idle core within two seconds. */
@@ -62,6 +69,7 @@ final class Thief {
   private final Workload workload;
   private final Lifelines lifelines;
   private final Alarm alarm;
+  private final Crews crews;
 
   private final Map<PeerId, Pending> pending = new LinkedHashMap<>(4);
   private final Lru<PeerId, Pending> welcome = new Lru<>(Lifelines.SMALL_GRID);
@@ -70,13 +78,19 @@ final class Thief {
   private boolean pledged;
   private Room room;
   private long idleSinceMs = NEVER;
+
+  /** The only jobs that it asks for in the first part of this spell; none if any will do. */
+  private List<Long> onlyFor = List.of();
+
+  private long anyJobFromMs = NEVER;
   private long watchAtMs = Long.MIN_VALUE;
   private long introductionsPaidMs = Long.MIN_VALUE;
 
   /** The largest offer that it passed up while idle, as another answer was due. It goes next. */
   private @Nullable Passed passedUp;
 
-  Thief(Env env, Members members, Workload workload, Lifelines lifelines) {
+  Thief(Env env, Members members, Workload workload, Lifelines lifelines, Crews crews) {
+    this.crews = crews;
     this.lifelines = lifelines;
     this.env = env;
     this.members = members;
@@ -85,8 +99,9 @@ final class Thief {
     room = Room.of(Integer.MAX_VALUE);
   }
 
-  long idleSinceMs() {
-    return idleSinceMs;
+  /** {@link Long#MAX_VALUE} if no core is idle. */
+  long takesAnyJobFromMs() {
+    return anyJobFromMs;
   }
 
   /** As of the last {@link #seek}. */
@@ -120,11 +135,21 @@ final class Thief {
     }
     if (idleSlots() == 0) {
       endSpell();
+    } else if (idleSinceMs == NEVER) {
+      idleSinceMs = nowMs;
+      onlyFor = crews.preferredJobs();
+      anyJobFromMs = nowMs + (onlyFor.isEmpty() ? 0 : LOADED_ONLY_MS);
+    }
+    if (!onlyFor.isEmpty() && nowMs < anyJobFromMs) {
+      alarm.ringBy(anyJobFromMs);
     } else {
-      idleSinceMs = Math.min(idleSinceMs, nowMs);
+      onlyFor = List.of();
     }
     if (!hasUnclaimedSlot()) {
       return;
+    }
+    if (asksOnlyColleagues()) {
+      alarm.ringBy(anyJobFromMs + BOARDS_FIRST_MS);
     }
     Passed offer = passedUp;
     passedUp = null;
@@ -207,7 +232,7 @@ final class Thief {
 
   void borrowed(PeerId lender) {
     settle(lender, 1);
-    lifelines.keep(lender);
+    lifelines.workedWith(lender);
     endSpell();
   }
 
@@ -225,12 +250,20 @@ final class Thief {
   }
 
   private boolean isCovered(PeerId peer) {
-    return pending.containsKey(peer) || peer.equals(patron);
+    return pending.containsKey(peer)
+        || peer.equals(patron)
+        || (asksOnlyColleagues() && !lifelines.isColleague(peer));
+  }
+
+  private boolean asksOnlyColleagues() {
+    return anyJobFromMs > idleSinceMs && env.clock().nowMs() < anyJobFromMs + BOARDS_FIRST_MS;
   }
 
   private void endSpell() {
     passedUp = null;
     guesses = 0;
+    anyJobFromMs = NEVER;
+    onlyFor = List.of();
     idleSinceMs = NEVER;
     watchAtMs = Long.MIN_VALUE;
   }
@@ -266,7 +299,8 @@ final class Thief {
         Watch.newBuilder()
             .setBackups(takesBackups())
             .setHeapMib(room.heapMib())
-            .addAllFullFor(room.fullFor());
+            .addAllFullFor(room.fullFor())
+            .addAllOnlyFor(onlyFor);
     Wire.send(env, victim, StealingMessage.newBuilder().setWatch(watch));
   }
 
@@ -278,7 +312,8 @@ final class Thief {
             .setTasks(tasks)
             .setBackups(takesBackups())
             .setHeapMib(room.heapMib())
-            .addAllFullFor(room.fullFor()));
+            .addAllFullFor(room.fullFor())
+            .addAllOnlyFor(onlyFor));
   }
 
   private void ask(PeerId victim, Ask.Builder ask) {

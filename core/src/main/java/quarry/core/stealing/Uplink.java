@@ -43,6 +43,9 @@ final class Uplink {
     /** It has no use for a peer with less. */
     int memoryMib();
 
+    /** How well off the poorest researcher that it speaks for is, in percent of the level. */
+    int sharePercent();
+
     Usage usage();
 
     int periodMs();
@@ -182,6 +185,7 @@ final class Uplink {
             .setWanted(standing)
             .setOnlyBackups(sentOnlyBackups)
             .setMemoryMib(sentMemoryMib)
+            .setSharePercent(source.sharePercent())
             .setIdleVersion(sentVersion)
             .setPeriodMs(source.periodMs());
     if (from != null) {

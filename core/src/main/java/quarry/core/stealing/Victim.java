@@ -95,6 +95,21 @@ final class Victim {
     return least;
   }
 
+  /** The cores of the poorest researcher that it wants thieves for, in percent of the level. */
+  int sharePercent() {
+    double level = shares.level();
+    return level <= 0
+        ? 0
+        : (int)
+            (100
+                * surplus.stream()
+                    .filter(spare -> spare.tasks() > 0)
+                    .mapToDouble(spare -> shares.gridCores(spare.demand()))
+                    .min()
+                    .orElse(0)
+                / level);
+  }
+
   int thievesWaiting() {
     return parked.size() + open.size();
   }
@@ -128,7 +143,10 @@ final class Victim {
                 || (researcher != null
                     ? researcher.equals(demand.researcher())
                     : shares.gridCores(demand) < ask.getBelowCenticores() / 100.0);
-    Room room = new Room(ask.getHeapMib(), ask.getFullForList()).on(thief.peer(), members);
+    Room room =
+        new Room(ask.getHeapMib(), ask.getFullForList())
+            .onlyFor(ask.getOnlyForList())
+            .on(thief.peer(), members);
     int lent = 0;
     for (Room left = room; lent < ask.getTasks(); lent++) {
       // A backup is for a thief that gets nothing else.
@@ -153,7 +171,10 @@ final class Victim {
 
   void watched(Identity thief, Watch watch) {
     requested(thief.peer());
-    Room room = new Room(watch.getHeapMib(), watch.getFullForList()).on(thief.peer(), members);
+    Room room =
+        new Room(watch.getHeapMib(), watch.getFullForList())
+            .onlyFor(watch.getOnlyForList())
+            .on(thief.peer(), members);
     park(thief, room, 0);
     if (watch.getBackups()
         && !hasTasksFor(surplus, room)
