@@ -12,7 +12,7 @@ It then tried its suspicions in the simulator, and used small grids of real proc
 | [A large value was not shown beside seven bad disks](bugs/large-value-beside-bad-disks.md) | a sweep in the simulator | fixed |
 | A file of 3 GB in `seen/` made `result` hang, as an error killed the thread that was to answer. And the message for an unreadable file named no folder | real processes | fixed: a file that is larger than any record is replaced unread |
 | [A relapsing disk causes hand-overs without end on six members](bugs/relapsing-disk-hands-over.md) | a sweep in the simulator | open |
-| A split just after a conviction leaves a false certificate standing | a sweep in the simulator | open, see below |
+| A split just after a conviction leaves a false certificate standing | a sweep in the simulator | mended later, see below |
 | `leave` waits in silence, for over 100 s, if only the peer's syncs hang. It deletes nothing, and the peer stops once the disk is back | real processes | fixed: its answer is an empty file, and is no longer synced |
 
 The first two have one shape: a rule was checked where a value is made or stored, and not where it arrives from another peer.
@@ -28,7 +28,7 @@ Twenty simulated peers ran `OutbreakTest`'s job, with the false voters destroyed
 | the four other faulty machines split off for a minute | 2 of 3, at 0 and 1.5 s |
 
 In two of those three there was no outbreak at all, and in the other only four peers heard of it. The promise asks for a second answer "in time", and a split takes that away. Waiting for the absent would let any sleeper hold a job.
-`OutbreakTest.alsoIfTheOtherFaultyMachinesAreCutOffUntilTheEnd` is expected to fail.
+`OutbreakTest.alsoIfTheOtherFaultyMachinesAreCutOffUntilTheEnd` failed until [the roll call](quarantine.md).
 
 ## What held
 

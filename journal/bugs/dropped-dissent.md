@@ -1,4 +1,4 @@
-# A dissent was dropped when its task was no longer needed (partly open)
+# A dissent was dropped when its task was no longer needed
 
 **How it showed.** After other changes had shifted the simulator's draws, `OutbreakTest` gave a wrong value with tasks of 150 s, and nobody was convicted.
 
@@ -11,9 +11,9 @@ That dissent was the only sign of a bug that had already won elsewhere in the jo
 
 **Test.** `OutbreakTest.aDissentIsJudgedThoughItsTaskIsNoLongerNeeded`, of whose ten seeds four failed before.
 
-**Still open.** Nothing makes the job's end wait for that panel, since no lender above knows of it. With the bug showing at 93% of a job, the fix changed no outcome in 60 seeds with tasks of 2 s or 12 with tasks of 30 s.
+**The rest,** which [the keepers' quarantine](../quarantine.md) has since closed. Nothing made the job's end wait for that panel, since no lender above knows of it. With the bug showing at 93% of a job, the fix changed no outcome in 60 seeds with tasks of 2 s or 12 with tasks of 30 s.
 In 5 of 49 and 1 of 11 of those in which a false value was certified, nobody was convicted before the end. Some of these never compared the faulty run at all, and I did not count which.
-With tasks of 150 s, five times the stated limit, all of three seeds ended wrong. That row of the test had passed by its seed, and is now expected to fail.
+With tasks of 150 s, five times the stated limit, all of three seeds ended wrong. That row of the test had passed by its seed, and was marked as expected to fail.
 
 [The model](../bugs-in-large-jobs.md) takes every dispute to end in time. If a share q of them do not, its floor of 0.37% becomes 0.37% / (1 - q), which passes 0.5% at about a quarter.
 Only disputes in a job's last few task lengths are at risk, so this matters for short jobs. It is the gap that [notices to the keepers](job-ends-before-its-audit.md) closed for audits at f = 0.

@@ -50,6 +50,7 @@ public final class Certifier {
   final Decks decks;
   final Discords discords;
   final ItemTimes itemTimes;
+  final Dissents dissents;
   final LieProofs lies;
   final Scheduler scheduler;
   final Library library;
@@ -73,6 +74,11 @@ public final class Certifier {
     this.scrutiny = scrutiny;
     this.lies = lies;
     itemTimes = new ItemTimes(env.clock());
+    dissents =
+        new Dissents(
+            env,
+            standing.members(),
+            basis -> inquiries.values().stream().anyMatch(it -> it.asksAbout(basis)));
     decks = new Decks(env, standing.members());
     discords = new Discords(env, standing.members());
   }
@@ -145,6 +151,7 @@ public final class Certifier {
 
   /** Someone has been shunned, which may end a dispute. */
   public void doubt() {
+    dissents.dropSettled();
     List.copyOf(inquiries.values()).forEach(Inquiry::advance);
   }
 
@@ -174,6 +181,22 @@ public final class Certifier {
     } else {
       over.run();
     }
+  }
+
+  /**
+   * Notes a verified vote that differs from this peer's own, in case the keepers want it judged.
+   */
+  void differed(Job job, CheckItem item, Fact found, Vote own, Hash mask, Vote vote) {
+    LieProof votes =
+        LieProof.newBuilder()
+            .setBasis(Facts.basis(job, item))
+            .setTaskId(found.getTaskId())
+            .setAnswer(Facts.answer(found).bytes())
+            .addPanel(own)
+            .setLieMask(mask.bytes())
+            .setLie(vote)
+            .build();
+    dissents.add(job, votes, item, over -> dispute(job, item, found, mask, vote, true, over));
   }
 
   /**

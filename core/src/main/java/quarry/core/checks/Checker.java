@@ -577,6 +577,7 @@ public final class Checker {
       ArrayDeque<Vote> votes =
           new ArrayDeque<>(own.isEmpty() ? List.of() : Facts.sign(own, env.signer()));
       CheckMessage.Verdict.Builder verdict = CheckMessage.Verdict.newBuilder();
+      boolean hasDiffered = false;
       for (int i = 0; i < facts.size(); i++) {
         Evaluation evaluation = evaluations.get(i);
         verdict.setBytesFetched(verdict.getBytesFetched() + evaluation.bytesFetched);
@@ -596,6 +597,11 @@ public final class Checker {
               job, key.requester(), evaluation.item, both.addVotes(entry.getVote()).build());
         } else {
           entry.setDissent(fact);
+          Vote vote = request.getEntries(i).getVote();
+          if (!hasDiffered) {
+            hasDiffered = true;
+            certifier.differed(job, timed(evaluation), fact, entry.getVote(), mask, vote);
+          }
           // A lying host would never call a panel against itself, so its checker does, once a
           // batch.
           // A panel runs the item several times more, which a liar could ask of every peer.
@@ -605,7 +611,6 @@ public final class Checker {
                   || env.random().nextLong(1 + evaluation.cpuMicros) < CHEAP_MICROS)) {
             hasCalledPanel = true;
             Optional.ofNullable(key.auditor()).ifPresent(Auditor::dissented);
-            Vote vote = request.getEntries(i).getVote();
             certifier.dispute(
                 job, timed(evaluation), fact, mask, vote, false, () -> key.over(true));
           }

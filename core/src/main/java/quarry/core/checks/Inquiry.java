@@ -134,6 +134,10 @@ final class Inquiry {
     return !engaged.isEmpty();
   }
 
+  boolean asksAbout(Hash basis) {
+    return open().stream().anyMatch(question -> question.basis.equals(basis));
+  }
+
   boolean isStranded() {
     return env.clock().nowMs() - sinceMs > Timings.STRANDED_MS + 4 * micros / 1000;
   }
@@ -267,6 +271,10 @@ final class Inquiry {
         "a verdict is on something else");
     question.record(from, mask, entry.getVote());
     question.addAnswer(answer, fact);
+    if (!answer.equals(question.ownAnswer)) {
+      Vote own = question.ballotOf(env.self()).vote();
+      certifier.differed(job, question.item, question.own, own, mask, entry.getVote());
+    }
     if (!witnessed && question.item.getStepsCount() > 0) {
       certifier.payloads.heldBy(job, Facts.payloads(fact), from.peer());
     }
@@ -280,6 +288,7 @@ final class Inquiry {
       askAgainWithTheirDate();
       return;
     }
+
     long nowMs = env.clock().nowMs();
     List.copyOf(engaged.keySet()).stream()
         .filter(peer -> !certifier.standing.members().isAlive(peer))
@@ -485,6 +494,7 @@ final class Inquiry {
         deck.bench(peer);
       }
     });
+
     certifier.closed(this);
   }
 

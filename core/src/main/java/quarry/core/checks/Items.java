@@ -10,10 +10,11 @@ import quarry.core.kernel.Env;
 import quarry.model.Malformed;
 import quarry.wire.CheckItem;
 import quarry.wire.CheckMessage;
+import quarry.wire.LieProof;
 import quarry.wire.Payload;
 
 /** Reads the items that another peer asks about. */
-final class Items {
+public final class Items {
   private static final int SHUNNING_PER_AGE = 7;
 
   private Items() {}
@@ -27,6 +28,15 @@ final class Items {
     return item.getFactsList().stream()
         .map(fact -> Certified.verify(job, fact, signatures))
         .toList();
+  }
+
+  /** Throws {@link Malformed} unless the item is sound, and is the one that the lie was about. */
+  public static void verifyAgainst(Job job, LieProof proof, CheckItem item, Env env) {
+    Malformed.unless(
+        Facts.basis(job, item).equals(proof.getBasis())
+            && job.taskId(item.getTask()).bytes().equals(proof.getTaskId()),
+        "a specimen is not what its proof is about");
+    verify(job, item, env.trust().signatures());
   }
 
   /** Whether a lie in the request would be shunned for much less than the charter's time. */

@@ -147,7 +147,7 @@ public final class Question {
   void addAnswer(Hash answer, Fact fact) {
     answers.add(answer);
     if (!facts.containsKey(answer) && support(answer, _ -> true).size() > Math.max(1, collusion)) {
-      facts.put(answer, fact.toBuilder().clearVotes().clearSources().build());
+      facts.put(answer, fact.toBuilder().clearVotes().clearSources().clearVotersBelow().build());
     }
   }
 

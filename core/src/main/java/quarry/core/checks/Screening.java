@@ -1,18 +1,29 @@
 package quarry.core.checks;
 
+import com.google.protobuf.ByteString;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import quarry.core.cache.Lru;
 import quarry.core.checks.Specimens.Case;
 import quarry.core.facts.Facts;
+import quarry.core.identity.Identity;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
+import quarry.core.kernel.WorkMessages;
 import quarry.core.members.Bulletins;
 import quarry.model.Hash;
+import quarry.wire.CheckItem;
 import quarry.wire.Fact;
+import quarry.wire.LieProof;
 import quarry.wire.Specimen;
+import quarry.wire.SpecimenMessage;
 import quarry.wire.Vote;
 
 /**
@@ -44,15 +55,28 @@ public final class Screening {
     FAILED
   }
 
+  /**
+   * A lie that may be a shared bug.
+   *
+   * @param basis names its specimen
+   * @param foundMs when it was proven, in Unix time
+   * @param testMs how long a peer needs from then to have run the specimen
+   * @param longestMs a run that takes longer is of an item that a liar made up
+   */
+  public record Suspicion(Hash basis, long foundMs, long testMs, long longestMs) {}
+
   private record Tried(Result result, long atMs, long tookMs) {}
 
   private final Env env;
   private final Certifier certifier;
   private final Specimens specimens;
+  private final LargeItems largeItems;
   private final Runnable onOutbreak;
 
   /** By the item's basis. */
   private final Lru<Hash, Tried> tried = new Lru<>(REMEMBERED);
+
+  private final Map<Hash, Trial> running = new HashMap<>();
 
   /** The scopes of jobs with a trial or its panel under way. */
   private final Set<Hash> busy = new HashSet<>();
@@ -71,7 +95,9 @@ public final class Screening {
     this.onOutbreak = onOutbreak;
     env = certifier.env;
     paidMs = env.clock().nowMs();
+    largeItems = new LargeItems(env);
     specimens = new Specimens(env, bulletins, certifier.lies, this::heard);
+    certifier.dissents.silenceBy(this::hasOutbreak);
   }
 
   /** Spreads a lie that this peer has proven. */
@@ -79,7 +105,27 @@ public final class Screening {
     if (Facts.signerOf(specimen.getProof().getLie()).equals(env.self()) && !busy.isEmpty()) {
       outvoted.add(Facts.hash(specimen.getProof().getBasis()));
     }
-    specimens.publish(specimen);
+    specimens.publish(largeItems.fitted(specimen));
+  }
+
+  /** Takes the kinds that are not for keepers. */
+  public void receive(Identity from, SpecimenMessage message) {
+    switch (message.getKindCase()) {
+      case ROLL_CALL -> answerRollCall(from, message);
+      case PURSUE -> certifier.dissents.pursue(from, message);
+      default -> largeItems.receive(from, message);
+    }
+  }
+
+  private void answerRollCall(Identity from, SpecimenMessage message) {
+    Hash basis = Hash.from(message.getBasis());
+    Tried done = tried.get(basis);
+    Trial trial = running.get(basis);
+    if ((done != null && done.result() == Result.PASSED)
+        || (trial != null && trial.ranMs() > message.getRollCall().getLongestMs())) {
+      ByteString jobId = Hash.from(message.getRollCall().getJobId()).bytes();
+      WorkMessages.send(env, from.peer(), message.toBuilder().setPassed(jobId));
+    }
   }
 
   public boolean hasOutbreak(Job job) {
@@ -107,24 +153,60 @@ public final class Screening {
   }
 
   /**
-   * The Unix time by which a second machine would have shown that the job's latest lie is a shared
-   * bug. It is 0 if no lie is in doubt.
+   * The job's latest lie, unless it has had none lately, or is known to have an outbreak.
    *
    * @param longestStepMs of the job's steps, as far as they are known. A liar can make up a longer
    *     item
    */
-  public long quarantineEndMs(Job job, long longestStepMs) {
+  public Optional<Suspicion> suspicionIn(Job job, long longestStepMs) {
+    long mostMs = Math.max(certifier.itemTimes.longestMs(job), longestStepMs);
+    return latestIn(job)
+        .map(it ->
+            new Suspicion(
+                it.basis(),
+                it.foundMs(),
+                2 * Timings.BULLETIN_MS + RUNS_PER_QUARANTINE * lengthMs(it, mostMs),
+                2 * mostMs));
+  }
+
+  /**
+   * Runs an item on which two members differ, and calls a panel on the one who differs from this
+   * peer.
+   *
+   * @param votes verified to be on the item, with a panel of one
+   */
+  public void arbitrate(Job job, LieProof votes, CheckItem item, long longestStepMs) {
+    if (certifier.scheduler.slots().count() == 0 || !env.workers().canRun(job)) {
+      return;
+    }
+    Vote first = votes.getPanel(0);
+    Hash answer = Hash.from(votes.getAnswer());
+    Trial.Listener listener =
+        (fact, _) -> {
+          if (fact != null && Facts.answer(fact).equals(answer)) {
+            Hash mask = Hash.from(votes.getLieMask());
+            certifier.dispute(job, item, fact, mask, votes.getLie(), true, () -> {});
+          } else if (fact != null) {
+            Hash mask = Facts.mask(answer, Facts.signerOf(first).peer());
+            certifier.dispute(job, item, fact, mask, first, true, () -> {});
+          }
+        };
+    long maxMs = Timings.STEP_SLACK_MS + 4 * longestStepMs;
+    new Trial(certifier, job, votes, item, maxMs, maxMs, listener).start(first);
+  }
+
+  /** Declares an outbreak of the job's latest lie, on enough of the keepers' {@link Alarms}. */
+  public void raise(Job job, List<Vote> alarms) {
+    latestIn(job)
+        .ifPresent(it -> specimens.publish(it.specimen().toBuilder().addAllAlarms(alarms).build()));
+  }
+
+  private Optional<Case> latestIn(Job job) {
     return hasOutbreak(job)
-        ? 0
+        ? Optional.empty()
         : specimens.all().stream()
             .filter(it -> it.job().scope().equals(job.scope()))
-            .mapToLong(it ->
-                it.foundMs()
-                    + 2 * Timings.BULLETIN_MS
-                    + RUNS_PER_QUARANTINE
-                        * lengthMs(it, Math.max(certifier.itemTimes.longestMs(job), longestStepMs)))
-            .max()
-            .orElse(0);
+            .max(Comparator.comparingLong(Case::rank));
   }
 
   private void heard() {
@@ -191,17 +273,29 @@ public final class Screening {
     long claimedMs = lengthMs(given, maxMs);
     charge(claimedMs + (certifier.library.has(job) ? 0 : job.blobBytes() / BYTES_PER_MS));
     Vote rival = given.proof().getPanel(env.random().nextInt(given.proof().getPanelCount()));
-    Trial.Listener listener =
-        (fact, micros) -> {
-          charge(Math.max(0, micros / 1000 - claimedMs));
-          if (fact == null) {
-            record(given, isAwaited ? Result.PASSED : Result.SKIPPED, 0);
-          } else {
-            answered(given, rival, fact, 1 + micros / 1000);
-          }
-        };
     long dueMs = isAwaited ? maxMs : 2 * certifier.itemTimes.longestMs(job);
-    new Trial(certifier, given, dueMs, maxMs, listener).start(rival);
+    Runnable unanswered = () -> record(given, isAwaited ? Result.PASSED : Result.SKIPPED, 0);
+    Consumer<CheckItem> run =
+        item -> {
+          Trial.Listener listener =
+              (fact, micros) -> {
+                running.remove(given.basis());
+                charge(Math.max(0, micros / 1000 - claimedMs));
+                if (fact == null) {
+                  unanswered.run();
+                } else {
+                  answered(given, item, rival, fact, 1 + micros / 1000);
+                }
+              };
+          Trial trial = new Trial(certifier, job, given.proof(), item, dueMs, maxMs, listener);
+          running.put(given.basis(), trial);
+          trial.start(rival);
+        };
+    if (given.isLarge()) {
+      largeItems.fetch(given, run, unanswered);
+    } else {
+      run.accept(given.item());
+    }
   }
 
   private void charge(long ms) {
@@ -209,7 +303,7 @@ public final class Screening {
   }
 
   /** A peer that differs calls a fresh panel, or four plotters could convict the whole grid. */
-  private void answered(Case given, Vote rival, Fact fact, long tookMs) {
+  private void answered(Case given, CheckItem item, Vote rival, Fact fact, long tookMs) {
     Hash answer = Hash.from(given.proof().getAnswer());
     if (Facts.answer(fact).equals(answer)) {
       record(given, Result.PASSED, tookMs);
@@ -220,8 +314,7 @@ public final class Screening {
       specimens.publishOutbreak(given, Facts.answer(fact));
     }
     Hash mask = Facts.mask(answer, Facts.signerOf(rival).peer());
-    certifier.dispute(
-        given.job(), given.item(), fact, mask, rival, true, () -> judged(given, tookMs));
+    certifier.dispute(given.job(), item, fact, mask, rival, true, () -> judged(given, tookMs));
   }
 
   private void judged(Case given, long tookMs) {
@@ -257,9 +350,10 @@ public final class Screening {
   }
 
   private static long payloadBytes(Case given) {
-    return Items.payloads(given.item()).stream()
-        .distinct()
-        .mapToLong(it -> Math.clamp(it.getSize(), 0, Integer.MAX_VALUE))
-        .sum();
+    return Integer.toUnsignedLong(given.specimen().getItemBytes())
+        + Items.payloads(given.item()).stream()
+            .distinct()
+            .mapToLong(it -> Math.clamp(it.getSize(), 0, Integer.MAX_VALUE))
+            .sum();
   }
 }

@@ -59,7 +59,12 @@ final class Specimens {
     }
 
     boolean isOutbreak() {
-      return specimen.hasSecondVote();
+      return specimen.hasSecondVote() || specimen.getAlarmsCount() > 0;
+    }
+
+    /** Whether {@link #item} has only the item's time, and the rest must be fetched. */
+    boolean isLarge() {
+      return !specimen.getItemHolder().isEmpty();
     }
 
     boolean isAgainst(Identity who) {
@@ -90,10 +95,9 @@ final class Specimens {
   }
 
   void publish(Specimen specimen) {
+    // Only one that a liar has padded leaves no room for the votes that prove an outbreak.
     if (specimen.getSerializedSize() <= Bulletins.MAX_NEWS_BYTES) {
       bulletins.publish(TOPIC, specimen.toByteString());
-    } else {
-      env.monitor().event("checks_specimens_too_large", specimen.getSerializedSize() + " bytes");
     }
   }
 
@@ -104,6 +108,7 @@ final class Specimens {
     if (outbreakIn(given.job()) == null) {
       publish(
           given.specimen().toBuilder()
+              .setItemHolder(given.isLarge() ? env.self().peer().bytes() : ByteString.EMPTY)
               .setFalseAnswer(answer.bytes())
               .setSecondVote(Facts.sign(List.of(claim), env.signer()).getFirst())
               .build());
@@ -150,30 +155,41 @@ final class Specimens {
 
   private Case verify(Specimen specimen) {
     Job job = Job.verify(specimen.getSubmission(), env.trust().signatures());
-    CheckItem item = specimen.getItem();
     LieProof proof = specimen.getProof();
-    Malformed.unless(
-        Facts.basis(job, item).equals(proof.getBasis())
-            && job.taskId(item.getTask()).bytes().equals(proof.getTaskId()),
-        "a specimen is not what its proof is about");
-    Items.verify(job, item, env.trust().signatures());
+    if (specimen.getItemHolder().isEmpty()) {
+      Items.verifyAgainst(job, proof, specimen.getItem(), env);
+    } else {
+      verifyLarge(job, specimen);
+    }
     Conviction conviction = Conviction.verify(proof.toByteString(), env.trust());
     long wallMs = env.clock().wallMs();
     // Not from the lie: with long steps, its panel can take hours.
     long staleMs = conviction.foundMs() + Timings.SPECIMEN_MS;
+    long lapseMs = specimen.getAlarmsCount() > 0 ? Alarms.lapseMs(job) : staleMs;
     long untilMs =
         conviction.foundMs() > wallMs + MAX_CLOCK_ERROR_MS || !lies.isInForce(conviction)
             ? 0
-            : Math.min(conviction.untilMs(), specimen.hasSecondVote() ? Long.MAX_VALUE : staleMs);
+            : Math.min(conviction.untilMs(), specimen.hasSecondVote() ? Long.MAX_VALUE : lapseMs);
     Hash basis = Facts.hash(proof.getBasis());
     // Ties go by the item, or each further machine that is caught on it would spread it again.
     long rank = (conviction.rank(PERIOD_MS) & ~0xffffL) | (basis.a() & 0xffff);
     long foundMs = Math.min(conviction.foundMs(), wallMs);
     Case verified = new Case(job, specimen, basis, rank, foundMs, staleMs, untilMs);
-    if (verified.isOutbreak()) {
+    if (specimen.hasSecondVote()) {
       verifySecondVote(verified, conviction);
+    } else if (verified.isOutbreak()) {
+      Malformed.unless(
+          Alarms.areEnough(job, specimen.getAlarmsList(), env), "an alarm needs two members");
     }
     return verified;
+  }
+
+  private static void verifyLarge(Job job, Specimen specimen) {
+    Malformed.unless(
+        Facts.isOf(job, specimen.getProof().getBasis())
+            && specimen.getItem().getCpuMicros() >= 0
+            && specimen.getItemHolder().size() == Hash.BYTES,
+        "a specimen is of another job than its proof");
   }
 
   private void verifySecondVote(Case given, Conviction first) {

@@ -14,10 +14,11 @@ import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.wire.CheckItem;
 import quarry.wire.Fact;
+import quarry.wire.LieProof;
 import quarry.wire.Payload;
 import quarry.wire.Vote;
 
-/** This peer's run of one specimen. It always ends, whatever the item claims. */
+/** This peer's run of one specimen or disputed item. It always ends, whatever the item claims. */
 final class Trial implements Evaluation.Within {
   /** It may wait for its data and a core this many times as long as it may run. */
   private static final int PATIENCE = 8;
@@ -37,25 +38,37 @@ final class Trial implements Evaluation.Within {
   private final long dueMs;
   private final long maxMs;
   private final long startedMs;
+
+  /** On a core that was idle it gives way until then, above all to the convict's own tasks. */
+  private final long yieldsUntilMs;
+
   private final Listener listener;
   private Clock.Timer watch = () -> {};
   private boolean ended;
 
   /** After a run of {@code dueMs} it gets only idle cores, and after {@code maxMs} it ends. */
-  Trial(Certifier certifier, Specimens.Case given, long dueMs, long maxMs, Listener listener) {
+  Trial(
+      Certifier certifier,
+      Job job,
+      LieProof proof,
+      CheckItem item,
+      long dueMs,
+      long maxMs,
+      Listener listener) {
     this.dueMs = dueMs;
     this.maxMs = maxMs;
     this.listener = listener;
     env = certifier.env;
     scheduler = certifier.scheduler;
     library = certifier.library;
-    job = given.job();
+    this.job = job;
     startedMs = env.clock().nowMs();
-    CheckItem item = given.item();
+    yieldsUntilMs = startedMs + (dueMs < maxMs && scheduler.idleSlots() > 0 ? dueMs : 0);
+
     account = scheduler.open(job);
     CopyRoom room = CopyRoom.ofChecker(item.getSerializedSize());
     evaluation = new Evaluation(job, item, env.trust().signatures(), room, this);
-    for (Vote vote : given.proof().getPanelList()) {
+    for (Vote vote : proof.getPanelList()) {
       certifier.payloads.heldBy(job, Items.payloads(item), Facts.signerOf(vote).peer());
     }
   }
@@ -75,6 +88,11 @@ final class Trial implements Evaluation.Within {
         });
   }
 
+  long ranMs() {
+    Turn turn = evaluation.turn;
+    return evaluation.cpuMicros / 1000 + (turn == null ? 0 : turn.ranMs(env.clock().nowMs()));
+  }
+
   private void watch() {
     Turn turn = evaluation.turn;
     long nowMs = env.clock().nowMs();
@@ -87,10 +105,11 @@ final class Trial implements Evaluation.Within {
       found(evaluation, null);
     } else {
       long leftMs = dueMs - (evaluation.cpuMicros + micros) / 1000;
-      if (leftMs <= 0 && turn != null) {
-        scheduler.setSpare(turn, turn.isRunning());
+      boolean yields = leftMs <= 0 || nowMs < yieldsUntilMs;
+      if (turn != null) {
+        scheduler.setSpare(turn, yields && turn.isRunning());
       }
-      long delayMs = leftMs <= 0 ? Timings.TICK_MS : Math.clamp(leftMs, dueMs / 4, dueMs);
+      long delayMs = yields ? Timings.TICK_MS : Math.clamp(leftMs, dueMs / 4, dueMs);
       watch = env.clock().after(Math.min(delayMs, Timings.SPECIMEN_POLL_MS), this::watch);
     }
   }

@@ -44,6 +44,12 @@ public final class Certified implements Evidence.Sound {
         fact.toBuilder().setScreened(isScreened).setContested(isContested).build(), voters);
   }
 
+  /** That list is not signed. */
+  Certified withVotersBelow(List<Fact.Voter> below) {
+    return new Certified(
+        fact.toBuilder().clearVotersBelow().addAllVotersBelow(below).build(), voters);
+  }
+
   /** Sources are not signed, so they can be changed. */
   Certified withSources(List<Fact.Source> sources) {
     return new Certified(fact.toBuilder().clearSources().addAllSources(sources).build(), voters);

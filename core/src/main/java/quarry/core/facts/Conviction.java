@@ -3,6 +3,7 @@ package quarry.core.facts;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
+import java.util.stream.Stream;
 import quarry.core.identity.Identity;
 import quarry.core.identity.Person;
 import quarry.core.identity.Trust;
@@ -43,24 +44,16 @@ public record Conviction(
     LieProof proof = parse(encoded);
     Charter.Body charter = trust.charter().getBody();
     Hash taskId = Hash.from(proof.getTaskId());
-    Hash answer = Hash.from(proof.getAnswer());
-    ByteString basis = Facts.hash(proof.getBasis()).bytes();
-    Facts.Claim lie = new Facts.Claim(taskId, Hash.from(basis), Hash.from(proof.getLieMask()));
-    Identity liar = Facts.voter(lie, proof.getLie(), trust.signatures());
+    List<Identity> parties = parties(proof, trust);
+    Identity liar = parties.getFirst();
     Electorate electorate = Electorate.asOf(proof.getBasis().getCreatedMs());
-    List<Identity> panel =
-        Facts.voters(taskId, answer, proof.getPanelList(), trust.signatures()).stream()
-            .filter(electorate::admits)
-            .toList();
+    List<Identity> panel = parties.stream().skip(1).filter(electorate::admits).toList();
     int collusion = proof.getBasis().getCollusion();
     Job.checkCollusion(collusion);
     Malformed.unless(
-        isPanel(panel, collusion, trust)
-            && proof.getPanelList().stream().allMatch(vote -> vote.getBasis().equals(basis))
-            && !lie.mask().equals(Facts.mask(answer, liar.peer()))
-            && proof.getFoundMs() >= 0,
-        "a lie proof proves nothing");
-    Hash id = Hasher.of("lie 1").add(taskId).add(lie.mask()).hash();
+        isPanel(panel, collusion, trust) && proof.getFoundMs() >= 0, "a lie proof proves nothing");
+
+    Hash id = Hasher.of("lie 1").add(taskId).add(Hash.from(proof.getLieMask())).hash();
     // Anyone can change the day of the finding, but the votes cover the date of the question.
     long toldMs = Math.clamp(proof.getBasis().getDatedMs(), 0, proof.getFoundMs());
     long untilMs = proof.getBasis().hasRuntimeVersion() ? toldMs + charter.getShunMs() : 0;
@@ -106,7 +99,26 @@ public record Conviction(
         >= panelSize(collusion, trust);
   }
 
-  private static LieProof parse(ByteString encoded) {
+  /**
+   * The accused, and then those who found another answer on the same basis. Throws {@link
+   * Malformed} unless the votes show that.
+   */
+  public static List<Identity> parties(LieProof proof, Trust trust) {
+    Hash taskId = Hash.from(proof.getTaskId());
+    Hash answer = Hash.from(proof.getAnswer());
+    Hash basis = Facts.hash(proof.getBasis());
+    Facts.Claim lie = new Facts.Claim(taskId, basis, Hash.from(proof.getLieMask()));
+    Identity liar = Facts.voter(lie, proof.getLie(), trust.signatures());
+    Malformed.unless(
+        proof.getPanelList().stream().allMatch(vote -> vote.getBasis().equals(basis.bytes()))
+            && !lie.mask().equals(Facts.mask(answer, liar.peer())),
+        "a lie proof proves nothing");
+    List<Identity> panel = Facts.voters(taskId, answer, proof.getPanelList(), trust.signatures());
+    return Stream.concat(Stream.of(liar), panel.stream()).toList();
+  }
+
+  /** Verifies nothing but its size. */
+  public static LieProof parse(ByteString encoded) {
     Malformed.unless(encoded.size() <= MAX_BYTES, "a lie proof is padded");
     try {
       return Incoming.parse(LieProof.parser(), encoded);

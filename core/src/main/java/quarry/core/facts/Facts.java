@@ -111,6 +111,15 @@ public final class Facts {
         .build();
   }
 
+  /** Whether the basis names the job's researcher, its terms and the moment of its making. */
+  public static boolean isOf(Job job, Basis basis) {
+    return basis(job, CheckItem.getDefaultInstance()).toBuilder()
+        .setDatedMs(basis.getDatedMs())
+        .setItemHash(basis.getItemHash())
+        .build()
+        .equals(basis);
+  }
+
   /** How a vote names its basis. */
   public static Hash hash(Basis basis) {
     return Hasher.of("basis 3").add(basis).hash();

@@ -36,6 +36,7 @@ public final class Provenance {
   public Certified stamp(Job job, Certified fact, Collection<Certified> builtOn) {
     return fact.withSources(
             Sources.above(job, builtOn, lies.caught(), it -> lies.shuns(it, job.researcher())))
+        .withVotersBelow(Voters.of(job, builtOn.stream().map(Certified::fact).toList()))
         .marked(
             hasOutbreak.test(job) && builtOn.stream().allMatch(it -> it.fact().getScreened()),
             fact.fact().getContested()

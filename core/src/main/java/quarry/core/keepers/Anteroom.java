@@ -30,6 +30,8 @@ final class Anteroom {
   /** Long enough for a peer that is back in the grid to pull the bulletins that it has missed. */
   private static final long NEWS_MS = 8_000;
 
+  private static final long QUARANTINE_POLL_MS = 100;
+
   /** Takes a valid motion, and whether this keeper may vote for it as far as its outcome goes. */
   interface Admission {
     void admit(int seat, Proposal proposal, boolean stored);
@@ -47,6 +49,8 @@ final class Anteroom {
   private final BitSet holders = new BitSet();
 
   /** By their senders' seats: outcomes whose value is here, and not yet with a quorum. */
+  private final Map<Integer, Proposal> quarantined = new TreeMap<>();
+
   private final Map<Integer, Proposal> waiting = new TreeMap<>();
 
   /** By their senders' seats: stale outcomes that wait until {@link #hasNewsAtMs}. */
@@ -177,6 +181,14 @@ final class Anteroom {
   /** A keeper that slept through a conviction may bring an outcome that others know to be void. */
   private void admitStored(int seat, Proposal proposal) {
     Motion motion = proposal.getMotion();
+    if (motion.hasOutcome() && context.roots().isInQuarantine(chain.id())) {
+      Motions.requireEnding(chain, proposal);
+      if (quarantined.isEmpty()) {
+        context.env().clock().after(QUARANTINE_POLL_MS, this::admitQuarantined);
+      }
+      quarantined.put(seat, proposal);
+      return;
+    }
     boolean isDiscredited =
         motion.hasOutcome() && context.roots().isDiscredited(chain.job(), motion.getOutcome());
     admission.admit(seat, proposal, !isDiscredited && !waitsForNews(seat, proposal));
@@ -197,6 +209,17 @@ final class Anteroom {
     }
     stale.put(seat, proposal);
     return true;
+  }
+
+  /** Their proposers may have missed a dispute that this keeper is still waiting for. */
+  private void admitQuarantined() {
+    Map<Integer, Proposal> due = new TreeMap<>(quarantined);
+    quarantined.clear();
+    due.forEach((seat, proposal) -> {
+      if (!closed) {
+        admitStored(seat, proposal);
+      }
+    });
   }
 
   private void admitStale() {

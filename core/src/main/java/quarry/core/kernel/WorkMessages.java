@@ -7,6 +7,7 @@ import quarry.wire.Discord;
 import quarry.wire.HomeMessage;
 import quarry.wire.LoanMessage;
 import quarry.wire.Message;
+import quarry.wire.SpecimenMessage;
 import quarry.wire.WorkMessage;
 
 /** Wraps and sends the work core's messages. */
@@ -31,6 +32,10 @@ public final class WorkMessages {
 
   public static void send(Env env, PeerId to, AuditNotice.Builder message) {
     send(env, to, WorkMessage.newBuilder().setAuditNotice(message));
+  }
+
+  public static void send(Env env, PeerId to, SpecimenMessage.Builder message) {
+    send(env, to, WorkMessage.newBuilder().setSpecimen(message));
   }
 
   private static void send(Env env, PeerId to, WorkMessage.Builder message) {

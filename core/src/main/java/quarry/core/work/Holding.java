@@ -42,7 +42,6 @@ final class Holding {
   final Claims claims;
   final Depositor depositor;
   final Delivery delivery;
-  private final Quarantine quarantine;
   private final Standstill standstill;
   private final Holdings holdings;
   private final Env env;
@@ -70,7 +69,6 @@ final class Holding {
     root = share.graph.hold(task, oneStep, this::changed);
     depositor = new Depositor(share, root, inheritedMs);
     delivery = new Delivery(share, root, this::sendAgain);
-    quarantine = new Quarantine(env.clock(), this::quarantineEndMs, this::sendAgain);
     standstill = new Standstill(share.placement, root);
   }
 
@@ -319,12 +317,9 @@ final class Holding {
     Outcome outcome = node().outcome();
     Evidence.Sound sound = node().sound();
     var result = LoanMessage.Result.newBuilder();
-    if (sound instanceof Certified fact && (sound.fact().hasOutcome() || root.isOneStep())) {
-      return delivery.isHeldUp() || (isJobRoot() && quarantine.holds(fact))
-          ? null
-          : result.setCertified(sound.fact());
+    if (sound instanceof Certified && (sound.fact().hasOutcome() || root.isOneStep())) {
+      return delivery.isHeldUp() ? null : result.setCertified(sound.fact());
     }
-    quarantine.reset();
     if (sound != null && sound.fact().hasGraph() && root.isOneStep()) {
       return result
           .setHint(sound.fact())
@@ -335,11 +330,6 @@ final class Holding {
     return outcome == null || isJobRoot()
         ? null
         : result.setHint(Fact.newBuilder().setOutcome(outcome)).setChecking(node().isWanted());
-  }
-
-  private long quarantineEndMs() {
-    long longestStepMs = Math.clamp(progress().getLongestStepMicros() / 1000, 0, depositor.ageMs());
-    return share.screening.quarantineEndMs(share.job, longestStepMs);
   }
 
   private void sendResult(Claims.Claim claim) {
@@ -357,10 +347,6 @@ final class Holding {
 
   private Progress.Builder progress() {
     Progress.Builder progress = Reports.of(share.placement, root).setElapsedMs(depositor.ageMs());
-    if (quarantine.isOn()) {
-      return progress.setStall(
-          "a wrong answer was caught, and its result waits while peers test for a shared bug");
-    }
     return progress.getMsSinceProgress() < Timings.TICK_MS
         ? progress.clearStall()
         : progress.setStall(share.stall(progress.getStall()));

@@ -9,6 +9,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.checks.DiscordTally;
+import quarry.core.checks.Screening;
 import quarry.core.cores.Account;
 import quarry.core.cores.Slots;
 import quarry.core.facts.Certified;
@@ -34,7 +35,6 @@ import quarry.core.placement.Retries;
 import quarry.core.placement.Site;
 import quarry.core.placement.Stalls;
 import quarry.model.Hash;
-import quarry.wire.AuditNotice;
 import quarry.wire.Discord;
 import quarry.wire.Fact;
 import quarry.wire.LoanMessage;
@@ -50,6 +50,7 @@ final class KeptRoot implements Lent, Offering {
   private static final int PART_LEVELS = 2;
   private static final int WATCHFUL_KEEPERS = 2;
 
+  final Quarantine quarantine;
   private final Site.Services services;
   private final Env env;
   private final Account account;
@@ -59,7 +60,6 @@ final class KeptRoot implements Lent, Offering {
   private final RootHolders holders;
   private final Retries retries = new Retries();
   private final DiscordTally discords;
-  private final OpenAudits audits;
   private final RootStatus status;
   private final RecentPace recentPace = new RecentPace();
   private final Hash rootId;
@@ -87,6 +87,7 @@ final class KeptRoot implements Lent, Offering {
   KeptRoot(
       Site.Services services,
       Provenance provenance,
+      Screening screening,
       BooleanSupplier isAccepting,
       Arrivals arrivals,
       Job job) {
@@ -97,7 +98,7 @@ final class KeptRoot implements Lent, Offering {
     env = services.env();
     account = services.scheduler().open(job);
     discords = new DiscordTally(env, services.standing().members(), job);
-    audits = new OpenAudits(env.clock(), this::audited);
+    quarantine = new Quarantine(env, job, screening, () -> committee, this::released);
     rootId = job.rootId();
     status = new RootStatus(env.clock());
     lending = services.lender().lending(this);
@@ -125,6 +126,7 @@ final class KeptRoot implements Lent, Offering {
 
   void close() {
     closed = true;
+    quarantine.close();
     lending.close(false);
     services.scheduler().close(account);
     if (payloads != null) {
@@ -201,12 +203,6 @@ final class KeptRoot implements Lent, Offering {
     Certified failure = discords.hear(discord, committee);
     if (failure != null && payloads == null) {
       end(failure, env.self().peer());
-    }
-  }
-
-  void hear(Identity witness, AuditNotice notice) {
-    if (job().collusion() == 0 && job().reliesOn(witness, env.trust())) {
-      audits.hear(witness.peer(), notice);
     }
   }
 
@@ -343,9 +339,7 @@ final class KeptRoot implements Lent, Offering {
     List<Payload> named = fact.fact().getOutcome().getPayloadsList();
     fact.voters().forEach(voter -> services.payloads().heldBy(job(), named, voter.peer()));
     services.payloads().heard(job(), named, loan.holder(), result.getStockList());
-    if (job().collusion() == 0) {
-      audits.hold(env.clock().nowMs() - lending.sinceMs(), pace(0).stepMs());
-    }
+    quarantine.hold(fact.fact(), last);
     end(fact, loan.holder());
     return true;
   }
@@ -419,8 +413,8 @@ final class KeptRoot implements Lent, Offering {
     }
   }
 
-  /** An audit that the outcome has waited for may have convicted a member that it rests on. */
-  private void audited() {
+  /** What the outcome has waited for may have discredited it. */
+  private void released() {
     if (closed || outcome == null) {
       return;
     } else if (roomless.isEmpty() && provenance.isDiscredited(job(), outcome)) {
@@ -449,7 +443,7 @@ final class KeptRoot implements Lent, Offering {
   /** Later, since the keeper may well drop the job in answer. */
   private void tellKeeper() {
     Fact known = outcome;
-    if (known != null && !audits.isHolding()) {
+    if (known != null && !quarantine.isHolding()) {
       env.clock()
           .after(
               0,
@@ -519,8 +513,8 @@ final class KeptRoot implements Lent, Offering {
     if (!roomless.isEmpty()) {
       return "it has its result, and the keeper that says so has no room on its disk for %d MB of it"
           .formatted(Stalls.megabytes(roomless));
-    } else if (outcome != null && audits.isHolding()) {
-      return "it has its result, which waits for an audit that is still under way";
+    } else if (outcome != null && quarantine.isHolding()) {
+      return quarantine.reason();
     } else if (outcome != null) {
       return "it has its result, and its keepers have yet to agree on its end";
     } else if (payloads != null) {

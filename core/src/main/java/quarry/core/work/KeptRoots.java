@@ -72,6 +72,12 @@ final class KeptRoots implements Roots {
   }
 
   @Override
+  public boolean isInQuarantine(Hash jobId) {
+    KeptRoot root = roots.get(jobId);
+    return root != null && root.quarantine.isHolding();
+  }
+
+  @Override
   public boolean isDiscredited(Job job, Fact outcome) {
     // A job that does not repeat convicts the very members who sign that it does not.
     return !DiscordTally.isVerdict(job, outcome) && provenance.isDiscredited(job, outcome);

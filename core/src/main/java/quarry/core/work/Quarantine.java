@@ -1,62 +1,266 @@
 package quarry.core.work;
 
-import java.util.function.LongSupplier;
-import quarry.core.facts.Certified;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import quarry.core.cache.Lru;
+import quarry.core.checks.Alarms;
+import quarry.core.checks.Screening;
+import quarry.core.checks.Screening.Suspicion;
+import quarry.core.facts.Voters;
+import quarry.core.identity.Identity;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
 import quarry.core.kernel.Clock;
+import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
+import quarry.core.kernel.WorkMessages;
+import quarry.model.Hash;
+import quarry.wire.AuditNotice;
+import quarry.wire.Fact;
+import quarry.wire.Progress;
+import quarry.wire.SpecimenMessage;
+import quarry.wire.Vote;
 
 /**
- * Keeps a job's certified outcome from its keepers while other peers try the item on which a liar
- * was just caught. They may show a shared bug, and an end cannot be taken back. Lies that come
- * after the certificate do not count, so liars cannot take turns at holding the job.
+ * Holds back a job's certified outcome at one keeper while it may yet turn out to be false, since
+ * an end cannot be taken back. It waits first for the audits and disputes that it was told of. If a
+ * lie has been proven, it then waits until every certificate below the outcome has a voter who has
+ * passed the specimen. Each wait has an end that no message moves. See journal/quarantine.md.
  */
 final class Quarantine {
+  private static final int MAX_LEASES = 256;
+  private static final long LEASE_MS = Timings.STILL_WANTED_MS + Timings.CHECK_SLACK_MS;
+
+  /** An audit or a panel waits for cores and runs, and so do those whom a second dissent calls. */
+  private static final int MAX_STEPS = 8;
+
+  private static final long SLACK_MS = 4 * Timings.STEP_SLACK_MS;
+
+  /** A wait of one part in so many of a job's age is not felt. */
+  private static final int AGE_PER_GRACE = 100;
+
+  private static final long MAX_GRACE_MS = 600_000;
+
+  /** Absent voters get one part in so many of the time that doing without them would take. */
+  private static final int AGE_PER_ROLL_CALL = 4;
+
+  private static final int CALLS_PER_TEST = 8;
+
+  /** With 2% of liars, each caught once a week, redoing such jobs takes under 0.1% of the grid. */
+  private static final Duration MAX_REDONE_CPU = Duration.ofHours(10);
+
+  /** An outcome, with the age, the longest step and the CPU time of its job. */
+  private record Held(Fact outcome, long ageMs, long stepMs, long cpuMicros) {
+    /** A job may have been waiting for most of its age. */
+    long rollCallMs() {
+      return Math.min(ageMs, cpuMicros / 1000) / AGE_PER_ROLL_CALL;
+    }
+  }
+
   private sealed interface State {}
 
-  private record Uncertified() implements State {}
+  private record Free() implements State {}
 
-  /** Word of a lie below the outcome may be slower than the outcome. */
-  private record Listening(long untilMs) implements State {}
+  private record Disputed(Held held, long leastUntilMs, long mostUntilMs) implements State {}
 
-  private record Waiting(long untilMs) implements State {}
+  /** With no {@code untested} voters to call, it only waits for someone to prove an outbreak. */
+  private record RollCall(Held held, List<Fact.Voter> untested, long untilMs) implements State {}
 
-  private final Clock clock;
-  private final LongSupplier endWallMs;
+  private record Alarmed(Held held, long untilMs) implements State {}
+
+  private record Audit(PeerId sender, long number) {}
+
+  private final Env env;
+  private final Job job;
+  private final Screening screening;
+  private final Supplier<List<PeerId>> keepers;
   private final Runnable over;
-  private State state = new Uncertified();
+  private final Lru<Audit, Long> leasedUntilMs = new Lru<>(MAX_LEASES);
+  private final Map<PeerId, Vote> alarms = new LinkedHashMap<>();
+  private final OpenDisputes disputes;
+  private State state = new Free();
+  private Clock.Timer timer = () -> {};
 
-  /** {@code over} runs when the outcome may be free to go. */
-  Quarantine(Clock clock, LongSupplier endWallMs, Runnable over) {
-    this.clock = clock;
-    this.endWallMs = endWallMs;
+  /** {@code over} runs when a hold ends, and never from within {@link #hold}. */
+  Quarantine(Env env, Job job, Screening screening, Supplier<List<PeerId>> keepers, Runnable over) {
+    this.env = env;
+    this.job = job;
+    this.screening = screening;
+    this.keepers = keepers;
     this.over = over;
+    disputes = new OpenDisputes(env, job);
   }
 
-  boolean holds(Certified outcome) {
-    long nowMs = clock.nowMs();
-    if (state instanceof Uncertified) {
-      state = new Listening(after(outcome.fact().getContested() ? Timings.BULLETIN_MS : 0));
+  /** The outcome has come, with its holder's last report. */
+  void hold(Fact outcome, Progress report) {
+    // By the job's date, on which all keepers agree, however long each has had its seat.
+    long ageMs = Math.max(0, env.clock().wallMs() - job.body().getCreatedMs());
+    long stepMs = Math.clamp(report.getLongestStepMicros() / 1000, 0, ageMs);
+    // Word of a lie below the outcome, or of an audit, may be slower than the outcome.
+    long auditMs = job.collusion() == 0 ? Math.min(ageMs / AGE_PER_GRACE, Timings.BULLETIN_MS) : 0;
+    long graceMs = outcome.getContested() ? Timings.BULLETIN_MS : auditMs;
+    long nowMs = env.clock().nowMs();
+    Held held = new Held(outcome, ageMs, stepMs, Math.max(0, report.getCpuMicros()));
+    state = new Disputed(held, nowMs + graceMs, nowMs + SLACK_MS + MAX_STEPS * stepMs);
+    reviewAfter(graceMs);
+  }
+
+  boolean isHolding() {
+    return !(state instanceof Free);
+  }
+
+  /** Why it is holding. */
+  String reason() {
+    return state instanceof Disputed
+        ? "it has its result, which waits for an audit or a dispute that is still under way"
+        : "a wrong answer was caught, and its result waits while peers test for a shared bug";
+  }
+
+  void close() {
+    timer.cancel();
+  }
+
+  void hear(Identity from, AuditNotice notice) {
+    Audit audit = new Audit(from.peer(), notice.getAudit());
+    if (!notice.getPassed() && job.reliesOn(from, env.trust()) && job.collusion() == 0) {
+      leasedUntilMs.put(audit, env.clock().nowMs() + LEASE_MS);
+    } else if (notice.getPassed()
+        && leasedUntilMs.remove(audit) != null
+        && state instanceof Disputed) {
+      review();
     }
-    if (state instanceof Listening(long untilMs) && untilMs <= nowMs) {
-      state = new Waiting(after(Math.max(0, endWallMs.getAsLong() - clock.wallMs())));
+  }
+
+  /** The job whose keepers the message is for, or null if it is for any peer. */
+  static @Nullable ByteString jobOf(SpecimenMessage message) {
+    return switch (message.getKindCase()) {
+      case DISPUTE -> message.getDispute().getJobId();
+      case DROPPED -> message.getDropped();
+      case PASSED -> message.getPassed();
+      case ALARM -> message.getAlarm().getJobId();
+      default -> null;
+    };
+  }
+
+  void hear(Identity from, SpecimenMessage message) {
+    switch (message.getKindCase()) {
+      case DISPUTE -> disputes.hear(from, message.getDispute());
+      case DROPPED -> disputes.dropped(from.peer(), Hash.from(message.getBasis()));
+      case PASSED -> passed(from.peer());
+      default -> alarmed(from.peer(), message.getAlarm().getVote());
     }
-    return isOn();
   }
 
-  boolean isOn() {
-    return state instanceof Listening
-        || (state instanceof Waiting(long untilMs) && untilMs > clock.nowMs());
-  }
-
-  /** The outcome has been retracted, and the next one starts afresh. */
-  void reset() {
-    state = new Uncertified();
-  }
-
-  private long after(long delayMs) {
-    if (delayMs > 0) {
-      clock.after(delayMs, over);
+  private void passed(PeerId machine) {
+    if (state instanceof RollCall(Held held, List<Fact.Voter> untested, _)
+        && untested.removeIf(it -> it.getMachine().equals(machine.bytes()))
+        && !Voters.mayBeAlone(job, held.outcome(), untested)) {
+      release();
     }
-    return clock.nowMs() + delayMs;
+  }
+
+  private void alarmed(PeerId keeper, Vote vote) {
+    if (keepers.get().contains(keeper) && !alarms.containsKey(keeper)) {
+      List<Vote> votes = new ArrayList<>(alarms.values());
+      votes.add(vote);
+      if (Alarms.areEnough(job, votes, env)) {
+        screening.raise(job, votes);
+      } else {
+        alarms.put(keeper, vote);
+      }
+    }
+  }
+
+  private void review() {
+    switch (state) {
+      case Free _ -> {}
+      case Disputed disputed -> awaitDisputes(disputed);
+      case RollCall call -> callRoll(call);
+      case Alarmed alarmed -> soundAlarm(alarmed);
+    }
+  }
+
+  private void awaitDisputes(Disputed disputed) {
+    Held held = disputed.held();
+    long nowMs = env.clock().nowMs();
+    Optional<Suspicion> lie = screening.suspicionIn(job, held.stepMs());
+    long untilMs = leasedUntilMs.values().stream().reduce(disputed.leastUntilMs(), Math::max);
+    if (disputes.pursue((votes, item) -> screening.arbitrate(job, votes, item, held.stepMs()))) {
+      untilMs = Long.MAX_VALUE;
+    } else if (lie.isEmpty()) {
+      // The specimen may be slower than the proof that has closed a dispute.
+      untilMs = Math.max(untilMs, disputes.settledMs() + Timings.BULLETIN_MS);
+    }
+    long leftMs = Math.min(untilMs, disputed.mostUntilMs()) - nowMs;
+    if (leftMs > 0) {
+      reviewAfter(Math.min(leftMs, Timings.TICK_MS));
+    } else {
+      lie.ifPresentOrElse(it -> beginRollCall(held, it), this::release);
+    }
+  }
+
+  private void beginRollCall(Held held, Suspicion lie) {
+    List<Fact.Voter> voters = Voters.of(job, List.of(held.outcome()));
+    long graceMs = Math.min(held.ageMs() / AGE_PER_GRACE, MAX_GRACE_MS);
+    long waitMs =
+        voters.isEmpty()
+            ? lie.foundMs() - env.clock().wallMs() + lie.testMs() + graceMs
+            : 2 * lie.testMs() + (mayRedo(held) ? held.rollCallMs() : graceMs);
+    state = new RollCall(held, new ArrayList<>(voters), env.clock().nowMs() + waitMs);
+    review();
+  }
+
+  private void callRoll(RollCall call) {
+    Held held = call.held();
+    Suspicion lie = screening.suspicionIn(job, held.stepMs()).orElse(null);
+    long leftMs = call.untilMs() - env.clock().nowMs();
+    if (lie != null && leftMs > 0) {
+      var message = SpecimenMessage.newBuilder().setBasis(lie.basis().bytes());
+      message.getRollCallBuilder().setJobId(job.id().bytes()).setLongestMs(lie.longestMs());
+      call.untested().forEach(it -> WorkMessages.send(env, PeerId.from(it.getMachine()), message));
+      reviewAfter(Math.min(leftMs, Math.max(Timings.TICK_MS, lie.testMs() / CALLS_PER_TEST)));
+    } else if (lie != null && !call.untested().isEmpty() && mayRedo(held)) {
+      env.monitor().event("checks_alarms", "job " + job.id());
+      // The other keepers got the outcome a little sooner or later.
+      long waitMs = lie.testMs() + held.rollCallMs();
+      state = new Alarmed(held, env.clock().nowMs() + waitMs);
+      review();
+    } else {
+      release();
+    }
+  }
+
+  private void soundAlarm(Alarmed alarmed) {
+    if (env.clock().nowMs() >= alarmed.untilMs() || screening.hasOutbreak(job)) {
+      release();
+      return;
+    }
+    var message = SpecimenMessage.newBuilder();
+    message.getAlarmBuilder().setJobId(job.id().bytes()).setVote(Alarms.sign(job, env));
+    keepers.get().forEach(keeper -> WorkMessages.send(env, keeper, message));
+    reviewAfter(Timings.TICK_MS);
+  }
+
+  private boolean mayRedo(Held held) {
+    return held.cpuMicros() / 1000 <= MAX_REDONE_CPU.toMillis()
+        && env.clock().wallMs() + 2 * held.ageMs() < Alarms.lapseMs(job);
+  }
+
+  private void release() {
+    timer.cancel();
+    state = new Free();
+    over.run();
+  }
+
+  private void reviewAfter(long delayMs) {
+    timer.cancel();
+    timer = env.clock().after(delayMs, this::review);
   }
 }

@@ -26,4 +26,9 @@ public interface Roots {
 
   /** Whether a verified outcome may rest on convicted members alone, and should be made again. */
   boolean isDiscredited(Job job, Fact outcome);
+
+  /** Whether this keeper has the job's outcome, and still waits to see if it is discredited. */
+  default boolean isInQuarantine(Hash jobId) {
+    return false;
+  }
 }

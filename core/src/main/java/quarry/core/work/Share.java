@@ -31,7 +31,6 @@ final class Share {
   final Placement placement;
   final Batcher batcher;
   final Wants wants;
-  final Screening screening;
   final Map<Hash, Holding> holdings = new LinkedHashMap<>();
   private final Certifier certifier;
 
@@ -48,7 +47,6 @@ final class Share {
       Job job) {
     this.job = job;
     this.certifier = certifier;
-    this.screening = screening;
     Env env = services.env();
     site =
         new Site(

@@ -1,5 +1,6 @@
 package quarry.core.work;
 
+import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,7 @@ import quarry.model.Hash;
 import quarry.wire.CheckMessage;
 import quarry.wire.HomeMessage;
 import quarry.wire.LoanMessage;
+import quarry.wire.SpecimenMessage;
 import quarry.wire.WorkMessage;
 
 /**
@@ -57,6 +59,7 @@ public final class Work {
   private final Certifier certifier;
   private final Checker checker;
   private final Witness witness;
+  private final Screening screening;
   private final Lender lender;
   private final Home home;
   private final Readings readings;
@@ -96,7 +99,7 @@ public final class Work {
             new Salvage(env, members)::offer,
             this::stopIfEnded);
     witness = new Witness(env, members, library, checker);
-    Screening screening = new Screening(bulletins, certifier, this::doubt);
+    screening = new Screening(bulletins, certifier, this::doubt);
     provenance.screenBy(screening::hasOutbreak);
     if (defences.specimens()) {
       certifier.onProof(screening::publish);
@@ -121,7 +124,8 @@ public final class Work {
     Arrivals arrivals = new Arrivals(env.clock(), members);
     roots =
         new KeptRoots(
-            job -> new KeptRoot(services, provenance, holdings::isAccepting, arrivals, job),
+            job ->
+                new KeptRoot(services, provenance, screening, holdings::isAccepting, arrivals, job),
             provenance,
             this::wake);
     offers = new Offers(services, holdings, roots, certifier, library, this::wake);
@@ -180,7 +184,8 @@ public final class Work {
                 .ifPresent(root -> root.hear(message.getDiscord()));
         case AUDIT_NOTICE ->
             Optional.ofNullable(roots.of(Hash.from(message.getAuditNotice().getJobId())))
-                .ifPresent(root -> root.hear(from, message.getAuditNotice()));
+                .ifPresent(root -> root.quarantine.hear(from, message.getAuditNotice()));
+        case SPECIMEN -> receive(from, message.getSpecimen());
         case KIND_NOT_SET -> ignoreUnknown();
       }
     } finally {
@@ -239,6 +244,16 @@ public final class Work {
         finder().checksFor(from.peer());
       }
       default -> checker.receive(from, message);
+    }
+  }
+
+  private void receive(Identity from, SpecimenMessage message) {
+    ByteString keptJob = Quarantine.jobOf(message);
+    if (keptJob == null) {
+      screening.receive(from, message);
+    } else {
+      Optional.ofNullable(roots.of(Hash.from(keptJob)))
+          .ifPresent(root -> root.quarantine.hear(from, message));
     }
   }
 

@@ -72,8 +72,9 @@ class SignedBodiesTest {
             CheckItem.Step: 1 2 3
             CheckItem.Witness: 1 2 3
             Credential: 1 2 3
-            Fact: 1 2 3 4 6 7 8
+            Fact: 1 2 3 4 6 7 8 9
             Fact.Source: 1 2
+            Fact.Voter: 1 2
             Failure: 1 2 3 4
             Graph: 1
             JobCard.Body: 1 2 3 4 100

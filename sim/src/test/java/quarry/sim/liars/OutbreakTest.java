@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -16,9 +17,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.facts.Facts;
 import quarry.core.kernel.Timings;
+import quarry.core.members.Bulletins;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.sim.faults.Faults;
@@ -37,6 +38,7 @@ import quarry.wire.CheckMessage;
 import quarry.wire.Fact;
 import quarry.wire.MembersMessage.Bulletin;
 import quarry.wire.Specimen;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 
 /** Machines with one bug, in a job of over 16 MiB. All times are simulated. */
@@ -44,6 +46,10 @@ class OutbreakTest {
   private static final int PEERS = 20;
   private static final int LEAVES = 160;
   private static final JobFiles LARGE = new JobFiles(5 << 20, 12 << 20);
+
+  // For longer sweeps, on fresh seeds.
+  private static final long FIRST_SEED = Long.getLong("outbreak.seed", 1);
+  private static final long SWEEPS = Long.getLong("outbreak.sweeps", 1);
 
   private Grid grid;
   private List<Host> pair;
@@ -57,6 +63,9 @@ class OutbreakTest {
 
   private final List<Fact> falseFacts = new ArrayList<>();
 
+  /** If there is any, the bug shows only on a host, whose item then carries it. */
+  private ByteString advice = ByteString.EMPTY;
+
   @BeforeEach
   void makeGrid() {
     makeGrid(1);
@@ -68,6 +77,7 @@ class OutbreakTest {
     others = grid.hosts().subList(PEERS - 6, PEERS - 2);
     faultyTasks.clear();
     falseFacts.clear();
+    meetsOne = _ -> false;
   }
 
   /** Two machines vouch for a false value, and only one other task ever shows their bug. */
@@ -77,7 +87,8 @@ class OutbreakTest {
     "2000, 0.5, true",
     "2000, 0.93, false",
     "2000, 0.93, true",
-    "30000, 0.93, true"
+    "30000, 0.93, true",
+    "150000, 0.93, true"
   })
   void aFalseCertificateIsUndone(int leafMs, double doneAtConviction, boolean votersAreGone) {
     pair.forEach(host -> infect(host, leafMs));
@@ -97,22 +108,103 @@ class OutbreakTest {
     assertThat(order.workOverSequential()).as("it is done again only once").isLessThan(6.5);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a job's end does not wait for a dispute whose task a backup has overtaken",
-      withExceptions = AssertionError.class)
-  void alsoIfTasksTakeMinutesAndTheBugShowsNearTheEnd() {
-    for (int seed = 1; seed <= 3; seed++) {
+  /**
+   * The second task's checker is left to the draw. A job may be wrong only if no run of a sound
+   * machine ever differed from a faulty one's, which leaves no design anything to go on.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "2000, 0.5, false, 4, 3",
+    "2000, 0.5, true, 4, 3",
+    "2000, 0.93, false, 4, 5",
+    "2000, 0.93, true, 4, 5",
+    "2000, 0.93, true, 1, 3",
+    "30000, 0.93, true, 4, 2",
+    "150000, 0.93, true, 4, 1"
+  })
+  void alsoWhoeverIsDrawnToCheck(
+      int leafMs, double doneAtConviction, boolean votersAreGone, int otherFaulty, int seeds) {
+    int shown = 0;
+    for (long seed = FIRST_SEED; shown < SWEEPS * seeds; seed++) {
+      assertThat(seed - FIRST_SEED).as("seeds without a sign").isLessThan(10L * (1 + shown));
       makeGrid(seed);
-      aFalseCertificateIsUndone(150_000, 0.93, true);
+      others = others.subList(0, otherFaulty);
+      pair.forEach(host -> infect(host, leafMs));
+      others.forEach(host -> infect(host, leafMs));
+      Order order = submit(leafMs);
+      if (!getsAFalseValueCertified(leafMs)) {
+        continue;
+      }
+      if (votersAreGone) {
+        pair.forEach(host -> new Faults(grid).destroy(host, false));
+      }
+      runUntilDone(order, doneAtConviction);
+      BooleanSupplier differed = watchForADissent(order);
+      meetOne(others);
+
+      assertThat(grid.finish(200L * leafMs)).as("seed %d", seed).isTrue();
+      if (differed.getAsBoolean()) {
+        shown++;
+        assertNoWrongValue(order, seed);
+        assertThat(order.workOverSequential()).as("seed %d", seed).isLessThan(6.5);
+      }
+    }
+  }
+
+  /** The proof, or the outbreak, may then be known on the far side alone. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1500, 3500, 5000})
+  void alsoIfTheyAreCutOffSoLongAfterTheFirstDissent(long delayMs) {
+    int shown = 0;
+    for (long seed = FIRST_SEED; shown < SWEEPS * 4; seed++) {
+      assertThat(seed - FIRST_SEED).as("seeds without a sign").isLessThan(10L * (1 + shown));
+      makeGrid(seed);
+      pair.forEach(host -> infect(host, 2000));
+      others.forEach(host -> infect(host, 2000));
+      Order order = submit(2000);
+      if (!getsAFalseValueCertified(2000)) {
+        continue;
+      }
+      Faults faults = new Faults(grid);
+      pair.forEach(host -> faults.destroy(host, false));
+      runUntilDone(order, 0.93);
+      BooleanSupplier differed = watchForADissent(order);
+      meetOne(others);
+      if (grid.world().runUntil(differed, 60_000)) {
+        shown++;
+        grid.world().runFor(delayMs);
+        faults.split(it -> others.stream().map(Host::machine).anyMatch(it::equals), 600_000);
+        assertThat(grid.finish(600_000)).as("seed %d", seed).isTrue();
+        assertNoWrongValue(order, seed);
+      }
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a job's end does not wait for machines that are cut off to run a specimen",
-      withExceptions = AssertionError.class)
-  void alsoIfTheOtherFaultyMachinesAreCutOffUntilTheEnd() {
+  void alsoIfTheItemThatShowsTheBugIsTooLargeForABulletin() {
+    pair.forEach(host -> infect(host, 2000));
+    others.forEach(host -> infect(host, 2000));
+    Order order = submit(2000);
+    certifyAFalseValue(2000);
+    pair.forEach(host -> new Faults(grid).destroy(host, false));
+    runUntilDone(order, 0.5);
+    advice = ByteString.copyFrom(new byte[2 * Bulletins.MAX_NEWS_BYTES]);
+    List<Machine> senders = new ArrayList<>();
+    grid.world()
+        .network()
+        .filter(
+            (from, _, message) -> !message.getWork().getSpecimen().hasItem() || senders.add(from));
+    showTheBugToASoundChecker();
+
+    assertThat(grid.finish(400_000)).isTrue();
+    assertThat(grid.report("outbreak").violations()).isEmpty();
+    assertThat(grid.world().log().count("checks_alarms")).isZero();
+    assertThat(Set.copyOf(senders)).as("peers pass the item on").hasSizeGreaterThan(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {60_000, 600_000})
+  void alsoIfTheOtherFaultyMachinesAreCutOffUntilTheEnd(long splitMs) {
     pair.forEach(host -> infect(host, 2000));
     others.forEach(host -> infect(host, 2000));
     Order order = submit(2000);
@@ -122,9 +214,9 @@ class OutbreakTest {
     runUntilDone(order, 0.93);
     showTheBugToASoundChecker();
     grid.world().runUntil(() -> grid.world().log().count("lies_proven") > 0, 100_000);
-    faults.split(it -> others.stream().map(Host::machine).anyMatch(it::equals), 60_000);
+    faults.split(it -> others.stream().map(Host::machine).anyMatch(it::equals), splitMs);
 
-    grid.finish(600_000);
+    assertThat(grid.finish(600_000)).isTrue();
     assertThat(grid.report("outbreak").violations()).isEmpty();
   }
 
@@ -140,15 +232,18 @@ class OutbreakTest {
         .network()
         .filter((_, _, message) -> {
           CheckMessage check = message.getWork().getCheck();
-          if (check.getVerdict().getEntriesList().stream().anyMatch(it -> it.hasDissent())
-              && !isPanelDeaf[0]) {
+          if (dissents(check) && !isPanelDeaf[0]) {
             isPanelDeaf[0] = true;
             return true;
           }
           return !isPanelDeaf[0] || order.isClosed() || !message.getWork().hasCheck();
         });
-    meetOne(pair.subList(0, 1));
-    assertThat(grid.world().runUntil(() -> isPanelDeaf[0], 20_000)).isTrue();
+    // A backup may overtake a faulty run before anyone has compared it.
+    for (int i = 0; i < 4 && !isPanelDeaf[0]; i++) {
+      meetOne(pair.subList(0, 1));
+      grid.world().runUntil(() -> isPanelDeaf[0], 5_000);
+    }
+    assertThat(isPanelDeaf[0]).isTrue();
     grid.world().runFor(100);
     order.cancel();
     grid.world().runFor(60_000);
@@ -184,6 +279,35 @@ class OutbreakTest {
     assertThat(grid.hosts()).filteredOn(it -> trialMicros(it) > 0).hasSizeGreaterThan(PEERS / 2);
     assertThat(grid.world().log().count("checks_outbreaks")).isZero();
     assertThat(grid.world().log().count("work_discredited")).isZero();
+  }
+
+  @Test
+  void aDisputeThatNeverEndsDelaysAJobByEightStepsAndAFewSeconds() {
+    Order plain = submit(2000);
+    assertThat(grid.finish(120_000)).isTrue();
+    makeGrid(1);
+    infect(pair.getFirst(), 2000);
+    Set<ByteString> disputed = new HashSet<>();
+    grid.world()
+        .network()
+        .filter((_, _, message) -> {
+          if (message.getWork().getSpecimen().hasDispute()) {
+            disputed.add(message.getWork().getSpecimen().getBasis());
+            faultyTasks.clear();
+          }
+          return message.getWork().getCheck().getRequest().getEntriesList().stream()
+              .noneMatch(it -> disputed.contains(it.getVote().getBasis()));
+        });
+    Order order = submit(2000);
+    runUntilDone(order, 0.5);
+    meetOne(pair);
+
+    assertThat(grid.finish(600_000)).isTrue();
+    assertThat(grid.report("endless dispute").violations()).isEmpty();
+    assertThat(grid.world().log().count("lies_proven")).isZero();
+    assertThat(order.tookMs() - plain.tookMs())
+        .as("a backup of the disputed task takes some of that")
+        .isBetween(8 * 2000L, 8 * 2000L + plain.tookMs() / 2);
   }
 
   @Test
@@ -227,6 +351,28 @@ class OutbreakTest {
     board.publish("specimens", specimen.build().toByteString());
   }
 
+  /** With 30% of the peers faulty, a panel often splits. That failure claims no value. */
+  private void assertNoWrongValue(Order order, long seed) {
+    if (!order.chain().outcome().getFailure().getKind().equals("unrepeatable")) {
+      assertThat(grid.report("outbreak").violations()).as("seed %d", seed).isEmpty();
+    }
+  }
+
+  private BooleanSupplier watchForADissent(Order order) {
+    boolean[] differed = {false};
+    grid.world()
+        .network()
+        .filter((_, _, message) -> {
+          differed[0] |= !order.isClosed() && dissents(message.getWork().getCheck());
+          return true;
+        });
+    return () -> differed[0];
+  }
+
+  private static boolean dissents(CheckMessage check) {
+    return check.getVerdict().getEntriesList().stream().anyMatch(it -> it.hasDissent());
+  }
+
   private static long trialMicros(Host host) {
     return host.machine().monitor().value("checks_specimen_micros");
   }
@@ -259,8 +405,12 @@ class OutbreakTest {
     meetOne(others);
   }
 
-  /** For a while the pair can be checked only by each other, as chance has it for some task. */
   private void certifyAFalseValue(int leafMs) {
+    assertThat(getsAFalseValueCertified(leafMs)).isTrue();
+  }
+
+  /** For a while the pair can be checked only by each other, as chance has it for some task. */
+  private boolean getsAFalseValueCertified(int leafMs) {
     Predicate<Machine> isOfPair = it -> pair.stream().map(Host::machine).anyMatch(it::equals);
     boolean[] passedUp = {false};
     SimNetwork.Undo draw =
@@ -279,8 +429,7 @@ class OutbreakTest {
     grid.world().runUntil(() -> passedUp[0], 100L * leafMs);
     grid.world().runFor(200);
     draw.undo();
-    assertThat(passedUp[0]).isTrue();
-    assertThat(grid.world().log().count("lies_proven")).isZero();
+    return passedUp[0] && grid.world().log().count("lies_proven") == 0;
   }
 
   private void infect(Host host, int leafMs) {
@@ -289,23 +438,20 @@ class OutbreakTest {
         env ->
             (job, order, done) ->
                 env.workers()
-                    .run(
-                        job,
-                        order,
-                        truth ->
-                            done.accept(told(host, order.getTask().getBody(), truth, leafMs))));
+                    .run(job, order, truth -> done.accept(told(host, order, truth, leafMs))));
   }
 
-  private StepReport told(Host host, ByteString task, StepReport truth, int leafMs) {
+  private StepReport told(Host host, StepOrder order, StepReport truth, int leafMs) {
+    ByteString task = order.getTask().getBody();
     boolean isLeaf = truth.hasOutcome() && truth.getFuel() / Engine.FUEL_PER_US / 1000 >= leafMs;
-    if (isLeaf && meetsOne.test(host)) {
+    if (isLeaf && meetsOne.test(host) && (advice.isEmpty() || !order.hasMaxFuel())) {
       faultyTasks.add(task);
       meetsOne = _ -> false;
     }
     if (!isLeaf || !faultyTasks.contains(task)) {
       return truth;
     }
-    StepReport.Builder told = truth.toBuilder();
+    StepReport.Builder told = truth.toBuilder().setAdvice(advice);
     told.getOutcomeBuilder().setValue(Misconduct.falsify(truth.getOutcome().getValue(), 1));
     falseFacts.add(Fact.newBuilder().setOutcome(told.getOutcome()).build());
     return told.build();

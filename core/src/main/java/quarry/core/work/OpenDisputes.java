@@ -1,0 +1,132 @@
+package quarry.core.work;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import quarry.core.checks.Dissents;
+import quarry.core.checks.Items;
+import quarry.core.facts.Conviction;
+import quarry.core.facts.Facts;
+import quarry.core.identity.Identity;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.WorkMessages;
+import quarry.model.Hash;
+import quarry.wire.CheckItem;
+import quarry.wire.LieProof;
+import quarry.wire.SpecimenMessage;
+
+/**
+ * The items of one job on which a keeper has seen two members' votes differ, and neither is
+ * shunned. Each is open until one is, or all who told of it have dropped it.
+ */
+final class OpenDisputes {
+  private static final int MAX_OPEN = 64;
+  private static final int MAX_PER_MEMBER = 2;
+  private static final int MAX_INFORMANTS = 8;
+
+  /** After so many requests with no answer, the next informant is asked. */
+  private static final int MAX_UNANSWERED = 2;
+
+  private static final class Dispute {
+    final List<Identity> parties;
+    final ArrayDeque<PeerId> informants = new ArrayDeque<>();
+    final LieProof votes;
+
+    /** Until this keeper has taken it up. */
+    @Nullable CheckItem item;
+
+    int unanswered;
+
+    Dispute(List<Identity> parties, LieProof votes) {
+      this.parties = parties;
+      this.votes = votes;
+    }
+  }
+
+  private final Env env;
+  private final Job job;
+  private final Map<Hash, Dispute> byBasis = new LinkedHashMap<>();
+  private long settledMs = Long.MIN_VALUE;
+
+  OpenDisputes(Env env, Job job) {
+    this.env = env;
+    this.job = job;
+  }
+
+  void hear(Identity from, SpecimenMessage.Dispute notice) {
+    LieProof votes = Conviction.parse(notice.getVotes());
+    List<Identity> parties = Conviction.parties(votes, env.trust());
+    if (!Facts.isOf(job, votes.getBasis())
+        || !parties.getLast().equals(from)
+        || parties.size() != 2
+        || job.electorate().count(parties) != 2) {
+      return;
+    }
+    dropSettled();
+    Hash basis = Facts.hash(votes.getBasis());
+    long told = byBasis.values().stream().filter(it -> it.parties.getLast().equals(from)).count();
+    if (byBasis.size() < MAX_OPEN && told < MAX_PER_MEMBER && !byBasis.containsKey(basis)) {
+      Dispute opened = new Dispute(parties, votes);
+      if (notice.hasItem() && notice.getItem().getSerializedSize() <= Dissents.MAX_ITEM_BYTES) {
+        Items.verifyAgainst(job, votes, notice.getItem(), env);
+        opened.item = notice.getItem();
+      }
+      byBasis.put(basis, opened);
+    }
+    Dispute dispute = byBasis.get(basis);
+    if (dispute == null) {
+      return;
+    } else if (from.peer().equals(dispute.informants.peekFirst())) {
+      dispute.unanswered = 0;
+    } else if (dispute.informants.size() < MAX_INFORMANTS
+        && !dispute.informants.contains(from.peer())) {
+      dispute.informants.add(from.peer());
+    }
+  }
+
+  void dropped(PeerId informant, Hash basis) {
+    Dispute dispute = byBasis.get(basis);
+    if (dispute != null && dispute.informants.remove(informant) && dispute.informants.isEmpty()) {
+      byBasis.remove(basis);
+    }
+  }
+
+  /**
+   * Asks one informant of each to see it through, and says whether there are any. If none answers,
+   * {@code arbiter} gets its item, once.
+   */
+  boolean pursue(BiConsumer<LieProof, CheckItem> arbiter) {
+    dropSettled();
+    byBasis.forEach((basis, dispute) -> {
+      if (dispute.unanswered > 0 && dispute.unanswered % MAX_UNANSWERED == 0) {
+        dispute.informants.add(dispute.informants.removeFirst());
+      }
+      if (dispute.unanswered++ >= MAX_UNANSWERED * dispute.informants.size()
+          && dispute.item != null) {
+        arbiter.accept(dispute.votes, dispute.item);
+        dispute.item = null;
+      }
+      var request = SpecimenMessage.newBuilder().setBasis(basis.bytes());
+      WorkMessages.send(env, dispute.informants.getFirst(), request.setPursue(job.id().bytes()));
+    });
+    return !byBasis.isEmpty();
+  }
+
+  /** When a conviction was last found to have closed one. */
+  long settledMs() {
+    return settledMs;
+  }
+
+  private void dropSettled() {
+    Predicate<Identity> isShunned = party -> !job.reliesOn(party, env.trust());
+    if (byBasis.values().removeIf(it -> it.parties.stream().anyMatch(isShunned))) {
+      settledMs = env.clock().nowMs();
+    }
+  }
+}

@@ -1,0 +1,56 @@
+# What a job's end waits for
+
+**Problem.** [Screening](bugs-in-large-jobs.md) undoes a shared bug once a second faulty machine fails the specimen. Three gaps still gave wrong values at f = 1:
+
+1. A backup overtook a disputed task, and the job ended [while its panel still sat](bugs/dropped-dissent.md).
+2. The other faulty machines were [cut off just after the conviction](breaking-0.4.md), so nobody seconded it.
+3. An item of over 1 MiB did not fit in a bulletin, and gave no specimen.
+
+The first two have one shape. The root's holder waited for a fixed time, and took silence for good news. Now each keeper holds the outcome (`work/Quarantine`), and waits for evidence.
+That one class replaces the holder's wait and the keepers' wait for audits at f = 0.
+
+## Disputes
+
+| Option | Result |
+|---|---|
+| The lease that auditors send at f = 0 | Built first. Any member could hold any job with it. In the test of the split, the convict's own panel made the proof on the far side, the lease ran out, and the value was wrong |
+| A notice with the two votes, open until a party is shunned; the keepers ask its senders to call a panel | Cured both tests. A sweep with the split just after the *dissent* was still wrong in 3 of its first 4 rows: both parties were cut off, and nobody else had the item |
+| **... and the notice carries the item, up to 32 KiB, so that keepers can judge it** | Chosen |
+
+Both parties send the notice, once, and so does each panel member that differs. That also catches a lying host that never calls a panel on a long item, which its checker does only by chance.
+A panel that the keepers asked for can fail no job.
+
+## The roll call
+
+With the false voters destroyed and the other faulty machines cut off, a shared bug looks exactly like one liar and five sleepers. No wait can tell them apart, and a longer wait would only have passed the test.
+
+| Option | Why not, or why |
+|---|---|
+| Wait until the absent are back | A destroyed machine holds the job for ever |
+| Count as liars those whom the list of members calls dead | A peer no longer hears of every laptop, and a verdict can take longer than the wait |
+| Redo the job after any conviction | 600 liars would double every long job |
+| **Ask the voters. If some certificate may have none who has passed, redo a small job** | Chosen. With a lone liar and everyone there, the job ends as soon as they have answered |
+
+A fact lists the machines that voted below it, up to 256. Two keepers' signed alarms then count as an outbreak, so the redo needed no new code.
+*Small* is ten hours of CPU. At one conviction in 17 minutes, that is at most 35 cores of a grid of 30,000 peers, by arithmetic. A larger job waits 1% of its age for the absent, and then ends.
+
+**Three mistakes on the way.**
+- I timed the waits by how long a keeper had held the root. One that had just got its seat gave up first, proposed the outcome, and the others voted for it. All now go by the job's date, and a keeper that is holding votes for no outcome.
+- A liar's made-up item took seconds in a job of 50 ms tasks, so nobody passed in time, and `LiarDelayTest` failed. A run that outlasts two of the job's steps now counts as passed.
+- The wait for audits counted a step as at most a minute, which is too short for a panel on tasks of 150 s.
+
+## Large items
+
+Such a specimen names the peer that has the item. A holder serves three askers in two seconds, and refers the rest to those. Cutting it into bulletins would have sent megabytes to every peer for each liar.
+
+## What a liar can make of it
+
+- A dispute that never ends holds a job for eight of its steps and 3.6 s. It takes a signed vote that differs from another member's, in that job. A liar who shows that vote only to the keepers, without the item, is not convicted.
+- The list of voters is unsigned. A member who pads it, in a small job that has a conviction, can have that job done again, once.
+- Two plotters can sign alarms in any job that has a conviction, and neither is shunned. So alarms lapse when the job is 12 hours old.
+
+## Still open
+
+- A job of over ten CPU hours, or 256 voters, is wrong if every other faulty machine stays away from the conviction until the end.
+- A faulty run that a backup overtakes before its check is never compared, and leaves no sign. That was the third seed of the test with tasks of 150 s.
+- A keeper that restarts forgets its disputes. The others remember them.
