@@ -58,6 +58,7 @@ public final class Peer {
   /** Joins the grid through the contacts, and through any peers that the disk remembers. */
   public void start(Member.Presence presence, List<Member> contacts, int slots) {
     payloads.start();
+    membership.listWhile(() -> !keepers.seats().isEmpty());
     membership.start(presence, contacts);
     work.start(stealing, keepers::ifEnded, slots);
     stealing.start();
@@ -68,6 +69,9 @@ public final class Peer {
     if (!env.trust().admits(from)) {
       env.monitor().count("peer_messages_refused", 1);
       return;
+    }
+    if (!message.hasMembers()) {
+      membership.heard(from);
     }
     try {
       switch (message.getConcernCase()) {

@@ -34,7 +34,8 @@ final class FleetFlags {
       names = "--without",
       split = ",",
       paramLabel = "PART",
-      description = "Leave out bell, churn, liars, wasters, code, inputs, rounds, nat or drain.")
+      description =
+          "Leave out bell, churn, liars, wasters, code, inputs, rounds, nat, jobs or drain.")
   private @Nullable Set<Ingredient> without;
 
   FleetOptions options() {

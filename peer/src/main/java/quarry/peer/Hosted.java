@@ -94,7 +94,8 @@ final class Hosted implements Receiver, Suspends.Sleeper {
 
   private Reachability reachableAt(Address bound, @Nullable Address advertised) {
     boolean useBound = advertised == null && !bound.resolve().getAddress().isAnyLocalAddress();
-    return new Reachability(network, members::sample, bound.port(), useBound ? bound : advertised);
+    return new Reachability(
+        network, members::sampleListed, bound.port(), useBound ? bound : advertised);
   }
 
   /** Not for the peer's thread. */

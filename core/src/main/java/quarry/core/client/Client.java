@@ -250,17 +250,26 @@ public final class Client {
         answer -> answer.then(explain, jobs -> pick(wanted, jobs, explain)));
   }
 
-  /** The live peers, as one gateway reports them. */
+  /** The live peers, as gateways report them. A grid of 30,000 takes about a minute. */
   public void peers(Consumer<Answer<List<PeerListing>>> done) {
+    new PeerPages(this::askForPeers, done).begin();
+  }
+
+  /** Only the peers that all others know of, among them the steady ones. It takes one request. */
+  public void listedPeers(Consumer<Answer<List<PeerListing>>> done) {
+    askForPeers(
+        ClientRequest.ListPeers.getDefaultInstance(),
+        answer -> done.accept(answer.map(ClientReply.Peers::getListingsList)));
+  }
+
+  private void askForPeers(ClientRequest.ListPeers page, Consumer<Answer<ClientReply.Peers>> done) {
     ask(
-        ClientRequest.newBuilder()
-            .setListPeers(ClientRequest.ListPeers.getDefaultInstance())
-            .build(),
+        ClientRequest.newBuilder().setListPeers(page).build(),
         Errand.LIMIT_MS,
         Errand.PATIENCE_MS,
         reply -> {
           Errand.expect(reply, reply.hasPeers());
-          return reply.getPeers().getListingsList();
+          return reply.getPeers();
         },
         done);
   }

@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.Blobs;
 import quarry.core.cache.Lru;
 import quarry.core.identity.Identity;
@@ -14,6 +16,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.job.Runtimes;
 import quarry.core.members.Member;
+import quarry.core.members.Members;
 import quarry.core.members.RuntimeCensus;
 import quarry.model.Hash;
 import quarry.model.Malformed;
@@ -94,7 +97,7 @@ final class Gateway {
         case SAVE -> save(client, request.getSave(), call);
         case FIND -> find(request.getFind(), call);
         case LIST_JOBS -> listJobs(owner, request.getListJobs(), call);
-        case LIST_PEERS -> listPeers(client, call);
+        case LIST_PEERS -> listPeers(client, request.getListPeers(), call);
         case GET_PART -> courier.serve(request.getGetPart(), call);
         case GET_CHUNK -> getChunk(request.getGetChunk(), call);
         case GET_ARREARS -> bailiff.serve(request.getGetArrears(), call);
@@ -315,9 +318,24 @@ final class Gateway {
     list.begin();
   }
 
-  private void listPeers(Identity client, Call call) {
+  private void listPeers(Identity client, ClientRequest.ListPeers request, Call call) {
+    Members members = context.members();
+    if (request.hasFrom()) {
+      members.unlisted(request.getFrom(), page -> listPeers(client, page, call));
+    } else {
+      OptionalLong next = members.mayOmitPeers() ? OptionalLong.of(0) : OptionalLong.empty();
+      listPeers(client, new Members.Page(members.all(), next), call);
+    }
+  }
+
+  private void listPeers(Identity client, Members.@Nullable Page page, Call call) {
+    if (page == null) {
+      call.busy(Busy.Cause.OVERLOAD, "too many lists of peers are being made");
+      return;
+    }
     ClientReply.Peers.Builder peers = ClientReply.Peers.newBuilder();
-    for (Member member : context.members().all()) {
+    page.next().ifPresent(peers::setNext);
+    for (Member member : page.members()) {
       peers.addListings(
           PeerListing.newBuilder()
               .setPeerKey(member.peer().bytes())

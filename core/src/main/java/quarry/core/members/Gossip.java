@@ -34,11 +34,17 @@ final class Gossip {
 
   /** What the rest of the protocol must hear of. */
   interface Listener {
-    void hasNews();
+    void hasNews(Listing listing);
 
     void announced();
 
     void foundBuried();
+
+    /** This peer is unlisted, but the grid still counts on it from before its restart. */
+    void foundListed();
+
+    /** The list must be told that this peer has gone on unlisted. */
+    void withdrew(Listing notice);
 
     /** More peers have died unknown to this one than it could confirm one by one. */
     void missedDeaths();
@@ -69,8 +75,12 @@ final class Gossip {
     if (self == null
         || !self.member().presence().equals(presence)
         || !self.member().abilities().equals(Abilities.of(env))) {
-      announce(presence, false);
+      announce(presence, Listing.Kind.LISTED);
     }
+  }
+
+  @Nullable Listing selfIfStarted() {
+    return self;
   }
 
   Listing self() {
@@ -84,18 +94,36 @@ final class Gossip {
    * The time is only a good first guess at an incarnation, and needs no disk. If it is too small, a
    * peer sends back the newer entry, and this one refutes it.
    */
-  void announce(Member.Presence presence, boolean left) {
+  private Listing sign(Member.Presence presence, Listing.Kind kind) {
     long last = Math.max(incarnationToBeat, self == null ? 0 : self.incarnation());
-    self =
-        Listing.announce(
-            env.signer(),
-            presence,
-            Abilities.of(env),
-            Math.max(last + 1, env.clock().wallMs()),
-            left);
+    return Listing.announce(
+        env.signer(), presence, Abilities.of(env), Math.max(last + 1, env.clock().wallMs()), kind);
+  }
+
+  void announce(Member.Presence presence, Listing.Kind kind) {
+    self = sign(presence, kind);
     list.put(self);
     spread(self);
     listener.announced();
+  }
+
+  /** Takes this peer out of its own list, and out of the others' if they were told of it. */
+  void withdraw(boolean wasTold) {
+    Listing listed = list.get(env.self().peer());
+    news.clear();
+    if (wasTold) {
+      giveNotice();
+    } else if (listed != null) {
+      list.remove(listed);
+    }
+    self = sign(self().member().presence(), Listing.Kind.UNLISTED);
+  }
+
+  private void giveNotice() {
+    Listing notice = sign(Member.Presence.UNKNOWN, Listing.Kind.WITHDRAWN);
+    incarnationToBeat = notice.incarnation();
+    list.put(notice);
+    listener.withdrew(notice);
   }
 
   Notices takeNews() {
@@ -131,6 +159,7 @@ final class Gossip {
   void meet(PeerId from, Entry entry) {
     Listing offered = list.verify(entry);
     Malformed.unless(offered.peer().equals(from), "a peer introduced itself as another");
+    Malformed.unless(!offered.isUnlisted(), "an unlisted peer asks for a link");
     accept(offered, Source.NEWS);
     Listing held = list.get(from);
     if (held != null
@@ -141,6 +170,9 @@ final class Gossip {
   }
 
   void accept(Listing offered, Source source) {
+    if (offered.isUnlisted() || (offered.kind == Listing.Kind.WITHDRAWN && offered.witnesses > 0)) {
+      return;
+    }
     if (offered.peer().equals(env.self().peer())) {
       defend(offered);
       return;
@@ -238,6 +270,10 @@ final class Gossip {
 
   private void defend(Listing claim) {
     Listing own = self();
+    if (own.isUnlisted()) {
+      defendUnlisted(claim);
+      return;
+    }
     // In a large grid, one liar could otherwise make every peer announce itself again.
     boolean binds = !isWeak(claim) || list.isSmall() || claim.incarnation() > own.incarnation();
     if (claim.version < own.version || claim.fingerprint == own.fingerprint || !binds) {
@@ -250,14 +286,30 @@ final class Gossip {
     refute();
   }
 
+  private void defendUnlisted(Listing claim) {
+    incarnationToBeat = Math.max(incarnationToBeat, claim.incarnation());
+    Listing notice = list.get(claim.peer());
+    if (notice != null && notice.version >= claim.version) {
+      if (claim.kind != Listing.Kind.WITHDRAWN) {
+        listener.withdrew(notice);
+      }
+    } else if (claim.kind == Listing.Kind.WITHDRAWN) {
+      list.put(claim);
+    } else if (claim.alive) {
+      listener.foundListed();
+    } else {
+      giveNotice();
+    }
+  }
+
   private void refute() {
     Listing own = self();
-    if (refutedLately || incarnationToBeat < own.incarnation()) {
+    if (own.isUnlisted() || refutedLately || incarnationToBeat < own.incarnation()) {
       return;
     }
     refutedLately = true;
     env.monitor().count("members_refutations", 1);
-    announce(own.member().presence(), !own.alive);
+    announce(own.member().presence(), own.kind);
     env.clock()
         .after(
             REFUTATION_GAP_MS,
@@ -269,9 +321,9 @@ final class Gossip {
 
   private void spread(Listing listing) {
     // What does not fit is left to the next comparison.
-    if (news.size() < MAX_NEWS_PER_BEAT) {
+    if (news.size() < MAX_NEWS_PER_BEAT && !self().isUnlisted()) {
       news.add(listing);
-      listener.hasNews();
+      listener.hasNews(listing);
     }
   }
 }

@@ -14,6 +14,8 @@ final class Link {
     SHORTCUT,
     /** To a contact or a peer thought dead, for as long as it takes to compare lists. */
     VISIT,
+    /** From an unlisted peer to one of its registrars. */
+    REGISTRAR,
     /** Only the other end wants it. */
     NONE
   }
@@ -32,6 +34,9 @@ final class Link {
 
   /** Whether the other end opened it as a shortcut. */
   boolean optional;
+
+  /** Its latest figure for {@link Headcount}. */
+  int headcount;
 
   boolean wantedThere;
   boolean suspected;

@@ -1,7 +1,9 @@
 package quarry.core.members;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.identity.Identity;
@@ -47,11 +49,25 @@ final class Links {
   private final Gossip gossip;
   private final Probes probes;
   private final Doubt doubt;
+  private final Enlistment enlistment;
   private final Listener listener;
   private final List<Link> links = new ArrayList<>();
   private final Lru<PeerId, Long> avoidedUntilMs = new Lru<>(AVOIDED_PEERS);
 
-  Links(Env env, MemberList list, Gossip gossip, Probes probes, Doubt doubt, Listener listener) {
+  /** The registrars whose last answer was that they have no room. */
+  private final Set<PeerId> full = Collections.newSetFromMap(new Lru<>(AVOIDED_PEERS));
+
+  private int turn;
+
+  Links(
+      Env env,
+      MemberList list,
+      Gossip gossip,
+      Probes probes,
+      Doubt doubt,
+      Enlistment enlistment,
+      Listener listener) {
+    this.enlistment = enlistment;
     this.env = env;
     this.list = list;
     this.gossip = gossip;
@@ -83,6 +99,10 @@ final class Links {
     return untilMs != null && untilMs > env.clock().nowMs();
   }
 
+  boolean isFull(PeerId registrar) {
+    return full.contains(registrar);
+  }
+
   void want(PeerId peer, Purpose purpose) {
     Link link = to(peer);
     if (link == null) {
@@ -106,19 +126,61 @@ final class Links {
 
   /** Sends this peer's own entry: to open a link, to accept one, or because the entry is new. */
   void introduce(Link link, boolean opens) {
-    Beat.Builder beat =
-        listener
-            .newBeat()
-            .setSelf(gossip.self().entry())
-            .setOpens(opens)
-            .setWanted(link.purpose != Purpose.NONE);
-    if (list.roster().size > Portions.WORTH_SHARING) {
-      beat.setListSize(list.roster().size).setOptional(link.purpose == Purpose.SHORTCUT);
+    Beat.Builder beat = introduction().setOpens(opens).setWanted(link.purpose != Purpose.NONE);
+    beat.setOptional(beat.getListSize() > 0 && link.purpose == Purpose.SHORTCUT);
+    MembersMessage.Builder message = MembersMessage.newBuilder();
+    Outbox.send(
+        env,
+        link.peer,
+        switch (enlistment.state()) {
+          case UNDECIDED -> message.setLengthQuery(list.roster().live);
+          case LISTED -> message.setBeat(beat);
+          case UNLISTED -> message.setRegister(beat);
+        });
+  }
+
+  Beat.Builder introduction() {
+    int size = list.roster().size;
+    return listener
+        .newBeat()
+        .setSelf(gossip.self().entry())
+        .setListSize(size > Portions.WORTH_SHARING ? size : 0);
+  }
+
+  /** An unlisted peer's beat goes to one registrar at a time, and each answers with its news. */
+  void renewNext() {
+    turn = (turn + 1) % Registrars.PER_PEER;
+    long overdueMs = env.clock().nowMs() - (Registrars.PER_PEER * 2L + 1) * list.beatMs() / 2;
+    for (int i = 0; i < links.size(); i++) {
+      Link link = links.get(i);
+      if (link.isOpen() && (i % Registrars.PER_PEER == turn || link.heardMs < overdueMs)) {
+        Outbox.send(
+            env,
+            link.peer,
+            MembersMessage.newBuilder()
+                .setRegister(
+                    Beat.newBuilder()
+                        .setPeriodMs(list.beatMs())
+                        .setSelfFingerprint(gossip.self().fingerprint)));
+      }
     }
-    Outbox.send(env, link.peer, MembersMessage.newBuilder().setBeat(beat));
+  }
+
+  /** This peer has entered the list or left it, so the other ends must learn what it now is. */
+  void reopen() {
+    for (Link link : links) {
+      link.purpose = Purpose.VISIT;
+      link.wantedThere = false;
+      link.heardMs = env.clock().nowMs();
+      link.chosenMs = link.heardMs;
+      introduce(link, true);
+    }
   }
 
   void beat() {
+    if (!enlistment.isListed()) {
+      return;
+    }
     Notices news = gossip.takeNews();
     Beat.Builder beat = listener.newBeat();
     if (news.getTagsCount() > 0) {
@@ -138,7 +200,7 @@ final class Links {
   @Nullable Link receive(Identity from, Beat beat) {
     Link link = to(from.peer());
     if (link == null) {
-      if (!beat.getOpens() || !hasRoomFor(from)) {
+      if (!beat.getOpens() || !hasRoomFor(from) || !enlistment.isListed()) {
         part(
             from.peer(),
             beat.getOpens() ? list.sample(OTHERS_NAMED, Contacts::isDialable) : List.of());
@@ -157,7 +219,11 @@ final class Links {
     link.owner = from.owner();
     link.reopenings = 0;
     link.heardMs = env.clock().nowMs();
-    link.beatMs = Math.clamp(beat.getPeriodMs(), MIN_BEAT_MS, MAX_BEAT_MS);
+    link.beatMs =
+        Math.clamp(beat.getPeriodMs(), MIN_BEAT_MS, MAX_BEAT_MS)
+            * (enlistment.isUnlisted() ? Registrars.PER_PEER : 1);
+    link.headcount = beat.getHeadcount();
+    full.remove(link.peer);
     link.wantedThere = beat.getWanted();
     link.settled = beat.getSettled();
     link.listSize = beat.hasSelf() ? Math.max(0, beat.getListSize()) : link.listSize;
@@ -174,8 +240,19 @@ final class Links {
     return links.size() < (ofOwner < MAX_LINKS_PER_OWNER ? MAX_LINKS : MAX_LINKS / 2);
   }
 
-  private void part(PeerId peer, List<Member> others) {
-    var part = MembersMessage.Part.newBuilder();
+  /** Turns an unlisted peer away, and names others in case it knows none. */
+  void refuse(PeerId peer, boolean isFull) {
+    part(
+        peer,
+        list.sample(OTHERS_NAMED, Contacts::isDialable),
+        MembersMessage.Part.newBuilder().setFull(isFull));
+  }
+
+  void part(PeerId peer, List<Member> others) {
+    part(peer, others, MembersMessage.Part.newBuilder());
+  }
+
+  private void part(PeerId peer, List<Member> others, MembersMessage.Part.Builder part) {
     for (Member other : others) {
       Listing listing = list.get(other.peer());
       if (listing != null) {
@@ -185,12 +262,16 @@ final class Links {
     Outbox.send(env, peer, MembersMessage.newBuilder().setPart(part));
   }
 
-  void parted(PeerId peer, List<MembersMessage.Entry> others) {
+  void parted(PeerId peer, MembersMessage.Part part) {
+    List<MembersMessage.Entry> others = part.getOthersList();
     Malformed.unless(others.size() <= OTHERS_NAMED, "too many peers named");
     Link link = to(peer);
     if (link != null) {
       gossip.accept(others, Gossip.Source.REPAIR);
       close(link, !others.isEmpty());
+      if (part.getFull()) {
+        full.add(peer);
+      }
       listener.closed();
     }
   }

@@ -37,6 +37,25 @@ final class Listing {
   private static final long MAX_INCARNATION = 1L << 60;
   private static final byte[] NOT_PACKED = {};
 
+  /** What an announcement says of its peer's place. */
+  enum Kind {
+    LISTED,
+    LEFT,
+    /** For registrars only. */
+    UNLISTED,
+    /** The last that the list hears of a peer that goes on unlisted. */
+    WITHDRAWN;
+
+    static Kind of(Announcement said) {
+      if (said.getUnlisted()) {
+        return said.getLeft() ? WITHDRAWN : UNLISTED;
+      }
+      return said.getLeft() ? LEFT : LISTED;
+    }
+  }
+
+  final Kind kind;
+
   /** Where the owner stands in the list. All of an owner's machines share it. */
   final long position;
 
@@ -78,7 +97,8 @@ final class Listing {
     position = positionOf(member.owner());
     tag = tagOf(peer);
     version = 2 * entry.getAnnouncement().getIncarnation() + (witnesses > 0 ? 1 : 0);
-    alive = witnesses == 0 && !entry.getAnnouncement().getLeft();
+    kind = Kind.of(entry.getAnnouncement());
+    alive = witnesses == 0 && kind == Kind.LISTED;
     registers = Contacts.isDialable(member);
     tier = Tier.of(member);
     // Leaves out who testified, so that two verdicts on one death make equal lists.
@@ -108,18 +128,15 @@ final class Listing {
   }
 
   static Listing announce(
-      Signer signer,
-      Member.Presence presence,
-      Abilities abilities,
-      long incarnation,
-      boolean left) {
+      Signer signer, Member.Presence presence, Abilities abilities, long incarnation, Kind kind) {
     Announcement announcement =
         Announcement.newBuilder()
             .setIncarnation(incarnation)
             .setAddress(presence.address())
             .addAllRelays(presence.relays().stream().limit(MAX_RELAYS).map(PeerId::bytes).toList())
             .setSteady(presence.steady())
-            .setLeft(left)
+            .setLeft(kind == Kind.LEFT || kind == Kind.WITHDRAWN)
+            .setUnlisted(kind == Kind.UNLISTED || kind == Kind.WITHDRAWN)
             .setCertificate(certificateOf(signer.identity()))
             .setProtocol(abilities.protocol())
             .addAllRuntimes(abilities.runtimes())
@@ -259,6 +276,10 @@ final class Listing {
 
   PeerId peer() {
     return peer;
+  }
+
+  boolean isUnlisted() {
+    return kind == Kind.UNLISTED;
   }
 
   long incarnation() {

@@ -1,49 +1,81 @@
 package quarry.core.members;
 
-import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
-import quarry.core.kernel.Clock;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Network;
+import quarry.core.members.Acquaintances.Acquaintance;
+import quarry.core.transport.LinkRules;
 import quarry.model.Malformed;
 import quarry.wire.MembersMessage;
 import quarry.wire.MembersMessage.Found;
+import quarry.wire.MembersMessage.Seek;
 import quarry.wire.Message;
 
 /**
- * Lets a peer reach anyone before it has the list: a message to an unknown peer waits while a
- * neighbour supplies that one entry.
+ * Lets a peer reach one that its list lacks. Messages wait while an unlisted peer's registrars
+ * supply its entry. A newcomer, who cannot yet tell who those are, asks a neighbour first.
  */
 final class Lookups implements Network {
-  private static final int MAX_SOUGHT = 64;
-  private static final int MAX_WAITING = 16;
-  private static final long ANSWER_MS = 400;
-  private static final byte ANSWER_BURST = 127;
-  private static final long ANSWER_REFILL_MS = 10;
+  private static final int MAX_SOUGHT = 256;
+  private static final int MAX_WAITING = 64;
+  private static final int MAX_OTHERS = 8;
 
-  private record Sought(PeerId asked, List<Message> waiting, Clock.Timer timer) {}
+  /** After this the next is asked as well. */
+  private static final long HEDGE_MS = 400;
+
+  private static final long GIVE_UP_MS = LinkRules.CONNECT_TIMEOUT_MS;
+  private static final long SEEK_AGAIN_MS = 2000;
+
+  /** A peer that is asked about, and has given no sign for this long, is looked up. */
+  private static final long QUIET_MS = 30_000;
+
+  private static final long CHECK_GAP_MS = 2000;
+
+  private static final class Search {
+    final Deque<PeerId> unasked = new ArrayDeque<>(Registrars.PAIR);
+    final Set<PeerId> awaited = new HashSet<>();
+    final List<Message> waiting = new ArrayList<>(1);
+
+    /** Whether only a neighbour has been asked so far, who may name the registrars. */
+    boolean guided;
+  }
 
   private final Env env;
   private final MemberList list;
   private final Gossip gossip;
   private final Links links;
   private final Repair repair;
-  private final Ration answers;
-  private final Map<PeerId, Sought> sought = new HashMap<>();
+  private final Registry registry;
+  private final Acquaintances acquaintances;
+  private final Map<PeerId, Search> searches = new HashMap<>();
+  private long checkDueMs = Long.MIN_VALUE;
 
-  Lookups(Env env, MemberList list, Gossip gossip, Links links, Repair repair) {
+  Lookups(
+      Env env,
+      MemberList list,
+      Gossip gossip,
+      Links links,
+      Repair repair,
+      Registry registry,
+      Acquaintances acquaintances) {
     this.env = env;
     this.list = list;
     this.gossip = gossip;
     this.links = links;
     this.repair = repair;
-    answers = new Ration(env, ANSWER_BURST, ANSWER_REFILL_MS);
+    this.registry = registry;
+    this.acquaintances = acquaintances;
   }
 
   @Override
@@ -55,18 +87,16 @@ final class Lookups implements Network {
   @Override
   public int protocolWith(PeerId peer) {
     int ofLink = env.network().protocolWith(peer);
-    Listing listing = list.get(peer);
-    return ofLink != 0 || listing == null
-        ? ofLink
-        : Math.min(newestProtocol(), listing.member().abilities().protocol());
+    Member member = ofLink == 0 ? find(peer) : null;
+    return member == null ? ofLink : Math.min(newestProtocol(), member.abilities().protocol());
   }
 
   @Override
   public void send(PeerId to, Message message) {
-    if (!repair.settled() && list.get(to) == null) {
+    if (needsLookup(to)) {
       seek(to);
     }
-    Sought pending = sought.isEmpty() ? null : sought.get(to);
+    Search pending = searches.isEmpty() ? null : searches.get(to);
     if (pending != null && pending.waiting.size() < MAX_WAITING) {
       pending.waiting.add(message);
     } else {
@@ -89,47 +119,174 @@ final class Lookups implements Network {
     return env.network().isCrowded(peer);
   }
 
+  /** The latest that this peer knows of that one. */
+  @Nullable Member find(PeerId peer) {
+    Listing listing = atHand(peer);
+    if (listing != null) {
+      return listing.member();
+    }
+    Acquaintance known = acquaintances.get(peer);
+    return known == null ? null : known.member;
+  }
+
+  /** The peer's entry, if this one is kept up to date on it. */
+  @Nullable Listing atHand(PeerId peer) {
+    Listing listing = list.standing(peer);
+    if (listing != null) {
+      return listing;
+    }
+    return peer.equals(env.self().peer()) ? gossip.selfIfStarted() : registry.get(peer);
+  }
+
+  /** What is known now. If that is old, the registrars are asked, for the next call's sake. */
+  boolean seemsAwake(PeerId unlisted) {
+    Acquaintance known = acquaintances.of(unlisted);
+    long nowMs = env.clock().nowMs();
+    if (nowMs >= checkDueMs
+        && nowMs - known.signMs > QUIET_MS
+        && nowMs - known.soughtMs > (known.absent ? 2 * QUIET_MS : SEEK_AGAIN_MS)) {
+      checkDueMs = nowMs + CHECK_GAP_MS;
+      seek(unlisted);
+    }
+    return !known.absent;
+  }
+
+  private boolean needsLookup(PeerId peer) {
+    if ((repair.settled() && !list.mayOmitPeers()) || atHand(peer) != null) {
+      return false;
+    }
+    Acquaintance known = acquaintances.get(peer);
+    return known == null
+        || !(acquaintances.hasWayTo(known)
+            || (known.absent && env.clock().nowMs() - known.soughtMs < SEEK_AGAIN_MS));
+  }
+
   private void seek(PeerId peer) {
-    List<Link> guides = links.all().stream().filter(l -> l.settled && !l.suspected).toList();
-    if (!guides.isEmpty() && !sought.containsKey(peer) && sought.size() < MAX_SOUGHT) {
-      PeerId guide = guides.get(env.random().nextInt(guides.size())).peer;
-      Clock.Timer timer = env.clock().after(ANSWER_MS, () -> release(peer));
-      sought.put(peer, new Sought(guide, new ArrayList<>(), timer));
-      Outbox.send(env, guide, MembersMessage.newBuilder().setSeek(peer.bytes()));
+    if (searches.containsKey(peer)) {
+      return;
+    } else if (searches.size() >= MAX_SOUGHT) {
+      env.monitor().count("members_lookups_refused", 1);
+      return;
+    }
+    Search search = new Search();
+    List<Link> guides =
+        repair.settled()
+            ? List.of()
+            : links.all().stream().filter(l -> l.settled && !l.suspected).toList();
+    search.guided = !guides.isEmpty();
+    if (search.guided) {
+      search.unasked.add(guides.get(env.random().nextInt(guides.size())).peer);
+    } else if (list.mayOmitPeers()) {
+      // In either order, so that one which gives an old entry is not believed every time.
+      List<PeerId> pair = Registrars.byKey(list.roster(), peer);
+      search.unasked.addAll(env.random().nextBoolean() ? pair : pair.reversed());
+    }
+    if (!search.unasked.isEmpty()) {
+      env.monitor().count("members_lookups", 1);
+      searches.put(peer, search);
+      acquaintances.of(peer).soughtMs = env.clock().nowMs();
+      askNext(peer, search);
     }
   }
 
-  void answer(Identity asker, ByteString key) {
-    Listing listing = list.get(PeerId.from(key));
-    Found.Builder found = Found.newBuilder().setPeer(key);
+  private void askNext(PeerId peer, Search search) {
+    PeerId asked = search.unasked.remove();
+    search.awaited.add(asked);
+    Seek.Builder seek = Seek.newBuilder().setPeer(peer.bytes()).setNewcomer(!repair.settled());
+    Outbox.send(env, asked, MembersMessage.newBuilder().setSeek(seek));
+    boolean isLast = search.unasked.isEmpty();
+    boolean guided = search.guided;
+    env.clock()
+        .after(
+            isLast && !guided ? GIVE_UP_MS : HEDGE_MS,
+            () -> {
+              if (!search.equals(searches.get(peer)) || guided != search.guided) {
+                return;
+              } else if (isLast) {
+                fail(peer, search);
+              } else if (!search.unasked.isEmpty()) {
+                askNext(peer, search);
+              }
+            });
+  }
+
+  Found answer(Seek seek) {
+    PeerId peer = PeerId.from(seek.getPeer());
+    Listing listing = atHand(peer);
+    Found.Builder found = Found.newBuilder().setPeer(seek.getPeer());
     if (listing != null) {
       found.setEntry(listing.entry());
     }
-    if (answers.take(asker.owner())) {
-      Outbox.send(env, asker.peer(), MembersMessage.newBuilder().setFound(found));
+    if (seek.getNewcomer() && list.mayOmitPeers()) {
+      (listing == null
+              ? Registrars.byKey(list.roster(), peer)
+              : listing.member().presence().relays())
+          .stream()
+              .map(list::standing)
+              .filter(Objects::nonNull)
+              .forEach(other -> found.addOthers(other.entry()));
     }
+    return found.build();
   }
 
   void receive(PeerId from, Found found) {
     PeerId peer = PeerId.from(found.getPeer());
-    Sought pending = sought.get(peer);
-    if (pending == null || !pending.asked.equals(from)) {
+    Search search = searches.get(peer);
+    if (search == null || !search.awaited.remove(from)) {
       return;
     }
+    Malformed.unless(found.getOthersCount() <= MAX_OTHERS, "too many peers named");
+    List<Listing> others = found.getOthersList().stream().map(list::verify).toList();
+    others.forEach(this::learn);
     if (found.hasEntry()) {
-      Listing listing = list.verify(found.getEntry());
+      boolean isListed =
+          Listing.Kind.of(found.getEntry().getAnnouncement()) != Listing.Kind.UNLISTED;
+      Listing listing =
+          isListed ? list.verify(found.getEntry()) : list.verifyUnlisted(found.getEntry());
       Malformed.unless(listing.peer().equals(peer), "another peer's entry was found");
-      // A list this short would believe a verdict of too few owners.
-      gossip.accept(listing.withVerdict(List.of()), Gossip.Source.CATCH_UP);
+      if (isListed) {
+        learn(listing);
+      } else {
+        acquaintances.found(listing.member());
+      }
+      release(peer);
+      return;
+    }
+    if (search.guided && !others.isEmpty()) {
+      search.guided = false;
+      others.stream().limit(Registrars.PAIR).map(Listing::peer).forEach(search.unasked::add);
+    }
+    if (!search.unasked.isEmpty()) {
+      askNext(peer, search);
+    } else if (search.awaited.isEmpty()) {
+      fail(peer, search);
+    }
+  }
+
+  /** Without its verdict, since a newcomer's short list would believe one of too few owners. */
+  private void learn(Listing listing) {
+    gossip.accept(listing.withVerdict(List.of()), Gossip.Source.CATCH_UP);
+  }
+
+  private void fail(PeerId peer, Search search) {
+    if (!search.guided) {
+      acquaintances.missed(peer);
     }
     release(peer);
   }
 
-  /** Even with no entry, since the peer may have a link to this one. */
+  /** A message from the peer shows a way back to it. */
+  void heard(Identity from) {
+    if ((list.mayOmitPeers() || !repair.settled()) && list.standing(from.peer()) == null) {
+      acquaintances.heard(from);
+      release(from.peer());
+    }
+  }
+
+  /** Even with no entry: there may be a link, and if not the transport says so to the senders. */
   private void release(PeerId peer) {
-    Sought done = sought.remove(peer);
+    Search done = searches.isEmpty() ? null : searches.remove(peer);
     if (done != null) {
-      done.timer.cancel();
       done.waiting.forEach(message -> env.network().send(peer, message));
     }
   }

@@ -21,7 +21,9 @@ public record Member(Identity identity, Presence presence, Abilities abilities) 
    * @param steady whether it is reachable and mostly awake, and so fit to be a keeper, home or
    *     board
    */
-  public record Presence(String address, List<PeerId> relays, boolean steady) {}
+  public record Presence(String address, List<PeerId> relays, boolean steady) {
+    static final Presence UNKNOWN = new Presence("", List.of(), false);
+  }
 
   /** Whether the operator vouches that it stays on, and it does not itself say otherwise. */
   public boolean isAlwaysOn() {

@@ -1,6 +1,5 @@
 package quarry.core.members;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -20,9 +19,6 @@ final class MemberList {
 
   /** Up to here a grid is small: its peers may drop each other without a full verdict. */
   private static final int SMALL_GRID = 128;
-
-  private static final int MAX_SAMPLE_WALK = 512;
-  private static final int MAX_FREE_TRIES = 512;
 
   private final Env env;
   private final Rosters shared;
@@ -51,6 +47,11 @@ final class MemberList {
     return roster.live <= SMALL_GRID;
   }
 
+  /** Whether the list has ever been long enough for a peer to stay out of it. */
+  boolean mayOmitPeers() {
+    return roster.size > SMALL_GRID;
+  }
+
   /** A small list is copied in no time. */
   boolean isWorthSaving() {
     return !isSmall() && shared.mayBeSaved();
@@ -75,6 +76,12 @@ final class MemberList {
     return shared.verify(entry, env.trust().signatures());
   }
 
+  Listing verifyUnlisted(Entry entry) {
+    Listing listing = verify(entry);
+    Malformed.unless(listing.isUnlisted() && listing.witnesses == 0, "a listed peer is registered");
+    return listing;
+  }
+
   /**
    * Null if it cannot be made whole from this list: a signer is unknown, or the signatures fail.
    */
@@ -96,6 +103,12 @@ final class MemberList {
     return listing != null && listing.peer().equals(peer) ? listing : null;
   }
 
+  /** As {@link #get}, but null too if the list only says to ask the peer's registrars. */
+  @Nullable Listing standing(PeerId peer) {
+    Listing listing = get(peer);
+    return listing == null || listing.kind == Listing.Kind.WITHDRAWN ? null : listing;
+  }
+
   boolean isAlive(PeerId peer) {
     Listing listing = get(peer);
     return listing != null && listing.alive;
@@ -104,7 +117,8 @@ final class MemberList {
   /** Replaces the machine's listing. Refuses a machine for which its owner has no room. */
   boolean put(Listing listing) {
     Listing old = roster.get(listing.position, listing.tag);
-    if (old == null ? !makeRoom(listing) : !old.peer().equals(listing.peer())) {
+    if (listing.isUnlisted()
+        || (old == null ? !makeRoom(listing) : !old.peer().equals(listing.peer()))) {
       return false;
     }
     change(listing.position, old, shared.keep(listing));
@@ -148,7 +162,7 @@ final class MemberList {
     });
   }
 
-  private void remove(Listing listing) {
+  void remove(Listing listing) {
     change(listing.position, listing, null);
     shared.dropped(listing.peer());
   }
@@ -169,50 +183,9 @@ final class MemberList {
     }
   }
 
+  /** Draws from the listed peers alone. */
   List<Member> sample(int count, Predicate<Member> wanted) {
-    return sample(Arc.ALL, "", count, wanted);
-  }
-
-  /**
-   * A machine without the runtime uses up no try. Else a rare runtime would mostly be left to the
-   * walk, in which a member gains by putting many such machines before one that has it.
-   */
-  List<Member> sample(Arc arc, String runtime, int count, Predicate<Member> anyWanted) {
-    Predicate<Member> wanted = member -> member.abilities().has(runtime) && anyWanted.test(member);
-    int before = roster.ownersBefore(Group.LIVE, arc.first());
-    int owners = roster.live > 1 ? roster.ownersIn(Group.LIVE, arc) : 0;
-    int freeTries = MAX_FREE_TRIES;
-    List<Member> drawn = new ArrayList<>();
-    int tries = 4 * Math.min(count, roster.live) + 4;
-    while (tries-- > 0 && drawn.size() < count && owners > 0) {
-      int rank = (before + env.random().nextInt(owners)) % roster.liveOwners;
-      List<Listing> machines = roster.owner(Group.LIVE, rank);
-      Member member = machines.get(env.random().nextInt(machines.size())).member();
-      if (!member.abilities().has(runtime) && freeTries-- > 0) {
-        tries++;
-      }
-      draw(member, wanted, drawn);
-    }
-    // Few are wanted or few are left, so look in order. That finds all of them in a small grid.
-    if (drawn.size() < count && owners > 0) {
-      int first = env.random().nextInt(roster.live);
-      for (int i = 0; i < Math.min(roster.live, MAX_SAMPLE_WALK) && drawn.size() < count; i++) {
-        Listing next = roster.at((first + i) % roster.live, true);
-        if (arc.contains(next.position)) {
-          draw(next.member(), wanted, drawn);
-        }
-      }
-    }
-    return drawn;
-  }
-
-  private void draw(Member member, Predicate<Member> wanted, List<Member> drawn) {
-    if (!member.peer().equals(env.self().peer())
-        && drawn.stream().noneMatch(other -> other.peer().equals(member.peer()))
-        && env.trust().reliesOn(member.identity())
-        && wanted.test(member)) {
-      drawn.add(member);
-    }
+    return new Draw(env, roster, Arc.ALL, Samples.Sample.NOBODY).take("", count, wanted);
   }
 
   Picker picker(Hash key, int count, Predicate<Member> wanted) {

@@ -1,16 +1,22 @@
 package quarry.core.members;
 
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.model.Hash;
 
-/** Who seems to be in the grid, this peer included. A hint: no safety rule rests on it. */
+/**
+ * Who seems to be in the grid, this peer included. A hint: no safety rule rests on it. In a large
+ * grid most casual peers are unlisted, and this peer knows only those that it draws or deals with.
+ */
 public interface Members {
   /** The peer's last announcement, even if it has since gone quiet; null if it is unknown. */
   @Nullable Member find(PeerId peer);
 
+  /** An unlisted peer has the benefit of the doubt, until its registrars have been asked. */
   boolean isAlive(PeerId peer);
 
   /** Grows whenever the peer starts or announces itself anew; 0 if it is unknown. */
@@ -31,11 +37,30 @@ public interface Members {
     return true;
   }
 
-  /** How many peers are alive. */
+  /** How many peers are alive. The unlisted are estimated, so peers differ by a few percent. */
   int size();
 
-  /** Every live peer. It takes time in step with the grid, so it is for people, not protocols. */
+  /**
+   * Every live listed peer. It takes time in step with the grid, so it is for people, not
+   * protocols.
+   */
   List<Member> all();
+
+  /** Whether there may be live peers that {@link #all} lacks. */
+  default boolean mayOmitPeers() {
+    return false;
+  }
+
+  /** Some of the unlisted peers, and where the next page begins unless this is the last. */
+  record Page(List<Member> members, OptionalLong next) {}
+
+  /**
+   * Asks the registrars for a page, of which the first is at 0. It too is for people. The page is
+   * null if too many are being asked for.
+   */
+  default void unlisted(long from, Consumer<@Nullable Page> done) {
+    done.accept(new Page(List.of(), OptionalLong.empty()));
+  }
 
   /** The campuses that have live peers, in name order. */
   List<String> campuses();
@@ -56,10 +81,16 @@ public interface Members {
     return sampleWith(runtime, count, it -> arc.contains(it.owner()) && wanted.test(it));
   }
 
+  /** As {@link #sample}, among the listed. Liars may crowd the list, so it is not for checks. */
+  default List<Member> sampleListed(int count, Predicate<Member> wanted) {
+    return sample(count, wanted);
+  }
+
   /**
-   * Up to {@code count} live, relied-on peers of different owners, in an order that depends only on
-   * the key and the list, and that changes little when the list does. Steady peers come first, and
-   * an owner gains nothing from having many machines. The time taken does not grow with the grid.
+   * Up to {@code count} live, listed, relied-on peers of different owners, in an order that depends
+   * only on the key and the list, and that changes little when the list does. Steady peers come
+   * first, and an owner gains nothing from having many machines. The time taken does not grow with
+   * the grid.
    */
   List<Member> closest(Hash key, int count, Predicate<Member> wanted);
 
@@ -72,7 +103,7 @@ public interface Members {
    */
   List<Member> surest(Hash key, int count);
 
-  /** How many live peers a campus has. */
+  /** How many live peers a campus has. The unlisted are estimated. */
   int sizeOf(String campus);
 
   /** The few peers that this one gossips with. Links to them are open already. */

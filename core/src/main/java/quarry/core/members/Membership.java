@@ -3,6 +3,9 @@ package quarry.core.members;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
@@ -26,6 +29,11 @@ public final class Membership {
   private static final int CONTACTS_PER_CALL = 3;
   private static final int BEATS_BETWEEN_TRIES_IN_DOUBT = 4;
   private static final long MIN_NEWS_DELAY_MS = 20;
+  private static final byte ANSWER_BURST = 127;
+  private static final long ANSWER_REFILL_MS = 10;
+  private static final byte SEGMENT_BURST = 64;
+  private static final long SEGMENT_REFILL_MS = 5000;
+  private static final long IDLE_SAMPLE_GAP_MS = 300_000;
   private static final long LEAVE_MS = 250;
   private static final long SWEEP_GAP_MS = 600_000;
 
@@ -49,7 +57,16 @@ public final class Membership {
   private final BulletinBoard board;
   private final SavedList saved;
   private final Lookups lookups;
+  private final Registry registry;
+  private final Acquaintances acquaintances;
+  private final Headcount headcount;
+  private final Enlistment enlistment;
+  private final SegmentQueries queries;
+  private final Samples samples;
+  private final Ration answers;
+  private final Ration segments;
   private final View view;
+  private BooleanSupplier hasRole = () -> false;
   private Member.@Nullable Presence offered;
   private boolean going;
   private boolean running;
@@ -66,19 +83,42 @@ public final class Membership {
     this.env = env;
     Events events = new Events();
     list = new MemberList(env, rosters);
+    registry = new Registry(env, list);
+    acquaintances = new Acquaintances(env.clock());
+    headcount = new Headcount(list);
+    enlistment = new Enlistment(env, list, headcount);
+    queries = new SegmentQueries(env, list);
+    samples = new Samples(env, list, headcount, queries);
+    answers = new Ration(env, ANSWER_BURST, ANSWER_REFILL_MS);
+    segments = new Ration(env, SEGMENT_BURST, SEGMENT_REFILL_MS);
     doubt = new Doubt(env, list);
     probes = new Probes(env, list);
     gossip = new Gossip(env, list, probes, events);
     inquiries = new Inquiries(env, list, probes, doubt, gossip);
     pulls = new Pulls(env, list, gossip);
-    repair = new Repair(env, list, pulls, this::hurryNews);
+    repair = new Repair(env, list, pulls, this::listChanged);
     contacts = new Contacts(env, list);
-    links = new Links(env, list, gossip, probes, doubt, events);
-    topology = new Topology(env, list, links, contacts);
-    board = new BulletinBoard(env, links::neighbours);
+    links = new Links(env, list, gossip, probes, doubt, enlistment, events);
+    topology = new Topology(env, list, links, contacts, samples);
+    board =
+        new BulletinBoard(
+            env,
+            () -> Stream.concat(links.neighbours().stream(), registry.peers().stream()).toList());
     saved = new SavedList(env, list);
-    lookups = new Lookups(env, list, gossip, links, repair);
-    view = new View(list, contacts, links, repair);
+    lookups = new Lookups(env, list, gossip, links, repair, registry, acquaintances);
+    view =
+        new View(
+            env,
+            list,
+            contacts,
+            links,
+            repair,
+            lookups,
+            acquaintances,
+            headcount,
+            samples,
+            new Pages(list, queries));
+    env.monitor().watchInvariants(this::checkInvariants);
     board.subscribe(CHARTER_TOPIC, this::readCharter);
   }
 
@@ -95,6 +135,16 @@ public final class Membership {
     return lookups;
   }
 
+  /** While this holds, the peer stays in the list even if it is casual. */
+  public void listWhile(BooleanSupplier hasRole) {
+    this.hasRole = hasRole;
+  }
+
+  /** Call it for each message of the other protocols, before they get it. */
+  public void heard(Identity from) {
+    lookups.heard(from);
+  }
+
   /** Writes a large list to disk now, and not only once much of it has changed. */
   public void saveList() {
     saved.save();
@@ -104,7 +154,13 @@ public final class Membership {
     offered = presence;
     list.open();
     boolean enrolled = list.roster().size > 0;
+    if (presence.steady() || list.isAlive(env.self().peer())) {
+      enlistment.become(Enlistment.State.LISTED);
+    }
     gossip.start(presence);
+    if (enrolled) {
+      decide(0);
+    }
     contacts.start(firstContacts);
     repair.start(enrolled || contacts.isEmpty());
     adopted = env.trust().charter();
@@ -144,7 +200,55 @@ public final class Membership {
     Member.Presence told =
         new Member.Presence(presence.address(), presence.relays(), presence.steady() && !going);
     if (running && !told.equals(gossip.self().member().presence())) {
-      gossip.announce(told, false);
+      withdrawIfWaking();
+      gossip.announce(told, gossip.self().kind);
+      if (told.steady()) {
+        enlist();
+      }
+    }
+  }
+
+  private boolean isSpare(int othersListed) {
+    return Enlistment.shortfall(gossip.self(), othersListed) <= 0
+        && !(offered != null && offered.steady())
+        && !hasRole.getAsBoolean();
+  }
+
+  /** A casual peer that has just started has learnt how long another's list is. */
+  private void decide(int liveThere) {
+    if (enlistment.state() != Enlistment.State.UNDECIDED) {
+      return;
+    }
+    if (isSpare(Math.max(liveThere, list.roster().live - 1))) {
+      withdraw();
+    } else {
+      enlist();
+    }
+  }
+
+  /** While it slept, the unlisted peers that it knew of will have filled its place. */
+  private void withdrawIfWaking() {
+    if (enlistment.isListed() && lateMs() > AWAY_MS && isSpare(view.size() - 1)) {
+      withdraw();
+    }
+  }
+
+  private void withdraw() {
+    gossip.withdraw(enlistment.isListed());
+    enlistment.become(Enlistment.State.UNLISTED);
+    registry.clear();
+    links.reopen();
+    hurryNews();
+  }
+
+  private void enlist() {
+    if (!enlistment.isListed()) {
+      List<Link> former = links.all();
+      former.forEach(link -> links.close(link, false));
+      enlistment.become(Enlistment.State.LISTED);
+      env.monitor().count("members_enlistments", 1);
+      gossip.announce(gossip.self().member().presence(), Listing.Kind.LISTED);
+      former.forEach(link -> links.want(link.peer, Link.Purpose.VISIT));
     }
   }
 
@@ -161,16 +265,38 @@ public final class Membership {
       return;
     }
     PeerId peer = from.peer();
+    enlistment.heard();
     switch (message.getKindCase()) {
+      case REGISTER -> register(from, message.getRegister());
+      case LENGTH_QUERY -> {
+        decide(message.getLengthQuery());
+        Outbox.send(env, peer, MembersMessage.newBuilder().setLength(list.roster().live));
+      }
+      case LENGTH -> decide(message.getLength());
+      case SEGMENT_QUERY -> {
+        if (enlistment.isListed() && segments.take(from.owner())) {
+          var answer = registry.answer(message.getSegmentQuery());
+          Outbox.send(env, peer, MembersMessage.newBuilder().setSegmentAnswer(answer));
+        }
+      }
+      case SEGMENT_ANSWER -> queries.receive(peer, message.getSegmentAnswer());
       case BEAT -> receive(from, message.getBeat());
-      case PART -> links.parted(peer, message.getPart().getOthersList());
+      case PART -> {
+        registry.remove(peer);
+        links.parted(peer, message.getPart());
+      }
       case WANT -> pulls.serve(from, message.getWant());
       case ENTRIES -> pulls.receive(from, message.getEntries());
       case COMPARE -> repair.answer(from, message.getCompare());
       case DIFFERENCE -> repair.receive(from, message.getDifference());
       case PORTION_WANT -> repair.answer(from, message.getPortionWant());
       case PORTION -> repair.receive(from, message.getPortion());
-      case SEEK -> lookups.answer(from, message.getSeek());
+      case SEEK -> {
+        if (answers.take(from.owner())) {
+          Outbox.send(
+              env, peer, MembersMessage.newBuilder().setFound(lookups.answer(message.getSeek())));
+        }
+      }
       case FOUND -> lookups.receive(peer, message.getFound());
       case PING -> Outbox.send(env, peer, MembersMessage.newBuilder().setPong(message.getPing()));
       case PONG -> probes.answered(peer);
@@ -184,9 +310,48 @@ public final class Membership {
     }
   }
 
+  private void register(Identity from, Beat beat) {
+    PeerId peer = from.peer();
+    decide(0);
+    if (beat.hasSelf()) {
+      Listing own = list.verifyUnlisted(beat.getSelf());
+      Malformed.unless(own.peer().equals(peer), "a peer registered as another");
+      Listing listed = list.standing(peer);
+      if (listed != null) {
+        Outbox.sendEntries(env, peer, List.of(listed.entry()));
+      }
+      if (!enlistment.isListed() || !registry.register(own)) {
+        links.refuse(peer, enlistment.isListed());
+        return;
+      }
+      Link former = links.to(peer);
+      if (former != null) {
+        links.close(former, true);
+      }
+    }
+    MembersMessage.Notices news = registry.renew(peer, beat);
+    if (news == null) {
+      links.part(peer, List.of());
+      return;
+    }
+    Beat.Builder answer = beat.getOpens() ? links.introduction() : newBeat();
+    Outbox.send(env, peer, MembersMessage.newBuilder().setBeat(answer.setNews(news)));
+  }
+
+  private Beat.Builder newBeat() {
+    return Beat.newBuilder()
+        .setSettled(repair.settled() && doubt.mayAccuse())
+        .setPeriodMs(list.beatMs())
+        .setListDigest(list.roster().digest)
+        .setBulletinsDigest(board.digest())
+        .setHeadcount(headcount.figure());
+  }
+
   private void receive(Identity from, Beat beat) {
     PeerId peer = from.peer();
+    decide(beat.getListSize());
     if (beat.hasSelf()) {
+      registry.remove(peer);
       gossip.meet(peer, beat.getSelf());
     }
     Link link = links.receive(from, beat);
@@ -205,6 +370,7 @@ public final class Membership {
       probes.unreachable(peer);
       links.unreachable(peer);
       repair.unreachable(peer);
+      acquaintances.unreachable(peer);
     }
   }
 
@@ -215,7 +381,11 @@ public final class Membership {
     if (running) {
       // First, since a list with one live peer has nobody to draw.
       contacts.save();
-      gossip.announce(gossip.self().member().presence(), true);
+      if (enlistment.isUnlisted()) {
+        links.all().forEach(links::giveUp);
+      } else {
+        gossip.announce(gossip.self().member().presence(), Listing.Kind.LEFT);
+      }
       saveList();
       running = false;
     }
@@ -228,15 +398,22 @@ public final class Membership {
     env.clock().after(delayMs, this::tick);
   }
 
+  /** One clock or the other shows a sleep, whichever way the operating system counts it. */
+  private long lateMs() {
+    return Math.max(env.clock().nowMs() - tickDueMs, env.clock().wallMs() - tickDueWallMs);
+  }
+
   private void tick() {
     if (!running) {
       return;
     }
-    // One clock or the other shows a sleep, whichever way the operating system counts it.
-    long lateMs = Math.max(env.clock().nowMs() - tickDueMs, env.clock().wallMs() - tickDueWallMs);
+    long lateMs = lateMs();
+    withdrawIfWaking();
     if (lateMs > list.beatMs() / 2) {
       env.monitor().count("members_stalls", 1);
       links.forgiveSilence();
+    } else {
+      registry.expire();
     }
     if (lateMs > SLEEP_MS) {
       repair.unsettle();
@@ -249,11 +426,69 @@ public final class Membership {
       testReach();
     }
     repair.tick();
-    topology.tick();
+    countHeads();
+    if (enlistment.isUnlisted()) {
+      tickUnlisted();
+    } else {
+      topology.tick();
+    }
     arrange();
     links.beat();
     tidy();
     scheduleTick(env.clock().period(list.beatMs()));
+  }
+
+  private void tickUnlisted() {
+    Listing self = gossip.self();
+    if (hasRole.getAsBoolean()
+        || (repair.settled()
+            && (enlistment.isCalledUp(self)
+                || enlistment.isStranded(topology.registrars(self), links)))) {
+      enlist();
+    } else {
+      links.renewNext();
+    }
+  }
+
+  private void countHeads() {
+    if (!list.mayOmitPeers() && headcount.unlisted() == 0) {
+      return;
+    }
+    Listing self = gossip.self();
+    // An owner's machines share one place, and so its load.
+    long machines =
+        list.roster().machinesAt(self.position).stream().filter(Group.REGISTRARS::has).count();
+    headcount.update(
+        links.all(),
+        Group.REGISTRARS.has(self)
+            ? OptionalInt.of(registry.size() * (int) machines)
+            : OptionalInt.empty());
+    if (links.neighbours().isEmpty()) {
+      topology.callUnlisted(acquaintances::drawn);
+    } else if (!samples.isReady()
+        || (headcount.unlisted() > 0
+            && env.random().nextLong(IDLE_SAMPLE_GAP_MS) < list.beatMs())) {
+      samples.of(Arc.ALL, repair.settled());
+    }
+  }
+
+  /** A newcomer must not take the list for the whole grid, even until its next beat. */
+  private void listChanged() {
+    if (headcount.unlisted() == 0) {
+      countHeads();
+    }
+    hurryNews();
+  }
+
+  private void checkInvariants() {
+    registry.checkInvariants();
+    boolean unlisted = enlistment.isUnlisted();
+    if (running
+        && (unlisted != gossip.self().isUnlisted()
+            || unlisted == list.isAlive(env.self().peer())
+            || (unlisted && registry.size() > 0))) {
+      throw new IllegalStateException("the list is at odds with being " + enlistment.state());
+    }
   }
 
   private void testReach() {
@@ -279,7 +514,7 @@ public final class Membership {
     if (env.trust().charter().getBody().getSerial() != adopted.getBody().getSerial()) {
       board.publish(CHARTER_TOPIC, env.trust().charter().toByteString());
     }
-    env.monitor().gauge("members_alive", list.roster().live);
+    env.monitor().gauge("members_alive", view.size());
   }
 
   private void arrange() {
@@ -306,7 +541,8 @@ public final class Membership {
 
   /** In a small grid news goes out at once. In a large one it waits for the next beat. */
   private void hurryNews() {
-    long delayMs = MIN_NEWS_DELAY_MS + list.roster().live / 2;
+    long delayMs =
+        MIN_NEWS_DELAY_MS + (enlistment.isUnlisted() ? Enlistment.ENOUGH : list.roster().live) / 2;
     if (running && !newsDue && env.clock().nowMs() + delayMs < tickDueMs) {
       newsDue = true;
       env.clock()
@@ -356,7 +592,18 @@ public final class Membership {
 
   private final class Events implements Gossip.Listener, Links.Listener {
     @Override
-    public void hasNews() {
+    public void foundListed() {
+      enlist();
+    }
+
+    @Override
+    public void withdrew(Listing notice) {
+      links.all().forEach(link -> Outbox.sendEntries(env, link.peer, List.of(notice.entry())));
+    }
+
+    @Override
+    public void hasNews(Listing listing) {
+      registry.noteNews(listing);
       hurryNews();
     }
 
@@ -382,16 +629,12 @@ public final class Membership {
 
     @Override
     public Beat.Builder newBeat() {
-      return Beat.newBuilder()
-          .setSettled(repair.settled() && doubt.mayAccuse())
-          .setPeriodMs(list.beatMs())
-          .setListDigest(list.roster().digest)
-          .setBulletinsDigest(board.digest());
+      return Membership.this.newBeat();
     }
 
     @Override
     public void suspect(PeerId peer) {
-      if (repair.settled()) {
+      if (repair.settled() && enlistment.isListed()) {
         inquiries.suspect(peer, links.neighbours());
       }
     }

@@ -125,7 +125,9 @@ final class Repair {
   }
 
   private boolean isDue(Link link) {
-    return env.clock().nowMs() - Math.max(comparedMs, link.agreedMs) >= gapMs();
+    // A registrar's beats are so far apart that one which differs would else be enough.
+    long leastMs = link.purpose == Link.Purpose.REGISTRAR ? 4L * link.beatMs : 0;
+    return env.clock().nowMs() - Math.max(comparedMs, link.agreedMs) >= Math.max(leastMs, gapMs());
   }
 
   private long gapMs() {

@@ -1,8 +1,11 @@
 package quarry.core.members;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -38,8 +41,12 @@ public final class Rosters {
   /** Each peer's latest listings, the newest first. */
   private final Map<PeerId, Listing[]> known = new HashMap<>();
 
-  private final Set<PeerId> enrolledAndUnstarted = new HashSet<>();
+  /** Copies share it, and only read it. */
+  private Set<PeerId> enrolledPeers = new HashSet<>();
+
+  private final Set<PeerId> started = new HashSet<>();
   private final Map<String, Integer> enrolledByCampus = new TreeMap<>();
+  private final List<Listing> casual = new ArrayList<>();
   private Roster enrolled = Roster.EMPTY;
 
   /** A cache by digest. A miss costs only memory. */
@@ -49,22 +56,41 @@ public final class Rosters {
 
   /**
    * For a simulated grid that begins converged. Enrol every peer before the first one starts: each
-   * then begins, at its first start only, with the list of them all.
+   * then begins, at its first start only, with the list that they would have come to.
    */
   public void enrol(Signer signer, Member.Presence presence) {
-    Listing listing = Listing.announce(signer, presence, Abilities.UNSAID, 1, false);
-    if (enrolledAndUnstarted.add(listing.peer())) {
-      note(listing);
-      enrolled = enrolled.replace(listing.position, null, listing, this);
-      enrolledByCampus.merge(signer.identity().campus(), 1, Integer::sum);
+    Listing listing = Listing.announce(signer, presence, Abilities.UNSAID, 1, Listing.Kind.LISTED);
+    if (enrolledPeers.add(listing.peer())) {
+      if (presence.steady()) {
+        list(listing);
+      } else {
+        casual.add(listing);
+      }
     }
+  }
+
+  private void listEnoughCasual() {
+    casual.sort(Comparator.comparing(listing -> !listing.registers));
+    for (Listing listing : casual) {
+      if (Enlistment.shortfall(listing, enrolled.live) > 0) {
+        list(listing);
+      }
+    }
+    casual.clear();
+  }
+
+  private void list(Listing listing) {
+    note(listing);
+    enrolled = enrolled.replace(listing.position, null, listing, this);
+    enrolledByCampus.merge(listing.member().identity().campus(), 1, Integer::sum);
   }
 
   /** Storage for the lists of another thread, which begins with those who are enrolled here. */
   public Rosters copy() {
+    listEnoughCasual();
     Rosters copy = new Rosters();
     copy.known.putAll(known);
-    copy.enrolledAndUnstarted.addAll(enrolledAndUnstarted);
+    copy.enrolledPeers = enrolledPeers;
     copy.enrolledByCampus.putAll(enrolledByCampus);
     copy.enrolled = enrolled;
     copy.lists = enrolled.size;
@@ -73,12 +99,13 @@ public final class Rosters {
 
   /** Counts a new list, and gives it the enrolled one if its peer is due that. */
   Roster open(PeerId peer, Map<String, Integer> liveByCampus) {
+    listEnoughCasual();
     lists++;
     int capacity = Math.min(MAX_NODES, Integer.highestOneBit(lists - 1) * NODES_PER_LIST);
     if (capacity > nodes.length) {
       nodes = new Roster[capacity];
     }
-    if (!enrolledAndUnstarted.remove(peer)) {
+    if (!enrolledPeers.contains(peer) || !started.add(peer)) {
       return Roster.EMPTY;
     }
     liveByCampus.putAll(enrolledByCampus);
@@ -87,7 +114,7 @@ public final class Rosters {
 
   /** Copies on disk share nothing, and those of a large simulated grid would not fit in memory. */
   boolean mayBeSaved() {
-    return enrolled.size <= MAX_SAVED_LISTS;
+    return enrolledPeers.size() <= MAX_SAVED_LISTS;
   }
 
   /** Throws {@link Malformed} on a forgery. */

@@ -76,7 +76,9 @@ final class SavedList {
   /** What the list has already has come from a neighbour just now. */
   private void restore(Entry entry) {
     Listing listing = Listing.verifiedBefore(entry);
-    if (list.get(listing.peer()) == null && env.trust().admits(listing.member().identity())) {
+    if (list.get(listing.peer()) == null
+        && !listing.peer().equals(env.self().peer())
+        && env.trust().admits(listing.member().identity())) {
       list.put(listing);
     }
   }

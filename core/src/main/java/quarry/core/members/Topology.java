@@ -1,17 +1,23 @@
 package quarry.core.members;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.core.members.Link.Purpose;
 
-/** Chooses whom to link to: the ring, two shortcuts, and visits that join or heal the grid. */
+/**
+ * Chooses whom to link to: the ring and two shortcuts, or an unlisted peer's registrars, and visits
+ * that join or heal the grid.
+ */
 final class Topology {
   private static final int SHORTCUTS = 2;
   private static final int MAX_RING_SKIP = 24;
   private static final int MAX_VISITS = 6;
   private static final long VISIT_MS = 5000;
+  private static final long NEWS_SPREADS_MS = 20_000;
   private static final long FINDS_RELAYS_MS = 15_000;
 
   /** Fresh draws keep early peers from collecting links, and mix the sides of a healed split. */
@@ -26,8 +32,12 @@ final class Topology {
   private final MemberList list;
   private final Links links;
   private final Contacts contacts;
+  private final Samples samples;
+  private List<List<PeerId>> registrars = List.of();
+  private long registrarsAtChanges = -1;
 
-  Topology(Env env, MemberList list, Links links, Contacts contacts) {
+  Topology(Env env, MemberList list, Links links, Contacts contacts, Samples samples) {
+    this.samples = samples;
     this.env = env;
     this.list = list;
     this.links = links;
@@ -36,7 +46,10 @@ final class Topology {
 
   /** Replaces the links that are missing or out of date. */
   void arrange(Listing self, boolean settled) {
-    PeerId successor = settled ? successor(self) : null;
+    if (self.isUnlisted() && register(self, settled)) {
+      return;
+    }
+    PeerId successor = settled && !self.isUnlisted() ? successor(self) : null;
     int shortcuts = 0;
     for (Link link : links.all()) {
       boolean obsolete =
@@ -44,7 +57,7 @@ final class Topology {
             case RING -> settled && !link.peer.equals(successor);
             case SHORTCUT -> settled && list.roster().live > 2 * link.chosenAmong;
             case VISIT -> settled && env.clock().nowMs() - link.chosenMs > VISIT_MS;
-            case NONE -> false;
+            case REGISTRAR, NONE -> false;
           };
       if (obsolete) {
         links.giveUp(link);
@@ -60,6 +73,40 @@ final class Topology {
         links.want(member.peer(), Purpose.SHORTCUT);
       }
     }
+  }
+
+  /** The two pairs that this peer has, or would have if it were unlisted. */
+  List<List<PeerId>> registrars(Listing self) {
+    if (registrarsAtChanges != list.changes()) {
+      registrarsAtChanges = list.changes();
+      registrars =
+          List.of(
+              Registrars.byKey(list.roster(), self.peer()),
+              Registrars.byPosition(list.roster(), self.position));
+    }
+    return registrars;
+  }
+
+  /** False if no registrar is left to try, so that the news must come by shortcuts. */
+  private boolean register(Listing self, boolean settled) {
+    if (settled) {
+      List<PeerId> due = registrars(self).stream().flatMap(List::stream).toList();
+      due.stream()
+          .filter(it -> !links.isAvoided(it))
+          .forEach(it -> links.want(it, Purpose.REGISTRAR));
+      boolean isServed = !Collections.disjoint(due, links.neighbours());
+      for (Link link : links.all()) {
+        // Others go on asking a former registrar until they too have the news.
+        boolean obsolete =
+            link.purpose == Purpose.REGISTRAR
+                ? env.clock().nowMs() - link.chosenMs > NEWS_SPREADS_MS || !list.isAlive(link.peer)
+                : isServed;
+        if (obsolete) {
+          links.giveUp(link);
+        }
+      }
+    }
+    return links.all().stream().anyMatch(link -> link.purpose == Purpose.REGISTRAR);
   }
 
   private boolean suitsShortcut(Member member) {
@@ -120,6 +167,17 @@ final class Topology {
   void callContacts(int count) {
     for (int i = 0; i < count && !contacts.isEmpty(); i++) {
       visit(contacts.next());
+    }
+  }
+
+  /** For an unlisted peer that reaches no listed one. They may all be gone. */
+  void callUnlisted(Consumer<Member> introduce) {
+    List<Listing> dialable =
+        samples.ofGrid().filter(it -> Contacts.isDialable(it.member())).toList();
+    if (!dialable.isEmpty()) {
+      Listing drawn = dialable.get(env.random().nextInt(dialable.size()));
+      introduce.accept(drawn.member());
+      visit(drawn.peer());
     }
   }
 

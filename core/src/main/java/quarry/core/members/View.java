@@ -2,22 +2,48 @@ package quarry.core.members;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
+import quarry.core.kernel.Env;
 import quarry.model.Hash;
 
-/** The member list as the other protocols see it. */
-record View(MemberList list, Contacts contacts, Links links, Repair repair) implements Members {
+/** The grid as the other protocols see it: the list, and what is known of the unlisted. */
+record View(
+    Env env,
+    MemberList list,
+    Contacts contacts,
+    Links links,
+    Repair repair,
+    Lookups lookups,
+    Acquaintances acquaintances,
+    Headcount headcount,
+    Samples samples,
+    Pages pages)
+    implements Members {
+  /** A peer that was found absent is not drawn for this long. */
+  private static final long ABSENCE_MS = 120_000;
+
   @Override
   public @Nullable Member find(PeerId peer) {
-    Listing listing = list.get(peer);
-    return listing == null ? contacts.find(peer) : listing.member();
+    Member known = lookups.find(peer);
+    Member contact =
+        known == null || known.presence().equals(Member.Presence.UNKNOWN)
+            ? contacts.find(peer)
+            : null;
+    return contact == null || list.standing(peer) != null ? known : contact;
   }
 
   @Override
   public boolean isAlive(PeerId peer) {
-    return list.isAlive(peer);
+    Listing listing = lookups.atHand(peer);
+    if (listing != null) {
+      return listing.alive || listing.isUnlisted();
+    }
+    return list.mayOmitPeers()
+        && (headcount.unlisted() > 0 || acquaintances.get(peer) != null)
+        && lookups.seemsAwake(peer);
   }
 
   @Override
@@ -33,12 +59,12 @@ record View(MemberList list, Contacts contacts, Links links, Repair repair) impl
 
   @Override
   public boolean settled() {
-    return repair.settled();
+    return repair.settled() && samples.isReady();
   }
 
   @Override
   public int size() {
-    return list.roster().live;
+    return list.roster().live + headcount.unlisted();
   }
 
   @Override
@@ -51,6 +77,16 @@ record View(MemberList list, Contacts contacts, Links links, Repair repair) impl
           }
         });
     return live;
+  }
+
+  @Override
+  public boolean mayOmitPeers() {
+    return list.mayOmitPeers();
+  }
+
+  @Override
+  public void unlisted(long from, Consumer<@Nullable Page> done) {
+    pages.page(from, done);
   }
 
   @Override
@@ -70,7 +106,31 @@ record View(MemberList list, Contacts contacts, Links links, Repair repair) impl
 
   @Override
   public List<Member> sampleIn(Arc arc, String runtime, int count, Predicate<Member> wanted) {
-    return list.sample(arc, runtime, count, wanted);
+    Samples.Sample unlisted = samples.of(arc, repair.settled());
+    if (unlisted == null) {
+      return new ArrayList<>();
+    }
+    List<Member> drawn =
+        new Draw(env, list.roster(), arc, unlisted)
+            .take(runtime, count, member -> !isAbsent(member.peer()) && wanted.test(member));
+    if (!unlisted.owners().isEmpty()) {
+      drawn.stream().filter(it -> list.standing(it.peer()) == null).forEach(acquaintances::drawn);
+    }
+    return drawn;
+  }
+
+  private boolean isAbsent(PeerId peer) {
+    Listing listing = list.standing(peer);
+    if (listing != null) {
+      return !listing.alive;
+    }
+    Acquaintances.Acquaintance known = acquaintances.get(peer);
+    return known != null && known.absent && env.clock().nowMs() - known.soughtMs < ABSENCE_MS;
+  }
+
+  @Override
+  public List<Member> sampleListed(int count, Predicate<Member> wanted) {
+    return list.sample(count, wanted);
   }
 
   @Override
@@ -92,7 +152,12 @@ record View(MemberList list, Contacts contacts, Links links, Repair repair) impl
 
   @Override
   public int sizeOf(String campus) {
-    return list.liveByCampus().getOrDefault(campus, 0);
+    int listed = list.liveByCampus().getOrDefault(campus, 0);
+    long seen =
+        listed
+            + samples.ofGrid().filter(it -> it.member().identity().campus().equals(campus)).count();
+    long seenInAll = Math.max(1, list.roster().live + samples.ofGrid().count());
+    return listed + (int) (headcount.unlisted() * seen / seenInAll);
   }
 
   @Override

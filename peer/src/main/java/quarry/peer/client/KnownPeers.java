@@ -72,7 +72,7 @@ public final class KnownPeers {
   }
 
   private void refresh() {
-    client.peers(answer -> {
+    client.listedPeers(answer -> {
       List<Contact> known = remembered(profile);
       long nextMs = AGAIN_MS;
       if (answer instanceof Answer.Got<List<PeerListing>> got) {

@@ -25,7 +25,8 @@ import quarry.model.Hash;
 import quarry.peer.Daemon;
 
 /** The grid as this peer sees it. The peer's thread only copies; all else happens off it. */
-record GridRoutes(Daemon daemon, Function<Peer, Members> members, Campuses campuses) {
+record GridRoutes(
+    Daemon daemon, Function<Peer, Members> members, Campuses campuses, LivePeers livePeers) {
   private static final int MAX_LIARS_LISTED = 50;
   private static final Duration LOOK_EVERY = Duration.ofSeconds(15);
 
@@ -92,8 +93,9 @@ record GridRoutes(Daemon daemon, Function<Peer, Members> members, Campuses campu
     String search = request.text("search").strip().toLowerCase(Locale.ROOT);
     Set<OwnerId> shunned =
         convictions().stream().map(it -> it.liar().owner()).collect(Collectors.toSet());
+    LivePeers.Snapshot live = livePeers.look();
     List<Member> found =
-        daemon.ask(peer -> members.apply(peer).all()).stream()
+        live.members().stream()
             .filter(it -> campus.isEmpty() || it.identity().campus().equals(campus))
             .filter(it -> search.isEmpty() || matches(it, search))
             .sorted(Comparator.comparing(it -> it.identity().ownerName()))
@@ -109,7 +111,7 @@ record GridRoutes(Daemon daemon, Function<Peer, Members> members, Campuses campu
       object.put("runtimes", member.abilities().runtimes());
       page.add(object);
     }
-    return Reply.json(Map.of("total", found.size(), "peers", page));
+    return Reply.json(Map.of("total", found.size(), "complete", live.complete(), "peers", page));
   }
 
   /** One for each liar, however many researchers' jobs have caught it. */

@@ -92,7 +92,8 @@ public final class WebServer implements AutoCloseable {
     InetSocketAddress bound = server.getAddress();
     String host = bound.getAddress().isAnyLocalAddress() ? LOOPBACK.host() : listen.host();
     access = Access.create(new Address(host, bound.getPort()));
-    GridRoutes grid = new GridRoutes(daemon, members, new Campuses());
+    GridRoutes grid =
+        new GridRoutes(daemon, members, new Campuses(), new LivePeers(daemon, members));
     jobs = new JobRoutes(daemon, member, cache, grid);
     routes.addAll(jobs.routes());
     routes.addAll(grid.routes());

@@ -90,6 +90,6 @@ export async function findPeers() {
   if (search !== typed()) return;
   const found = search && (await call(`peers?${new URLSearchParams({ search, limit: MAX_FOUND })}`));
   if (search === typed()) {
-    show("found", found, () => found && [...found.peers.map(drawPeer), note(`${count(found.total, "peer")} found`)]);
+    show("found", found, () => found && [...found.peers.map(drawPeer), note(`${count(found.total, "peer")} found${found.complete ? "" : " so far"}`)]);
   }
 }

@@ -53,8 +53,9 @@ final class OwnRelays {
             !relays.contains(member.peer())
                 && !courted.contains(member.peer())
                 && routes.looksDiallable(member.peer());
-    List<Member> steady = members.sample(count, fit.and(member -> member.presence().steady()));
-    return (steady.isEmpty() ? members.sample(count, fit) : steady)
+    List<Member> steady =
+        members.sampleListed(count, fit.and(member -> member.presence().steady()));
+    return (steady.isEmpty() ? members.sampleListed(count, fit) : steady)
         .stream().map(Member::peer).toList();
   }
 }

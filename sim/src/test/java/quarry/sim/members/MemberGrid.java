@@ -59,12 +59,24 @@ final class MemberGrid {
   }
 
   static MemberGrid converged(World world, int peers) {
+    return converged(world, peers, peers);
+  }
+
+  /** The first so many are steady, and the rest are casual. */
+  static MemberGrid converged(World world, int peers, int steady) {
     MemberGrid grid = new MemberGrid(world);
     for (int i = 0; i < peers; i++) {
       Machine machine = grid.world.addMachine(i % CAMPUSES);
-      grid.world.rosters().enrol(machine.env().signer(), machine.member().presence());
+      grid.world
+          .rosters()
+          .enrol(
+              machine.env().signer(),
+              new Member.Presence(machine.address(), List.of(), i < steady));
     }
-    grid.world.machines().forEach(machine -> grid.boot(machine, grid.machine(0)));
+    grid.world
+        .machines()
+        .forEach(machine ->
+            grid.boot(machine, machine.index() < steady, List.of(grid.machine(0).member())));
     grid.world.runFor(10_000);
     return grid;
   }

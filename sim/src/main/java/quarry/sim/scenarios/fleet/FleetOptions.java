@@ -32,6 +32,8 @@ public record FleetOptions(
     INPUTS,
     ROUNDS,
     NAT,
+    /** Without them, the grid stays idle through its churn, its bell and its cut. */
+    JOBS,
     /** Without it, the jobs that are open when the load ends are cancelled. */
     DRAIN
   }

@@ -71,7 +71,9 @@ public final class FleetRun {
     TrafficMeter idle = meterTraffic(options.idleMs(), () -> {});
 
     grid.measureWaits();
-    scheduleJobs();
+    if (options.has(Ingredient.JOBS)) {
+      scheduleJobs();
+    }
     CoreMeter cores = new CoreMeter(grid, script.collusion());
     runSeconds(options.paceFromMs(), cores::tick);
     TrafficMeter busy = meterTraffic(options.lengthMs() - options.paceFromMs(), cores::tick);
