@@ -14,7 +14,7 @@ and ran them with `scripts/compare-jobs`: under [the oracle](oracle.md), as `qua
 | **closing** | travel | 103 | 76 | 22 | **5** |
 
 In the closing batches no outcome depended on the cut, and all 81 programs that were written as a researcher would write them were right, or stopped with a true message. [Frozen statics](frozen-statics.md) and [travel](travel.md) have the faults and their fixes.
-Whatever was not mended is a row in [the manual's table](../docs/sandbox.md), which is an admission and not a cure.
+Whatever was not mended is a row in [the manual's table](../docs/sandbox.md), which is an admission and not a cure. [The cures](pure-marks.md) came later.
 
 ## What the closing batches found
 

@@ -1,6 +1,6 @@
 # Frozen statics, and one word to opt out
 
-Supersedes [the copies of static fields](static-state.md) and the analyses that grew from them.
+Supersedes [the copies of static fields](static-state.md) and the analyses that grew from them. [Pure marked initialisers](pure-marks.md) later replaced the rules below on when a marked class starts, and closed what was left open.
 
 ## The problem
 

@@ -67,4 +67,6 @@ The static corpora and the generated programs took 7.3 CPU minutes before, and 5
   If the oracle disagrees with itself, the program shows an address.
 - `Math.max` lost the sign of a zero bound in the oracle's search. The runtime was right.
 
+[A later rule](pure-marks.md) refuses 47 of the marked programs, and compares the rest with their unmarked selves.
+
 **Limits.** The oracle copies a checked value's records through their constructors, has no table for shared tasks, and lets any exception end a search. It knows the insertion order only of `HashMap`, `HashSet`, `Set.of`, `copyOf` and `toSet`.

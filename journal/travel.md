@@ -88,6 +88,8 @@ the analysis of array stores missed, by `groupingBy` into an array that the job'
 
 ## What is left
 
+[A later entry](pure-marks.md) cures the second of these, and shows why the last stays.
+
 - A task may add a key to a shared tree and remove it again. Plain Java shows later tasks the new shape, and here they get the old one. Only a comparator
   that breaks its contract can tell, and the answer is the same under every cut. The same holds for a tree of numbers or strings in a shared task.
 - An inner sublist that travels apart from an outer one, through a shared task or from more than 32 deep, no longer grows it. The outer one then throws `ConcurrentModificationException`.

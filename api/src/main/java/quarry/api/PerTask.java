@@ -18,6 +18,9 @@ import java.lang.annotation.Target;
  * task sees what another wrote</b>, and a tally restarts in each task. To add up across tasks,
  * return values. To share work, use {@link SharedTask} or {@link Minimax}.
  *
+ * <p>The initialiser must give the same whenever it runs. So it may not use another class's marked
+ * state, and an unmarked field that it reads is read-only from then on.
+ *
  * <p>On a class, it covers all the static fields and blocks of that class, but not those of its
  * nested classes. An enum cannot be marked as a whole.
  */

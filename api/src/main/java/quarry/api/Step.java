@@ -55,7 +55,8 @@ public abstract sealed class Step<T>
 
   /**
    * True as soon as one task is true, even if another fails; the rest are cancelled. Otherwise the
-   * leftmost failure, or else false.
+   * leftmost failure, or else false. The tasks are tried in no fixed order, so if one is true, the
+   * others count as never run.
    */
   public static Step<Boolean> any(List<? extends Task<Boolean>> tasks) {
     return new Form.Fork<>(Form.Gate.ANY, tasks.toArray());

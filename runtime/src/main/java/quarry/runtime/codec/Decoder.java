@@ -87,6 +87,7 @@ class Decoder extends Reader {
     Object first = lent != null ? lent : run.labels.earlierCopy(label, copy);
     if (first != null) {
       run.mustBeAlike(first, copy, holder, component);
+      run.subLists.forget(copy);
       built.set(built.size() - 1, first);
     }
     return first;
@@ -156,6 +157,12 @@ class Decoder extends Reader {
   }
 
   @Override
+  void endsShared(int type) {
+    Malformed.unless(style == Style.TASK, WRONG_TYPE);
+    run.valueOf = schema.record(schema.classAt(type));
+  }
+
+  @Override
   void releasing(int[] numbers) {
     Malformed.unless(style == Style.TASK, WRONG_TYPE);
     run.labels.releasing(numbers);
@@ -198,7 +205,11 @@ class Decoder extends Reader {
     }
     try {
       Malformed.unless(!isUntrusted || Presorted.isInOrder(kind, parts), Tag.NOT_CANONICAL);
-      return kind.isHashed() ? hashTable(kind, parts) : Parts.build(kind, parts);
+      Object whole = kind.isHashed() ? hashTable(kind, parts) : Parts.build(kind, parts);
+      if (kind == Kind.VIEW && run.problem == null) {
+        run.subLists.arrived(whole, String.valueOf(parts.getFirst()));
+      }
+      return whole;
     } catch (ArrayStoreException
         | ClassCastException
         | IllegalArgumentException

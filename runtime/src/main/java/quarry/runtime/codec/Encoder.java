@@ -24,8 +24,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
-import quarry.api.CheckedTask;
-import quarry.api.SharedTask;
 import quarry.api.Witnessed;
 import quarry.runtime.codec.Arrivals.Arrival;
 import quarry.runtime.sandbox.support.GuardedViews;
@@ -208,7 +206,7 @@ final class Encoder {
     changeable += isWritable ? 1 : 0;
     boolean isLabelled = label != Labels.NONE;
     if (draft == null) {
-      if (style == Style.VALUE && Labels.isWatched(label) && runsSharedTask()) {
+      if (style == Style.VALUE && isUndeclared(value)) {
         throw cannotTravel(stableName(value), Hints.UNDECLARED);
       }
       put(isLabelled ? Labels.mark(label) : ByteString.EMPTY);
@@ -229,11 +227,10 @@ final class Encoder {
     }
   }
 
-  /** Its arguments are watched, and not lent, only if its declared value cannot hold them. */
-  private boolean runsSharedTask() {
-    return run.running != null
-        && SharedTask.class.isAssignableFrom(run.running)
-        && !CheckedTask.class.isAssignableFrom(run.running);
+  private boolean isUndeclared(Object value) {
+    return run.valueOf != null
+        && schema.needsIdentity(value)
+        && run.valueOf.notInValue.stream().anyMatch(type -> type.isInstance(value));
   }
 
   private void put(ByteString marks) {
@@ -309,6 +306,8 @@ final class Encoder {
         && isKnownByContents()
         && TreeShapes.isPlain(value)) {
       parts.set(1, null);
+    } else if (kind == Kind.VIEW && mayLoseALink(value, parent)) {
+      parts.set(0, parts.getFirst() + SubLists.UNLINKED);
     }
     parts(kind, value, parts);
   }
@@ -325,6 +324,14 @@ final class Encoder {
     }
     reached = reached == null ? Reachable.from(root, schema.constants) : reached;
     return parents.stream().filter(reached::contains).findFirst().orElse(null);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean mayLoseALink(Object view, @Nullable Object parent) {
+    return Views.offsetOf(view) != null
+        && (isKnownByContents()
+            || run.subLists.isUnlinked(view)
+            || parent != Views.parentsOf(view).stream().findFirst().orElse(null));
   }
 
   /** The bytes of a shared task or a search's node must not say by which way it was reached. */

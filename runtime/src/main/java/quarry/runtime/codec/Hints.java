@@ -20,8 +20,12 @@ final class Hints {
       "the hashCode or equals of its keys uses a @PerTask field, which each task has anew: put that"
           + " state in the keys, or mark only the fields that change and not their class";
   static final String UNDECLARED =
-      "a shared task gives it back, though its declared type of value cannot hold it: declare the"
+      "a shared task gives it, though its declared type of value cannot hold it: declare the"
           + " type that it really gives";
+  static final String OUTER_SUB_LIST =
+      " changes the size of a subList, and was given another subList around it. The link between"
+          + " the two cannot travel: pass on only the outer one, and make the inner one from it";
+
   static final String KEYS_THROW =
       "the hashCode or equals of one of its keys now throws: take a key out before you change it";
   static final String KEYS_HAVE_MERGED =

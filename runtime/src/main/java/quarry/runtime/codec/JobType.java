@@ -29,6 +29,15 @@ final class JobType {
   /** For a shared task: see {@link ValueTypes}. */
   final boolean mayGiveBack;
 
+  /**
+   * For a shared task that gets no loan: the classes of its objects, which its declared value
+   * cannot hold. An unchecked cast can break that promise, so the run that gives the value is held
+   * to it.
+   */
+  final List<Class<?>> notInValue;
+
+  final boolean mayChangeStatics;
+
   /** The components whose size depends on their value. An enum's does only when it is named. */
   private final int[] varyingInValue;
 
@@ -40,10 +49,14 @@ final class JobType {
     this.hasConstants = hasConstants;
     arraysWritten = handover.arraysWrittenBy(type);
     line = handover.lineOf(type);
-    mayGiveBack =
-        SharedTask.class.isAssignableFrom(type)
-            && !CheckedTask.class.isAssignableFrom(type)
-            && ValueTypes.mayGiveBack(type, handover.comparesObjects());
+    mayChangeStatics = handover.mayChangeStatics(type);
+    boolean isShared =
+        SharedTask.class.isAssignableFrom(type) && !CheckedTask.class.isAssignableFrom(type);
+    mayGiveBack = isShared && ValueTypes.mayGiveBack(type, handover.comparesObjects());
+    notInValue =
+        isShared && !mayGiveBack
+            ? List.copyOf(ValueTypes.heldBy(type, handover.comparesObjects()))
+            : List.of();
     this.type = type;
     this.index = index;
     shape = Shape.of(type);

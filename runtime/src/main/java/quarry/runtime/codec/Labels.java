@@ -50,10 +50,6 @@ final class Labels {
     return ofSlot(LENT_DEPTH, 1) + number;
   }
 
-  static boolean isWatched(long label) {
-    return label >= watched(0);
-  }
-
   static boolean isLent(long label) {
     return label >= lent(0);
   }

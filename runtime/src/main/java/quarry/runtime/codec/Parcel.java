@@ -65,6 +65,12 @@ public final class Parcel {
     return new Parcel(Rope.of(bytes));
   }
 
+  /** Says of a task that its value is that of a shared task. Gives how many bytes that added. */
+  int markAsEndOf(JobType shared) {
+    ByteBuffer mark = ByteBuffer.allocate(3).put(Tag.ENDS_SHARED).putChar((char) shared.index);
+    return insert(new ArrayList<>(List.of(new Insertion(0, ByteString.copyFrom(mark.flip())))));
+  }
+
   /** Says of a task that its value is the job's. No other mark may follow. */
   public void markAsLast() {
     insert(new ArrayList<>(List.of(new Insertion(0, ByteString.copyFrom(new byte[] {Tag.LAST})))));

@@ -53,7 +53,7 @@ final class Parts {
   /** Among the parts of an object of the job's own class. */
   static final int FIRST_FIELD = 2;
 
-  private static final MethodHandle CHANGES = JdkFields.getter(AbstractList.class, "modCount");
+  static final MethodHandle CHANGES = JdkFields.getter(AbstractList.class, "modCount");
   private static final MethodHandle SET_CHANGES = JdkFields.setter(AbstractList.class, "modCount");
 
   /** The public way to make such an entry would hash its key. */

@@ -112,6 +112,10 @@ abstract class Reader {
     throw new Malformed(Tag.NOT_CANONICAL);
   }
 
+  void endsShared(int type) {
+    throw new Malformed(Tag.NOT_CANONICAL);
+  }
+
   void releasing(int[] numbers) {
     throw new Malformed(Tag.NOT_CANONICAL);
   }
@@ -257,8 +261,15 @@ abstract class Reader {
       case Tag.WATCHED -> watched(marked(tag));
       case Tag.LABELLED -> labelled(label(), marked(tag));
       case Tag.RELEASING -> {
-        Malformed.unless(in.position() == (in.get(0) == Tag.LAST ? 2 : 1), Tag.NOT_CANONICAL);
+        int at = in.get(0) == Tag.LAST ? 1 : 0;
+        Malformed.unless(
+            in.position() == at + (in.get(at) == Tag.ENDS_SHARED ? 4 : 1), Tag.NOT_CANONICAL);
         releasing(numbers());
+        yield read(in.get());
+      }
+      case Tag.ENDS_SHARED -> {
+        Malformed.unless(in.position() == (in.get(0) == Tag.LAST ? 2 : 1), Tag.NOT_CANONICAL);
+        endsShared(in.getChar());
         yield read(in.get());
       }
       case Tag.LAST -> {

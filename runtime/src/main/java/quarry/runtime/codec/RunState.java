@@ -8,11 +8,15 @@ final class RunState {
   final Holders holders = new Holders();
 
   final Watch watch;
+  final SubLists subLists = new SubLists();
 
   final Labels labels = new Labels();
 
   /** Whether the running code has the mark of {@link Parcel#markAsLast}. */
   boolean isLast;
+
+  /** The shared task whose value the run gives, if that has a {@link JobType#notInValue}. */
+  @Nullable JobType valueOf;
 
   /** The one whose nodes it packs and unpacks. */
   @Nullable Problem problem;
@@ -38,6 +42,8 @@ final class RunState {
     labels.begin(depth);
     holders.begin(depth + 1);
     isLast = false;
+    valueOf = null;
+    subLists.clear();
     problem = null;
     lent = List.of();
   }
@@ -69,7 +75,7 @@ final class RunState {
     if (problem != null) {
       return " (in a node of the search at " + schema.record(problem.value.getClass()).line + ")";
     }
-    JobType code = schema.holderOf(running);
+    JobType code = running == null ? valueOf : schema.holderOf(running);
     return code == null ? "" : " (from the task at " + code.line + ")";
   }
 

@@ -40,6 +40,9 @@ final class Schema {
   /** Whether the job can tell two equal objects apart though neither can change. */
   final boolean comparesObjects;
 
+  /** Whether any record has a {@link JobType#notInValue}. */
+  final boolean limitsSharedValues;
+
   final Handover handover;
   final Constants constants;
 
@@ -74,6 +77,7 @@ final class Schema {
       }
       indexes.put(type, indexes.size());
     }
+    limitsSharedValues = records.values().stream().anyMatch(it -> !it.notInValue.isEmpty());
   }
 
   /** False only for an array of primitives that code of this class cannot write to. */

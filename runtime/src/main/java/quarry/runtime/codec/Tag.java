@@ -111,6 +111,9 @@ final class Tag {
   /** Precedes a task or a continuation whose value is the job's. */
   static final byte LAST = 42;
 
+  /** The same for the value of a shared task, the number of whose class follows. */
+  static final byte ENDS_SHARED = 45;
+
   // Only the results of releases up to 0.3.0 hold these marks, and only PlainValues reads them.
   static final byte STORED_TIED = 32;
   static final byte STORED_KEPT = 41;

@@ -2,6 +2,7 @@ package quarry.runtime.codec;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
@@ -65,13 +66,18 @@ public final class TaskCodec implements JobRecord.Copier {
    */
   public @Nullable Object begin(Object held, int runDepth) {
     run.begin(runDepth);
-    if (!(held instanceof Parcel parcel)) {
-      run.running = held.getClass();
-      return ((JobRecord) held).quarry$copy(this);
+    Object code;
+    if (held instanceof Parcel parcel) {
+      run.running = parcel.type;
+      code = new Decoder(schema, Style.TASK, parcel, 0, run).readWhole();
+    } else {
+      code = ((JobRecord) held).quarry$copy(this);
     }
-    run.running = parcel.type;
-    Object code = new Decoder(schema, Style.TASK, parcel, 0, run).readWhole();
     run.running = code == null ? null : code.getClass();
+    JobType type = schema.limitsSharedValues ? schema.holderOf(run.running) : null;
+    if (type != null && !type.notInValue.isEmpty()) {
+      run.valueOf = type;
+    }
     return code;
   }
 
@@ -95,9 +101,28 @@ public final class TaskCodec implements JobRecord.Copier {
         .anyMatch(it -> Traits.canChange(it) && schema.mayWrite(code.getClass(), it));
   }
 
+  /** Whether the code may try to change static state. If in doubt, it may. */
+  public boolean mayChangeStatics(Object code) {
+    JobType type = schema.holderOf(code.getClass());
+    return type == null || type.mayChangeStatics;
+  }
+
+  /** Whether the run gives a shared task's value, and must keep to that value's declared type. */
+  public boolean endsSharedTask() {
+    return run.valueOf != null;
+  }
+
+  /** Passes that duty on to the packed task. Gives how many bytes that added. */
+  public int passOnEnd(Parcel task) {
+    return task.markAsEndOf(Objects.requireNonNull(run.valueOf));
+  }
+
   /** Ends a run. Throws {@link TaskFailure} if another task would miss what it has written. */
   public void end() {
     run.watch.failIfChanged();
+    if (run.subLists.hasOneFallenBehind()) {
+      throw TaskFailure.mistake("a task" + place() + Hints.OUTER_SUB_LIST);
+    }
   }
 
   /**
@@ -141,9 +166,9 @@ public final class TaskCodec implements JobRecord.Copier {
     return draft.parcel;
   }
 
-  /** Whether the run was given objects that must keep their labels though they cannot change. */
+  /** Whether the run was given objects that must keep their identity though they cannot change. */
   public boolean hasLabelledValues() {
-    return schema.comparesObjects && !run.labels.isEmpty();
+    return schema.comparesObjects && (!run.labels.isEmpty() || endsSharedTask());
   }
 
   /** Who holds the objects that the run hands out. */

@@ -37,10 +37,15 @@ final class ValueTypes {
     add(type);
   }
 
+  /** The classes of the task's objects that are not as good as copies. */
+  static Set<Class<?>> heldBy(Class<?> task, boolean comparesObjects) {
+    return new ValueTypes(task, comparesObjects).held;
+  }
+
   /** Whether the task's value may hold one of the task's objects that is not as good as a copy. */
   static boolean mayGiveBack(Class<?> task, boolean comparesObjects) {
     try {
-      Set<Class<?>> given = new ValueTypes(task, comparesObjects).held;
+      Set<Class<?>> given = heldBy(task, comparesObjects);
       Set<Class<?>> gives =
           new ValueTypes(Conformance.valueType(task, SharedTask.class), comparesObjects).held;
       return given.stream()

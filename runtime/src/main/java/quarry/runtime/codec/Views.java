@@ -147,6 +147,11 @@ final class Views {
     return getter == null ? null : JdkFields.read(getter, view);
   }
 
+  /** Where a sublist starts in its list. Null for any other view. */
+  static @Nullable Integer offsetOf(Object view) {
+    return (Integer) read(OFFSETS, view);
+  }
+
   /** The sublists that a sublist lies within, and that grow and shrink with it, innermost first. */
   static List<Object> parentsOf(Object view) {
     return Stream.iterate(

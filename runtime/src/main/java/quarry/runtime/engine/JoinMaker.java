@@ -71,7 +71,8 @@ final class JoinMaker {
     if (cannotChange(maker, planner)) {
       Body body = planner.encode(maker, Body.RUN, Holders.Use.REPEATED);
       return planner.gate(
-          new Range.Indexed(gate, body, 0, count, batchFor(gate, maker, Cuts.FAN_OUT, planner)));
+          new Range.Indexed(
+              gate, body, 0, count, batchFor(gate, maker, count, Cuts.FAN_OUT, planner)));
     }
     planner.taskCodec.makesTasks(maker);
     Body packed = packIfItCanTravel(maker, planner);
@@ -82,7 +83,7 @@ final class JoinMaker {
       making.makeBatch(Math.min(count, batchOf(packed)));
       making.dealOut(count, packed.parcel().objects >= count);
       if (!making.isComplete(count) && !making.hasChanged()) {
-        int batch = batchFor(gate, maker, making.tasks.size(), planner);
+        int batch = batchFor(gate, maker, count, making.tasks.size(), planner);
         return making.inBatches(
             planner.encode(maker, Body.RUN, Holders.Use.REPEATED), count, batch);
       }
@@ -112,8 +113,11 @@ final class JoinMaker {
         : making.inBatches(range.maker, range.to, making.tasks.size());
   }
 
-  private static int batchFor(Vertex.Kind gate, Object maker, int usual, Planner planner) {
-    return gate == Vertex.Kind.ANY && planner.taskCodec.mayLeaveAChange(maker)
+  private static int batchFor(
+      Vertex.Kind gate, Object maker, int count, int usual, Planner planner) {
+    return gate == Vertex.Kind.ANY
+            && (planner.taskCodec.mayLeaveAChange(maker)
+                || (count > usual && planner.taskCodec.mayChangeStatics(maker)))
         ? Range.Indexed.UNREHEARSED
         : usual;
   }

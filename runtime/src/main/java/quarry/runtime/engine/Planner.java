@@ -96,7 +96,7 @@ final class Planner {
       values.clear();
     }
     Node root = node(step);
-    if (root.resolved) {
+    if (root.resolved && (!taskCodec.endsSharedTask() || Traits.hasNoIdentity(root.value))) {
       bytes = root.bytes;
       return root.value;
     }
@@ -105,6 +105,9 @@ final class Planner {
     }
     if (taskCodec.holders().count() > 0 || reuses > 0) {
       root = label(root);
+    }
+    if (taskCodec.endsSharedTask()) {
+      root = asEndOfSharedTask(root);
     }
     if (graphBytes > Limits.MAX_GRAPH_BYTES) {
       throw TaskFailure.limit(
@@ -176,6 +179,24 @@ final class Planner {
     Node last = then(root, Body.PROOFREAD);
     last.owner = root.owner;
     root.owner = null;
+    return last;
+  }
+
+  /** Holds the run that gives the node's value to the type that its shared task declares. */
+  private Node asEndOfSharedTask(Node root) {
+    Object call = root.kind == Vertex.Kind.SPAWN ? root.inputs[0] : root;
+    Class<?> type = call instanceof Body body ? body.parcel().type : call.getClass();
+    // A truth value holds no object, and a shared task with no loan gives back none.
+    if ((call instanceof Range range ? range.gate : root.kind) == Vertex.Kind.ANY
+        || (type != null && SharedTask.class.isAssignableFrom(type))) {
+      return root;
+    }
+    Node last = root;
+    if (root.kind != Vertex.Kind.THEN && !(root.kind == Vertex.Kind.SPAWN && isPlainTask(call))) {
+      root.awaited = true;
+      last = then(root, Body.SETTLE);
+    }
+    add(taskCodec.passOnEnd(lastCallOf(last).parcel()));
     return last;
   }
 

@@ -1,7 +1,9 @@
 package quarry.runtime.sandbox;
 
+import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.reflect.AccessFlag;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,18 +12,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import quarry.api.Step;
+import quarry.runtime.sandbox.classes.Callees;
 import quarry.runtime.sandbox.classes.Checker;
 import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.Reach;
 import quarry.runtime.sandbox.support.Platform;
 
-/** Finds the arrays that each record's code may write to, over the graph of possible calls. */
+/**
+ * Finds the kinds of object that each record's code may write to, over the graph of possible calls.
+ */
 final class Footprints {
   private final Reach reach;
+  private final Callees callees;
 
   /**
-   * The classes of the arrays written. By method, or by the signature of a virtual call, which
-   * stands for all that it may reach.
+   * The classes of the primitive arrays written, {@code Object} for any other object, and {@code
+   * Class} for a static field. By method, or by the signature of a virtual call, which stands for
+   * all that it may reach.
    */
   private final Map<Object, Set<Class<?>>> written = new HashMap<>();
 
@@ -32,6 +39,7 @@ final class Footprints {
 
   Footprints(Reach reach) {
     this.reach = reach;
+    callees = new Callees(reach);
     List<JobClass.Method> methods =
         reach.present().stream()
             .flatMap(type -> type.methods.values().stream())
@@ -86,11 +94,28 @@ final class Footprints {
     for (Object element : method.code()) {
       if (element instanceof InvokeInstruction call) {
         visit(method, call);
+      } else if (element instanceof Instruction store && changesAnObject(store)) {
+        by(method).add(store.opcode() == Opcode.PUTSTATIC ? Class.class : Object.class);
       }
     }
   }
 
+  private boolean changesAnObject(Instruction store) {
+    return switch (store.opcode()) {
+      case AASTORE -> true;
+      case PUTSTATIC, PUTFIELD ->
+          !(reach.checker.check(store) instanceof Checker.OwnField(JobClass.Field field)
+              && (field.isPerTask() || field.is(AccessFlag.FINAL)));
+      default -> false;
+    };
+  }
+
   private void visit(JobClass.Method method, InvokeInstruction call) {
+    Checker.Use use = reach.checker.check(call);
+    if (callees.mayCallBack(call, use)
+        || (use instanceof Checker.Call jdk && jdk.rule().has("writes"))) {
+      by(method).add(Object.class);
+    }
     // Any task may use this collector, whose map may offer any array as a group's accumulator.
     if (call.name().equalsString("groupingBy") && call.typeSymbol().parameterCount() == 3) {
       writtenByCallbacks.addAll(ArrayWrites.ALL);
@@ -98,7 +123,7 @@ final class Footprints {
     if (call.opcode() != Opcode.INVOKESTATIC) {
       calls(method, call.name().stringValue() + call.type().stringValue());
     }
-    if (reach.checker.check(call) instanceof Checker.OwnCall(JobClass.Method callee)) {
+    if (use instanceof Checker.OwnCall(JobClass.Method callee)) {
       calls(method, callee);
     }
   }

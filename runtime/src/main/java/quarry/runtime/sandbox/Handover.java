@@ -6,6 +6,8 @@ import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LineNumber;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,17 +18,22 @@ import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.Reach;
 import quarry.runtime.sandbox.rewrite.StaticTypes;
 import quarry.runtime.sandbox.support.AddedNames;
+import quarry.runtime.sandbox.support.Freezable;
 import quarry.runtime.sandbox.support.Frozen;
 
 /** What the codec needs to know of a job's code, to hand objects from one task to another. */
 public final class Handover {
   private final List<Object> constants = new ArrayList<>();
-  private final Map<String, Set<Class<?>>> arraysWritten = new HashMap<>();
+  private final Map<String, Set<Class<?>>> written = new HashMap<>();
   private final Map<String, String> lines = new HashMap<>();
 
   /** The names of the classes with a field that is written after construction. */
   private final Set<String> changing = new HashSet<>();
 
+  /** The kinds of static state that a write could be aimed at, as {@link Footprints} names them. */
+  private final Set<Class<?>> staticKinds = new HashSet<>(Set.of(Class.class));
+
+  private final boolean assumesTheWorst;
   private final boolean comparesObjects;
   private final Frozen frozen;
 
@@ -34,12 +41,11 @@ public final class Handover {
   Handover(Reach reach, StaticTypes types, Frozen frozen) {
     this.frozen = frozen;
     Footprints footprints = new Footprints(reach);
-    boolean assumesTheWorst = reach.classes.assumesTheWorst();
+    assumesTheWorst = reach.classes.assumesTheWorst();
     comparesObjects = assumesTheWorst || Comparisons.anyOfObjects(reach);
     for (JobClass type : reach.present()) {
       if (type.isRecord()) {
-        arraysWritten.put(
-            type.displayName(), assumesTheWorst ? ArrayWrites.ALL : footprints.of(type));
+        written.put(type.displayName(), assumesTheWorst ? ArrayWrites.ALL : footprints.of(type));
       }
       if (reach.classes.ancestry(type).own().stream()
           .flatMap(own -> own.instanceFields().stream())
@@ -51,6 +57,16 @@ public final class Handover {
     frozen.objects().stream()
         .filter(object -> !object.getClass().isArray() || types.guards(object.getClass()))
         .forEach(constants::add);
+    for (Object constant : constants) {
+      if (ArrayWrites.ALL.contains(constant.getClass())) {
+        staticKinds.add(constant.getClass());
+      } else if (constant instanceof Object[]
+          || constant instanceof Freezable
+          || constant instanceof EnumSet
+          || changesFieldsOf(constant.getClass())) {
+        staticKinds.add(Object.class);
+      }
+    }
   }
 
   private void read(JobClass.Method method) {
@@ -105,10 +121,16 @@ public final class Handover {
 
   /**
    * The classes of primitive array that a task, continuation or maker of this class may write to,
-   * other than arrays that it has just made. It needs no copy of the rest.
+   * other than arrays that it has just made. It needs no copy of the rest. {@link Footprints} adds
+   * two other kinds.
    */
   public Set<Class<?>> arraysWrittenBy(Class<?> record) {
-    return Objects.requireNonNull(arraysWritten.get(record.getName()));
+    return Objects.requireNonNull(written.get(record.getName()));
+  }
+
+  /** Whether a task, continuation or maker of this class may try to change static state. */
+  public boolean mayChangeStatics(Class<?> record) {
+    return assumesTheWorst || !Collections.disjoint(arraysWrittenBy(record), staticKinds);
   }
 
   /** Where a record or a lambda stands, like {@code Job.java:12}. */

@@ -24,6 +24,8 @@ public final class Compare {
     STOPS_AT_NO_LINE,
     /** It has no one value in plain Java. */
     OPEN,
+    /** It has plain Java's value only if some {@code any} tries another task first. */
+    REORDERED,
     /** It has another value than under the oracle, or throws what the oracle does not. */
     DIFFERS,
     /** Its end depends on how it is cut, or on the analyses. */
@@ -61,7 +63,13 @@ public final class Compare {
   private static Line compare(Path job) throws IOException {
     try {
       Runs runs = Runs.of(TestJobs.jarOf(job), Runs.Ways.MANY);
-      Comparison comparison = Comparison.of(runs.underRun(), Comparison.jarForOracle(job));
+      // A mark that is refused may have no meaning, so a stopped job is shown beside plain Java.
+      Comparison comparison =
+          runs.isStopped()
+              ? new Comparison(
+                  Comparison.Agreement.DIFFERS,
+                  Oracle.endOf(TestJobs.jarOf(job), new Oracle.Way(false, true)))
+              : Comparison.of(runs.underRun(), Comparison.jarForOracle(job));
       String both = runs.underRun() + "\n    oracle: " + comparison.underOracle();
       if (!runs.otherwise().isEmpty()) {
         return new Line(Finding.UNSTEADY, both + "\n    " + runs.otherwise());
@@ -69,6 +77,7 @@ public final class Compare {
         return switch (comparison.agreement()) {
           case SAME -> new Line(Finding.SAME, runs.underRun().toString());
           case OPEN -> new Line(Finding.OPEN, both);
+          case REORDERED -> new Line(Finding.REORDERED, both);
           case DIFFERS -> new Line(Finding.DIFFERS, both);
         };
       }

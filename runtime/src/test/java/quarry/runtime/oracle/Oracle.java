@@ -47,11 +47,21 @@ final class Oracle {
   /** How a step ended, since it runs once however many wait for it. */
   private final IdentityHashMap<Step<?>, Supplier<@Nullable Object>> ends = new IdentityHashMap<>();
 
+  /** One way to run a job, and what the run found out. */
+  record Way(
+      boolean inInsertionOrder, boolean ignoresMarks, AnyOrders orders, TaskStatics statics) {
+    Way(boolean inInsertionOrder, boolean ignoresMarks) {
+      this(inInsertionOrder, ignoresMarks, new AnyOrders(), new TaskStatics());
+    }
+  }
+
+  private static final ScopedValue<AnyOrders> ORDERS = ScopedValue.newInstance();
+
   private Oracle() {}
 
   /** For a job with no arguments or inputs, whose marked fields' initialisers are lifted. */
-  static Ending endOf(byte[] jar, boolean inInsertionOrder) {
-    var run = new FutureTask<>(() -> Ending.ofObject(valueOf(jar, inInsertionOrder)));
+  static Ending endOf(byte[] jar, Way way) {
+    var run = new FutureTask<>(() -> Ending.ofObject(valueOf(jar, way)));
     new Thread(null, run, "oracle", STACK_BYTES).start();
     try {
       return run.get();
@@ -64,7 +74,7 @@ final class Oracle {
     }
   }
 
-  private static Object valueOf(byte[] jar, boolean inInsertionOrder)
+  private static Object valueOf(byte[] jar, Way way)
       throws IOException, ClassNotFoundException, RefusedJob {
     Map<String, byte[]> classes = new HashMap<>();
     Attributes manifest;
@@ -78,11 +88,12 @@ final class Oracle {
         Optional.ofNullable(manifest.getValue("Quarry-Per-Task")).stream()
             .flatMap(names -> Arrays.stream(names.replace('.', '/').split(" ")))
             .collect(toSet());
-    ClassLoader loader = new OracleLoader(classes, marked, inInsertionOrder);
+    ClassLoader loader = new OracleLoader(classes, marked, way);
     Class<?> main = loader.loadClass(manifest.getValue(Attributes.Name.MAIN_CLASS));
     return ScopedValue.where(Inputs.SOURCE, new Program.Source(new TreeMap<>(), false))
+        .where(ORDERS, way.orders)
         .call(() ->
-            TaskStatics.duringJob(
+            way.statics.duringJob(
                 loader,
                 () -> {
                   TaskStatics.beginTask("");
@@ -141,26 +152,40 @@ final class Oracle {
 
   /** A join that is decided still makes the rest of its tasks, which may change a capture. */
   private static Object joinMade(Form.Indexed<?> range) {
-    int[] made = {0};
-    Supplier<Object> next = () -> asTask(() -> ((IntFunction<?>) range.maker).apply(made[0]++));
-    Object value = join(range.gate, range.count, _ -> valueOfTask(next.get()));
-    while (made[0] < range.count) {
+    List<Supplier<Object>> made = new ArrayList<>();
+    Object value =
+        join(
+            range.gate,
+            range.count,
+            i -> {
+              makeUpTo(i + 1, range, made);
+              return valueOfTask(made.set(i, null).get());
+            });
+    makeUpTo(range.count, range, made);
+    return value;
+  }
+
+  private static void makeUpTo(int count, Form.Indexed<?> range, List<Supplier<Object>> made) {
+    while (made.size() < count) {
       try {
-        var _ = next.get();
-      } catch (RuntimeException ofATaskThatIsNotNeeded) {
-        // It fails only that task.
+        Object task = asTask(() -> ((IntFunction<?>) range.maker).apply(made.size()));
+        made.add(() -> task);
+      } catch (RuntimeException ofThatTask) {
+        made.add(() -> {
+          throw ofThatTask;
+        });
       }
     }
-    return value;
   }
 
   private static Object join(Form.Gate gate, int count, IntFunction<Object> input) {
     List<Object> values = new ArrayList<>();
     List<RuntimeException> failures = new ArrayList<>();
     Object nothing = gate == Form.Gate.ANY ? false : Optional.empty();
+    int first = gate == Form.Gate.ANY ? ORDERS.get().firstOf(count) : 0;
     for (int i = 0; i < count; i++) {
       try {
-        values.add(input.apply(i));
+        values.add(input.apply((first + i) % count));
         if (gate != Form.Gate.ALL && !nothing.equals(values.getLast())) {
           return values.getLast();
         }

@@ -26,6 +26,7 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
@@ -59,14 +60,16 @@ final class OracleLoader extends ClassLoader {
   private final ClassFile classFile;
 
   /** Classes go by their internal names. */
-  OracleLoader(Map<String, byte[]> classes, Set<String> markedByName, boolean inInsertionOrder) {
+  OracleLoader(Map<String, byte[]> classes, Set<String> markedByName, Oracle.Way way) {
     super(PerTask.class.getClassLoader());
     this.classes = classes;
-    this.inInsertionOrder = inInsertionOrder;
+    inInsertionOrder = way.inInsertionOrder();
     this.markedByName = markedByName;
     hasMarks =
-        !markedByName.isEmpty()
-            || classes.values().stream().anyMatch(it -> new String(it, ISO_8859_1).contains(MARK));
+        !way.ignoresMarks()
+            && (!markedByName.isEmpty()
+                || classes.values().stream()
+                    .anyMatch(it -> new String(it, ISO_8859_1).contains(MARK)));
     ClassHierarchyResolver own =
         ClassHierarchyResolver.ofResourceParsing(type -> {
           byte[] bytes = classes.get(type.descriptorString().replaceAll("^L|;$", ""));
@@ -203,6 +206,12 @@ final class OracleLoader extends ClassLoader {
   }
 
   private void redirect(CodeBuilder code, CodeElement element) {
+    if (element instanceof NewObjectInstruction creation) {
+      // The JVM does this before it works out the constructor's arguments.
+      withSupertypes(creation.className().asInternalName())
+          .findFirst()
+          .ifPresent(type -> initialiseMarked(code, type));
+    }
     if (element instanceof FieldInstruction use
         && (use.opcode() == Opcode.GETSTATIC || use.opcode() == Opcode.PUTSTATIC)
         && markedOwnerOf(use).isPresent()) {

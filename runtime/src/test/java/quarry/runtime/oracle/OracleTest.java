@@ -29,9 +29,8 @@ class OracleTest {
           [b, b, b] | enum E { A; @PerTask static char c = 'a'; } RUN { return tasks(_ -> ++E.c); }
           [3, 3, 3] | @PerTask static int[] t; static { t = new int[] {2}; } RUN { return tasks(_ -> ++t[0]); }
           [1, 1, 1] | @PerTask static int n; RUN { n = 7; return Step.all(3, _ -> new Use(++n, i -> i)).then(Job::done); }
-          [89, 89, 89] | @PerTask static int n; @PerTask static class Late { static final int V = ++n; } RUN { return tasks(_ -> { n = 7; return "" + Late.V + ++n; }); }
+          [8, 8, 8] | @PerTask static class Size { static final int N = Math.abs(7); } @PerTask static class Late { static int v = Size.N; } RUN { return tasks(_ -> ++Late.v); }
           [2, 2, 2] | @PerTask static int a = 2, b = a; RUN { return tasks(_ -> { a = 5; return b; }); }
-          [0, 1, 0] | @PerTask static int n; @PerTask static class Plugin { static { n++; } static void use() {} } RUN { return tasks(i -> { if (i == 1) Plugin.use(); return n; }); }
           1 | @PerTask static int n; public Job { n = 7; } RUN { return done(++n); }
           false [1, 2] | record Echo(Set<Integer> s) implements CheckedTask<Set<Integer>, Integer> { public Step<Witnessed<Set<Integer>, Integer>> solve() { return Step.done(new Witnessed<>(s, 0)); } public boolean check(Set<Integer> t, Integer w) { return s.equals(t); } } RUN { Set<Integer> s = new LinkedHashSet<>(List.of(2, 1)); return Step.forward(new Echo(s)).then(t -> done((s == t) + " " + t)); }
           3.0 [0, 2] | @PerTask static int n; record Walk() implements BranchAndBound<Integer> { public double bound(Integer at) { return at + ++n; } public boolean isSolution(Integer at) { return at > 1; } public List<Integer> branches(Integer at) { return List.of(at + 3, at + 2, at + 1); } } RUN { return Step.minimum(new Walk(), 0).then(best -> done(best.get().cost() + " " + best.get().path())); }
@@ -49,6 +48,25 @@ class OracleTest {
   void anUnmarkedFieldIsThatOfPlainJava() throws IOException, RefusedJob {
     Path job = write("static int n; @PerTask static int m; RUN { return tasks(_ -> ++n + ++m); }");
     assertThat(underOracle(job)).isEqualTo(new Ending.Value("[2, 3, 4]"));
+  }
+
+  @Test
+  void aMarkedJobOfOneTaskMustEndAsItsUnmarkedSelf() throws IOException, RefusedJob {
+    Path job =
+        write(
+            "static int a = 1; @PerTask static int b = a; static { a = 2; } RUN { return done(b); }");
+    assertThat(underOracle(job)).isEqualTo(new Ending.Value("2"));
+    assertThat(Comparison.of(new Ending.Value("2"), Comparison.jarForOracle(job)))
+        .isEqualTo(new Comparison(Comparison.Agreement.DIFFERS, new Ending.Value("1")));
+  }
+
+  @Test
+  void aMarkedClassStartsBeforeTheArgumentsOfItsConstructor() throws IOException, RefusedJob {
+    Path job =
+        write(
+            "@PerTask static int n; @PerTask record R(int v) { static { n = 5; } }"
+                + " RUN { return done(new R(n).v); }");
+    assertThat(underOracle(job)).isEqualTo(new Ending.Value("5"));
   }
 
   @Test
@@ -83,7 +101,7 @@ class OracleTest {
   }
 
   private static Ending underOracle(Path job) throws IOException, RefusedJob {
-    return Oracle.endOf(Comparison.jarForOracle(job), false);
+    return Oracle.endOf(Comparison.jarForOracle(job), new Oracle.Way(false, false));
   }
 
   private Path write(String members) throws IOException {

@@ -20,18 +20,41 @@ public final class TaskStatics {
 
   private record OfTask(Set<String> initialised, Map<String, @Nullable Object> values) {}
 
-  private final ClassLoader loader;
+  private static final ScopedValue<ClassLoader> LOADER = ScopedValue.newInstance();
+
+  /** For each class, the last task that used its marked fields outside an initialiser. */
+  private final Map<String, OfTask> users = new HashMap<>();
+
+  private int runningInitialisers;
+  private boolean marksMatter;
 
   /** The running task is first. Those behind it wait for a class's initialiser. */
   private final Deque<OfTask> tasks = new ArrayDeque<>();
 
-  private TaskStatics(ClassLoader loader) {
-    this.loader = loader;
+  <T, X extends Throwable> T duringJob(ClassLoader loader, ScopedValue.CallableOp<T, X> job)
+      throws X {
+    return ScopedValue.where(OF_JOB, this).where(LOADER, loader).call(job);
   }
 
-  static <T, X extends Throwable> T duringJob(ClassLoader loader, ScopedValue.CallableOp<T, X> job)
-      throws X {
-    return ScopedValue.where(OF_JOB, new TaskStatics(loader)).call(job);
+  boolean wereUsed() {
+    return !users.isEmpty();
+  }
+
+  /**
+   * Whether two tasks used the marked fields of one class. If not, the marks may not change the
+   * job's end.
+   */
+  boolean marksMatter() {
+    return marksMatter;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private Map<String, @Nullable Object> valuesFor(String owner) {
+    if (runningInitialisers == 0 && tasks.size() == 1) {
+      OfTask before = users.put(owner, tasks.getFirst());
+      marksMatter |= before != null && before != tasks.getFirst();
+    }
+    return tasks.getFirst().values;
   }
 
   static <T extends @Nullable Object> T asTask(Supplier<T> code) {
@@ -55,26 +78,29 @@ public final class TaskStatics {
   public static @Nullable Object get(@Nullable Object ifUnset, String owner, String field)
       throws ReflectiveOperationException {
     initialise(owner);
-    return OF_JOB.get().tasks.getFirst().values.getOrDefault(owner + "." + field, ifUnset);
+    return OF_JOB.get().valuesFor(owner).getOrDefault(owner + "." + field, ifUnset);
   }
 
   public static void put(@Nullable Object value, String owner, String field)
       throws ReflectiveOperationException {
     initialise(owner);
-    OF_JOB.get().tasks.getFirst().values.put(owner + "." + field, value);
+    OF_JOB.get().valuesFor(owner).put(owner + "." + field, value);
   }
 
   /** Sets all of the class's marked fields, unless this task has begun to. */
   public static void initialise(String owner) throws ReflectiveOperationException {
     TaskStatics job = OF_JOB.get();
     if (job.tasks.getFirst().initialised.add(owner)) {
-      for (Method method : job.loader.loadClass(owner).getDeclaredMethods()) {
+      for (Method method : LOADER.get().loadClass(owner).getDeclaredMethods()) {
         if (method.getName().equals(OracleLoader.INITIALISER)) {
           method.setAccessible(true);
+          job.runningInitialisers++;
           try {
             method.invoke(null);
           } catch (InvocationTargetException e) {
             throw new ExceptionInInitializerError(e.getCause());
+          } finally {
+            job.runningInitialisers--;
           }
         }
       }

@@ -128,6 +128,7 @@ final class Corpus {
           switch (comparison.agreement()) {
             case SAME -> runs.complaint().isPresent() ? Verdict.THROWS : Verdict.VALUE;
             case OPEN -> Verdict.OPEN;
+            case REORDERED -> Verdict.REORDERED;
             case DIFFERS -> Verdict.DIFFERS;
           };
       return new Judgement(verdict, runs.underRun() + ", oracle: " + comparison.underOracle());

@@ -12,20 +12,22 @@ enum Verdict {
   THROWS(null),
   /** It shows an identity hash code, so it has no one value in plain Java. */
   OPEN(null),
+  /** It has the oracle's end if some {@code any} tries another task first. */
+  REORDERED(null),
   /** It has another value, which only the manual's table of differences can excuse. */
   DIFFERS(null),
   /** It makes a call that is not on the allow-list. */
   FORBIDDEN("tasks cannot read the clock|hands out a table|String.intern"),
-  /** A marked initialiser throws, which no job may catch. */
-  UNCATCHABLE("in the @PerTask initialiser of"),
+  /** An initialiser throws, which no job may catch. */
+  UNCATCHABLE("the static initialiser of \\S+ failed: java\\.lang"),
   /** An initialiser changes another class, or forms a cycle with one. */
   INITIALISER("initialiser may not change another class|In such a cycle"),
   /** A static field holds a generator, a builder or another object that cannot be frozen. */
   UNFREEZABLE("cannot be made read-only.*(@PerTask|--per-task)"),
   /** It writes to a static field, or to what one reaches. */
   WRITE("read-only once its class is initialised.*(@PerTask|--per-task)"),
-  /** An initialiser that runs only once uses another class's marked fields. */
-  MARK_THE_USER("uses the @PerTask state of"),
+  /** An initialiser uses another class's marked fields. */
+  USES_MARKED("uses the @PerTask state of"),
   /** A marked field's initialiser does not stand by itself. */
   MARK_THE_CLASS("mark the class"),
   /** It passes on an object that cannot travel. */

@@ -21,7 +21,7 @@ import quarry.runtime.sandbox.support.AddedNames;
  * @param statics these move to the class's holder
  * @param listed instance fields. A task's writes to those of a frozen object are kept aside
  * @param stretches the parts of the class's initialiser that each task runs again, in order
- * @param isWholeClass whether each task runs all of the initialiser, which then never runs at load
+ * @param isWholeClass whether each task runs all of the initialiser again
  * @param complaints the marks that cannot be honoured. They refuse a job that reaches the class
  */
 public record PerTaskFields(
@@ -68,7 +68,6 @@ public record PerTaskFields(
       complaints.add(
           type.displayName() + " is an enum, which cannot be @PerTask: mark its static fields");
     } else if (isWholeClass && initialiser != null) {
-      type.methods.remove(initialiser.signature());
       type.addPerTaskInitialiser(initialiser.model);
     } else if (!stretches.isEmpty()) {
       type.addPerTaskInitialiser(join(type, stretches));

@@ -1,6 +1,7 @@
 package quarry.runtime.sandbox.rewrite;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
@@ -9,7 +10,6 @@ import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
-import java.lang.classfile.Opcode;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
@@ -31,13 +31,11 @@ final class Holder {
   final ClassDesc type;
   final int index;
   private final JobClass owner;
-  private final boolean isOfMainClass;
   private final List<JobClass.Field> fields;
 
   Holder(JobClass owner, int index, JobClasses classes) {
     this.owner = owner;
     this.index = index;
-    isOfMainClass = owner.name.equals(classes.mainClass());
     type = ClassDesc.ofInternalName(owner.name + PerTaskFields.HOLDER_SUFFIX);
     fields =
         owner.perTask.statics().stream()
@@ -49,25 +47,10 @@ final class Holder {
     return "field" + fields.indexOf(field);
   }
 
-  /** Pushes the running task's object. */
-  CodeBuilder load(CodeBuilder code) {
-    return code.invokestatic(type, "current", MethodTypeDesc.of(type));
-  }
-
-  /**
-   * Runs a marked class's initialiser, unless the task has. A call into the main class does not
-   * start it at load: in plain Java it has begun before any other class.
-   */
-  void start(CodeBuilder code) {
-    if (owner.perTaskInitialiser() == null) {
-      return;
-    }
-    if (isOfMainClass) {
-      SupportCalls.call(code, Initialisers.class, "areRunning")
-          .ifThen(Opcode.IFEQ, inTask -> load(inTask).pop());
-    } else {
-      load(code).pop();
-    }
+  /** Pushes the running task's object, for a use of a field that is a constant or is not. */
+  CodeBuilder load(CodeBuilder code, boolean forConstant) {
+    return code.loadConstant(forConstant ? 1 : 0)
+        .invokestatic(type, "current", MethodTypeDesc.of(type, CD_boolean));
   }
 
   /** Pushes an object whose initialiser has not run. */
@@ -80,7 +63,7 @@ final class Holder {
         .withFlags(ClassFile.ACC_PUBLIC | ClassFile.ACC_FINAL | ClassFile.ACC_SYNTHETIC);
     fields.forEach(field -> out.withField(nameOf(field), field.type(), ClassFile.ACC_PUBLIC));
     out.withMethodBody(INIT_NAME, MTD_void, ClassFile.ACC_PUBLIC, this::writeConstructor);
-    out.withMethodBody("current", MethodTypeDesc.of(type), STATIC, this::writeCurrent);
+    out.withMethodBody("current", MethodTypeDesc.of(type, CD_boolean), STATIC, this::writeCurrent);
     out.withMethodBody("make", MethodTypeDesc.of(type), STATIC, this::writeMake);
   }
 
@@ -100,6 +83,7 @@ final class Holder {
 
   private void writeCurrent(CodeBuilder code) {
     Label absent = code.newLabel();
+    SupportCalls.call(code.ldc(owner.displayName()).iload(0), Initialisers.class, "usingMarked");
     SupportCalls.call(code.loadConstant(index), PerTaskState.class, "holder").dup().ifnull(absent);
     code.checkcast(type).areturn();
     code.labelBinding(absent).invokestatic(type, "make", MethodTypeDesc.of(type)).areturn();
@@ -109,18 +93,9 @@ final class Holder {
     loadBlank(code).dup().loadConstant(index).ldc(owner.displayName()).loadConstant(fields.size());
     SupportCalls.call(code, PerTaskState.class, "begins").astore(0);
     if (owner.perTaskInitialiser() != null) {
-      code.trying(
-          body ->
-              body.invokestatic(
-                  owner.type(),
-                  AddedNames.PER_TASK_INITIALISER,
-                  MTD_void,
-                  owner.is(AccessFlag.INTERFACE)),
-          catches ->
-              catches.catchingAll(handler ->
-                  SupportCalls.call(handler.ldc(owner.displayName()), PerTaskState.class, "failed")
-                      .athrow()));
+      code.invokestatic(
+          owner.type(), AddedNames.PER_TASK_INITIALISER, MTD_void, owner.is(AccessFlag.INTERFACE));
     }
-    SupportCalls.call(code, PerTaskState.class, "ends").aload(0).areturn();
+    SupportCalls.call(code, Initialisers.class, "holderEnds").aload(0).areturn();
   }
 }

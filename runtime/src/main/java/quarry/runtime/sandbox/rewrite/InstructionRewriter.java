@@ -152,13 +152,8 @@ final class InstructionRewriter {
       case NewReferenceArrayInstruction creation -> newArray(creation, CD_Object, at);
       case NewMultiArrayInstruction creation -> newArrays(creation);
       case TypeCheckInstruction test
-          when test.opcode() == Opcode.INSTANCEOF
-              && HashTables.isOnlyLinked(Platform.find(test.type().asInternalName())) ->
-          SupportCalls.call(code, HashTables.class, "unlessUnordered").with(test);
-      case TypeCheckInstruction test
-          when test.opcode() == Opcode.INSTANCEOF
-              && test.type().name().equalsString("java/lang/Record") ->
-          SupportCalls.call(code, Identity.class, "unlessLambda").with(test);
+          when HashTables.mayBeAdded(Platform.find(test.type().asInternalName())) ->
+          testType(test);
       case ArrayStoreInstruction store -> storeElement(store, at);
       // JDK 25's stack map generator loops forever on a method that ends in a switch without cases.
       case LookupSwitchInstruction lookup when lookup.cases().isEmpty() ->
@@ -171,6 +166,15 @@ final class InstructionRewriter {
               .branch(
                   branch.opcode() == Opcode.IF_ACMPEQ ? Opcode.IFNE : Opcode.IFEQ, branch.target());
       default -> code.with(instruction);
+    }
+  }
+
+  private void testType(TypeCheckInstruction test) {
+    code.ldc(test.type()).swap();
+    if (test.opcode() == Opcode.INSTANCEOF) {
+      SupportCalls.call(code, HashTables.class, "isInstance");
+    } else {
+      SupportCalls.call(code, HashTables.class, "cast").with(test);
     }
   }
 

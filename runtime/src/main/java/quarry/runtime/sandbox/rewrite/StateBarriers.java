@@ -15,13 +15,13 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LineNumber;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.reflect.AccessFlag;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import quarry.api.Step;
 import quarry.runtime.sandbox.classes.Checker;
 import quarry.runtime.sandbox.classes.Conversions;
 import quarry.runtime.sandbox.classes.DataFlow;
@@ -32,7 +32,6 @@ import quarry.runtime.sandbox.classes.Triggers;
 import quarry.runtime.sandbox.support.Frozen;
 import quarry.runtime.sandbox.support.Initialisers;
 import quarry.runtime.sandbox.support.PerTaskState;
-import quarry.runtime.sandbox.support.Platform;
 
 /**
  * Writes one method's checks on static state: the barriers on fields, the guard on initialisers,
@@ -63,25 +62,29 @@ final class StateBarriers {
   }
 
   void writeEntry() {
-    if (method.isInitialiser()) {
-      SupportCalls.call(code.ldc(self.displayName()), Initialisers.class, "begins");
+    if (!method.isInitialiser()) {
+      return;
     }
-    if (method.isInitialiser() || method == self.perTaskInitialiser()) {
-      method.code().stream().filter(LineNumber.class::isInstance).limit(1).forEach(code::with);
-      List<JobClass> needed = Triggers.initialisedWith(self, reach.classes);
-      needed.subList(0, needed.size() - 1).forEach(type -> use(type, self.type()));
-    } else if (method.isVirtual()
-        && method.type.returnType().equals(Platform.describe(Step.class))) {
-      // A task that has travelled was made by no instruction.
-      Triggers.initialisedWith(self, reach.classes).stream()
-          .filter(type -> type.perTask.isWholeClass())
-          .forEach(type -> use(type, self.type()));
+    SupportCalls.call(code.ldc(self.displayName()), Initialisers.class, "begins");
+    method.code().stream().filter(LineNumber.class::isInstance).limit(1).forEach(code::with);
+    List<JobClass> needed = Triggers.initialisedWith(self, reach.classes);
+    needed.subList(0, needed.size() - 1).forEach(type -> use(type, self.type()));
+    if (self.perTask.isWholeClass()) {
+      enterStretch();
     }
+  }
+
+  private void enterStretch() {
+    Holder holder = holderOf(self);
+    holder.loadBlank(code).loadConstant(holder.index).ldc(self.displayName());
+    SupportCalls.call(code, Initialisers.class, "entersStretch");
   }
 
   void writeExit() {
     if (!method.isInitialiser()) {
       return;
+    } else if (self.perTask.isWholeClass()) {
+      SupportCalls.call(code, Initialisers.class, "holderEnds");
     }
     SupportCalls.call(code.ldc(self.type()), Initialisers.class, "ends");
     for (JobClass.Field field : self.fields.values()) {
@@ -103,9 +106,7 @@ final class StateBarriers {
 
   void writeBefore(Instruction instruction, int at) {
     if (stretches().stream().anyMatch(stretch -> stretch.first() == at)) {
-      Holder holder = holderOf(self);
-      holder.loadBlank(code).loadConstant(holder.index).ldc(self.displayName());
-      SupportCalls.call(code, Initialisers.class, "entersStretch");
+      enterStretch();
     }
     for (JobClass type : Triggers.of(instruction, method, reach)) {
       use(type, namedBy(instruction));
@@ -125,7 +126,7 @@ final class StateBarriers {
 
   void writeAfter(int at) {
     if (stretches().stream().anyMatch(stretch -> stretch.last() == at)) {
-      SupportCalls.call(code, Initialisers.class, "leavesStretch");
+      SupportCalls.call(code, Initialisers.class, "holderEnds");
     }
   }
 
@@ -135,16 +136,10 @@ final class StateBarriers {
 
   /** The method may have no access to {@code type} itself, but has to the subtype that it names. */
   private void use(JobClass type, ClassDesc named) {
-    if (!used.add(type)) {
-      return;
-    }
     String ready = layout.readyFlagOf(type);
-    Holder holder = layout.holderOf(type);
-    if (ready != null) {
+    if (ready != null && StaticLayout.refusesCycles(type, reach) && used.add(type)) {
       code.getstatic(named, ready, CD_boolean).ldc(type.displayName());
       SupportCalls.call(code, Initialisers.class, "using");
-    } else if (holder != null && type.perTask.isWholeClass()) {
-      holder.start(code);
     }
   }
 
@@ -165,23 +160,35 @@ final class StateBarriers {
     }
     String flag = layout.unreadableFlagOf(field);
     boolean isInOwnInitialiser = method.isInitialiser() && field.owner() == self;
-    if (!reads && !isInOwnInitialiser) {
-      code.ldc(field.owner().displayName()).ldc(field.model().fieldName().stringValue());
+    String ready = layout.readyFlagOf(field.owner());
+    boolean mayFreezeEarly = ready != null && StaticLayout.mayFreezeEarly(field.owner(), reach);
+    if (!reads && (mayFreezeEarly || !isInOwnInitialiser)) {
+      code.ldc(field.owner().displayName()).ldc(field.id());
       SupportCalls.call(code, Initialisers.class, "assigning");
     } else if (flag != null && !isInOwnInitialiser) {
       code.getstatic(access.owner().asSymbol(), flag, CD_String);
       SupportCalls.call(code, Initialisers.class, "reading");
     }
     code.with(access);
+    if (reads && mayFreezeEarly) {
+      (field.type().isPrimitive() ? code.aconst_null() : code.dup())
+          .getstatic(access.owner().asSymbol(), ready, CD_boolean)
+          .ldc(field.id());
+      SupportCalls.call(code, Initialisers.class, "hasRead");
+    }
   }
 
   private void writePerTask(JobClass.Field field, boolean reads) {
     Holder holder = holderOf(field.owner());
+    boolean isConstant =
+        field.is(AccessFlag.FINAL)
+            && !field.type().isArray()
+            && !StaticTypes.mayBeMutable(field.type(), reach.classes);
     if (reads) {
-      holder.load(code).getfield(holder.type, holder.nameOf(field), field.type());
+      holder.load(code, isConstant).getfield(holder.type, holder.nameOf(field), field.type());
     } else {
       TypeKind kind = TypeKind.from(field.type());
-      holder.load(code.storeLocal(kind, freeSlot)).loadLocal(kind, freeSlot);
+      holder.load(code.storeLocal(kind, freeSlot), false).loadLocal(kind, freeSlot);
       code.putfield(holder.type, holder.nameOf(field), field.type());
     }
   }

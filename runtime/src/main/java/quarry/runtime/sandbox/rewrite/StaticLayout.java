@@ -35,8 +35,7 @@ final class StaticLayout {
       if (initialiser == null || !reach.isReached(initialiser)) {
         continue;
       }
-      // The main class is the first in plain Java too, so a cycle through it has only one order.
-      if (!ReviewedLibraries.include(type, reach.classes) && type != reach.main()) {
+      if (refusesCycles(type, reach) || mayFreezeEarly(type, reach)) {
         readyFlags.put(type, AddedNames.RESERVED + "ready" + readyFlags.size());
       }
       for (JobClass.Field field : type.fields.values()) {
@@ -49,7 +48,19 @@ final class StaticLayout {
     }
   }
 
-  /** The flag that says that the class's initialiser has returned, if cycles must be refused. */
+  /** The main class is the first in plain Java too, so a cycle through it has only one order. */
+  static boolean refusesCycles(JobClass type, Reach reach) {
+    return !ReviewedLibraries.include(type, reach.classes) && type != reach.main();
+  }
+
+  /** Whether a marked initialiser can run while this class is unfinished, and read its fields. */
+  static boolean mayFreezeEarly(JobClass type, Reach reach) {
+    return type == reach.main()
+        ? reach.present().stream().anyMatch(it -> it.perTaskInitialiser() != null)
+        : !type.perTask.stretches().isEmpty();
+  }
+
+  /** The flag that says that the class's initialiser has returned, if any check asks. */
   @Nullable String readyFlagOf(JobClass type) {
     return readyFlags.get(type);
   }

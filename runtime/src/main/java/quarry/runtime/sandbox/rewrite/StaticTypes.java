@@ -41,6 +41,9 @@ public final class StaticTypes {
       type.methods.values().stream()
           .filter(reach::isReached)
           .forEach(method -> addTablesReadBy(method, reach.checker));
+      if (StaticLayout.mayFreezeEarly(type, reach)) {
+        type.fields.values().stream().filter(this::isShared).forEach(it -> addTablesIn(it.type()));
+      }
       // Any other object may hold any array.
       type.fields.values().stream()
           .filter(field -> isShared(field) && mayBeMutable(field.type(), classes))

@@ -10,6 +10,8 @@ import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
+import static quarry.runtime.sandbox.support.Platform.describe;
+import static quarry.runtime.sandbox.support.Platform.typeOf;
 
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
@@ -50,7 +52,8 @@ public final class CollectionClasses {
           parallelStream comparator element peek peekFirst peekLast first last floor ceiling higher
           lower firstKey lastKey floorKey ceilingKey higherKey lowerKey firstEntry lastEntry
           floorEntry ceilingEntry higherEntry lowerEntry length cardinality intersects nextSetBit
-          nextClearBit previousSetBit previousClearBit toLongArray toByteArray\
+          nextClearBit previousSetBit previousClearBit toLongArray toByteArray hasNext next
+          hasPrevious previous nextIndex previousIndex forEachRemaining\
           """);
 
   private static final Set<String> VIEWS =
@@ -124,7 +127,10 @@ public final class CollectionClasses {
                     .ifThenElse(Opcode.IF_ACMPEQ, CodeBuilder::iconst_1, CodeBuilder::iconst_0)
                     .ireturn());
     for (Constructor<?> constructor : base.getConstructors()) {
-      MethodTypeDesc type = typeOf(void.class, constructor.getParameterTypes());
+      MethodTypeDesc type =
+          MethodType.methodType(void.class, constructor.getParameterTypes())
+              .describeConstable()
+              .orElseThrow();
       out.withMethodBody(
           INIT_NAME,
           type,
@@ -156,7 +162,7 @@ public final class CollectionClasses {
     supertypes.add(GuardedView.class);
     out.withFlags(ACC_PUBLIC | ACC_SUPER | ACC_FINAL)
         .withSuperclass(parentName)
-        .withInterfaceSymbols(supertypes.stream().map(CollectionClasses::describe).toList())
+        .withInterfaceSymbols(supertypes.stream().map(Platform::describe).toList())
         .withMethodBody(
             INIT_NAME,
             MethodTypeDesc.of(CD_void, CD_Object, CD_Object),
@@ -270,18 +276,6 @@ public final class CollectionClasses {
   private static ClassDesc nameOf(String prefix, Class<?> type) {
     String name = type.getName().substring(type.getPackageName().length() + 1);
     return ClassDesc.of(CollectionClasses.class.getPackageName(), prefix + name);
-  }
-
-  private static MethodTypeDesc typeOf(Method method) {
-    return typeOf(method.getReturnType(), method.getParameterTypes());
-  }
-
-  private static MethodTypeDesc typeOf(Class<?> result, Class<?>[] parameters) {
-    return MethodType.methodType(result, parameters).describeConstable().orElseThrow();
-  }
-
-  private static ClassDesc describe(Class<?> type) {
-    return type.describeConstable().orElseThrow();
   }
 
   private static Set<String> names(String text) {

@@ -3,14 +3,17 @@ package quarry.runtime.sandbox.support;
 import java.math.MathContext;
 import java.nio.ByteOrder;
 import java.nio.charset.Charset;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
@@ -45,6 +48,9 @@ final class Freezer {
 
   private final Frozen frozen;
 
+  /** The frozen maps whose views are yet to be made. */
+  private final Deque<Map.Entry<Map<?, ?>, Frozen.Home>> unsettled = new ArrayDeque<>();
+
   Freezer(Frozen frozen) {
     this.frozen = frozen;
   }
@@ -53,24 +59,38 @@ final class Freezer {
   @Nullable Class<?> freeze(@Nullable Object value, Frozen.Home home) {
     Meter meter = Meter.current();
     List<Object> found = new ArrayList<>();
-    // To settle the views of a wrapper runs the job's map, which may change what was visited.
-    for (boolean ranJobCode = true; ranJobCode; ) {
-      ranJobCode = false;
-      found.clear();
-      Consumer<@Nullable Object> parts = addingUnseenTo(found);
-      parts.accept(value);
-      for (int i = 0; i < found.size(); i++) {
-        meter.charge(VISIT_FUEL);
-        long fuelBefore = meter.used();
-        if (!visit(found.get(i), parts)) {
-          return HashTables.getClass(found.get(i));
-        }
-        ranJobCode |= meter.used() != fuelBefore;
+    Consumer<@Nullable Object> parts = addingUnseenTo(found);
+    parts.accept(value);
+    for (int i = 0; i < found.size(); i++) {
+      meter.charge(VISIT_FUEL);
+      if (!visit(found.get(i), parts)) {
+        return HashTables.getClass(found.get(i));
       }
     }
-    found.forEach(object -> frozen.add(object, home));
+    for (Object object : found) {
+      frozen.add(object, home);
+      if (object instanceof Map<?, ?> map) {
+        unsettled.add(Map.entry(map, home));
+      }
+    }
     meter.updateFrozenLengths();
     return null;
+  }
+
+  /**
+   * Makes and freezes the views that maps keep. A wrapper asks the job's own map for them, so this
+   * waits until all is frozen: that code can then change nothing, and cannot tell when it ran.
+   */
+  void settleViews() {
+    while (!unsettled.isEmpty()) {
+      var next = unsettled.remove();
+      for (Object view : FrozenCollections.settleViews(next.getKey())) {
+        if (freeze(view, next.getValue()) != null) {
+          throw Guards.forbiddenHere(
+              "has a map whose view cannot be made read-only" + next.getValue().advice());
+        }
+      }
+    }
   }
 
   private Consumer<@Nullable Object> addingUnseenTo(List<Object> found) {

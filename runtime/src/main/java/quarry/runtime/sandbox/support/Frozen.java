@@ -69,7 +69,7 @@ public final class Frozen {
   Home homeOf(Field field) {
     String className = field.getDeclaringClass().getName();
     if (!field.isEnumConstant()) {
-      return homeOf(className, field.getName());
+      return homeOf(className + "." + field.getName());
     } else if (!isAuthors.test(className)) {
       return new Home(className + "." + field.getName(), ". A library's enum cannot be marked");
     }
@@ -78,12 +78,13 @@ public final class Frozen {
         ". Keep what changes outside the enum, in a static field with @PerTask" + PER_TASK);
   }
 
-  Home homeOf(String className, String field) {
+  Home homeOf(String field) {
+    String className = field.substring(0, field.lastIndexOf('.'));
     String how =
         isAuthors.test(className)
             ? "write @PerTask on that field or its class"
             : "add --per-task " + className.replace('$', '.');
-    return new Home(className + "." + field, ". For a memo or scratch space, " + how + PER_TASK);
+    return new Home(field, ". For a memo or scratch space, " + how + PER_TASK);
   }
 
   /** Whether the running job has frozen this object. */
@@ -123,8 +124,8 @@ public final class Frozen {
   static StepStopped refusal(String deed, Home home) {
     String rule =
         Initialisers.areRunning()
-            ? ", and an initialiser may not change another class: make the change in that class's"
-                + " own initialiser"
+            ? ", and an initialiser may not change another class, nor what a @PerTask initialiser"
+                + " reads: make the change in that class's own initialiser, above its marked fields"
             : ", which is read-only once its class is initialised";
     return Guards.forbiddenHere(deed + " " + home.field() + rule + home.advice());
   }

@@ -135,9 +135,6 @@ public final class FrozenCollections {
    * @return whether it could be frozen
    */
   static boolean freeze(Object object, Consumer<@Nullable Object> parts) {
-    if (object instanceof Map<?, ?> map) {
-      settleViews(map);
-    }
     Class<?> type = object.getClass();
     while (JobClassLoader.defined(type)) {
       type = type.getSuperclass();
@@ -187,14 +184,19 @@ public final class FrozenCollections {
     }
   }
 
-  /** The JDK makes a map's views on first use and keeps them, so tasks would race to. */
-  private static void settleViews(Map<?, ?> map) {
+  /**
+   * The JDK makes a map's views on first use and keeps them, so tasks would race to. Gives all that
+   * a wrapper then holds.
+   */
+  static List<?> settleViews(Map<?, ?> map) {
     List<Supplier<?>> views = List.of(map::keySet, map::values, map::entrySet);
     for (int i = 0; i < views.size(); i++) {
       if (!JobClassLoader.defined(map.getClass()) || isInherited(map.getClass(), CACHED.get(i))) {
         var _ = views.get(i).get();
       }
     }
+    boolean wraps = WRAPPERS.matcher(map.getClass().getName()).matches();
+    return wraps ? JdkFields.referencesOf(map.getClass(), map) : List.of();
   }
 
   private static boolean isInherited(Class<?> type, String name) {

@@ -54,11 +54,13 @@ public final class GuardedViews {
   public static Iterator<Object> of(Iterator<Object> iterator, Object root) {
     return iterator instanceof ListIterator<Object> both
         ? of(both, root)
-        : needsGuard(iterator, root) ? new Elements(iterator, root) : iterator;
+        : needsGuard(iterator, root) ? new Elements(iterator, root, false) : iterator;
   }
 
   public static ListIterator<Object> of(ListIterator<Object> iterator, Object root) {
-    return needsGuard(iterator, root) ? new ListElements(iterator, root) : iterator;
+    return needsGuard(iterator, root)
+        ? (ListIterator<Object>) CollectionClasses.view(iterator, root)
+        : iterator;
   }
 
   /** The spliterator of a tree's range is also an iterator, whose {@code remove} works. */
@@ -103,7 +105,7 @@ public final class GuardedViews {
             : entry;
   }
 
-  private record Elements(Iterator<Object> shown, Object root)
+  private record Elements(Iterator<Object> shown, Object root, boolean areEntries)
       implements Iterator<Object>, GuardedView {
     @Override
     public boolean hasNext() {
@@ -112,64 +114,13 @@ public final class GuardedViews {
 
     @Override
     public Object next() {
-      return shown.next();
+      return areEntries ? entry(shown.next(), root) : shown.next();
     }
 
     @Override
     public void remove() {
       writing(root);
       shown.remove();
-    }
-  }
-
-  private record ListElements(ListIterator<Object> shown, Object root)
-      implements ListIterator<Object>, GuardedView {
-    @Override
-    public boolean hasNext() {
-      return shown.hasNext();
-    }
-
-    @Override
-    public Object next() {
-      return shown.next();
-    }
-
-    @Override
-    public boolean hasPrevious() {
-      return shown.hasPrevious();
-    }
-
-    @Override
-    public Object previous() {
-      return shown.previous();
-    }
-
-    @Override
-    public int nextIndex() {
-      return shown.nextIndex();
-    }
-
-    @Override
-    public int previousIndex() {
-      return shown.previousIndex();
-    }
-
-    @Override
-    public void remove() {
-      writing(root);
-      shown.remove();
-    }
-
-    @Override
-    public void set(Object element) {
-      writing(root);
-      shown.set(element);
-    }
-
-    @Override
-    public void add(Object element) {
-      writing(root);
-      shown.add(element);
     }
   }
 
@@ -241,25 +192,6 @@ public final class GuardedViews {
     }
   }
 
-  private record LiveEntries(Iterator<Object> shown, Object root)
-      implements Iterator<Object>, GuardedView {
-    @Override
-    public boolean hasNext() {
-      return shown.hasNext();
-    }
-
-    @Override
-    public Object next() {
-      return entry(shown.next(), root);
-    }
-
-    @Override
-    public void remove() {
-      writing(root);
-      shown.remove();
-    }
-  }
-
   /** Whatever it inherits goes through its iterator or its spliterator. */
   private static class Entries extends AbstractSet<Object> implements GuardedView {
     private final Set<Object> shown;
@@ -298,7 +230,7 @@ public final class GuardedViews {
 
     @Override
     public Iterator<Object> iterator() {
-      return new LiveEntries(shown.iterator(), root);
+      return new Elements(shown.iterator(), root, true);
     }
 
     @Override

@@ -100,8 +100,24 @@ public final class HashTables {
   }
 
   public static boolean isInstance(Class<?> type, @Nullable Object object) {
-    Object seen = type == Record.class ? Identity.unlessLambda(object) : object;
-    return type.isInstance(seen) && (unlessUnordered(object) != null || !isOnlyLinked(type));
+    return type.isInstance(object)
+        && isAssignableFrom(type, Objects.requireNonNull(object).getClass());
+  }
+
+  /** False for the supertypes that only the sandbox has given a class. */
+  public static boolean isAssignableFrom(Class<?> type, Class<?> sub) {
+    boolean isUnordered =
+        OfKeys.class.isAssignableFrom(sub) || OfElements.class.isAssignableFrom(sub);
+    boolean isNoRecord =
+        type == Record.class && (Shape.isLambda(sub) || GuardedView.class.isAssignableFrom(sub));
+    return type.isAssignableFrom(sub) && !isNoRecord && !(isUnordered && mayBeAdded(type));
+  }
+
+  public static @Nullable Object cast(Class<?> type, @Nullable Object object) {
+    if (type.isInstance(object) && !isInstance(type, object)) {
+      throw new ClassCastException("Cannot cast to " + type.getName());
+    }
+    return type.cast(object);
   }
 
   /** For rewritten code: a constructor checks the capacity first, and is not given the factor. */
@@ -111,14 +127,11 @@ public final class HashTables {
     }
   }
 
-  /** For rewritten code: precedes a test for one of the types that only the linked tables have. */
-  public static @Nullable Object unlessUnordered(@Nullable Object object) {
-    return object instanceof OfKeys || object instanceof OfElements ? null : object;
-  }
-
-  public static boolean isOnlyLinked(@Nullable Class<?> type) {
+  /** Whether the sandbox gives this supertype to objects that do not have it in plain Java. */
+  public static boolean mayBeAdded(@Nullable Class<?> type) {
     return type != null
-        && ((type.isAssignableFrom(OfKeys.class) && !type.isAssignableFrom(HashMap.class))
+        && (type == Record.class
+            || (type.isAssignableFrom(OfKeys.class) && !type.isAssignableFrom(HashMap.class))
             || (type.isAssignableFrom(OfElements.class) && !type.isAssignableFrom(HashSet.class)));
   }
 }

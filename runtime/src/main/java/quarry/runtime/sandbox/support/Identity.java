@@ -58,11 +58,6 @@ public final class Identity {
     return type.isRecord() && !Shape.isLambda(type);
   }
 
-  /** For rewritten code: precedes a test for {@code Record}. */
-  public static @Nullable Object unlessLambda(@Nullable Object object) {
-    return object != null && Shape.isLambda(object.getClass()) ? null : object;
-  }
-
   // The JDK spares a comparator two arguments that are ==, which for boxes must be our ==.
 
   public static <T> int compare(T a, T b, Comparator<T> order) {

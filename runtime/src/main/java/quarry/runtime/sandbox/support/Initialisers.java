@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -14,20 +15,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * Guards a job's class initialisers while it loads. Each may write only what it made, and read only
  * classes that are frozen. So it is a pure function, and running all of them at load gives what
- * running each at its first use would.
+ * running each at its first use would. Those of {@code PerTask} fields run at load too, under the
+ * same rule, so it does not matter when a task runs them again.
  */
 public final class Initialisers {
   /** An initialiser that has begun and not ended. */
-  private sealed interface Frame {}
+  private sealed interface Frame {
+    String className();
+  }
 
   /** A class's own. It counts as a task, so the state of whatever started it is set aside. */
   private record OfClass(String className, @Nullable PerTaskState setAside) implements Frame {}
 
   /** That of a class's {@code PerTask} fields, which runs within another initialiser. */
-  private record OfHolder() implements Frame {}
+  private record OfHolder(String className) implements Frame {}
 
   /** The class below it is being frozen. Job code that this runs may no longer assign to it. */
-  private record Freezing() implements Frame {}
+  private record Freezing(String className) implements Frame {}
 
   /** Innermost first. */
   private final Deque<Frame> running = new ArrayDeque<>();
@@ -35,8 +39,8 @@ public final class Initialisers {
   /** For each field that could not be frozen, the failure of a read. */
   private final Map<String, String> unreadable = new HashMap<>();
 
-  /** For each class, the state of the task that its marked fields' initialisers make up at load. */
-  private final Map<String, PerTaskState> ofStretches = new HashMap<>();
+  /** The fields that froze before their class, because a marked initialiser read them. */
+  private final Set<String> frozenEarly = new HashSet<>();
 
   /**
    * The classes whose {@code PerTask} fields are reviewed caches, which any initialiser may use.
@@ -77,11 +81,12 @@ public final class Initialisers {
     if (!(all.running.peek() instanceof OfClass frame && frame.className.equals(type.getName()))) {
       throw Guards.forbidden(type.getName() + " caught what that initialiser threw");
     }
-    all.running.push(new Freezing());
+    all.running.push(new Freezing(frame.className));
     JobFields.declaredFields(type).stream()
         .filter(field -> Modifier.isStatic(field.getModifiers()) && !field.getType().isPrimitive())
         .sorted(Comparator.comparing(field -> !field.isEnumConstant()))
         .forEach(all::freeze);
+    all.freezer.settleViews();
     all.running.pop();
     all.running.pop();
     Meter.current().perTask = frame.setAside;
@@ -93,16 +98,17 @@ public final class Initialisers {
     if (obstacle == null) {
       return;
     }
-    String why =
-        "holds an object of "
-            + Texts.getName(obstacle)
-            + ", which cannot be made read-only"
-            + home.advice();
+    String why = whyNotFrozen(obstacle, home);
     // Reads of enum constants are not checked, since the JDK hands them out too.
     if (Enum.class.isAssignableFrom(innermostElementOf(field.getType()))) {
       throw Guards.forbidden(home.field() + " " + why);
     }
     unreadable.put(home.field(), "uses " + home.field() + ". That " + why);
+  }
+
+  private static String whyNotFrozen(Class<?> obstacle, Frozen.Home home) {
+    String name = Texts.getName(obstacle);
+    return "holds an object of " + name + ", which cannot be made read-only" + home.advice();
   }
 
   private static Class<?> innermostElementOf(Class<?> type) {
@@ -117,6 +123,7 @@ public final class Initialisers {
         throw Guards.forbidden(type.getName() + " has a constant that cannot be made read-only");
       }
     }
+    freezer.settleViews();
   }
 
   /** For rewritten code, after {@link #ends}: what to give {@link #reading} for this field. */
@@ -131,11 +138,32 @@ public final class Initialisers {
     }
   }
 
-  /** For rewritten code: precedes a write to a static field, outside its class's initialiser. */
+  /**
+   * For rewritten code: follows a read of a static field. What a marked initialiser reads of an
+   * unfinished class freezes at once, so that each task finds there what this run did.
+   */
+  public static void hasRead(@Nullable Object value, boolean isInitialised, String field) {
+    if (!isInitialised && current().running.peek() instanceof OfHolder) {
+      current().freezeEarly(value, field);
+    }
+  }
+
+  private void freezeEarly(@Nullable Object value, String field) {
+    Frozen.Home home = frozen.homeOf(field);
+    Class<?> obstacle = frozenEarly.add(field) ? freezer.freeze(value, home) : null;
+    if (obstacle != null) {
+      reading("uses " + field + ". That " + whyNotFrozen(obstacle, home));
+    }
+  }
+
+  /** For rewritten code: precedes a write to a static field that may be frozen. */
   public static void assigning(String className, String field) {
     Meter meter = Meter.current();
-    if (meter.initialisers == null || !meter.initialisers.isInnermost(className)) {
-      throw Frozen.refusal("assigns to", meter.frozen.homeOf(className, field));
+    Initialisers all = meter.initialisers;
+    if (all == null
+        || !(all.running.peek() instanceof OfClass own && own.className.equals(className))
+        || all.frozenEarly.contains(field)) {
+      throw Frozen.refusal("assigns to", meter.frozen.homeOf(field));
     }
   }
 
@@ -149,16 +177,16 @@ public final class Initialisers {
   /** For rewritten code: precedes a JDK call that finds an enum's constants, by no instruction. */
   public static void naming(@Nullable Class<?> type) {
     Initialisers all = Meter.current().initialisers;
-    if (all != null && type != null && !all.isInnermost(type.getName())) {
-      for (Frame frame : all.running) {
-        if (frame instanceof OfClass own && own.className.equals(type.getName())) {
-          throw refuseCycle(type.getName());
-        }
-      }
+    if (all == null || type == null || !all.isUnfinished(type.getName())) {
+      return;
+    } else if (!all.isInnermost(type.getName())) {
+      throw refuseCycle(type.getName());
+    } else if (all.running.peek() instanceof OfHolder) {
+      all.settleConstants(type);
     }
   }
 
-  static StepStopped refuseCycle(String className) {
+  private static StepStopped refuseCycle(String className) {
     return Guards.forbiddenHere(
         "uses "
             + className
@@ -168,68 +196,71 @@ public final class Initialisers {
 
   /**
    * For rewritten code: the class's own initialiser comes to that of one of its {@code PerTask}
-   * fields, which may use such fields until {@link #leavesStretch}.
+   * fields, which may use such fields until {@link #holderEnds}.
    */
   public static void entersStretch(Object blankHolder, int holder, String className) {
-    Initialisers all = current();
-    Meter meter = Meter.current();
-    meter.perTask = all.ofStretches.get(className);
-    if (meter.perTask == null) {
+    current().holderBegins(className);
+    if (PerTaskState.holder(holder) == null) {
       PerTaskState.current().setHolder(holder, blankHolder);
-      all.ofStretches.put(className, PerTaskState.current());
     }
   }
 
-  /** For rewritten code: it has assigned the field. */
-  public static void leavesStretch() {
-    Meter.current().forgetPerTask();
+  /** For rewritten code: precedes each use of one of that class's {@code PerTask} fields. */
+  public static void usingMarked(String className, boolean isConstant) {
+    Initialisers all = Meter.current().initialisers;
+    if (all != null && !all.withReviewedCaches.contains(className)) {
+      all.checkMarkedUse(className, isConstant);
+    }
   }
 
   /**
-   * An initialiser first uses that class's {@code PerTask} fields. Only one that tasks run again
-   * may: what any other did there, such as to register a constant, no task would see.
+   * What another class's initialiser wrote there would be lost, and what it read would depend on
+   * when it ran. Only a marked one may read a constant, which each task makes anew.
    */
-  void holderBegins(String className) {
-    String user = innermostClass();
-    boolean isRunAgain =
-        running.peek() instanceof OfHolder || ofStretches.containsValue(Meter.current().perTask);
-    if (className.equals(user)) {
+  private void checkMarkedUse(String className, boolean isConstant) {
+    Frame user = running.peek();
+    if (user instanceof OfHolder && isInnermost(className)) {
+      return;
+    } else if (isInnermost(className)) {
       throw Guards.forbiddenHere(
           "uses a @PerTask field while "
               + className
               + " is initialised, outside that field's own initialiser. No task would see what it"
               + " does there: mark the class with @PerTask instead");
-    } else if (!isRunAgain && !withReviewedCaches.contains(className)) {
+    } else if (!(user instanceof OfHolder && isConstant)) {
       throw Guards.forbiddenHere(
-          ("uses the @PerTask state of %s while %s is initialised, once for all tasks. No task would"
-                  + " see what it does there. Keep an index of constants in their own class, and fill"
-                  + " it in a static block. Or mark the class %2$s too, unless it is an enum: its"
-                  + " initialiser then runs in each task that uses it, and in no other")
-              .formatted(className, user));
+          ("uses the @PerTask state of %s while %s is initialised, and a task may need either"
+                  + " without the other. Mark only the fields that change, do this in a task, or"
+                  + " put both in one marked class. Keep an index of constants in their own class")
+              .formatted(className, user == null ? "an enum" : user.className()));
+    } else if (isUnfinished(className)) {
+      throw refuseCycle(className);
     }
-    running.push(new OfHolder());
   }
 
-  void holderEnds() {
-    running.pop();
+  void holderBegins(String className) {
+    running.push(new OfHolder(className));
+  }
+
+  /** For rewritten code: the initialiser of a holder has returned. */
+  public static void holderEnds() {
+    if (areRunning()) {
+      current().running.pop();
+    }
   }
 
   private boolean isInnermost(String className) {
-    return running.peek() instanceof OfClass frame && frame.className.equals(className);
+    return !running.isEmpty() && running.element().className().equals(className);
   }
 
-  private @Nullable String innermostClass() {
-    for (Frame frame : running) {
-      if (frame instanceof OfClass own) {
-        return own.className;
-      }
-    }
-    return null;
+  private boolean isUnfinished(String className) {
+    return running.stream().anyMatch(frame -> frame.className().equals(className));
   }
 
   /** Follows a throw out of the initialisers. Names the class whose initialiser threw, if any. */
   public @Nullable String abandon() {
-    String failed = innermostClass();
+    running.removeIf(frame -> !(frame instanceof OfClass));
+    String failed = running.isEmpty() ? null : running.element().className();
     running.clear();
     return failed;
   }

@@ -1,10 +1,8 @@
 package quarry.runtime.sandbox.support;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quarry.api.PerTask;
@@ -22,14 +20,6 @@ public final class PerTaskState {
 
   /** What the task has assigned to the listed fields of frozen objects, by the field's name. */
   private @Nullable IdentityHashMap<Object, Map<String, @Nullable Object>> overlay;
-
-  /**
-   * The holders whose initialisers are running, innermost last. Only that one is in {@link
-   * #holders}, so a use of another leads to {@link #begins}, which finds the cycle.
-   */
-  private final List<Running> running = new ArrayList<>();
-
-  private record Running(int index, Object holder) {}
 
   private PerTaskState() {}
 
@@ -67,44 +57,7 @@ public final class PerTaskState {
     if (meter.initialisers != null) {
       meter.initialisers.holderBegins(className);
     }
-    PerTaskState state = current();
-    for (Running outer : state.running) {
-      if (outer.index == index) {
-        throw Initialisers.refuseCycle(className);
-      }
-      state.setHolder(outer.index, null);
-    }
-    state.running.add(new Running(index, holder));
-    state.setHolder(index, holder);
-  }
-
-  /** For rewritten code: it has returned. */
-  public static void ends() {
-    Initialisers initialisers = Meter.current().initialisers;
-    if (initialisers != null) {
-      initialisers.holderEnds();
-    }
-    PerTaskState state = current();
-    state.running.removeLast();
-    if (!state.running.isEmpty()) {
-      state.setHolder(state.running.getLast().index, state.running.getLast().holder);
-    }
-  }
-
-  /** For rewritten code: it has thrown. No job may catch that and use the half-filled holder. */
-  public static Throwable failed(Throwable thrown, String className) {
-    Meter meter = Meter.current();
-    meter.throwIfStopped();
-    if (MachineErrors.includes(thrown)) {
-      meter.remember(thrown);
-      return thrown;
-    }
-    return Guards.forbidden(
-        Places.inTraceOf(thrown).orElseGet(Places::here)
-            + " throws "
-            + (thrown.getClass().getName() + " " + Thrown.messageOf(thrown)).strip()
-            + ", in the @PerTask initialiser of "
-            + className);
+    current().setHolder(index, holder);
   }
 
   /** For rewritten code: what the task finds in a listed field, which really holds {@code real}. */
