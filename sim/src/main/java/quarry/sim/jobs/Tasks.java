@@ -179,6 +179,10 @@ final class Tasks {
 
   /** The left part's size: a fixed share, bent so that the tree has just the depth asked for. */
   private static long skew(Node node, long size) {
+    if (node.depth() >= node.spec().depth()) {
+      // A liar lends the root at any depth. One leaf a level would overflow the oracle's stack.
+      return size / 2;
+    }
     double share = Math.max(0.5, StrictMath.pow(node.spec().leaves(), -1.0 / node.spec().depth()));
     int levels = Math.clamp(node.spec().depth() - node.depth() - 1L, 0, 62);
     long wanted = Math.max((long) Math.ceil(size * share), node.a() == 0 ? levels + 1 : 0);
