@@ -200,7 +200,8 @@ public final class Grid {
   /** Up to {@code count} different hosts that pass the test, drawn at random. */
   public List<Host> pick(int count, Predicate<Host> wanted) {
     List<Host> picked = new ArrayList<>();
-    for (int tries = 0; count <= 8 && tries < 32 && picked.size() < count; tries++) {
+    int mostTries = Math.max(32, hosts.size() / 16);
+    for (int tries = 0; count <= 8 && tries < mostTries && picked.size() < count; tries++) {
       Host host = hosts.get(random.nextInt(hosts.size()));
       if (wanted.test(host) && !picked.contains(host)) {
         picked.add(host);
@@ -302,10 +303,14 @@ public final class Grid {
 
   void observe(Machine machine, Waits.View view) {
     Waits meter = Objects.requireNonNull(waits);
-    if (world.network().isSplit()) {
-      meter.split(world.nowUs());
-    }
-    meter.observe(machine, world.nowUs(), view);
+    long nowUs = world.nowUs();
+    boolean isSplit = world.network().isSplit();
+    machine.measure(() -> {
+      if (isSplit) {
+        meter.split(nowUs);
+      }
+      meter.observe(machine, nowUs, view);
+    });
   }
 
   List<Member> contactsFor(Host host) {

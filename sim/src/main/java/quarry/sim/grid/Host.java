@@ -186,7 +186,7 @@ public final class Host {
     }
   }
 
-  /** In a parallel world only a change is worth passing on, which takes up to a millisecond. */
+  /** In a parallel world only a change is worth passing on. It is timed to the millisecond. */
   void observeWaits() {
     Waits.View now =
         honest && machine.isAwake()
@@ -194,7 +194,7 @@ public final class Host {
             : Waits.View.AWAY;
     if (!machine.world().isParallel() || !now.equals(view)) {
       view = now;
-      machine.alone(() -> grid.observe(machine, now));
+      grid.observe(machine, now);
     }
   }
 

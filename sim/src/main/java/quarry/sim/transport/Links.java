@@ -26,7 +26,7 @@ final class Links {
   private final Machine machine;
   private final Clock clock;
   private final RateLimit dials = new RateLimit(LinkRules.DIALS_PER_SECOND);
-  private final Set<Link> open = new LinkedHashSet<>();
+  private final List<Link> open = new ArrayList<>();
 
   /** Holds every open link that is slow, so that a relay need not look through hundreds. */
   private final Set<Link> latelySlow = new LinkedHashSet<>();
@@ -162,10 +162,13 @@ final class Links {
     owner.routes.add(link);
     if (open.size() > LinkRules.makesRoomAbove(LinkRules.MAX_LINKS)) {
       machine.monitor().count(SimTransport.LINKS_EVICTED, 1);
-      open.stream()
-          .filter(Link::isOpen)
-          .max(Comparator.comparingInt(Link::idleTicks))
-          .ifPresent(Link::retire);
+      Link idlest = link;
+      for (Link other : open.reversed()) {
+        if (other.isOpen() && other.idleTicks() >= idlest.idleTicks()) {
+          idlest = other;
+        }
+      }
+      idlest.retire();
     }
   }
 

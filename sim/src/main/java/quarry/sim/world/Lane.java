@@ -31,6 +31,9 @@ final class Lane {
   /** What its machines want done to the world as a whole, once the window is over. */
   final List<Runnable> deferred = new ArrayList<>();
 
+  /** What its machines want measured, which is done during the next window. */
+  final List<Runnable> measurements = new ArrayList<>();
+
   long nowUs;
   long events;
   long trace;

@@ -1,7 +1,10 @@
 package quarry.sim.world;
 
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import quarry.core.transport.LinkRules;
 
 /**
@@ -30,14 +33,17 @@ public final class Line {
     }
   }
 
-  private static final class Meter {
-    long frames;
-    long bytes;
-  }
+  /** Where each kind stands in every line's meters. A map for each line would miss the cache. */
+  private static final Map<String, Integer> PLACES = new ConcurrentHashMap<>();
+
+  private static final AtomicInteger NEXT_PLACE = new AtomicInteger();
 
   private final double usPerByte;
   private final boolean behindNat;
-  private final Map<String, Meter> meters = new HashMap<>();
+
+  /** For each kind its frames, and then its bytes. */
+  private long[] meters = {};
+
   private long usedBytes;
   private long ceilingBytes = Long.MAX_VALUE;
   private long smallFreeUs;
@@ -61,8 +67,12 @@ public final class Line {
 
   /** The same by kind of traffic. */
   public Map<String, Use> uses() {
-    Map<String, Use> uses = new HashMap<>();
-    meters.forEach((kind, meter) -> uses.put(kind, new Use(meter.frames, meter.bytes)));
+    Map<String, Use> uses = new TreeMap<>();
+    PLACES.forEach((kind, at) -> {
+      if (at < meters.length && meters[at] > 0) {
+        uses.put(kind, new Use(meters[at], meters[at + 1]));
+      }
+    });
     return uses;
   }
 
@@ -76,9 +86,14 @@ public final class Line {
 
   void meter(String kind, int bytes) {
     usedBytes += bytes;
-    Meter meter = meters.computeIfAbsent(kind, _ -> new Meter());
-    meter.frames++;
-    meter.bytes += bytes;
+    // computeIfAbsent alone may lock a bin.
+    Integer known = PLACES.get(kind);
+    int at = known != null ? known : PLACES.computeIfAbsent(kind, _ -> NEXT_PLACE.getAndAdd(2));
+    if (at >= meters.length) {
+      meters = Arrays.copyOf(meters, NEXT_PLACE.get());
+    }
+    meters[at]++;
+    meters[at + 1] += bytes;
   }
 
   boolean hasRoomToQueue(long nowUs) {

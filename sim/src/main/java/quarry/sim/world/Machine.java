@@ -89,6 +89,14 @@ public final class Machine {
     world.alone(lane, action);
   }
 
+  /**
+   * As {@link #alone}, for an action that only feeds a meter which no event reads. Such actions run
+   * one at a time, but beside the machines, and are done when {@link World#runFor} returns.
+   */
+  public void measure(Runnable action) {
+    world.measure(lane, action);
+  }
+
   /** Its place in {@link World#machines}. */
   public int index() {
     return index;

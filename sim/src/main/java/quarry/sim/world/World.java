@@ -49,7 +49,9 @@ public final class World {
   /** The test's own actions run here, while all other lanes stand still. */
   private final Lane main;
 
-  private final LaneThreads threads;
+  private final WindowThreads threads;
+  private final List<Runnable> measurements = new ArrayList<>();
+  private long windowEndUs;
   private Engine engine = Engine.NONE;
   private Costs costs = Costs.LIGHT;
   private boolean sideLanesRunning;
@@ -68,7 +70,10 @@ public final class World {
       lanes.add(new Lane(this, i, random.split()));
     }
     main = lanes.getFirst();
-    threads = new LaneThreads(lanes.subList(1, lanes.size()));
+    List<Runnable> parts = new ArrayList<>();
+    parts.add(this::takeMeasurements);
+    lanes.stream().skip(1).forEach(lane -> parts.add(() -> lane.runTo(windowEndUs)));
+    threads = new WindowThreads(parts);
   }
 
   /**
@@ -195,15 +200,26 @@ public final class World {
       main.runTo(untilUs);
       main.throwAnyFailure();
     } while (main.nowUs < endUs);
+    takeMeasurements();
+  }
+
+  private void takeMeasurements() {
+    measurements.forEach(Runnable::run);
+    measurements.clear();
   }
 
   private void runSideLanesTo(long untilUs) {
     parity = 1 - parity;
     sideLanesRunning = true;
-    threads.runTo(untilUs);
+    windowEndUs = untilUs;
+    threads.runAll();
     sideLanesRunning = false;
     for (Lane lane : lanes) {
       lane.throwAnyFailure();
+      if (!lane.measurements.isEmpty()) {
+        measurements.addAll(lane.measurements);
+        lane.measurements.clear();
+      }
       if (!lane.deferred.isEmpty()) {
         lane.deferred.forEach(Runnable::run);
         lane.deferred.clear();
@@ -240,6 +256,15 @@ public final class World {
     if (sideLanesRunning) {
       from.deferred.add(action);
     } else {
+      action.run();
+    }
+  }
+
+  void measure(Lane from, Runnable action) {
+    if (sideLanesRunning || !from.measurements.isEmpty()) {
+      from.measurements.add(action);
+    } else {
+      takeMeasurements();
       action.run();
     }
   }
