@@ -113,6 +113,8 @@ public final class Cooperative {
     if (verifyUs == 0) {
       return new Trust(signatures, charter, process::wallMs);
     }
+    // Or the first machine to see this one would pay, and which is first depends on the threads.
+    signatures.identify(process.machine.identity().credential());
     int[] recent = new int[SIGNATURES_REMEMBERED];
     SigningKey.Verifier charging =
         (key, digest, signature) -> {

@@ -35,6 +35,21 @@ class ParallelWorldTest {
         .hasMessageContainingAll("seed 7, at 5 ms", machine.toString(), "Machine.alone");
   }
 
+  /** Which machine is the first to see a credential depends on the threads. */
+  @Test
+  void theFirstMachineToSeeACredentialPaysNoMoreThanTheNext() {
+    World world = World.parallel(1, 3);
+    world.setCosts(Costs.MEASURED);
+    Machine first = world.addMachine(0);
+    Machine next = world.addMachine(0);
+    var credential = world.addMachine(0).identity().credential();
+
+    first.env().trust().signatures().identify(credential);
+    next.env().trust().signatures().identify(credential);
+
+    assertThat(first.threadUs()).isEqualTo(next.threadUs());
+  }
+
   private static Report onThreads(int threads) {
     try (ForkJoinPool pool = new ForkJoinPool(threads)) {
       return pool.submit(ParallelWorldTest::play).join();
