@@ -79,7 +79,6 @@ public final class Peer {
         case STEALING -> stealing.receive(from, message.getStealing());
         case WORK -> work.receive(from, message.getWork());
         case KEEPERS -> keepers.receive(from, message.getKeepers());
-        case BLOBS -> blobs.receive(from, message.getBlobs());
         case PAYLOADS -> payloads.receive(from, message.getPayloads());
         case CONCERN_NOT_SET -> env.monitor().count("peer_messages_unknown", 1);
       }
@@ -91,7 +90,6 @@ public final class Peer {
   /** A link to the peer broke or could not be made. A hint that saves waiting for a timeout. */
   public void unreachable(PeerId peer) {
     membership.unreachable(peer);
-    blobs.unreachable(peer);
     payloads.unreachable(peer);
     stealing.unreachable(peer);
     work.unreachable(peer);

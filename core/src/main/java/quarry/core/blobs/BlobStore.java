@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
@@ -16,17 +15,10 @@ import quarry.core.kernel.PayloadDisk.Written;
 import quarry.core.payloads.PayloadStore;
 import quarry.core.payloads.Payloads;
 import quarry.core.payloads.Pins;
-import quarry.core.transfer.Download;
-import quarry.core.transfer.Store;
-import quarry.core.transfer.Terms;
-import quarry.core.transfer.Transfers;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.model.PayloadHash;
-import quarry.wire.Message;
-import quarry.wire.Part;
 import quarry.wire.Payload;
-import quarry.wire.TransferMessage;
 
 /**
  * Treats the chunks of a job's blobs, which are payloads, as one. Every method that takes a job
@@ -47,7 +39,6 @@ public final class BlobStore implements Blobs {
   private final Env env;
   private final PayloadStore payloads;
   private final Pins pins;
-  private final Transfers transfers;
 
   /** The least recently used come first. */
   private final Map<Hash, Holding> holdings = new LinkedHashMap<>();
@@ -59,12 +50,6 @@ public final class BlobStore implements Blobs {
     this.env = env;
     this.payloads = payloads;
     pins = payloads.pins(TABLE);
-    transfers =
-        new Transfers(
-            env,
-            Terms.BLOBS,
-            new StoredParts(),
-            message -> Message.newBuilder().setBlobs(message).build());
   }
 
   /** The listener hears of each kept job that loses a chunk. */
@@ -153,18 +138,18 @@ public final class BlobStore implements Blobs {
       return;
     }
     holding.waiters.add(new Holding.Waiter(use, done));
-    if (holding.download == null) {
-      holding.download =
-          transfers.download(holding.whole(), holding.parts(), end -> fetched(holding, end));
+    if (holding.fetch == null) {
+      holding.fetch = payloads.fetchFiles(job.id(), holding.chunks, sources, _ -> fetched(holding));
+    } else {
+      payloads.addSources(holding.chunks, sources);
     }
-    holding.download.addSources(sources);
   }
 
   /** Gives the job's fetch one more source, if it is under way. */
   public void addSource(Hash job, PeerId peer) {
     Holding holding = holdings.get(job);
-    if (holding != null && holding.download != null) {
-      holding.download.addSources(List.of(peer));
+    if (holding != null) {
+      payloads.addSources(holding.chunks, List.of(peer));
     }
   }
 
@@ -184,27 +169,18 @@ public final class BlobStore implements Blobs {
     release(job.id(), use);
   }
 
-  public void receive(Identity from, TransferMessage message) {
-    transfers.receive(from, message);
-  }
-
-  public void unreachable(PeerId peer) {
-    transfers.unreachable(peer);
-  }
-
   /** Makes room on a full disk: lets go of uploads, and of all files that are only cached. */
   public void dropUploads() {
     trimUploads(0, 0);
     payloads.evictSpareFiles();
   }
 
-  private void fetched(Holding holding, Download.End end) {
-    // A client may have brought what no peer served.
+  private void fetched(Holding holding) {
     Result result =
         payloads.missingBytes(holding.chunks) == 0
             ? Result.STORED
-            : end == Download.End.FULL ? Result.DISK_FULL : Result.UNAVAILABLE;
-    holding.download = null;
+            : payloads.lackedRoomFor(holding.chunks) ? Result.DISK_FULL : Result.UNAVAILABLE;
+    stopFetching(holding);
     List<Holding.Waiter> waiters = List.copyOf(holding.waiters);
     holding.waiters.clear();
     for (Holding.Waiter waiter : waiters) {
@@ -257,13 +233,19 @@ public final class BlobStore implements Blobs {
       }
     }
     holding.waiters.removeIf(waiter -> waiter.use() == use);
-    if (holding.waiters.isEmpty() && holding.download != null) {
-      holding.download.cancel();
-      holding.download = null;
+    if (holding.waiters.isEmpty()) {
+      stopFetching(holding);
     }
     holding.wantsPin &= use != Use.KEEPING;
     holding.isWorkedOn &= use != Use.WORKING;
     dropIfIdle(holding);
+  }
+
+  private static void stopFetching(Holding holding) {
+    if (holding.fetch != null) {
+      holding.fetch.release();
+      holding.fetch = null;
+    }
   }
 
   private Holding holdingOf(Job job) {
@@ -322,28 +304,6 @@ public final class BlobStore implements Blobs {
   private void dropIfIdle(Holding holding) {
     if (!holding.isInUse() && !isUploading(holding) && holdings.remove(holding.job, holding)) {
       holding.hold.release();
-    }
-  }
-
-  /** The payloads as the transfers of blobs see them. */
-  private final class StoredParts implements Store {
-    @Override
-    public boolean has(Part part) {
-      return payloads.isHere(payloadOf(part));
-    }
-
-    @Override
-    public void read(Part part, Consumer<@Nullable ByteString> done) {
-      payloads.read(payloadOf(part), done);
-    }
-
-    @Override
-    public void write(Part part, ByteString bytes, Consumer<Written> done) {
-      payloads.put(Hash.from(part.getWhole().getHash()), payloadOf(part), bytes, done);
-    }
-
-    private static Payload payloadOf(Part part) {
-      return PayloadHash.inOnePiece(Hash.from(part.getChunk()), part.getSize());
     }
   }
 }

@@ -5,9 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.payloads.Payloads;
-import quarry.core.transfer.Download;
 import quarry.model.Hash;
-import quarry.wire.Part;
 import quarry.wire.Payload;
 
 /** One job's chunks while they are uploaded, fetched or worked on, and who waits for them. */
@@ -20,7 +18,7 @@ final class Holding {
   final long bytes;
   final List<Waiter> waiters = new ArrayList<>();
 
-  @Nullable Download download;
+  Payloads.@Nullable Hold fetch;
   boolean isWorkedOn;
 
   /** How many pins are being written. */
@@ -40,17 +38,5 @@ final class Holding {
 
   boolean isInUse() {
     return isWorkedOn || pinning > 0 || !waiters.isEmpty();
-  }
-
-  /** Its name in transfers. */
-  Payload whole() {
-    return Payload.newBuilder().setHash(job.bytes()).setSize(bytes).build();
-  }
-
-  List<Part> parts() {
-    Part.Builder part = Part.newBuilder().setWhole(whole());
-    return chunks.stream()
-        .map(chunk -> part.setChunk(chunk.getHash()).setSize((int) chunk.getSize()).build())
-        .toList();
   }
 }

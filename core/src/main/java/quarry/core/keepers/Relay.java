@@ -13,8 +13,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Parts;
 import quarry.core.kernel.PayloadDisk.Written;
-import quarry.core.transfer.Download;
-import quarry.core.transfer.Terms;
+import quarry.core.transfer.Fetch;
 import quarry.core.transfer.Transfers;
 import quarry.model.Hash;
 import quarry.wire.KeepersMessage;
@@ -31,15 +30,15 @@ final class Relay {
       Hash job, Part part, List<PeerId> holders, Consumer<@Nullable ByteString> done) {}
 
   /** The requests for one payload. Those that come during a download wait for the next. */
-  private static final class Fetch {
+  private static final class Waiting {
     final List<Request> requests = new ArrayList<>();
     ByteString index = ByteString.EMPTY;
-    @Nullable Download download;
+    @Nullable Fetch download;
   }
 
   private final Context context;
   private final Transfers transfers;
-  private final Map<Payload, Fetch> fetches = new LinkedHashMap<>();
+  private final Map<Payload, Waiting> fetches = new LinkedHashMap<>();
   private final Lru<Payload, ByteString> indexes = new Lru<>(MAX_INDEXES);
 
   Relay(Context context) {
@@ -47,7 +46,7 @@ final class Relay {
     transfers =
         new Transfers(
             context.env(),
-            Terms.PAYLOADS,
+            context.members(),
             new Passing(),
             message ->
                 Message.newBuilder()
@@ -58,7 +57,7 @@ final class Relay {
   /** Calls back once, later, with null if no holder serves it. Returns a way to call it off. */
   Runnable get(Hash job, Part part, List<PeerId> holders, Consumer<@Nullable ByteString> done) {
     Payload whole = part.getWhole();
-    Fetch fetch = fetches.computeIfAbsent(whole, _ -> new Fetch());
+    Waiting fetch = fetches.computeIfAbsent(whole, _ -> new Waiting());
     Request request = new Request(job, part, holders, done);
     fetch.requests.add(request);
     if (fetch.requests.size() == 1) {
@@ -68,7 +67,7 @@ final class Relay {
   }
 
   void addSource(Hash job, PeerId holder) {
-    for (Fetch fetch : List.copyOf(fetches.values())) {
+    for (Waiting fetch : List.copyOf(fetches.values())) {
       if (fetch.download != null && fetch.requests.stream().anyMatch(it -> it.job().equals(job))) {
         fetch.download.addSources(List.of(holder));
       }
@@ -83,11 +82,11 @@ final class Relay {
     transfers.unreachable(peer);
   }
 
-  private void proceedSoon(Payload whole, Fetch fetch) {
+  private void proceedSoon(Payload whole, Waiting fetch) {
     context.env().clock().after(0, () -> proceed(whole, fetch));
   }
 
-  private void proceed(Payload whole, Fetch fetch) {
+  private void proceed(Payload whole, Waiting fetch) {
     if (fetch.download != null) {
       return;
     }
@@ -103,8 +102,8 @@ final class Relay {
     Stream<Part> index =
         Parts.count(whole) > 1 ? Stream.of(Parts.of(whole, Parts.INDEX)) : Stream.empty();
     List<Part> parts = Stream.concat(index, batch.stream().map(Request::part)).distinct().toList();
-    Download download =
-        transfers.download(
+    Fetch download =
+        transfers.fetchValue(
             whole,
             parts,
             _ -> {
@@ -116,7 +115,7 @@ final class Relay {
     download.addSources(batch.stream().flatMap(it -> it.holders().stream()).distinct().toList());
   }
 
-  private static void deliver(Fetch fetch, Part part, ByteString bytes) {
+  private static void deliver(Waiting fetch, Part part, ByteString bytes) {
     for (Request request : List.copyOf(fetch.requests)) {
       if (request.part().equals(part)) {
         answer(fetch, request, bytes);
@@ -124,7 +123,7 @@ final class Relay {
     }
   }
 
-  private static void answer(Fetch fetch, Request request, @Nullable ByteString bytes) {
+  private static void answer(Waiting fetch, Request request, @Nullable ByteString bytes) {
     if (fetch.requests.remove(request)) {
       request.done().accept(bytes);
     }
@@ -134,7 +133,7 @@ final class Relay {
   private final class Passing implements quarry.core.transfer.Store {
     @Override
     public boolean has(Part part) {
-      Fetch fetch = fetches.get(part.getWhole());
+      Waiting fetch = fetches.get(part.getWhole());
       return fetch == null
           ? context.payloads().has(part)
           : part.getNumber() == Parts.INDEX && !fetch.index.isEmpty();
@@ -142,7 +141,7 @@ final class Relay {
 
     @Override
     public void read(Part part, Consumer<@Nullable ByteString> done) {
-      Fetch fetch = fetches.get(part.getWhole());
+      Waiting fetch = fetches.get(part.getWhole());
       if (fetch == null) {
         context.env().payloadDisk().read(part, done);
       } else {
@@ -159,7 +158,7 @@ final class Relay {
     }
 
     private boolean take(Part part, ByteString bytes) {
-      Fetch fetch = fetches.get(part.getWhole());
+      Waiting fetch = fetches.get(part.getWhole());
       if (fetch == null) {
         return true;
       }

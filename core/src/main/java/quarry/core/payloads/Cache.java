@@ -46,6 +46,7 @@ final class Cache implements PayloadDisk.Listener {
 
   private final Env env;
   private final PayloadDisk disk;
+  private final Consumer<Entry> onMade;
   private final Consumer<Payload> onLoss;
   private final Map<Payload, Entry> entries = new HashMap<>();
   private final Map<Hash, Interest> interests = new HashMap<>();
@@ -69,7 +70,8 @@ final class Cache implements PayloadDisk.Listener {
   private long startedMs;
   private boolean sweeping;
 
-  Cache(Env env, Consumer<Payload> onLoss) {
+  Cache(Env env, Consumer<Entry> onMade, Consumer<Payload> onLoss) {
+    this.onMade = onMade;
     this.onLoss = onLoss;
     this.env = env;
     disk = env.payloadDisk();
@@ -188,6 +190,7 @@ final class Cache implements PayloadDisk.Listener {
   public void made(Payload payload) {
     Entry entry = entry(payload);
     arrived(entry);
+    onMade.accept(entry);
     // Its hold comes with the step's report.
     trimTo(disk.roomBytes(), entry);
   }

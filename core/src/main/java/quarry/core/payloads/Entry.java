@@ -5,7 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
-import quarry.core.transfer.Download;
+import quarry.core.transfer.Fetch;
 import quarry.wire.Payload;
 
 /** All that this peer knows of one payload. */
@@ -19,7 +19,7 @@ final class Entry {
 
     final List<Runnable> waiters = new ArrayList<>(1);
 
-    @Nullable Download download;
+    @Nullable Fetch fetch;
   }
 
   final Payload payload;

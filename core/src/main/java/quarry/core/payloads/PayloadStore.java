@@ -1,5 +1,7 @@
 package quarry.core.payloads;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -9,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
@@ -16,10 +19,8 @@ import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Parts;
 import quarry.core.kernel.PayloadDisk.Written;
-import quarry.core.members.Member;
 import quarry.core.members.Members;
-import quarry.core.transfer.Download;
-import quarry.core.transfer.Terms;
+import quarry.core.transfer.Fetch;
 import quarry.core.transfer.Transfers;
 import quarry.model.Hash;
 import quarry.model.PayloadHash;
@@ -34,6 +35,9 @@ public final class PayloadStore implements Payloads {
   /** How many holders of one payload a stock names. */
   private static final int STOCK_HOLDERS = 3;
 
+  /** A call for so few files is for a step that waits, and goes ahead of a copy of thousands. */
+  private static final int MAX_HURRIED = 16;
+
   private final Env env;
   private final Members members;
   private final Cache cache;
@@ -45,15 +49,12 @@ public final class PayloadStore implements Payloads {
   public PayloadStore(Env env, Members members) {
     this.env = env;
     this.members = members;
-    cache = new Cache(env, lost -> pins.forEach(table -> table.lost(lost)));
+    cache = new Cache(env, this::stopFetching, lost -> pins.forEach(table -> table.lost(lost)));
     needs = new Needs(env, members, cache);
     parts = new CachedParts(cache, env.payloadDisk());
     transfers =
         new Transfers(
-            env,
-            Terms.PAYLOADS,
-            parts,
-            message -> Message.newBuilder().setPayloads(message).build());
+            env, members, parts, message -> Message.newBuilder().setPayloads(message).build());
   }
 
   /** Takes up what an earlier process left on the disk. */
@@ -129,12 +130,18 @@ public final class PayloadStore implements Payloads {
 
   private Hold fetch(
       Claim claim, List<Payload> payloads, List<PeerId> sources, Consumer<Fetched> done) {
-    for (Entry entry : claim.entries) {
-      sources.reversed().forEach(entry::heldBy);
-      offerSources(entry);
-    }
-    claim.fetch(payloads, done);
+    claim.fetch(payloads, sources, done);
     return claim;
+  }
+
+  /** Gives the fetches of these that are under way more sources. */
+  public void addSources(List<Payload> payloads, List<PeerId> sources) {
+    for (Payload payload : payloads) {
+      Entry entry = cache.find(payload);
+      if (entry != null && entry.arrival != null) {
+        requireNonNull(entry.arrival.fetch).addSources(sources);
+      }
+    }
   }
 
   /** Whether the disk can give this part now. */
@@ -293,51 +300,52 @@ public final class PayloadStore implements Payloads {
   }
 
   private void offerSources(Entry entry) {
-    if (entry.arrival != null && entry.arrival.download != null) {
-      List<PeerId> sources = entry.sources();
-      sources.sort(Comparator.comparingInt(this::distanceTo));
-      entry.arrival.download.addSources(sources);
+    if (entry.arrival != null && entry.arrival.fetch != null) {
+      entry.arrival.fetch.addSources(entry.sources());
     }
   }
 
-  /** Its own campus, another, or perhaps gone. */
-  private int distanceTo(PeerId peer) {
-    Member member = members.find(peer);
-    if (member == null || !members.isAlive(peer)) {
-      return 2;
-    }
-    return member.identity().campus().equals(env.self().campus()) ? 0 : 1;
-  }
-
-  private void await(Entry entry, Runnable waiter) {
-    if (entry.arrival != null) {
-      entry.arrival.waiters.add(waiter);
-    } else if (!cache.hasRoomFor(entry)) {
+  private void await(Hash job, Entry entry, List<PeerId> sources, Runnable waiter) {
+    if (entry.arrival == null && !cache.hasRoomFor(entry)) {
       env.monitor().count("payloads_without_room", 1);
       entry.lackedRoom = true;
       waiter.run();
-    } else {
-      Entry.Arrival arrival = new Entry.Arrival();
-      arrival.waiters.add(waiter);
-      cache.change(entry, () -> entry.arrival = arrival);
-      arrival.download =
-          transfers.download(
-              entry.isFile ? Terms.BLOBS : Terms.PAYLOADS,
-              entry.payload,
-              Parts.of(entry.payload),
-              end -> {
-                entry.lackedRoom = end == Download.End.FULL;
-                settle(entry, arrival, end == Download.End.STORED);
-              });
-      offerSources(entry);
+      return;
+    }
+    Entry.Arrival arrival = entry.arrival != null ? entry.arrival : begin(job, entry);
+    arrival.waiters.add(waiter);
+    requireNonNull(arrival.fetch)
+        .addSources(Stream.concat(sources.stream(), entry.sources().stream()).toList());
+  }
+
+  private Entry.Arrival begin(Hash job, Entry entry) {
+    Entry.Arrival arrival = new Entry.Arrival();
+    cache.change(entry, () -> entry.arrival = arrival);
+    Consumer<Fetch.End> done =
+        end -> {
+          entry.lackedRoom = end == Fetch.End.FULL;
+          settle(entry, arrival, end == Fetch.End.STORED);
+        };
+    List<Part> all = Parts.of(entry.payload);
+    arrival.fetch =
+        entry.isFile
+            ? transfers.fetchFile(job, all, done)
+            : transfers.fetchValue(entry.payload, all, done);
+    return arrival;
+  }
+
+  /** Nobody waits for it any more, or it has come some other way. */
+  private void stopFetching(Entry entry) {
+    Entry.Arrival arrival = entry.arrival;
+    if (arrival != null) {
+      requireNonNull(arrival.fetch).cancel();
+      settle(entry, arrival, false);
     }
   }
 
   private void settle(Entry entry, Entry.Arrival arrival, boolean stored) {
-    // A worker may have made it meanwhile, and then the download passed over the rest.
-    boolean whole = stored && arrival.parts.cardinality() == Parts.count(entry.payload);
     cache.change(entry, () -> entry.arrival = null);
-    if (whole) {
+    if (stored) {
       cache.arrived(entry);
     } else if (!entry.here) {
       cache.discard(entry);
@@ -348,12 +356,14 @@ public final class PayloadStore implements Payloads {
   /** One caller's hold, and its fetch if it asked for one. */
   private final class Claim implements Hold, Runnable {
     private final List<Entry> entries = new ArrayList<>();
+    private final Hash job;
     private final @Nullable Interest interest;
     private Runnable report = () -> {};
     private int awaited;
     private boolean released;
 
     Claim(Hash job, List<Payload> payloads, boolean areFiles) {
+      this.job = job;
       interest = payloads.isEmpty() ? null : cache.interestOf(job);
       if (interest != null) {
         interest.holds++;
@@ -372,7 +382,7 @@ public final class PayloadStore implements Payloads {
       }
     }
 
-    void fetch(List<Payload> payloads, Consumer<Fetched> done) {
+    void fetch(List<Payload> payloads, List<PeerId> sources, Consumer<Fetched> done) {
       List<Entry> wanted = entries.stream().filter(entry -> !entry.here).toList();
       report =
           () -> {
@@ -386,7 +396,16 @@ public final class PayloadStore implements Payloads {
             done.accept(new Fetched(missing, bytes));
           };
       awaited = wanted.size() + 1;
-      wanted.forEach(entry -> await(entry, this));
+      // Others are told who holds a value. A job's files are all in the same few places.
+      entries.stream()
+          .filter(entry -> !entry.isFile)
+          .forEach(entry -> sources.reversed().forEach(entry::heldBy));
+      wanted.forEach(entry -> await(job, entry, sources, this));
+      for (Entry entry : wanted.size() <= MAX_HURRIED ? wanted.reversed() : List.<Entry>of()) {
+        if (entry.arrival != null) {
+          requireNonNull(entry.arrival.fetch).hurry();
+        }
+      }
       run();
     }
 
@@ -410,10 +429,7 @@ public final class PayloadStore implements Payloads {
       for (Entry entry : entries) {
         Entry.Arrival arrival = entry.arrival;
         if (arrival != null && arrival.waiters.remove(this) && arrival.waiters.isEmpty()) {
-          if (arrival.download != null) {
-            arrival.download.cancel();
-          }
-          settle(entry, arrival, false);
+          stopFetching(entry);
         }
         cache.change(entry, () -> entry.holds--);
       }

@@ -1,463 +1,653 @@
 package quarry.core.transfer;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.SequencedSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Network;
 import quarry.core.kernel.Parts;
 import quarry.core.kernel.PayloadDisk.Written;
+import quarry.core.transfer.Fetch.End;
+import quarry.core.transfer.Source.Stock;
+import quarry.core.transfer.Wanted.Asked;
+import quarry.core.transfer.Wanted.Plain;
 import quarry.wire.Part;
 import quarry.wire.Payload;
 import quarry.wire.TransferMessage;
 
-/**
- * Gets the parts of one whole from many sources at once. They are asked for in order, so a peer
- * that began earlier has what a later one wants, and nobody needs to tell what it has.
- */
-public final class Download {
-  /** How it ended. */
-  public enum End {
-    STORED,
-    FULL,
-    UNAVAILABLE
-  }
+/** Gets all that this peer wants on one topic, from many sources at once. */
+final class Download {
+  static final int MAX_NEWS = 2048;
 
-  private static final int MAX_SOURCES = 32;
   private static final long FIRST_REST_MS = 100;
+  private static final int MOST_DOUBLINGS = 5;
 
-  /** Parts this near to being asked for are worth another peer's wait. */
-  private static final int SOON_PARTS = 16;
+  /**
+   * A holder of only some of the payloads is asked for others so often before that is a failure.
+   */
+  private static final int FREE_GUESSES = 16;
+
+  /** A near source that was busy so often in a row no longer keeps a far one from being asked. */
+  private static final int NEAR_TRIES = 5;
+
+  // The time from a source's news to the next poll. A long download can wait for more at once.
+  private static final long SHORT_POLL_GAP_MS = 20;
+  private static final long LONG_POLL_GAP_MS = 400;
+
+  /** A poll that has no answer may have been lost. */
+  private static final long POLL_AGAIN_MS = 2000;
+
+  /** A reader that asks for a little at a time finds its crowd still there. */
+  private static final long LINGER_MS = 10_000;
 
   /** A part may wait this long behind others on a slow link, besides the time of its own bytes. */
   private static final long SLOW_QUEUE_MS = 30_000;
 
   private static final long SLOWEST_BYTES_PER_MS = 8;
-  private static final long LOOK_AGAIN_MS = 500;
+  static final long LOOK_AGAIN_MS = 500;
 
   private static final long NEVER = Long.MAX_VALUE;
-
-  private static final class Source {
-    final PeerId peer;
-    final Standing standing;
-
-    /** When each part that it has not answered was asked for, be that request given up or not. */
-    final Map<Part, Long> owedSinceMs = new HashMap<>();
-
-    int pending;
-    int failures;
-    boolean lied;
-    long restsUntilMs = Long.MIN_VALUE;
-
-    Source(PeerId peer, Standing standing) {
-      this.peer = peer;
-      this.standing = standing;
-    }
-  }
-
-  private record Request(Source source, long sentMs, int failuresThen, Clock.Timer overdue) {}
 
   private final Transfers transfers;
   private final Clock clock;
   private final Terms terms;
-  private final Payload whole;
-  private final List<Part> parts;
-  private final boolean small;
-  private final Window total;
-  private final Consumer<End> done;
+  private final Payload topic;
+  private final Picker picker;
+  private final Sources sources;
+  private final Imports imports;
 
-  /** In the order of preference. */
-  private final Map<PeerId, Source> sources = new LinkedHashMap<>();
+  /** The oldest first. */
+  private final SequencedSet<Fetch> fetches = new LinkedHashSet<>();
 
-  /** Of the parts that were asked for and are not stored. */
-  private final Map<Part, Integer> places = new HashMap<>();
+  /** The parts that are asked for or being written. */
+  private final SequencedSet<Wanted> underWay = new LinkedHashSet<>();
 
-  // Each part before the next one is in one of these three, or is stored.
-  private final Map<Part, Request> requests = new LinkedHashMap<>();
-  private final SortedSet<Part> again =
-      new TreeSet<>(Comparator.comparing(part -> places.getOrDefault(part, -1)));
-  private final Set<Part> writing = new HashSet<>();
+  /** The short names of the latest parts that it has stored, of so many in all. */
+  private final List<Integer> stored = new ArrayList<>();
 
-  /** Paid for with the downlink's credit, and not answered yet. */
-  private final Set<Part> paidCopies = new HashSet<>();
+  private int storedCount;
 
-  private int next;
+  /** Whether a source has been busy, or is fetching too. */
+  private boolean isInCrowd;
+
+  private long progressMs;
   private long failingSinceMs = NEVER;
   private boolean hopeless;
-  private boolean ended;
-  private Clock.@Nullable Timer rest;
+  private Clock.@Nullable Timer alarm;
+  private long alarmMs = NEVER;
 
-  Download(Transfers transfers, Terms terms, Payload whole, List<Part> parts, Consumer<End> done) {
+  Download(Transfers transfers, Terms terms, Payload topic) {
     this.transfers = transfers;
-    this.whole = whole;
-    this.parts = parts;
-    this.done = done;
-    clock = transfers.env.clock();
     this.terms = terms;
-    small = whole.getSize() <= Network.BULK_BYTES;
-    total = transfers.total(small);
+    this.topic = topic;
+    clock = transfers.env.clock();
+    imports = new Imports(transfers.env.self().peer());
+    picker = new Picker(transfers.env.random());
+    sources = new Sources(transfers, terms.tries(), picker::forget);
   }
 
-  /** The first call starts it. It may end inside this call. */
-  public void addSources(List<PeerId> peers) {
-    peers.forEach(peer -> addSource(peer, 2 * MAX_SOURCES));
+  void addSources(Fetch fetch, List<PeerId> peers) {
+    if (fetches.isEmpty()) {
+      progressed();
+    }
+    if (fetches.add(fetch)) {
+      wantMore(fetch);
+    }
+    for (PeerId peer : peers) {
+      Source source = sources.hint(peer);
+      if (source != null && (fetch.hinted & source.bit) == 0) {
+        fetch.hinted |= source.bit;
+        source.failures = Math.min(source.failures, terms.tries() - 1);
+        picker.reconsider(source);
+        takeFromSlower(fetch, source);
+      }
+    }
+    if (fetch.missing == 0) {
+      end(fetch, End.STORED);
+    }
     proceed();
   }
 
-  /** Ends it without a callback. */
-  public void cancel() {
-    if (ended) {
-      return;
-    }
-    ended = true;
-    if (rest != null) {
-      rest.cancel();
-    }
-    List.copyOf(requests.keySet()).forEach(this::forget);
-    transfers.ended(whole);
-    wakeOthers();
+  void cancel(Fetch fetch) {
+    remove(fetch);
+    // Not now: the caller may be about to cancel the parts that would be asked for in its place.
+    wakeAt(clock.nowMs());
   }
 
-  /** Whether the asker does well to wait for the part here. Two that ask each other do not. */
-  boolean willSoonHave(Part part, PeerId asker) {
-    Source source = sources.get(asker);
-    return (source == null || source.pending == 0)
-        && (isOpen(part)
-            || writing.contains(part)
-            || parts.subList(next, Math.min(parts.size(), next + SOON_PARTS)).contains(part));
+  void hurry(Fetch fetch) {
+    fetch.wanted.forEach(picker::hurry);
   }
 
-  void receive(PeerId from, TransferMessage.Answer answer, List<PeerId> others) {
-    Source source = sources.get(from);
-    Part part = answer.getPart();
-    if (source == null) {
+  /** A peer that asks this one is fetching too, and will have parts to give in return. */
+  void meet(PeerId asker, Distance distance) {
+    Source source =
+        (isInCrowd && !fetches.isEmpty()) ? sources.refer(asker, distance, false) : null;
+    if (source != null) {
+      source.stock = Stock.GROWING;
+      wakeAt(clock.nowMs() + pollGapMs());
+    }
+  }
+
+  boolean isImporter() {
+    return imports.isImporter && !fetches.isEmpty();
+  }
+
+  TransferMessage.News newsSince(int seen) {
+    int unseen = seen < 0 || seen > storedCount ? storedCount : storedCount - seen;
+    return TransferMessage.News.newBuilder()
+        .setStored(storedCount)
+        .setImports(isImporter())
+        .addAllParts(stored.subList(stored.size() - Math.min(unseen, MAX_NEWS), stored.size()))
+        .build();
+  }
+
+  void receive(Identity from, TransferMessage.Answer answer) {
+    Source source = sources.find(from.peer());
+    if (source == null || source.lied) {
       return;
     }
-    source.owedSinceMs.remove(part);
-    if (source.lied || !isOpen(part)) {
-      return;
+    List<PeerId> others = answer.getOthersList().stream().map(PeerId::from).toList();
+    source.owedSinceMs.remove(answer.getPart());
+    if (source.distance != Distance.RELAYED) {
+      source.distance = Distance.between(from, transfers.env.self());
     }
-    others.forEach(other -> addSource(other, MAX_SOURCES));
-    Request request = requests.get(part);
-    boolean awaited = request != null && request.source.peer.equals(from);
-    boolean wasPaid = paidCopies.remove(part);
-    if (awaited && !answer.getData().isEmpty()) {
-      transfers.downlink.delivered(from, part.getSize());
-    } else if (awaited && wasPaid) {
-      transfers.downlink.refund(part.getSize());
+    hear(source, answer);
+    Wanted wanted = picker.find(answer.getPart());
+    if (wanted != null && wanted.state != Plain.WRITING) {
+      answered(wanted, source, answer);
     }
-    if (!answer.getData().isEmpty()) {
-      // An overdue answer is as good as any.
-      write(part, answer.getData(), source, awaited ? request : null);
-    } else if (awaited && answer.getBusy()) {
-      retry(part);
-      source.restsUntilMs = clock.nowMs() + Uploads.PERIOD_MS;
-    } else if (awaited) {
-      fail(part, source, false);
-    }
+    boolean isAppointed = answer.getAppointsImporter() && isInCrowd && sources.isPrimary(source);
+    imports.isImporter |= isAppointed;
+    others.forEach(other ->
+        sources.refer(other, transfers.distanceTo(other, Distance.SAME_CAMPUS), isAppointed));
     proceed();
   }
 
   void unreachable(PeerId peer) {
-    Source source = sources.get(peer);
-    if (source == null) {
-      return;
-    }
-    source.owedSinceMs.clear();
-    if (source.pending > 0) {
+    Source source = sources.find(peer);
+    if (source != null) {
+      source.owedSinceMs.clear();
+      source.stock = source.stock == Stock.GROWING ? Stock.NO_MORE : source.stock;
       failAllOf(source);
       proceed();
     }
   }
 
-  /** Sends what the windows allow, and sees whether it is over. */
+  /** Sends what the windows allow, and gives up what nobody serves. */
   void advance() {
-    Part part;
-    while (!ended && (part = nextWanted()) != null) {
-      Source source = choose();
-      if (source == null) {
-        return;
-      }
-      ask(part, source);
+    List<Source> usable = sources.usable();
+    boolean awaitsRoom = !hopeless && askAll(usable);
+    if (!awaitsRoom && underWay.isEmpty() && !fetches.isEmpty()) {
+      giveUpSome(usable);
     }
-    if (requests.isEmpty() && writing.isEmpty()) {
-      end(End.STORED);
-    }
-  }
-
-  private void addSource(PeerId peer, int most) {
-    if (sources.size() >= most
-        || sources.containsKey(peer)
-        || peer.equals(transfers.env.self().peer())) {
+    if (!fetches.isEmpty() || !underWay.isEmpty()) {
       return;
-    }
-    Standing standing = transfers.standingOf(peer);
-    sources.put(peer, new Source(peer, standing));
-    // What a slow source was given long for, the new one may bring at once.
-    for (var entry : List.copyOf(requests.entrySet())) {
-      if (entry.getValue().source.standing.slowness > standing.slowness + 1) {
-        forget(entry.getKey());
-        again.add(entry.getKey());
-      }
+    } else if (isInCrowd && storedCount > 0 && clock.nowMs() < progressMs + LINGER_MS) {
+      wakeAt(progressMs + LINGER_MS);
+    } else {
+      transfers.ended(topic, this);
     }
   }
 
-  private boolean isOpen(Part part) {
-    return requests.containsKey(part) || again.contains(part);
+  /** Of the parts that count in the peer's windows. */
+  long bytesUnderWay() {
+    return underWay.stream().mapToLong(wanted -> wanted.part.getSize()).sum();
   }
 
-  private @Nullable Part nextWanted() {
-    if (!again.isEmpty()) {
-      return again.getFirst();
-    }
-    // No chunk can be checked before the index is here.
-    if (next > 0
-        && parts.getFirst().getNumber() == Parts.INDEX
-        && !transfers.store.has(parts.getFirst())) {
-      return null;
-    }
-    while (next < parts.size() && transfers.store.has(parts.get(next))) {
-      next++;
-    }
-    return next < parts.size() ? parts.get(next) : null;
-  }
-
-  /** The source to ask now. If there is none, it arranges to go on later, or gives up. */
-  private @Nullable Source choose() {
-    long nowMs = clock.nowMs();
-    List<Source> left =
-        sources.values().stream().filter(s -> !s.lied && s.failures < terms.tries()).toList();
-    if (left.isEmpty() || hopeless) {
-      if (requests.isEmpty() && writing.isEmpty()) {
-        end(End.UNAVAILABLE);
-      }
-      return null;
-    }
-    if (!total.hasRoom()) {
-      total.await(this);
-      return null;
-    }
-    List<Source> awake =
-        left.stream()
-            .filter(source -> source.restsUntilMs <= nowMs)
-            .sorted(Comparator.comparingInt(source -> source.failures + source.standing.slowness))
-            .toList();
-    for (Source source : awake) {
-      // A full window of a good source is a shorter wait than a request that goes unanswered.
-      if (source.standing.slowness <= awake.getFirst().standing.slowness) {
-        if (window(source).hasRoom()) {
-          return source;
+  /** No chunk can be checked before its payload's index is here, so that is wanted alone. */
+  private void wantMore(Fetch fetch) {
+    while (fetch.passed < fetch.parts.size()) {
+      Part part = fetch.parts.get(fetch.passed++);
+      if (!transfers.store.has(part)) {
+        fetch.wanted.add(picker.add(fetch, part));
+        fetch.missing++;
+        if (part.getNumber() == Parts.INDEX) {
+          return;
         }
-        window(source).await(this);
       }
     }
-    if (rest != null) {
-      rest.cancel();
-    }
-    left.stream()
-        .mapToLong(source -> source.restsUntilMs)
-        .filter(untilMs -> untilMs > nowMs)
-        .min()
-        .ifPresent(untilMs -> rest = clock.after(untilMs - nowMs, this::advance));
-    return null;
   }
 
-  private void ask(Part part, Source source) {
-    if (!again.remove(part)) {
-      places.put(part, next++);
+  /** What a slow and silent source was given long for, the new one may bring at once. */
+  private void takeFromSlower(Fetch fetch, Source quick) {
+    for (Wanted wanted : fetch.wanted) {
+      if (wanted.state instanceof Asked asked
+          && asked.source().standing.slowness > quick.standing.slowness + 1
+          && !isComing(wanted, asked.source())) {
+        set(wanted, Plain.UNASKED);
+      }
     }
-    source.pending++;
-    window(source).usedBytes += part.getSize();
-    total.usedBytes += part.getSize();
-    if (isComing(part, source)) {
-      awaitSlowly(part, source);
+  }
+
+  private void hear(Source source, TransferMessage.Answer answer) {
+    picker.reconsider(source);
+    isInCrowd |= answer.hasNews() || answer.getBusy() || answer.getSerial() != 0;
+    source.hasHadAny |= answer.getBusy() || !answer.getData().isEmpty();
+    source.imports = answer.getNews().getImports();
+    if (answer.hasNews()) {
+      source.stock = Stock.GROWING;
+      source.seen = answer.getNews().getStored();
+      source.nextPollMs = clock.nowMs() + pollGapMs();
+      picker.announce(source, answer.getNews().getPartsList());
+    } else if (source.stock == Stock.GROWING) {
+      source.stock = Stock.PRESUMED;
+      source.seen = 0;
+      source.nextGuessMs = Long.MIN_VALUE;
+    }
+  }
+
+  private long pollGapMs() {
+    return Math.clamp(
+        4L * storedCount + transfers.downlink.usualMs() / 2, SHORT_POLL_GAP_MS, LONG_POLL_GAP_MS);
+  }
+
+  private void answered(Wanted wanted, Source source, TransferMessage.Answer answer) {
+    Asked asked = wanted.state instanceof Asked it && it.source().equals(source) ? it : null;
+    if (!answer.getData().isEmpty()) {
+      // An overdue answer is as good as any.
+      write(wanted, answer.getData(), source, asked);
+      return;
+    } else if (asked == null) {
+      return;
+    } else if (wanted.isPaidCopy) {
+      wanted.isPaidCopy = false;
+      transfers.downlink.refund(wanted.part.getSize());
+    }
+    if (answer.getBusy()) {
+      source.restsUntilMs = clock.nowMs() + backOffMs(source.busyAnswers++);
+      retry(wanted);
+    } else {
+      lacks(source, wanted);
+    }
+  }
+
+  private void lacks(Source source, Wanted wanted) {
+    boolean wasAnnounced = wanted.holders.include(source);
+    picker.retract(source, wanted);
+    if (source.stock == Stock.GROWING && !wasAnnounced) {
+      source.nextGuessMs = clock.nowMs() + backOffMs(source.wrongGuesses++);
+      retry(wanted);
       return;
     }
-    source.owedSinceMs.put(part, clock.nowMs());
-    Clock.Timer overdue =
-        clock.after(
-            source.standing.allowanceMs(window(source), terms.patienceMs() - failingMs()),
-            () -> overdue(part, source));
-    requests.put(part, new Request(source, clock.nowMs(), source.failures, overdue));
-    var want =
-        TransferMessage.Want.newBuilder()
-            .setPart(part)
-            .setInsists(failingMs() >= terms.insistsAfterMs());
-    transfers.send(source.peer, TransferMessage.newBuilder().setWant(want));
+    boolean isFirstGuess = !wasAnnounced && (wanted.lacking & source.bit) == 0;
+    wanted.lacking |= source.bit;
+    if (isFirstGuess && fetches.size() > 1 && source.wrongGuesses++ < FREE_GUESSES) {
+      source.stock = Stock.NO_MORE;
+      retry(wanted);
+    } else {
+      fail(wanted, false);
+    }
+  }
+
+  private long backOffMs(int times) {
+    long mostMs = FIRST_REST_MS << Math.min(times, MOST_DOUBLINGS);
+    return transfers.env.random().nextLong(mostMs / 2, mostMs);
+  }
+
+  /** Says whether it stopped for a full window, which will wake it. */
+  private boolean askAll(List<Source> usable) {
+    Wanted first = picker.firstUnasked();
+    if (first == null) {
+      return false;
+    }
+    boolean isSmall = first.part.getWhole().getSize() <= Network.BULK_BYTES;
+    Window total = transfers.total(isSmall);
+    Picker.View view = viewOf(usable);
+    if (imports.isImporter) {
+      // The whole campus waits for what comes from afar.
+      usable.sort(
+          Comparator.comparing(
+              source -> !(source.distance == Distance.OTHER_CAMPUS && source.imports)));
+    }
+    long direct = Sources.bitsOf(usable, it -> it.hasHadAny && it.distance != Distance.RELAYED);
+    boolean sparesRelays = Long.bitCount(direct) > 1 && !insists();
+    int awaitedSlowness = Integer.MAX_VALUE;
+    for (Source source : usable) {
+      // A full window of a good source is a shorter wait than a request that goes unanswered.
+      if (((!isInCrowd || source.failures > 0) && source.standing.slowness > awaitedSlowness)
+          || (source.distance != Distance.SAME_CAMPUS && !imports.allowsAny(view.nowMs()))
+          || (source.distance == Distance.RELAYED && !source.isHinted && sparesRelays)) {
+        continue;
+      } else if (source.restsUntilMs > view.nowMs()) {
+        wakeAt(source.restsUntilMs);
+        continue;
+      }
+      Window window = source.standing.window(isSmall);
+      Wanted next;
+      while (total.hasRoom()
+          && window.hasRoom()
+          && (next = picker.pick(source, view, isInCrowd)) != null) {
+        ask(next, source, isSmall);
+      }
+      if (picker.firstUnasked() == null) {
+        return false;
+      } else if (!total.hasRoom()) {
+        total.await(this);
+        return true;
+      } else if (!window.hasRoom()) {
+        window.await(this);
+        awaitedSlowness = Math.min(awaitedSlowness, source.standing.slowness);
+      } else if (source.stock == Stock.GROWING && source.pending == 0) {
+        poll(source);
+      }
+    }
+    if (isInCrowd || fetches.size() > 1) {
+      wakeAt(view.nowMs() + LOOK_AGAIN_MS);
+    }
+    return awaitedSlowness < Integer.MAX_VALUE;
+  }
+
+  private Picker.View viewOf(List<Source> usable) {
+    long nowMs = clock.nowMs();
+    Predicate<Source> isNear =
+        source ->
+            isInCrowd
+                && source.distance == Distance.SAME_CAMPUS
+                && source.failures == 0
+                && source.busyAnswers < NEAR_TRIES;
+    return new Picker.View(
+        Sources.bitsOf(usable, _ -> true),
+        Sources.bitsOf(usable, source -> source.stock == Stock.PRESUMED && !source.isHinted),
+        insists() ? 0 : Sources.bitsOf(usable, isNear),
+        imports.allowed(usable, nowMs),
+        nowMs);
+  }
+
+  private void ask(Wanted wanted, Source source, boolean isSmall) {
+    if (isComing(wanted, source)) {
+      awaitSlowly(wanted, source, isSmall);
+      return;
+    }
+    source.owedSinceMs.put(wanted.part, clock.nowMs());
+    long queuedBytes = source.standing.window(isSmall).usedBytes + wanted.part.getSize();
+    long allowanceMs = source.standing.allowanceMs(queuedBytes, terms.patienceMs() - failingMs());
+    await(wanted, source, isSmall, allowanceMs);
+    boolean isPressing =
+        insists() || (imports.isImporter && source.distance != Distance.SAME_CAMPUS);
+    send(source, TransferMessage.Want.newBuilder().setPart(wanted.part).setInsists(isPressing));
+  }
+
+  private void poll(Source source) {
+    if (clock.nowMs() >= source.nextPollMs) {
+      source.nextPollMs = clock.nowMs() + POLL_AGAIN_MS;
+      send(source, TransferMessage.Want.newBuilder());
+    }
+    wakeAt(source.nextPollMs);
+  }
+
+  private void send(Source source, TransferMessage.Want.Builder want) {
+    if (!topic.equals(want.getPart().getWhole())) {
+      want.setTopic(topic);
+    }
+    transfers.send(
+        source.peer,
+        TransferMessage.newBuilder()
+            .setWant(want.setSeen(source.seen).setHidden(transfers.isHidden())));
+  }
+
+  private void await(Wanted wanted, Source source, boolean isSmall, long forMs) {
+    long sentMs = source.owedSinceMs.getOrDefault(wanted.part, clock.nowMs());
+    Clock.Timer timer = clock.after(forMs, () -> overdue(wanted));
+    set(wanted, new Asked(source, isSmall, sentMs, source.failures, timer));
+  }
+
+  private void awaitSlowly(Wanted wanted, Source source, boolean isSmall) {
+    failingSinceMs = NEVER;
+    await(wanted, source, isSmall, LOOK_AGAIN_MS);
   }
 
   /** Bytes that flow are no failure, and copies of them would only fill a slow link. */
-  private void overdue(Part part, Source source) {
-    if (!isComing(part, source)) {
-      fail(part, source, true);
+  private void overdue(Wanted wanted) {
+    Asked asked = (Asked) wanted.state;
+    Source source = asked.source();
+    if (!isComing(wanted, source)) {
+      fail(wanted, true);
     } else {
-      source.standing.failed(window(source), terms.tries() - 1);
-      if (!hasQuickerThan(source) || !affordsCopy(part)) {
-        awaitSlowly(part, source);
+      source.standing.failed(source.standing.window(asked.isSmall()), terms.tries() - 1);
+      if (!isWorthACopy(wanted, asked)) {
+        awaitSlowly(wanted, source, asked.isSmall());
         return;
       }
-      forget(part);
-      again.add(part);
+      set(wanted, Plain.UNASKED);
     }
     proceed();
   }
 
-  private void awaitSlowly(Part part, Source source) {
-    failingSinceMs = NEVER;
-    long sentMs = source.owedSinceMs.getOrDefault(part, clock.nowMs());
-    Clock.Timer timer = clock.after(LOOK_AGAIN_MS, () -> overdue(part, source));
-    requests.put(part, new Request(source, sentMs, source.failures, timer));
-  }
-
   /** Whether the source's answer is likely on its way, or queued behind bytes that are. */
-  private boolean isComing(Part part, Source source) {
-    Long sinceMs = source.owedSinceMs.get(part);
+  private boolean isComing(Wanted wanted, Source source) {
+    Long sinceMs = source.owedSinceMs.get(wanted.part);
     if (sinceMs == null || source.lied) {
       return false;
     }
     long ageMs = clock.nowMs() - sinceMs;
     return transfers.env.network().slowSenders().contains(source.peer)
-        ? ageMs < SLOW_QUEUE_MS + part.getSize() / SLOWEST_BYTES_PER_MS
+        ? ageMs < SLOW_QUEUE_MS + wanted.part.getSize() / SLOWEST_BYTES_PER_MS
         : ageMs < Standing.LONGEST_ALLOWANCE_MS && transfers.downlink.mayBeSlow();
   }
 
-  private boolean affordsCopy(Part part) {
-    if (!transfers.downlink.mayBeSlow()) {
+  /** One of the two copies is thrown away, so other parts are asked for first. */
+  private boolean isWorthACopy(Wanted wanted, Asked asked) {
+    boolean hasQuicker =
+        sources.usable().stream()
+            .anyMatch(other ->
+                other.failures == 0
+                    && other.restsUntilMs <= clock.nowMs()
+                    && other.standing.slowness < asked.source().standing.slowness);
+    boolean othersFlow =
+        picker.firstUnasked() != null && clock.nowMs() - progressMs < LOOK_AGAIN_MS;
+    if (!hasQuicker
+        || othersFlow
+        || clock.nowMs() - asked.sentMs() <= 3 * transfers.downlink.usualMs()) {
+      return false;
+    } else if (!transfers.downlink.mayBeSlow()) {
       return true;
     }
-    boolean paid = transfers.downlink.spend(part.getSize());
-    if (paid) {
-      paidCopies.add(part);
-    }
-    return paid;
+    wanted.isPaidCopy = transfers.downlink.spend(wanted.part.getSize());
+    return wanted.isPaidCopy;
   }
 
-  private boolean hasQuickerThan(Source slow) {
-    return sources.values().stream()
-        .anyMatch(other ->
-            !other.lied
-                && other.failures == 0
-                && other.restsUntilMs <= clock.nowMs()
-                && other.standing.slowness < slow.standing.slowness);
-  }
-
-  private void write(Part part, ByteString data, Source source, @Nullable Request request) {
-    long tookMs = request == null ? 0 : clock.nowMs() - request.sentMs;
-    forget(part);
-    again.remove(part);
-    writing.add(part);
-    int bytes = data.size();
-    total.usedBytes += bytes;
+  private void write(Wanted wanted, ByteString data, Source source, @Nullable Asked asked) {
+    Part part = wanted.part;
+    long tookMs = asked == null ? 0 : clock.nowMs() - asked.sentMs();
+    Window total = transfers.total(asked != null && asked.isSmall());
+    set(wanted, Plain.WRITING);
+    total.usedBytes += part.getSize();
+    source.pending++;
     transfers.store.write(
         part,
         data,
         written -> {
-          writing.remove(part);
-          total.usedBytes -= bytes;
-          if (written == Written.FALSE) {
-            lied(source, part);
-          } else if (written == Written.FULL) {
-            end(End.FULL);
-          } else {
-            source.failures = 0;
-            failingSinceMs = NEVER;
-            hopeless = false;
-            if (request != null) {
-              source.standing.answered(window(source), part.getSize(), tookMs);
-            }
-            places.remove(part);
-            transfers.stored(part);
+          total.usedBytes -= part.getSize();
+          source.pending--;
+          underWay.remove(wanted);
+          if (written == Written.STORED && asked != null) {
+            source.standing.answered(
+                source.standing.window(asked.isSmall()), part.getSize(), tookMs);
+            imports.gotPartFrom(source, tookMs, clock.nowMs());
+            transfers.downlink.delivered(source.peer, part.getSize(), tookMs);
+          }
+          if (!wanted.fetch.ended) {
+            written(wanted, source, written);
           }
           proceed();
         });
   }
 
-  private void lied(Source source, Part part) {
-    if (!source.lied) {
-      transfers.falsified(source.peer, part);
+  private void written(Wanted wanted, Source source, Written written) {
+    switch (written) {
+      case FALSE -> {
+        if (!source.lied) {
+          transfers.falsified(source.peer, wanted.part);
+        }
+        source.lied = true;
+        source.standing.slowness = terms.tries() - 1;
+        set(wanted, Plain.UNASKED);
+        failAllOf(source);
+      }
+      case FULL -> end(wanted.fetch, End.FULL);
+      case STORED -> {
+        source.served(clock.nowMs());
+        progressed();
+        set(wanted, Plain.OVER);
+        if (stored.size() == 2 * MAX_NEWS) {
+          stored.subList(0, MAX_NEWS).clear();
+        }
+        stored.add(Wanted.shortName(wanted.part));
+        storedCount++;
+        wanted.fetch.missing--;
+        wantMore(wanted.fetch);
+        transfers.stored(topic, wanted.part);
+        if (wanted.fetch.missing == 0) {
+          end(wanted.fetch, End.STORED);
+        }
+      }
     }
-    source.lied = true;
-    source.standing.slowness = terms.tries() - 1;
-    again.add(part);
-    failAllOf(source);
   }
 
   private void failAllOf(Source source) {
-    for (var entry : List.copyOf(requests.entrySet())) {
-      if (entry.getValue().source.peer.equals(source.peer)) {
-        fail(entry.getKey(), source, true);
+    for (Wanted wanted : List.copyOf(underWay)) {
+      if (wanted.state instanceof Asked asked && asked.source().equals(source)) {
+        fail(wanted, true);
       }
     }
   }
 
-  private void fail(Part part, Source source, boolean silent) {
-    Request request = requests.get(part);
-    retry(part);
+  private void fail(Wanted wanted, boolean silent) {
+    Asked asked = (Asked) wanted.state;
+    Source source = asked.source();
     // A whole window that fails together is one failure.
-    if (request != null && request.failuresThen >= source.failures) {
+    if (asked.failuresThen() >= source.failures) {
       source.restsUntilMs = clock.nowMs() + (FIRST_REST_MS << source.failures);
       source.failures++;
       if (silent) {
-        source.standing.failed(window(source), terms.tries() - 1);
+        source.standing.failed(source.standing.window(asked.isSmall()), terms.tries() - 1);
       }
     }
+    retry(wanted);
   }
 
-  private void retry(Part part) {
-    forget(part);
-    again.add(part);
+  private void retry(Wanted wanted) {
+    set(wanted, Plain.UNASKED);
+    List<Source> usable = sources.usable();
+    hopeless = isOutOfPatience(usable) && usable.stream().noneMatch(it -> isComing(wanted, it));
+  }
+
+  /** Asked only after a failure or with nothing to ask, since waiting for room is no bad sign. */
+  private boolean isOutOfPatience(List<Source> usable) {
     failingSinceMs = Math.min(failingSinceMs, clock.nowMs());
-    // Judged only at a failure, since waiting for room is no sign that nobody serves it.
-    hopeless =
-        failingMs() >= terms.patienceMs()
-            && sources.values().stream().noneMatch(source -> isComing(part, source));
+    boolean isQueueing =
+        Sources.bitsOf(usable, source -> source.stock == Stock.GROWING) != 0
+            && Sources.bitsOf(usable, source -> source.busyAnswers > 0) != 0;
+    return failingMs() >= (isQueueing ? terms.crowdPatienceMs() : terms.patienceMs());
   }
 
-  private void forget(Part part) {
-    Request request = requests.remove(part);
-    if (request != null) {
-      request.overdue.cancel();
-      request.source.pending--;
-      window(request.source).usedBytes -= part.getSize();
-      total.usedBytes -= part.getSize();
+  /** With nothing under way: ends the fetches that have no source left, or have waited enough. */
+  private void giveUpSome(List<Source> usable) {
+    long named = Sources.bitsOf(usable, _ -> true);
+    boolean mayComeAnyway =
+        Sources.bitsOf(
+                usable,
+                it -> it.stock == Stock.GROWING || (it.stock == Stock.PRESUMED && !it.isHinted))
+            != 0;
+    boolean isOver = hopeless || (mayComeAnyway && isOutOfPatience(usable));
+    if (mayComeAnyway && !isOver) {
+      return;
     }
+    long oldMs = isOver ? clock.nowMs() - terms.patienceMs() : Long.MIN_VALUE;
+    List<Fetch> lost =
+        fetches.stream()
+            .filter(it -> it.begunMs <= oldMs || (!mayComeAnyway && (it.hinted & named) == 0))
+            .toList();
+    lost.forEach(this::remove);
+    if (isOver) {
+      hopeless = false;
+      failingSinceMs = fetches.isEmpty() ? NEVER : fetches.getFirst().begunMs;
+    }
+    if (!fetches.isEmpty() && (isOver || !lost.isEmpty())) {
+      wakeAt(clock.nowMs());
+    }
+    lost.forEach(fetch -> fetch.done.accept(End.UNAVAILABLE));
+  }
+
+  /** The only place where a part changes its state, so that the windows stay right. */
+  private void set(Wanted wanted, Wanted.State state) {
+    if (wanted.state instanceof Asked asked) {
+      asked.overdue().cancel();
+      charge(wanted, asked, -1);
+      underWay.remove(wanted);
+    }
+    picker.set(wanted, state);
+    if (state instanceof Asked asked) {
+      charge(wanted, asked, 1);
+    }
+    if (state instanceof Asked || state == Plain.WRITING) {
+      underWay.add(wanted);
+    }
+  }
+
+  private void charge(Wanted wanted, Asked asked, int times) {
+    long bytes = (long) times * wanted.part.getSize();
+    asked.source().pending += times;
+    asked.source().standing.window(asked.isSmall()).usedBytes += bytes;
+    transfers.total(asked.isSmall()).usedBytes += bytes;
   }
 
   /** After room was freed: those that waited for it go first. */
   private void proceed() {
-    wakeOthers();
+    for (Source source : sources.all()) {
+      source.standing.window(true).wake();
+      source.standing.window(false).wake();
+    }
+    transfers.total(true).wake();
+    transfers.total(false).wake();
     advance();
   }
 
-  private void wakeOthers() {
-    for (Source source : List.copyOf(sources.values())) {
-      window(source).wake();
+  private void wakeAt(long atMs) {
+    if (atMs >= alarmMs) {
+      return;
+    } else if (alarm != null) {
+      alarm.cancel();
     }
-    total.wake();
+    alarmMs = atMs;
+    alarm =
+        clock.after(
+            atMs - clock.nowMs(),
+            () -> {
+              alarmMs = NEVER;
+              proceed();
+            });
+  }
+
+  private void progressed() {
+    progressMs = clock.nowMs();
+    failingSinceMs = NEVER;
+    hopeless = false;
+  }
+
+  private boolean insists() {
+    return failingMs() >= terms.insistsAfterMs();
   }
 
   private long failingMs() {
     return failingSinceMs == NEVER ? 0 : clock.nowMs() - failingSinceMs;
   }
 
-  private Window window(Source source) {
-    return source.standing.window(small);
+  private void remove(Fetch fetch) {
+    fetch.ended = true;
+    fetches.remove(fetch);
+    fetch.wanted.forEach(wanted -> set(wanted, Plain.OVER));
   }
 
-  private void end(End end) {
-    if (!ended) {
-      cancel();
-      done.accept(end);
-    }
+  private void end(Fetch fetch, End end) {
+    remove(fetch);
+    fetch.done.accept(end);
   }
 }

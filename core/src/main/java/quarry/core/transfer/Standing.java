@@ -30,11 +30,9 @@ final class Standing {
     return isSmall ? small : large;
   }
 
-  /**
-   * How long the latest request in the window may take, when the asker has so much patience left.
-   */
-  long allowanceMs(Window window, long leftMs) {
-    long usualMs = ALLOWANCE_MS + window.usedBytes / SLOW_BYTES_PER_MS;
+  /** How long the last of so many bytes may take, when the asker has so much patience left. */
+  long allowanceMs(long queuedBytes, long leftMs) {
+    long usualMs = ALLOWANCE_MS + queuedBytes / SLOW_BYTES_PER_MS;
     return Math.clamp(Math.min(leftMs, LONGEST_ALLOWANCE_MS), usualMs, usualMs << slowness);
   }
 

@@ -5,10 +5,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
+import quarry.core.members.Member;
+import quarry.core.members.Members;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.Message;
@@ -18,71 +21,95 @@ import quarry.wire.TransferMessage;
 
 /** Moves bytes that are named by hash between one store and its like on other peers. */
 public final class Transfers {
-  /** Asked for or on their way to the disk, and so the most that downloads keep in memory. */
-  private static final long SMALL_TOTAL_BYTES = 4 << 20;
-
-  private static final long LARGE_TOTAL_BYTES = 8 << 20;
   private static final int REMEMBERED_SOURCES = 256;
 
+  private record Receipt(PeerId to, int serial) {}
+
   final Env env;
-  final Terms terms;
   final Store store;
   final Downlink downlink;
 
   private final Function<TransferMessage, Message> envelope;
+  private final Members members;
   private final Uploads uploads;
-  private final Window smallTotal = new Window(SMALL_TOTAL_BYTES);
-  private final Window largeTotal = new Window(LARGE_TOTAL_BYTES);
   private final Map<Payload, Download> downloads = new LinkedHashMap<>();
   private final Lru<PeerId, Standing> standings = new Lru<>(REMEMBERED_SOURCES);
 
-  public Transfers(Env env, Terms terms, Store store, Function<TransferMessage, Message> envelope) {
+  /** While an answer is handled: its receipt, which the next request to its sender takes along. */
+  private @Nullable Receipt owed;
+
+  public Transfers(
+      Env env, Members members, Store store, Function<TransferMessage, Message> envelope) {
     this.env = env;
-    this.terms = terms;
+    this.members = members;
     this.store = store;
     this.envelope = envelope;
     downlink = new Downlink(env.network());
-    uploads = new Uploads(env, terms, store, this::send);
+    uploads = new Uploads(this, env, store);
+    env.monitor().watchInvariants(this::checkInvariants);
   }
 
-  /** Prepares to get those parts that the store lacks. A whole has one download at a time. */
-  public Download download(Payload whole, List<Part> parts, Consumer<Download.End> done) {
-    return download(terms, whole, parts, done);
+  /**
+   * Prepares to get those of a value's parts that the store lacks. A part has one fetch at a time.
+   */
+  public Fetch fetchValue(Payload value, List<Part> parts, Consumer<Fetch.End> done) {
+    return fetch(value, Terms.VALUES, parts, done);
   }
 
-  /** The same, with the tries and the patience of other terms. */
-  public Download download(
-      Terms patience, Payload whole, List<Part> parts, Consumer<Download.End> done) {
-    Download download = new Download(this, patience, whole, parts, done);
-    if (downloads.putIfAbsent(whole, download) != null) {
-      throw new IllegalStateException("two downloads of one whole");
-    }
-    return download;
+  /** The same for a file, whose crowd is everyone who wants any file of the job. */
+  public Fetch fetchFile(Hash job, List<Part> parts, Consumer<Fetch.End> done) {
+    return fetch(Payload.newBuilder().setHash(job.bytes()).build(), Terms.FILES, parts, done);
+  }
+
+  private Fetch fetch(Payload topic, Terms terms, List<Part> parts, Consumer<Fetch.End> done) {
+    Download download = downloads.computeIfAbsent(topic, _ -> new Download(this, terms, topic));
+    return new Fetch(download, parts, done, env.clock().nowMs());
   }
 
   public void receive(Identity from, TransferMessage message) {
-    switch (message.getKindCase()) {
-      case WANT -> {
-        Part part = message.getWant().getPart();
-        Download download = downloads.get(part.getWhole());
-        if (store.has(part) || (download != null && download.willSoonHave(part, from.peer()))) {
-          uploads.serve(from, message.getWant());
-        } else {
-          uploads.decline(from, part, download != null);
-        }
-      }
-      case ANSWER -> {
-        TransferMessage.Answer answer = message.getAnswer();
-        Malformed.unless(answer.getOthersCount() <= Crowd.MAX_NAMED, "too many sources named");
-        Malformed.unless(
-            answer.getData().size() <= answer.getPart().getSize(), "a part is too long");
-        Download download = downloads.get(answer.getPart().getWhole());
-        if (download != null) {
-          download.receive(
-              from.peer(), answer, answer.getOthersList().stream().map(PeerId::from).toList());
-        }
-      }
-      case NEED, KIND_NOT_SET -> env.monitor().count(terms.name() + "_messages_unknown", 1);
+    if (message.getReceipt() != 0) {
+      uploads.receipt(from.peer(), message.getReceipt());
+    }
+    if (message.hasWant()) {
+      receive(from, message.getWant());
+    } else if (message.hasAnswer()) {
+      receive(from, message.getAnswer());
+    } else if (message.getReceipt() == 0) {
+      env.monitor().count("payloads_messages_unknown", 1);
+    }
+  }
+
+  private void receive(Identity from, TransferMessage.Want want) {
+    Payload topic = want.hasTopic() ? want.getTopic() : want.getPart().getWhole();
+    Malformed.unless(topic.getHash().size() <= Hash.BYTES, "a topic is too long");
+    uploads.receive(from, topic, want);
+    Download download = downloads.get(topic);
+    if (download != null) {
+      Distance direct = Distance.between(from, env.self());
+      download.meet(from.peer(), (want.getHidden() && isHidden()) ? Distance.RELAYED : direct);
+    }
+  }
+
+  private void receive(Identity from, TransferMessage.Answer answer) {
+    Malformed.unless(answer.getOthersCount() <= Crowd.MAX_NAMED, "too many sources named");
+    Malformed.unless(answer.getNews().getPartsCount() <= Download.MAX_NEWS, "too many parts named");
+    Malformed.unless(answer.getData().size() <= answer.getPart().getSize(), "a part is too long");
+    owed = answer.getSerial() == 0 ? null : new Receipt(from.peer(), answer.getSerial());
+    Download download =
+        downloads.get(answer.hasTopic() ? answer.getTopic() : answer.getPart().getWhole());
+    if (download != null) {
+      download.receive(from, answer);
+    }
+    if (owed != null) {
+      send(from.peer(), TransferMessage.newBuilder());
+    }
+  }
+
+  /** Throws if the windows have lost count. */
+  private void checkInvariants() {
+    long bytes = downloads.values().stream().mapToLong(Download::bytesUnderWay).sum();
+    if (bytes != downlink.small.usedBytes + downlink.large.usedBytes) {
+      throw new IllegalStateException("the windows do not count what is under way");
     }
   }
 
@@ -91,7 +118,20 @@ public final class Transfers {
   }
 
   Window total(boolean small) {
-    return small ? smallTotal : largeTotal;
+    return small ? downlink.small : downlink.large;
+  }
+
+  @Nullable Download find(Payload topic) {
+    return downloads.get(topic);
+  }
+
+  Distance distanceTo(PeerId peer, Distance guess) {
+    return Distance.to(peer, guess, env.self(), members);
+  }
+
+  boolean isHidden() {
+    Member self = members.find(env.self().peer());
+    return self != null && self.presence().address().isEmpty();
   }
 
   Standing standingOf(PeerId peer) {
@@ -99,23 +139,28 @@ public final class Transfers {
   }
 
   void send(PeerId to, TransferMessage.Builder message) {
+    if (owed != null && owed.to.equals(to)) {
+      message.setReceipt(owed.serial);
+      owed = null;
+    }
     env.network().send(to, envelope.apply(message.build()));
   }
 
-  void stored(Part part) {
-    env.monitor().count(terms.name() + "_bytes_fetched", part.getSize());
-    uploads.arrived(part);
+  void stored(Payload topic, Part part) {
+    env.monitor().count("payloads_bytes_fetched", part.getSize());
+    uploads.answerPolls(topic);
   }
 
   void falsified(PeerId by, Part part) {
     env.monitor()
         .event(
-            terms.name() + "_false_chunks",
+            "payloads_false_chunks",
             by + " sent a false chunk of " + Hash.from(part.getWhole().getHash()));
   }
 
-  void ended(Payload whole) {
-    downloads.remove(whole);
-    uploads.noMoreOf(whole);
+  void ended(Payload topic, Download download) {
+    if (downloads.remove(topic, download)) {
+      uploads.answerPolls(topic);
+    }
   }
 }

@@ -1,13 +1,10 @@
 package quarry.core.transfer;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
@@ -19,7 +16,10 @@ import quarry.wire.TransferMessage;
 
 /** Serves parts to other peers, within a ration, and tells them who else to ask. */
 final class Uploads {
-  static final long PERIOD_MS = 250;
+  private static final long PERIOD_MS = 250;
+
+  /** What one member is served in a period. All together get twice that. */
+  private static final long PERIOD_BYTES = 256 << 20;
 
   /** What a tiny part counts for, which also bounds the maps of owners. */
   private static final int MIN_CHARGE_BYTES = 4 << 10;
@@ -27,9 +27,10 @@ final class Uploads {
   /** Of one member's requests that are not answered yet. All members may have four times that. */
   private static final long OPEN_BYTES = 12 << 20;
 
-  /** An asker that has waited this long has asked elsewhere. */
-  private static final long STALE_MS = 2000;
+  /** A part that was sent this lately is on its way through the crowd. */
+  private static final long SPREADS_MS = 10_000;
 
+  private static final int HOLDERS_NAMED = 3;
   private static final int MAX_CROWDS = 1024;
   private static final long CROWD_MS = 60_000;
 
@@ -48,103 +49,140 @@ final class Uploads {
     }
   }
 
-  private record Asked(Identity by, Part part, long atMs) {}
-
+  private final Transfers transfers;
   private final Env env;
-  private final Terms terms;
   private final Store store;
-  private final BiConsumer<PeerId, TransferMessage.Builder> send;
   private final Lru<Payload, Crowd> crowds = new Lru<>(MAX_CROWDS);
-
-  /** Requests for parts that this peer is about to get itself. */
-  private final Map<Payload, List<Asked>> early = new HashMap<>();
-
+  private final Uplink uplink = new Uplink();
   private final Ration open = new Ration();
   private Ration sent = new Ration();
   private long period;
   private boolean sweeping;
 
-  Uploads(Env env, Terms terms, Store store, BiConsumer<PeerId, TransferMessage.Builder> send) {
+  Uploads(Transfers transfers, Env env, Store store) {
+    this.transfers = transfers;
     this.env = env;
-    this.terms = terms;
     this.store = store;
-    this.send = send;
   }
 
-  /** For a part that is here or is about to come. */
-  void serve(Identity to, TransferMessage.Want want) {
-    Part part = want.getPart();
+  void receive(Identity from, Payload topic, TransferMessage.Want want) {
     long nowMs = env.clock().nowMs();
-    if (!hasRation(to.owner(), nowMs)
-        || !crowdOf(part.getWhole()).takeTurn(to, part, want.getInsists(), nowMs)) {
-      decline(to, part, true);
-      return;
+    Part part = want.getPart();
+    boolean isHere = want.hasPart() && store.has(part);
+    TransferMessage.Answer.Builder answer = TransferMessage.Answer.newBuilder();
+    if (want.hasPart()) {
+      answer.setPart(part);
     }
-    open.add(to.owner(), charge(part));
-    sent.add(to.owner(), charge(part));
-    Asked asked = new Asked(to, part, nowMs);
-    if (store.has(part)) {
-      read(asked);
-    } else {
-      early.computeIfAbsent(part.getWhole(), _ -> new ArrayList<>()).add(asked);
+    Download download = transfers.find(topic);
+    if (isHere || download != null) {
+      Crowd crowd = crowdOf(topic);
+      crowd.note(from, want.getHidden(), nowMs);
+      if (isHere && admits(from, crowd, want, download, nowMs)) {
+        if (download == null || !isFar(from)) {
+          crowd.served(part, from.peer(), want.getHidden(), nowMs);
+        }
+        answer.setSerial(crowd.isLarge() ? uplink.send(from, charge(part), nowMs) : 0);
+        serve(from, topic, want, answer);
+        return;
+      } else if (download != null
+          && !want.hasPart()
+          && download.newsSince(want.getSeen()).getPartsCount() == 0) {
+        crowd.hold(new Crowd.Poll(from, want.getSeen()));
+        return;
+      }
     }
+    answer(from, topic, want.getSeen(), answer.setBusy(isHere));
   }
 
-  void decline(Identity to, Part part, boolean busy) {
-    answer(to, part, TransferMessage.Answer.newBuilder().setBusy(busy));
+  void receipt(PeerId from, int serial) {
+    uplink.receipt(from, serial, env.clock().nowMs());
   }
 
-  void arrived(Part part) {
-    answerEarly(part.getWhole(), asked -> asked.part.equals(part));
-  }
-
-  void noMoreOf(Payload whole) {
-    answerEarly(whole, _ -> true);
-  }
-
-  private void answerEarly(Payload whole, Predicate<Asked> due) {
-    List<Asked> waiting = early.get(whole);
-    if (waiting == null) {
-      return;
-    }
-    List<Asked> now = waiting.stream().filter(due).toList();
-    waiting.removeIf(due);
-    if (waiting.isEmpty()) {
-      early.remove(whole);
-    }
-    for (Asked asked : now) {
-      if (store.has(asked.part) && env.clock().nowMs() - asked.atMs < STALE_MS) {
-        read(asked);
-      } else {
-        close(asked, ByteString.EMPTY);
+  /** The topic's download has stored a part, or has ended. */
+  void answerPolls(Payload topic) {
+    Crowd crowd = crowds.get(topic);
+    if (crowd != null) {
+      for (Crowd.Poll poll : crowd.takePolls()) {
+        answer(poll.by(), topic, poll.seen(), TransferMessage.Answer.newBuilder());
       }
     }
   }
 
-  private void read(Asked asked) {
-    store.read(asked.part, data -> close(asked, data == null ? ByteString.EMPTY : data));
-  }
-
-  private void close(Asked asked, ByteString data) {
-    open.add(asked.by.owner(), -charge(asked.part));
-    if (!data.isEmpty()) {
-      env.monitor().count(terms.name() + "_bytes_served", asked.part.getSize());
+  private boolean admits(
+      Identity asker,
+      Crowd crowd,
+      TransferMessage.Want want,
+      @Nullable Download download,
+      long nowMs) {
+    if (!hasRation(asker.owner(), nowMs)) {
+      return false;
+    } else if (!crowd.isLarge()) {
+      return true;
     }
-    answer(asked.by, asked.part, TransferMessage.Answer.newBuilder().setData(data));
+    // The crowd can copy a part that it has. Only seeds and importers can give it the others.
+    boolean isRepeat = crowd.wasServedSince(want.getPart(), nowMs - SPREADS_MS);
+    boolean isScarce = download == null || (download.isImporter() && !want.getInsists());
+    return (isRepeat && isScarce)
+        ? uplink.isIdleFor(asker, nowMs)
+        : uplink.hasRoomFor(
+            asker, want.getInsists() || (download != null && !isRepeat && !isFar(asker)), nowMs);
   }
 
-  private void answer(Identity to, Part part, TransferMessage.Answer.Builder answer) {
-    // One who has just got all of it needs no names.
-    if (answer.getData().isEmpty() || part.getSize() != part.getWhole().getSize()) {
-      Crowd crowd = crowds.get(part.getWhole());
-      List<PeerId> ahead = crowd == null ? List.of() : crowd.aheadOf(to, env.random());
-      Stream.concat(ahead.stream(), store.holders(part.getWhole()).stream())
-          .filter(other -> !other.equals(to.peer()))
+  private boolean isFar(Identity asker) {
+    return Distance.between(asker, env.self()) != Distance.SAME_CAMPUS;
+  }
+
+  private void serve(
+      Identity to,
+      Payload topic,
+      TransferMessage.Want want,
+      TransferMessage.Answer.Builder answer) {
+    Part part = want.getPart();
+    open.add(to.owner(), charge(part));
+    sent.add(to.owner(), charge(part));
+    store.read(
+        part,
+        data -> {
+          open.add(to.owner(), -charge(part));
+          if (data != null) {
+            answer.setData(data);
+            env.monitor().count("payloads_bytes_served", part.getSize());
+            env.monitor().count("payloads_bytes_served_afar", isFar(to) ? part.getSize() : 0);
+          }
+          answer(to, topic, want.getSeen(), answer);
+        });
+  }
+
+  private void answer(Identity to, Payload topic, int seen, TransferMessage.Answer.Builder answer) {
+    Payload whole = answer.getPart().getWhole();
+    if (!topic.equals(whole)) {
+      answer.setTopic(topic);
+    }
+    // One who has just got all of it needs to hear no more.
+    if (answer.getData().isEmpty() || answer.getPart().getSize() != topic.getSize()) {
+      Download download = transfers.find(topic);
+      if (download != null) {
+        answer.setNews(download.newsSince(seen));
+      }
+      Crowd crowd = crowds.get(topic);
+      List<PeerId> others = new ArrayList<>();
+      if (crowd != null) {
+        answer.setAppointsImporter(download == null && crowd.isImporter(to));
+        others.addAll(crowd.namesFor(to, answer.getAppointsImporter(), env.clock().nowMs()));
+        if (answer.getBusy()) {
+          crowd.lastReceiverOf(answer.getPart()).ifPresent(others::add);
+        }
+      }
+      store.holders(whole).stream()
+          .filter(it -> !it.equals(to.peer()))
+          .limit(HOLDERS_NAMED)
+          .forEach(others::add);
+      others.stream()
           .distinct()
           .limit(Crowd.MAX_NAMED)
           .forEach(other -> answer.addOthers(other.bytes()));
     }
-    send.accept(to.peer(), TransferMessage.newBuilder().setAnswer(answer.setPart(part)));
+    transfers.send(to.peer(), TransferMessage.newBuilder().setAnswer(answer));
   }
 
   private static long charge(Part part) {
@@ -156,8 +194,7 @@ final class Uploads {
       period = Math.floorDiv(nowMs, PERIOD_MS);
       sent = new Ration();
     }
-    long eachBytes = terms.ownerBytesPerS() * PERIOD_MS / 1000;
-    return sent.allows(asker, eachBytes, 2 * eachBytes)
+    return sent.allows(asker, PERIOD_BYTES, 2 * PERIOD_BYTES)
         && open.allows(asker, OPEN_BYTES, 4 * OPEN_BYTES);
   }
 
@@ -166,7 +203,7 @@ final class Uploads {
       sweeping = true;
       env.clock().after(CROWD_MS, this::sweep);
     }
-    return crowds.computeIfAbsent(whole, _ -> new Crowd());
+    return crowds.computeIfAbsent(whole, _ -> new Crowd(env.random(), env.clock().nowMs()));
   }
 
   private void sweep() {

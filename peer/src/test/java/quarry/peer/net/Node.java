@@ -66,12 +66,12 @@ final class Node implements Receiver, AutoCloseable {
   }
 
   static ByteString payload(Message message) {
-    return message.getBlobs().getAnswer().getData();
+    return message.getPayloads().getAnswer().getData();
   }
 
   static Message message(ByteString payload) {
     Message.Builder message = Message.newBuilder();
-    message.getBlobsBuilder().getAnswerBuilder().setData(payload);
+    message.getPayloadsBuilder().getAnswerBuilder().setData(payload);
     return message.build();
   }
 

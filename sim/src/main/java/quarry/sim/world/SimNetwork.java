@@ -176,9 +176,8 @@ public final class SimNetwork {
 
   /** A small payload travels with the other messages, as on a real link. */
   private static boolean isBulk(Message message) {
-    return message.hasBlobs()
-        || (message.hasPayloads()
-            && message.getSerializedSize() + bytesLeftOut(message) > Network.BULK_BYTES);
+    return message.hasPayloads()
+        && message.getSerializedSize() + bytesLeftOut(message) > Network.BULK_BYTES;
   }
 
   /** What a real chunk has beyond the token that stands for it. See {@link SimPayloads}. */

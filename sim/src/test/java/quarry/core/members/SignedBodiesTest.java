@@ -82,7 +82,7 @@ class SignedBodiesTest {
             MemberCertificate.Body: 1 2 3 4 5 6 7 100
             MembersMessage.Announcement: 1 2 3 4 5 6 7 8 9 100
             Outcome: 1 2 3
-            Payload: 1 2
+            Payload: 1 2 3
             Seat: 1 2 3
             Seating: 1 2 3
             Signature: 1 2

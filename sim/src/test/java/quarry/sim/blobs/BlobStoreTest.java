@@ -50,10 +50,10 @@ class BlobStoreTest {
   /** Machines whose messages pass through a fault on their way out. */
   private final Map<Machine, Network> faults = new HashMap<>();
 
-  private record Host(BlobStore store) implements Program {
+  private record Host(PayloadStore store) implements Program {
     @Override
     public void receive(Identity from, Message message) {
-      store.receive(from, message.getBlobs());
+      store.receive(from, message.getPayloads());
     }
 
     @Override
@@ -72,7 +72,7 @@ class BlobStoreTest {
       var store = new BlobStore(faulty, payloads);
       payloads.start();
       stores.put(machine, store);
-      return new Host(store);
+      return new Host(payloads);
     });
     return machine;
   }
@@ -138,7 +138,7 @@ class BlobStoreTest {
   }
 
   private static long served(Machine machine) {
-    return machine.monitor().value("blobs_bytes_served");
+    return machine.monitor().value("payloads_bytes_served");
   }
 
   @Test
@@ -204,8 +204,8 @@ class BlobStoreTest {
     world
         .network()
         .filter((_, _, message) -> {
-          wanted[0] += message.getBlobs().getWant().getPart().getSize();
-          assertThat(wanted[0] - fetcher.monitor().value("blobs_bytes_fetched"))
+          wanted[0] += message.getPayloads().getWant().getPart().getSize();
+          assertThat(wanted[0] - fetcher.monitor().value("payloads_bytes_fetched"))
               .isLessThanOrEqualTo(8L * CHUNK_BYTES + job.body().getCode().getSize());
           return true;
         });
@@ -240,12 +240,12 @@ class BlobStoreTest {
         liar,
         (to, message) -> {
           Message.Builder lie = message.toBuilder();
-          var answer = lie.getBlobsBuilder().getAnswerBuilder();
+          var answer = lie.getPayloadsBuilder().getAnswerBuilder();
           answer.setData(ByteString.copyFrom(new byte[answer.getData().size()]));
           liar.env().network().send(to, lie.build());
         });
     assertThat(fetch(job, WORKING, 5000, liar, slow, silent, crashed, gateway)).isEqualTo(STORED);
-    assertThat(world.log().count("blobs_false_chunks")).isEqualTo(1);
+    assertThat(world.log().count("payloads_false_chunks")).isEqualTo(1);
     contents.forEach((hash, data) -> assertThat(data.equals(read(job, hash))).isTrue());
   }
 

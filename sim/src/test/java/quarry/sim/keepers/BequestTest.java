@@ -233,7 +233,7 @@ class BequestTest {
     }
     bench.join();
     bench.world.runFor(5_000);
-    SimNetwork.Undo stall = bench.world.network().filter((_, _, message) -> !message.hasBlobs());
+    SimNetwork.Undo stall = bench.world.network().filter((_, _, message) -> !message.hasPayloads());
     List<Integer> answers = new ArrayList<>();
     bench.stations.getFirst().keepers.bequeath(answers::add);
     bench.world.runFor(copyingMs);
@@ -249,7 +249,7 @@ class BequestTest {
     Chain job = bench.save(bench.draft().addInputs(bench.blob("in", input)));
     bench.join();
     bench.world.runFor(5_000);
-    SimNetwork.Undo stall = bench.world.network().filter((_, _, message) -> !message.hasBlobs());
+    SimNetwork.Undo stall = bench.world.network().filter((_, _, message) -> !message.hasPayloads());
     List<Integer> answers = new ArrayList<>();
     bench.keepersOf(job).getFirst().keepers.bequeath(answers::add);
     bench.world.runFor(10_000);

@@ -28,7 +28,7 @@ class ClientLoopsTest {
   void keepersThatNeverFinishCopyingAnInputOfAMegabyteDelayNoAnswer() {
     Bench bench = new Bench(1, 8).start();
     List<Machine> slow = bench.stations.subList(0, 4).stream().map(it -> it.machine).toList();
-    bench.world.network().filter((_, to, message) -> !slow.contains(to) || !message.hasBlobs());
+    bench.world.network().filter((_, to, message) -> !slow.contains(to) || !message.hasPayloads());
     ByteString input = ByteString.copyFrom(new byte[1_200_000]);
     Bench.Attempt attempt =
         bench.submit(bench.client(), bench.draft().addInputs(bench.blob("in", input)));

@@ -161,7 +161,7 @@ class SilentGatewaysTest {
         .world
         .network()
         .filter((_, _, message) -> {
-          fetching[0] |= message.hasBlobs();
+          fetching[0] |= message.hasPayloads();
           return true;
         });
     assertThat(bench.world.runUntil(() -> fetching[0], 10_000)).isTrue();

@@ -173,7 +173,6 @@ final class Station implements Program, Roots {
     try {
       switch (message.getConcernCase()) {
         case MEMBERS -> membership.receive(from, message.getMembers());
-        case BLOBS -> blobs.receive(from, message.getBlobs());
         case PAYLOADS -> payloads.receive(from, message.getPayloads());
         default -> keepers.receive(from, message.getKeepers());
       }
@@ -185,7 +184,6 @@ final class Station implements Program, Roots {
   @Override
   public void unreachable(PeerId peer) {
     membership.unreachable(peer);
-    blobs.unreachable(peer);
     payloads.unreachable(peer);
     keepers.unreachable(peer);
   }

@@ -36,9 +36,9 @@ class UnknownMessagesTest {
     Host receiver = grid.hosts().getLast();
     messages.forEach(it -> sender.machine().env().network().send(receiver.machine().id(), it));
     grid.world().runFor(1000);
-    assertThat(List.of("peer", "members", "stealing", "work", "keepers", "blobs", "payloads"))
+    assertThat(List.of("peer", "members", "stealing", "work", "keepers", "payloads"))
         .map(part -> grid.world().log().count(part + "_messages_unknown"))
-        .containsExactly(1L, 1L, 1L, 4L, 1L, 1L, 1L);
+        .containsExactly(1L, 1L, 1L, 4L, 1L, 1L);
     assertThat(grid.world().log().count("peer_messages_malformed")).isZero();
   }
 }
