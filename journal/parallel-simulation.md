@@ -4,6 +4,8 @@
 them. One seed must still give one trace. Timings here are from a shared 32-core EPYC VM with a load average of 25 to 50,
 unless they say otherwise. The finished runs are in [the figures of 0.1.0](release-0.1.0-figures.md#scale).
 
+The lanes were [rebuilt for `fleet`](faster-simulator.md).
+
 ## Options
 
 | 10,000 peers, the first 15 simulated seconds | Wall time |
