@@ -31,7 +31,7 @@ With the false voters destroyed and the other faulty machines cut off, a shared 
 | Redo the job after any conviction | 600 liars would double every long job |
 | **Ask the voters. If some certificate may have none who has passed, redo a small job** | Chosen. With a lone liar and everyone there, the job ends as soon as they have answered |
 
-A fact lists the machines that voted below it, up to 256. Two keepers' signed alarms then count as an outbreak, so the redo needed no new code.
+A fact lists the machines that voted below it. [A later change](cost-of-a-conviction.md) made that a sample of 64, of whom a tenth may stay untested. Two keepers' signed alarms then count as an outbreak, so the redo needed no new code.
 *Small* is ten hours of CPU. At one conviction in 17 minutes, that is at most 35 cores of a grid of 30,000 peers, by arithmetic. A larger job waits 1% of its age for the absent, and then ends.
 
 **Three mistakes on the way.**
@@ -43,6 +43,12 @@ A fact lists the machines that voted below it, up to 256. Two keepers' signed al
 
 Such a specimen names the peer that has the item. A holder serves three askers in two seconds, and refers the rest to those. Cutting it into bulletins would have sent megabytes to every peer for each liar.
 
+## Simulated
+
+Both expected failures of `OutbreakTest` pass, and its row with tasks of 150 s is back. On fresh seeds, with the checker left to the draw, none of 96 jobs with tasks of 2 s in which any two runs differed gave a wrong value.
+Nor did 12 with tasks of 30 s. In 20 of the 96 the convict was the only faulty machine left, and in 16 the others were cut off for good, 0 to 5 s after the first dissent.
+With six of twenty peers faulty, a panel sometimes splits and the job fails as unrepeatable. The sweep allows that failure, and I did not count it.
+
 ## What a liar can make of it
 
 - A dispute that never ends holds a job for eight of its steps and 3.6 s. It takes a signed vote that differs from another member's, in that job. A liar who shows that vote only to the keepers, without the item, is not convicted.
@@ -51,6 +57,6 @@ Such a specimen names the peer that has the item. A holder serves three askers i
 
 ## Still open
 
-- A job of over ten CPU hours, or 256 voters, is wrong if every other faulty machine stays away from the conviction until the end.
+- A job of over ten CPU hours is wrong if every other faulty machine stays away from the conviction until the end.
 - A faulty run that a backup overtakes before its check is never compared, and leaves no sign. That was the third seed of the test with tasks of 150 s.
 - A keeper that restarts forgets its disputes. The others remember them.

@@ -19,6 +19,7 @@ import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.members.Bulletins;
 import quarry.model.Hash;
+import quarry.model.Hasher;
 import quarry.wire.CheckItem;
 import quarry.wire.Fact;
 import quarry.wire.LieProof;
@@ -34,6 +35,12 @@ import quarry.wire.Vote;
 public final class Screening {
   /** A peer that has no part in a job fetches no more for its specimen than the news may take. */
   private static final long MAX_FETCHED_BYTES = Bulletins.MAX_NEWS_BYTES;
+
+  /**
+   * About so many such peers run it. They find a bug that 2% share nine times in ten. If all did,
+   * any two liars in the grid who happen to agree would have the job done again.
+   */
+  private static final int OUTSIDERS = 128;
 
   /** In the long run, the specimens that no fact waits for get one part in so many of a slot. */
   private static final int TIME_PER_TRIAL_TIME = 100;
@@ -52,6 +59,9 @@ public final class Screening {
     SKIPPED,
     /** The panel's answer, or none: an item that cannot be run must not stall its job. */
     PASSED,
+    /** A wrong answer of its own, which shows that it lacks the convict's bug. */
+    DIFFERED,
+    /** The convict's answer. */
     FAILED
   }
 
@@ -121,7 +131,7 @@ public final class Screening {
     Hash basis = Hash.from(message.getBasis());
     Tried done = tried.get(basis);
     Trial trial = running.get(basis);
-    if ((done != null && done.result() == Result.PASSED)
+    if ((done != null && (done.result() == Result.PASSED || done.result() == Result.DIFFERED))
         || (trial != null && trial.ranMs() > message.getRollCall().getLongestMs())) {
       ByteString jobId = Hash.from(message.getRollCall().getJobId()).bytes();
       WorkMessages.send(env, from.peer(), message.toBuilder().setPassed(jobId));
@@ -137,6 +147,10 @@ public final class Screening {
    */
   public boolean admit(Job job) {
     Case outbreak = specimens.outbreakIn(job);
+    if (outbreak == null) {
+      // A machine with the convict's bug may come back to the job after days.
+      latestIn(job).filter(it -> !tried.containsKey(it.basis())).ifPresent(this::tryIfAffordable);
+    }
     Tried before = outbreak == null ? null : tried.get(outbreak.basis());
     if (outbreak == null || (before != null && before.result() == Result.PASSED)) {
       return true;
@@ -223,12 +237,8 @@ public final class Screening {
             .filter(it -> it.staleMs() > env.clock().wallMs() && !tried.containsKey(it.basis()))
             .toList();
     for (Case next : untried) {
-      if ((isSmall(next) || certifier.library.has(next.job())) && mayRun(next)) {
-        if (isRationed(next)) {
-          tried.put(next.basis(), new Tried(Result.SKIPPED, env.clock().nowMs(), 0));
-        } else {
-          start(next, false);
-        }
+      if ((isSmall(next) && isSampled(next)) || certifier.library.has(next.job())) {
+        tryIfAffordable(next);
       }
     }
     if (!polling && !untried.isEmpty()) {
@@ -241,6 +251,21 @@ public final class Screening {
                 review();
               });
     }
+  }
+
+  private void tryIfAffordable(Case given) {
+    if (!mayRun(given)) {
+      return;
+    } else if (isRationed(given)) {
+      tried.put(given.basis(), new Tried(Result.SKIPPED, env.clock().nowMs(), 0));
+    } else {
+      start(given, false);
+    }
+  }
+
+  private boolean isSampled(Case given) {
+    long draw = Hasher.of("sample 1").add(given.basis()).add(env.self().owner().key()).hash().a();
+    return Math.floorMod(draw, Math.max(1, certifier.standing.members().size())) < OUTSIDERS;
   }
 
   /** Those who are shunned run it too: they may be all that are left to show a shared bug. */
@@ -310,17 +335,20 @@ public final class Screening {
       return;
     }
     env.monitor().event("checks_specimens_failed", "a task of job " + given.job().id());
-    if (given.isLie(Facts.answer(fact))) {
+    boolean agrees = given.isLie(Facts.answer(fact));
+    if (agrees) {
       specimens.publishOutbreak(given, Facts.answer(fact));
     }
+    Result ifWrong = agrees ? Result.FAILED : Result.DIFFERED;
     Hash mask = Facts.mask(answer, Facts.signerOf(rival).peer());
-    certifier.dispute(given.job(), item, fact, mask, rival, true, () -> judged(given, tookMs));
+    certifier.dispute(
+        given.job(), item, fact, mask, rival, true, () -> judged(given, ifWrong, tookMs));
   }
 
-  private void judged(Case given, long tookMs) {
+  private void judged(Case given, Result ifWrong, long tookMs) {
     boolean isWrong =
         outvoted.remove(given.basis()) || !given.job().reliesOn(env.self(), env.trust());
-    record(given, isWrong ? Result.FAILED : Result.PASSED, tookMs);
+    record(given, isWrong ? ifWrong : Result.PASSED, tookMs);
   }
 
   private void record(Case given, Result result, long tookMs) {

@@ -46,7 +46,7 @@ final class Specimens {
    * A verified specimen. The times are Unix milliseconds.
    *
    * @param basis names the item
-   * @param staleMs when peers stop running it unasked
+   * @param staleMs from then on a peer runs it only when it hosts a task of the job
    */
   record Case(
       Job job, Specimen specimen, Hash basis, long rank, long foundMs, long staleMs, long untilMs) {
@@ -165,11 +165,14 @@ final class Specimens {
     long wallMs = env.clock().wallMs();
     // Not from the lie: with long steps, its panel can take hours.
     long staleMs = conviction.foundMs() + Timings.SPECIMEN_MS;
-    long lapseMs = specimen.getAlarmsCount() > 0 ? Alarms.lapseMs(job) : staleMs;
+    long lapseMs =
+        specimen.getAlarmsCount() > 0 && !specimen.hasSecondVote()
+            ? Alarms.lapseMs(job)
+            : Long.MAX_VALUE;
     long untilMs =
         conviction.foundMs() > wallMs + MAX_CLOCK_ERROR_MS || !lies.isInForce(conviction)
             ? 0
-            : Math.min(conviction.untilMs(), specimen.hasSecondVote() ? Long.MAX_VALUE : lapseMs);
+            : Math.min(conviction.untilMs(), lapseMs);
     Hash basis = Facts.hash(proof.getBasis());
     // Ties go by the item, or each further machine that is caught on it would spread it again.
     long rank = (conviction.rank(PERIOD_MS) & ~0xffffL) | (basis.a() & 0xffff);

@@ -38,20 +38,10 @@ public final class Certified implements Evidence.Sound {
     return fact;
   }
 
-  /** These marks are not signed. */
-  Certified marked(boolean isScreened, boolean isContested) {
-    return new Certified(
-        fact.toBuilder().setScreened(isScreened).setContested(isContested).build(), voters);
-  }
-
-  /** That list is not signed. */
-  Certified withVotersBelow(List<Fact.Voter> below) {
-    return new Certified(
-        fact.toBuilder().clearVotersBelow().addAllVotersBelow(below).build(), voters);
-  }
-
-  /** Sources are not signed, so they can be changed. */
-  Certified withSources(List<Fact.Source> sources) {
-    return new Certified(fact.toBuilder().clearSources().addAllSources(sources).build(), voters);
+  /** {@code notes} has only fields that are not signed, and takes the place of the fact's own. */
+  Certified annotated(Fact notes) {
+    Fact.Builder signed =
+        fact.toBuilder().clearSources().clearVotersBelow().clearScreened().clearContested();
+    return new Certified(signed.mergeFrom(notes).build(), voters);
   }
 }

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
@@ -35,8 +34,9 @@ public final class LieProofs {
 
   /**
    * A job that does not repeat yields proofs against anyone, which must not crowd out true ones.
+   * This is over 2% of 100,000 members.
    */
-  private static final int MAX_PER_RESEARCHER = 1024;
+  private static final int MAX_PER_RESEARCHER = 2048;
 
   private record Charge(OwnerId liar, Person researcher) {
     static Charge of(Conviction conviction) {
@@ -64,9 +64,9 @@ public final class LieProofs {
     onShun = listener;
   }
 
-  /** The short names of all who are shunned in anyone's jobs. */
-  Set<Long> caught() {
-    return byShortName.keySet();
+  /** Whether anyone is shunned in anyone's jobs. */
+  boolean hasAny() {
+    return !convictions.isEmpty();
   }
 
   /** Whether anyone has been newly shunned for a lie that was found in the last so many ms. */
@@ -130,6 +130,8 @@ public final class LieProofs {
     Conviction known = convictions.get(charge);
     if (known == null) {
       if (countByResearcher.getOrDefault(charge.researcher(), 0) >= MAX_PER_RESEARCHER) {
+        env.monitor()
+            .event("lies_without_room", conviction.liar() + ", in a job of " + charge.researcher());
         return new Bulletins.Verdict(subject, conviction.rank(HOUR_MS), 0);
       }
       convict(charge, conviction);

@@ -1,16 +1,18 @@
 package quarry.core.facts;
 
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import quarry.core.job.Job;
 import quarry.core.members.Standing;
 import quarry.wire.Fact;
+import quarry.wire.Motion;
 
 /**
- * Remembers whose word each fact rests on, until its job ends. Liars who merely agree sometimes
- * check each other, and get a false fact certified. Once they are caught at other lies, whatever
- * rests on their word alone is done again. This goes beyond the promise.
+ * Says which certified facts no longer count: those that convicts alone have signed, and after an
+ * outbreak those that are not screened. This goes beyond the promise.
  */
 public final class Provenance {
   private final LieProofs lies;
@@ -34,38 +36,61 @@ public final class Provenance {
    * had. In an outbreak, its host must have passed the specimen.
    */
   public Certified stamp(Job job, Certified fact, Collection<Certified> builtOn) {
-    return fact.withSources(
-            Sources.above(job, builtOn, lies.caught(), it -> lies.shuns(it, job.researcher())))
-        .withVotersBelow(Voters.of(job, builtOn.stream().map(Certified::fact).toList()))
-        .marked(
-            hasOutbreak.test(job) && builtOn.stream().allMatch(it -> it.fact().getScreened()),
-            fact.fact().getContested()
-                || builtOn.stream().anyMatch(it -> it.fact().getContested()));
+    List<Fact> parts = builtOn.stream().map(Certified::fact).toList();
+    Fact.Builder notes =
+        Fact.newBuilder()
+            .setScreened(hasOutbreak.test(job) && parts.stream().allMatch(Fact::getScreened))
+            .setContested(
+                fact.fact().getContested() || parts.stream().anyMatch(Fact::getContested));
+    if (job.collusion() == 0) {
+      notes.addAllSources(Sources.uncheckedHosts(job, parts));
+    } else {
+      notes.addAllVotersBelow(Sources.voters(parts));
+    }
+    return fact.annotated(notes.build());
   }
 
   /**
-   * Whether a verified fact was kept from witnesses, or some part of it may have no voter who is
-   * not shunned, or none who is known to be free of a bug that has broken out.
+   * Whether a verified fact was kept from witnesses, rests on shunned members alone, or may have a
+   * part with no voter who is known to be free of a bug that has broken out.
    */
   public boolean isDiscredited(Job job, Fact fact) {
     return (!Facts.isSeconded(job, fact) && !standing.isAlone())
         || (redo && !fact.getScreened() && hasOutbreak.test(job))
-        || (redo && !liarsBehind(job, fact).isEmpty());
+        || (redo && lies.hasAny() && !Sources.liarsBehind(job, fact, shunnedIn(job)).isEmpty());
   }
 
-  /** Proofs against members who may be the only voters on some part of the fact, if any are. */
-  public List<Conviction> against(Job job, Fact fact) {
-    return liarsBehind(job, fact).stream()
-        .flatMap(liar ->
-            lies.convictions().stream()
-                .filter(conviction -> Sources.shortName(conviction.liar().owner()) == liar)
-                .limit(1))
-        .toList();
+  /**
+   * Proofs against members who may be the only voters on some part of a job's result. There are
+   * none if all were caught before its end, since the keepers have judged those.
+   */
+  public List<Conviction> against(Job job, Motion end) {
+    Fact result = end.getOutcome();
+    if (!lies.hasAny()) {
+      return List.of();
+    }
+    List<Conviction> proofs =
+        Sources.liarsInvolved(job, result, shunnedIn(job)).stream()
+            .flatMap(liar ->
+                lies.convictions().stream()
+                    .filter(conviction -> Sources.shortName(conviction.liar().owner()) == liar)
+                    .max(Comparator.comparingLong(Conviction::foundMs))
+                    .stream())
+            .sorted(Comparator.comparingLong(Conviction::foundMs).reversed())
+            .limit(job.collusion() == 0 ? Facts.MAX_VOTES : job.collusion() + 1)
+            .toList();
+    boolean isNews =
+        proofs.stream().anyMatch(it -> it.foundMs() >= end.getAccount().getEndedMs())
+            || isDiscredited(job, result);
+    return isNews ? proofs : List.of();
   }
 
-  private List<Long> liarsBehind(Job job, Fact fact) {
-    return lies.caught().isEmpty()
-        ? List.of()
-        : Sources.liarsBehind(job, fact, lies.caught(), it -> lies.shuns(it, job.researcher()));
+  /** As the other, whenever they were caught. */
+  public List<Conviction> against(Job job, Fact result) {
+    return against(job, Motion.newBuilder().setOutcome(result).build());
+  }
+
+  private LongPredicate shunnedIn(Job job) {
+    return member -> lies.shuns(member, job.researcher());
   }
 }

@@ -418,6 +418,7 @@ final class KeptRoot implements Lent, Offering {
     if (closed || outcome == null) {
       return;
     } else if (roomless.isEmpty() && provenance.isDiscredited(job(), outcome)) {
+      env.monitor().discredited(job(), job().body().getRoot());
       env.monitor().event("audits_outcomes_dropped", "job " + job().id());
       dropOutcome();
     } else {

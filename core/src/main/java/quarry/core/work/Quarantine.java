@@ -13,7 +13,7 @@ import quarry.core.cache.Lru;
 import quarry.core.checks.Alarms;
 import quarry.core.checks.Screening;
 import quarry.core.checks.Screening.Suspicion;
-import quarry.core.facts.Voters;
+import quarry.core.facts.Sources;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
@@ -31,8 +31,8 @@ import quarry.wire.Vote;
 /**
  * Holds back a job's certified outcome at one keeper while it may yet turn out to be false, since
  * an end cannot be taken back. It waits first for the audits and disputes that it was told of. If a
- * lie has been proven, it then waits until every certificate below the outcome has a voter who has
- * passed the specimen. Each wait has an end that no message moves. See journal/quarantine.md.
+ * lie has been proven, it then waits until the outcome's voters have passed the specimen. Each wait
+ * has an end that no message moves. See journal/quarantine.md.
  */
 final class Quarantine {
   private static final int MAX_LEASES = 256;
@@ -51,7 +51,14 @@ final class Quarantine {
   /** Absent voters get one part in so many of the time that doing without them would take. */
   private static final int AGE_PER_ROLL_CALL = 4;
 
-  private static final int CALLS_PER_TEST = 8;
+  /** Calls come ever more seldom, each after one part in so many of the time so far. */
+  private static final int WAIT_PER_CALL = 4;
+
+  /**
+   * One voter in so many may stay untested. If 2% of machines share a bug, a lone conviction then
+   * hides a false certificate one time in 1,000.
+   */
+  private static final int VOTERS_PER_UNTESTED = 10;
 
   /** With 2% of liars, each caught once a week, redoing such jobs takes under 0.1% of the grid. */
   private static final Duration MAX_REDONE_CPU = Duration.ofHours(10);
@@ -70,8 +77,13 @@ final class Quarantine {
 
   private record Disputed(Held held, long leastUntilMs, long mostUntilMs) implements State {}
 
-  /** With no {@code untested} voters to call, it only waits for someone to prove an outbreak. */
-  private record RollCall(Held held, List<Fact.Voter> untested, long untilMs) implements State {}
+  /**
+   * @param dueMs when the voters who are there will have been tested
+   * @param untilMs when the wait for the others ends
+   */
+  private record RollCall(
+      Held held, int called, List<Fact.Voter> untested, long sinceMs, long dueMs, long untilMs)
+      implements State {}
 
   private record Alarmed(Held held, long untilMs) implements State {}
 
@@ -159,9 +171,9 @@ final class Quarantine {
   }
 
   private void passed(PeerId machine) {
-    if (state instanceof RollCall(Held held, List<Fact.Voter> untested, _)
-        && untested.removeIf(it -> it.getMachine().equals(machine.bytes()))
-        && !Voters.mayBeAlone(job, held.outcome(), untested)) {
+    if (state instanceof RollCall call
+        && call.untested().removeIf(it -> it.getMachine().equals(machine.bytes()))
+        && isComplete(call)) {
       release();
     }
   }
@@ -207,26 +219,40 @@ final class Quarantine {
   }
 
   private void beginRollCall(Held held, Suspicion lie) {
-    List<Fact.Voter> voters = Voters.of(job, List.of(held.outcome()));
-    long graceMs = Math.min(held.ageMs() / AGE_PER_GRACE, MAX_GRACE_MS);
-    long waitMs =
-        voters.isEmpty()
-            ? lie.foundMs() - env.clock().wallMs() + lie.testMs() + graceMs
-            : 2 * lie.testMs() + (mayRedo(held) ? held.rollCallMs() : graceMs);
-    state = new RollCall(held, new ArrayList<>(voters), env.clock().nowMs() + waitMs);
+    long nowMs = env.clock().nowMs();
+    // At f = 0 the convict's parts are void already, and nothing stands behind the others.
+    List<Fact.Voter> voters =
+        job.collusion() == 0 ? List.of() : Sources.voters(List.of(held.outcome()));
+    long dueMs = nowMs + lie.foundMs() - env.clock().wallMs() + lie.testMs();
+    long untilMs =
+        mayRedo(held)
+            ? nowMs + 2 * lie.testMs() + held.rollCallMs()
+            : dueMs + lie.testMs() + Math.min(held.ageMs() / AGE_PER_GRACE, MAX_GRACE_MS);
+    state = new RollCall(held, voters.size(), new ArrayList<>(voters), nowMs, dueMs, untilMs);
     review();
+  }
+
+  private boolean isComplete(RollCall call) {
+    long members = call.untested().stream().map(Fact.Voter::getMember).distinct().count();
+    boolean listsAll = call.called() > 0 && call.called() < Sources.MAX_VOTERS;
+    return (listsAll && members <= job.collusion())
+        || (env.clock().nowMs() >= call.dueMs() && members * VOTERS_PER_UNTESTED <= call.called());
   }
 
   private void callRoll(RollCall call) {
     Held held = call.held();
     Suspicion lie = screening.suspicionIn(job, held.stepMs()).orElse(null);
-    long leftMs = call.untilMs() - env.clock().nowMs();
-    if (lie != null && leftMs > 0) {
+    long nowMs = env.clock().nowMs();
+    if (lie == null || isComplete(call)) {
+      release();
+    } else if (nowMs < call.untilMs()) {
       var message = SpecimenMessage.newBuilder().setBasis(lie.basis().bytes());
       message.getRollCallBuilder().setJobId(job.id().bytes()).setLongestMs(lie.longestMs());
       call.untested().forEach(it -> WorkMessages.send(env, PeerId.from(it.getMachine()), message));
-      reviewAfter(Math.min(leftMs, Math.max(Timings.TICK_MS, lie.testMs() / CALLS_PER_TEST)));
-    } else if (lie != null && !call.untested().isEmpty() && mayRedo(held)) {
+      long leftMs = (nowMs < call.dueMs() ? call.dueMs() : call.untilMs()) - nowMs;
+      long gapMs = Math.max(Timings.TICK_MS, (nowMs - call.sinceMs()) / WAIT_PER_CALL);
+      reviewAfter(Math.min(leftMs, gapMs));
+    } else if (mayRedo(held)) {
       env.monitor().event("checks_alarms", "job " + job.id());
       // The other keepers got the outcome a little sooner or later.
       long waitMs = lie.testMs() + held.rollCallMs();

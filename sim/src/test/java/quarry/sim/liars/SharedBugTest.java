@@ -33,7 +33,7 @@ class SharedBugTest {
     grid.finish(2_000_000);
     assertThat(grid.report("old").violations()).isEmpty();
     assertThat(grid.world().log().count("work_discredited")).isPositive();
-    assertThat(old.chain().record().getEnd().getMotion().getOutcome().getSourcesList())
+    assertThat(old.chain().record().getEnd().getMotion().getOutcome().getVotersBelowList())
         .isNotEmpty();
     assertThat(convicted(researcher, old)).isEmpty();
   }

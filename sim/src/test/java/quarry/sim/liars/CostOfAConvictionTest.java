@@ -1,0 +1,44 @@
+package quarry.sim.liars;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quarry.sim.faults.Faults;
+import quarry.sim.grid.Fleet;
+import quarry.sim.grid.Grid;
+import quarry.sim.grid.Host;
+import quarry.sim.grid.Order;
+import quarry.sim.jobs.Books;
+import quarry.sim.jobs.JobSpec;
+import quarry.sim.jobs.Shape;
+
+/** Members who have checked each other honestly begin to lie, each in its own way. */
+class CostOfAConvictionTest {
+  private static final int PEERS = 30;
+  private static final int LIARS = 4;
+
+  @ParameterizedTest
+  @CsvSource({"ROUNDS, 0", "ROUNDS, 1", "WIDE_ROUNDS, 1", "BINARY, 1"})
+  void fourLiarsCostUnderAHundredthOfAJob(Shape shape, int lostPeers) {
+    Grid grid = Grid.fast(1, Fleet.uniform(PEERS));
+    List<Host> liars = grid.hosts().subList(PEERS - LIARS, PEERS);
+    for (int i = 0; i < LIARS; i++) {
+      Cast.alone(liars.get(i), Lie.ALWAYS_WRONG, 60_000 + 70_000L * i);
+    }
+    Order order = grid.start().newResearcher(0).submit(JobSpec.of(shape, 80 * PEERS, 2000), 1);
+    grid.world().runFor(100_000);
+    grid.hosts().subList(1, 1 + lostPeers).forEach(it -> new Faults(grid).destroy(it, false));
+
+    assertThat(grid.finish(3_000_000)).isTrue();
+    assertThat(grid.report("convictions").violations()).isEmpty();
+    assertThat(grid.hosts().getFirst().peer().work().lies().convictions()).hasSize(LIARS);
+    Books.Totals totals = order.books().totals();
+    assertThat(order.books().discreditedUs())
+        .isLessThan((totals.firstUs() + totals.checkUs()) / 100);
+    assertThat(totals.extraUs() + totals.abandonedUs())
+        .as("with panels, specimens and backups")
+        .isLessThan((totals.firstUs() + totals.checkUs()) / 20);
+  }
+}
