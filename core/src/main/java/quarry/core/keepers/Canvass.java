@@ -3,6 +3,7 @@ package quarry.core.keepers;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import quarry.core.cache.Lru;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
@@ -34,6 +35,9 @@ final class Canvass {
   /** With a spare seat, if the shape and the grid have one. */
   private final int wanted;
 
+  /** The peers that let a canvass of this gateway wait, and have answered none since. */
+  private final Lru<PeerId, Boolean> laggards;
+
   private final Map<PeerId, Seat> seats = new HashMap<>();
   private final Map<PeerId, Willing> answers = new HashMap<>();
   private int asked;
@@ -45,7 +49,9 @@ final class Canvass {
       long number,
       OwnerId researcher,
       ClientRequest.Reserve request,
-      Shape shape) {
+      Shape shape,
+      Lru<PeerId, Boolean> laggards) {
+    this.laggards = laggards;
     this.context = context;
     this.call = call;
     this.shape = shape;
@@ -66,12 +72,16 @@ final class Canvass {
       tooFew(candidates.size());
       return;
     }
-    askUpTo(wanted);
+    askUpTo(candidates.stream().anyMatch(laggards::containsKey) ? candidates.size() : wanted);
     call.after(WAIT_FOR_CLOSER_MS / 2, () -> askUpTo(candidates.size()));
     call.after(
         WAIT_FOR_CLOSER_MS,
         () -> {
           patient = false;
+          candidates.stream()
+              .limit(wanted)
+              .filter(this::isSilent)
+              .forEach(it -> laggards.put(it, true));
           conclude(false);
         });
     for (long atMs = RESEND_MS; atMs < LIMIT_MS; atMs += RESEND_MS) {
@@ -117,13 +127,18 @@ final class Canvass {
     return !answers.containsKey(candidate);
   }
 
+  /** Only for another peer, so that no spare seat is left vacant in haste. */
+  private boolean mayPassOver(PeerId candidate) {
+    return laggards.containsKey(candidate) && seats.size() >= wanted;
+  }
+
   private void conclude(boolean timeIsUp) {
     ClientReply.Reserved.Builder reserved = ClientReply.Reserved.newBuilder();
     reserved.getSeatingBuilder().setLying(shape.lying()).setCrashed(shape.crashed());
     for (PeerId candidate : candidates) {
       Willing answer = answers.get(candidate);
       Seat seat = seats.get(candidate);
-      if (answer == null && patient) {
+      if (answer == null && patient && !mayPassOver(candidate)) {
         return;
       }
       if (answer != null && seat != null) {

@@ -47,6 +47,7 @@ final class Gateway {
   private final Bailiff bailiff;
   private final ReturnedEnds returnedEnds;
   private final Map<OwnerId, Integer> callsByOwner = new HashMap<>();
+  private final Lru<PeerId, Boolean> laggards = new Lru<>(Context.REACH);
   private final Map<Long, Canvass> canvasses = new HashMap<>();
   private final Map<Long, ListInquiry> lists = new HashMap<>();
   private final Map<Hash, List<Inquiry>> inquiries = new HashMap<>();
@@ -115,6 +116,7 @@ final class Gateway {
   }
 
   void receive(Identity from, KeepersMessage.Willing willing) {
+    laggards.remove(from.peer());
     Canvass canvass = canvasses.get(willing.getCall());
     if (canvass != null) {
       canvass.receive(from, willing);
@@ -163,7 +165,7 @@ final class Gateway {
       return;
     }
     long number = context.env().random().nextLong();
-    Canvass canvass = new Canvass(context, call, number, client.owner(), request, shape);
+    Canvass canvass = new Canvass(context, call, number, client.owner(), request, shape, laggards);
     canvasses.put(number, canvass);
     call.whenAnswered(() -> canvasses.remove(number));
     // The job's code passes through this peer's disk. The canvass waits for disks too.

@@ -146,8 +146,7 @@ record View(
 
   @Override
   public List<Member> surest(Hash key, int count) {
-    return list.picker(key, count, _ -> true)
-        .across(list.liveByCampus().keySet(), List.of(Tier.values()));
+    return KeeperOrder.of(list, key, count);
   }
 
   @Override

@@ -21,6 +21,7 @@ public final class Researcher {
   private final Grid grid;
   private final Machine machine;
   private int memoryMib;
+  private List<Host> usualGateways = List.of();
   private String runtime = "";
   private @Nullable JobFiles files;
 
@@ -51,6 +52,12 @@ public final class Researcher {
    */
   public Researcher using(String runtime) {
     this.runtime = runtime;
+    return this;
+  }
+
+  /** Its clients try these hosts first from now on, as one that stays open does. */
+  public Researcher through(List<Host> gateways) {
+    usualGateways = List.copyOf(gateways);
     return this;
   }
 
@@ -93,6 +100,9 @@ public final class Researcher {
    * way to know which of them are asleep, down or cut off.
    */
   public Client client(List<Host> via) {
+    if (via.isEmpty() && !usualGateways.isEmpty()) {
+      return client(usualGateways);
+    }
     List<Host> known = new ArrayList<>(via);
     known.addAll(
         grid.pick(

@@ -84,6 +84,7 @@ public final class Scenarios {
             "stencils, rounds and wide joins, each alone on 256 cores in four sites",
             Graphs::run),
         new Scenario("small-behind", "a small job behind 100 large ones", LoneJobs::behind),
+        new Scenario("keeper-fault", "small jobs while a keeper dies or freezes", KeeperFault::run),
         new Scenario("flood", "one researcher fills the grid with 100 jobs", FairShares::run),
         new Scenario(
             "flood-search", "flood without loans or checks, for large grids", Searches::flood),
