@@ -9,7 +9,6 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cores.Slots;
 import quarry.core.identity.OwnerId;
-import quarry.core.kernel.Timings;
 
 /**
  * Says whether a checker has room for a batch. What f members have queued shuts nobody else out.
@@ -64,10 +63,10 @@ final class Backlog<B extends Backlog.Batch> {
    * Draws fall on slow and fast machines alike, so a slow one must turn some away. Otherwise its
    * queue grows to minutes, and all that waits there is lost if its host goes.
    */
-  boolean isLong(OwnerId asker, int collusion) {
+  boolean isLong(OwnerId asker, int collusion, long microsPerSlot) {
     return batches.size() >= LONG_BATCHES_PER_SLOT * slots.count()
         && load(asker, collusion, _ -> 1) >= (long) LONG_BATCHES_PER_SLOT * slots.count()
-        && load(asker, collusion, Batch::microsLeft) > Timings.BACKLOG_MICROS * slots.count();
+        && load(asker, collusion, Batch::microsLeft) > microsPerSlot * slots.count();
   }
 
   /** While they take too much memory: the newest batch of whoever takes the most. */

@@ -24,6 +24,9 @@ final class Canvass {
   private static final int SPARE_CARDS = 3;
   private static final int SPARE_CARDS_IF_LONG = 7;
 
+  /** A crew is so small that asking all of it for each batch would cost more than the batches. */
+  private static final int SPARE_CARDS_IN_CREW = 2;
+
   /**
    * A checker, and how long it expects the check to wait there.
    *
@@ -69,7 +72,9 @@ final class Canvass {
             : ask.getAsk().getMicros() >= Timings.LONG_CHECK_MICROS
                 ? SPARE_CARDS_IF_LONG
                 : SPARE_CARDS;
-    List<Deck.Card> cards = deck.draw(needed + spare, wanted);
+    List<Deck.Card> cards =
+        deck.draw(
+            needed + (deck.isOfCrew() ? Math.min(spare, SPARE_CARDS_IN_CREW) : spare), wanted);
     for (Deck.Card card : cards) {
       if (ask == null || card.isOverdue() || cards.size() <= needed) {
         bids.add(new Bid(card, 0, false));

@@ -170,7 +170,7 @@ public final class Checker {
   private void bid(Identity from, Key key, CheckMessage.Ask ask) {
     Job.checkCollusion(ask.getCollusion());
     if (!hasRoomFor(from, ask.getCollusion(), 0)
-        || backlog.isLong(from.owner(), ask.getCollusion())) {
+        || backlog.isLong(from.owner(), ask.getCollusion(), Timings.BACKLOG_MICROS)) {
       reply(key, CheckMessage.newBuilder().setRefuse(true));
       return;
     }
@@ -203,7 +203,8 @@ public final class Checker {
     if (job == null
         || !job.reliesOn(from, env.trust())
         || !hasRoomFor(from, job, bytes)
-        || (!key.isAudit() && backlog.isLong(from.owner(), job.collusion()))) {
+        || (!key.isAudit()
+            && backlog.isLong(from.owner(), job.collusion(), backlogMicros(job, request)))) {
       reply(key, CheckMessage.newBuilder().setRefuse(true));
       key.over(false);
       return;
@@ -232,6 +233,12 @@ public final class Checker {
     for (Batch excess = backlog.excess(); excess != null; excess = backlog.excess()) {
       excess.refuse();
     }
+  }
+
+  private long backlogMicros(Job job, CheckMessage.Request request) {
+    return !request.getDispute() && certifier.decks.isInCrewOf(job)
+        ? Timings.CREW_BACKLOG_MICROS
+        : Timings.BACKLOG_MICROS;
   }
 
   /** How many of the steps that the owner has asked for have begun and not ended. */

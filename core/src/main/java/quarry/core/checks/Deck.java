@@ -28,7 +28,10 @@ import quarry.core.stealing.Crew;
  */
 final class Deck {
   private static final int POOL_SIZE = 10;
-  private static final double WIDENING = 1.5;
+  private static final double WIDENING = 1.4;
+
+  /** A crew is widened until a host has so many others to draw from. */
+  private static final int MIN_POOL = 4;
 
   /** A draw that has lost so many times to one that could start sooner is used as it is. */
   private static final int MAX_PASSES = 16;
@@ -55,6 +58,11 @@ final class Deck {
   private long replacedMs;
   private Crew crew = Crew.WHOLE_GRID;
 
+  /** How many times the crew it draws from. */
+  private double reach = 1;
+
+  private long widenedMs;
+
   /** The witness that is shown every batch for now, and how many items it has seen. */
   private @Nullable Member witness;
 
@@ -64,12 +72,17 @@ final class Deck {
     this.env = env;
     this.members = members;
     this.runtime = runtime;
+    widenedMs = env.clock().nowMs();
   }
 
   /** Later draws are from this crew. */
   Deck from(Crew crew) {
     this.crew = crew;
     return this;
+  }
+
+  boolean isOfCrew() {
+    return !crew.isWholeGrid();
   }
 
   /** Takes up to {@code count} cards of different people, all of them wanted. */
@@ -87,7 +100,10 @@ final class Deck {
       }
     }
     if (drawn.isEmpty()) {
-      standIns(crew, count, fit).forEach(member -> drawn.add(new Card(member, 0)));
+      sample(count, fit).forEach(member -> drawn.add(new Card(member, 0)));
+    }
+    if (drawn.isEmpty()) {
+      widen();
     }
     return drawn;
   }
@@ -128,21 +144,33 @@ final class Deck {
     cards.removeIf(card -> card.member().peer().equals(peer));
   }
 
-  /** The nearest beyond the crew, so that all hosts of a job turn to the same few. */
-  private List<Member> standIns(Crew among, int count, Predicate<Member> fit) {
-    List<Member> found = among.sample(members, env.random(), runtime, count, fit);
-    return found.isEmpty() && !among.isWholeGrid()
-        ? standIns(among.times(WIDENING), count, fit)
-        : found;
+  private List<Member> sample(int count, Predicate<Member> wanted) {
+    return crew.times(reach).sample(members, env.random(), runtime, count, wanted);
+  }
+
+  /**
+   * Too few of the crew can be had. All hosts of a job turn to the same next members, and only step
+   * by step, since the crew's names may be on their way.
+   */
+  private void widen() {
+    long nowMs = env.clock().nowMs();
+    if (nowMs - widenedMs >= Timings.TICK_MS && !crew.times(reach).isWholeGrid()) {
+      widenedMs = nowMs;
+      reach *= WIDENING;
+    }
   }
 
   private void refresh() {
     pool.removeIf(this::isGone);
     cards.removeIf(card -> isGone(card.member()));
     long nowMs = env.clock().nowMs();
+    if (reach > 1 && nowMs - widenedMs >= Timings.WIDENED_MS) {
+      widenedMs = nowMs;
+      reach = Math.max(1, reach / WIDENING);
+    }
     if (pool.isEmpty()) {
       replacedMs = nowMs;
-    } else if (nowMs - replacedMs >= Timings.POOL_MS) {
+    } else if (nowMs - replacedMs >= (isOfCrew() ? Timings.CREW_POOL_MS : Timings.POOL_MS)) {
       replacedMs = nowMs;
       pool.removeFirst();
     }
@@ -152,19 +180,21 @@ final class Deck {
     Set<Person> taken = new HashSet<>(Set.of(env.self().person()));
     pool.forEach(member -> taken.add(member.person()));
     pool.addAll(
-        crew.sample(
-            members,
-            env.random(),
-            runtime,
+        sample(
             POOL_SIZE - pool.size(),
             it ->
                 !taken.contains(it.person()) && benchedMs.getOrDefault(it.peer(), nowMs) <= nowMs));
+    if (isOfCrew() && pool.size() < MIN_POOL && sample(MIN_POOL, _ -> true).size() < MIN_POOL) {
+      widen();
+    }
     List<Member> round = new ArrayList<>(pool);
     Collections.shuffle(round, env.random());
     round.forEach(member -> cards.add(new Card(member, 0)));
   }
 
   private boolean isGone(Member member) {
-    return !members.isAlive(member.peer()) || !env.trust().reliesOn(member.identity());
+    return !crew.times(reach * WIDENING).contains(member.owner())
+        || !members.isAlive(member.peer())
+        || !env.trust().reliesOn(member.identity());
   }
 }

@@ -393,7 +393,10 @@ final class Inquiry {
         .setResearcher(job.owner().bytes())
         .setCollusion(job.collusion())
         .setAttainedMicros(account.attainedMicros());
-    return canvass.start(missing, wanted, openMicros < worthMicros ? null : ask);
+    // Bids in a crew would cost more traffic than its checks. Its busy members refuse instead.
+    boolean takesBids =
+        openMicros >= worthMicros && !(purpose == Purpose.ROUTINE && deck.isOfCrew());
+    return canvass.start(missing, wanted, takesBids ? ask : null);
   }
 
   private void endCanvass() {

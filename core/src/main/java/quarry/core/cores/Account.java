@@ -34,6 +34,15 @@ public final class Account {
     return Math.clamp((nowMs - sinceMs) / Timings.STRETCH_MS, 1, Timings.MAX_STRETCH);
   }
 
+  /**
+   * How many ticks of one peer's work a crash may cost the job. That is a small part of its age,
+   * and a few seconds at most.
+   */
+  public int ticksAtRisk(long wallMs) {
+    long ageMs = Math.min(wallMs - job.body().getCreatedMs(), attainedMicros / 1000);
+    return Math.clamp(ageMs / Timings.AGE_PER_TICK_MS, 1, Timings.DEPOSIT_TICKS);
+  }
+
   public Job job() {
     return job;
   }

@@ -60,7 +60,7 @@ public final class Deposits {
     }
     for (Ledger.Entry entry : fitting) {
       entries.put(entry.getTask(), entry);
-      if (!entry.equals(sent.get(entry.getTask()))) {
+      if (isNews(entry, sent.getOrDefault(entry.getTask(), Ledger.Entry.getDefaultInstance()))) {
         changes.getChangesBuilder().addEntries(entry);
       }
     }
@@ -84,6 +84,11 @@ public final class Deposits {
         WorkMessages.send(env, home, HomeMessage.newBuilder().setDeposit(changes));
       }
     }
+  }
+
+  /** A span is only for the profile, and is not worth sending its fact again. */
+  private static boolean isNews(Ledger.Entry entry, Ledger.Entry before) {
+    return entry.hasFact() ? !entry.getFact().equals(before.getFact()) : !entry.equals(before);
   }
 
   /** A home that could not be reached may have missed something, and is sent everything again. */

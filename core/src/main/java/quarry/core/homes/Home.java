@@ -117,20 +117,32 @@ public final class Home {
     }
   }
 
-  public void lookup(Identity from, Hash taskId) {
+  public void lookup(Identity from, HomeMessage.Lookup lookup) {
+    Hash taskId = Hash.from(lookup.getTaskId());
     readers.put(taskId, new Reader(from.peer(), env.clock().nowMs()));
     List<Ledger> ledgers = new ArrayList<>();
     long weight = 0;
     long mostWeight = allowance.isSpent(from.owner()) ? 0 : MAX_ANSWER_WEIGHT;
     for (Rows.Key key : rows.keysOf(taskId).reversed()) {
-      StoredLedger stored = weight < mostWeight ? rows.get(key) : null;
+      StoredLedger stored =
+          weight < mostWeight && !key.writer().bytes().equals(lookup.getExcept())
+              ? rows.get(key)
+              : null;
       if (stored != null) {
-        ledgers.add(stored.getLedger());
+        ledgers.add(
+            lookup.getWithoutFacts() ? withoutFacts(stored.getLedger()) : stored.getLedger());
         weight += Weight.of(stored);
       }
     }
     allowance.charge(from.owner(), weight);
     answer(from.peer(), taskId, ledgers.reversed());
+  }
+
+  private static Ledger withoutFacts(Ledger ledger) {
+    return ledger.toBuilder()
+        .clearEntries()
+        .addAllEntries(ledger.getEntriesList().stream().filter(it -> !it.hasFact()).toList())
+        .build();
   }
 
   private void store(Rows.Key key, Identity from, Hash jobId, Ledger ledger, long keepMs) {

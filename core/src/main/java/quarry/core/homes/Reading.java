@@ -97,7 +97,10 @@ public final class Reading {
   private final long startMs;
   private final Map<PeerId, LoanMessage.Ticket> holders = new LinkedHashMap<>();
   private final Set<PeerId> awaitedHolders = new LinkedHashSet<>();
-  private final Set<PeerId> awaitedHomes = new HashSet<>();
+
+  /** Once for each lookup that it has not answered. */
+  private final List<PeerId> awaitedHomes = new ArrayList<>();
+
   private final Map<Said, Set<PeerId>> sightings = new HashMap<>();
 
   /** Notes wait for the end, which shows whose count. */
@@ -114,6 +117,10 @@ public final class Reading {
   private @Nullable Ledger last;
   private boolean lastIsFromHolder;
   private boolean over;
+
+  /** No home has been asked for its facts yet. */
+  private boolean lacksFacts;
+
   private boolean hasHeardLarge;
 
   /** Once the time is up, how many of the answers that came before are still to be read. */
@@ -141,9 +148,16 @@ public final class Reading {
   void start(Members members, List<LoanMessage.Ticket> earlier) {
     // One more than were written to, in case a newcomer has pushed a home down the list.
     homes = Deposits.homes(members, job, taskId, 1);
-    awaitedHomes.addAll(homes);
-    homes.forEach(
-        home -> WorkMessages.send(env, home, HomeMessage.newBuilder().setLookup(taskId.bytes())));
+    // A holder that hands over has nearly all the facts, which each home would send again.
+    lacksFacts =
+        ageMs >= Timings.LASTING_MS
+            && earlier.stream()
+                .anyMatch(
+                    it -> it.getTicket() != 0 && members.isAlive(PeerId.from(it.getHolder())));
+    lookUp(homes, HomeMessage.Lookup.newBuilder().setWithoutFacts(lacksFacts));
+    if (lacksFacts) {
+      env.clock().after(Timings.HAND_OVER_MS, this::askForFacts);
+    }
     takeOver(earlier);
     env.clock()
         .after(
@@ -152,6 +166,27 @@ public final class Reading {
               dueAnswers = backlog.size();
               endIfAnswered();
             });
+  }
+
+  /** One home, drawn at random, shows what a holder that handed over has kept back. */
+  private void askForFacts() {
+    if (lacksFacts && last != null && isHandedOver() && !homes.isEmpty()) {
+      PeerId home = homes.get(env.random().nextInt(Math.max(1, homes.size() - 1)));
+      lookUp(List.of(home), HomeMessage.Lookup.newBuilder().setExcept(last.getWriter()));
+    } else if (lacksFacts) {
+      lookUp(homes, HomeMessage.Lookup.newBuilder());
+    }
+    lacksFacts = false;
+  }
+
+  private void lookUp(List<PeerId> at, HomeMessage.Lookup.Builder lookup) {
+    awaitedHomes.addAll(at);
+    var message = HomeMessage.newBuilder().setLookup(lookup.setTaskId(taskId.bytes()));
+    at.forEach(home -> WorkMessages.send(env, home, message));
+  }
+
+  private boolean isHandedOver() {
+    return lastIsFromHolder && store.peek(taskId) != null;
   }
 
   boolean isOpenFor(FactStore other) {
@@ -250,15 +285,19 @@ public final class Reading {
   }
 
   void unreachable(PeerId peer) {
-    awaitedHomes.remove(peer);
+    awaitedHomes.removeIf(peer::equals);
     awaitedHolders.remove(peer);
     endIfAnswered();
   }
 
   private void endIfAnswered() {
+    if (awaitedHolders.isEmpty()) {
+      askForFacts();
+    }
     // What the homes add to a holder's own ledger can come as late news.
-    boolean isHandedOver = lastIsFromHolder && store.peek(taskId) != null;
-    if (dueAnswers == 0 || (awaitedHolders.isEmpty() && (awaitedHomes.isEmpty() || isHandedOver))) {
+
+    if (dueAnswers == 0
+        || (awaitedHolders.isEmpty() && (awaitedHomes.isEmpty() || isHandedOver()))) {
       end();
     }
   }

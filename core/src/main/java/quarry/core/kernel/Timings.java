@@ -122,6 +122,9 @@ public final class Timings {
   /** Homes are a cache: past this, computing again is better than waiting. */
   public static final long READ_MS = 800;
 
+  /** A holder that is alive has handed over by then, and homes have the rest of that time. */
+  public static final long HAND_OVER_MS = 300;
+
   /** A holder tells its homes at each tick that finds this much more work done. */
   public static final long DEPOSIT_MICROS = 500_000;
 
@@ -179,6 +182,9 @@ public final class Timings {
   /** Up to about a second, which is what a crash then loses of each core's work. */
   public static final int MAX_STRETCH = 4;
 
+  /** A job goes a tick longer between deposits for each so long that it has been running. */
+  public static final long AGE_PER_TICK_MS = 20_000;
+
   /** A job's code stays loaded this long after its last use. */
   public static final long LINGER_MS = 20_000;
 
@@ -216,6 +222,11 @@ public final class Timings {
    */
   public static final long BACKLOG_MICROS = 30_000_000;
 
+  /**
+   * The same for a crew's checks. Crews overlap, and a member of several cannot serve all alike.
+   */
+  public static final long CREW_BACKLOG_MICROS = 6_000_000;
+
   public static final long BID_MS = 300;
 
   /** On top of twice its time, before a second checker is engaged. */
@@ -235,6 +246,12 @@ public final class Timings {
 
   /** One of the peers that a host draws its checkers from is replaced this often. */
   public static final long POOL_MS = 3_000;
+
+  /** The same within a crew, where each new checker costs a link, and the inputs that it lacks. */
+  public static final long CREW_POOL_MS = 15_000;
+
+  /** A crew that a host has widened narrows by one step this often. */
+  public static final long WIDENED_MS = 60_000;
 
   /** A bulletin reaches most peers that are awake within this. */
   public static final long BULLETIN_MS = 1_000;

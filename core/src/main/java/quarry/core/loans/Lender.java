@@ -138,7 +138,7 @@ public final class Lender {
       } else if (ticks % Timings.SELDOM_TICKS == 0
           || !loan.confirmed
           || loan.unanswered > 0
-          || !lent.isRenewedSeldom()) {
+          || !loan.seldom) {
         loan.unanswered++;
         renewSoon(loan);
       }
@@ -158,13 +158,15 @@ public final class Lender {
     Map<PeerId, LoanMessage.Renew.Builder> byHolder = new LinkedHashMap<>();
     for (Loan loan : toRenew) {
       Lent lent = loan.lending.lent;
+      LoanMessage.Terms terms = lent.terms();
+      loan.seldom = terms.getSeldom();
       byHolder
           .computeIfAbsent(loan.holder, _ -> LoanMessage.Renew.newBuilder())
           .addEntriesBuilder()
           .setTicket(loan.ticket)
           .setJob(lent.job().id().a())
           .setTaskId(lent.taskId().bytes())
-          .setTerms(lent.terms());
+          .setTerms(terms);
     }
     toRenew.clear();
     byHolder.forEach((holder, renew) -> send(holder, LoanMessage.newBuilder().setRenew(renew)));

@@ -31,6 +31,9 @@ public final class Loan {
   /** Whether the holder has ever said that it holds the task. */
   boolean confirmed;
 
+  /** Whether its last renewal said that the next may take some ticks. */
+  boolean seldom;
+
   /** Whether this peer made it because another was late. */
   boolean backup;
 
@@ -99,7 +102,7 @@ public final class Loan {
         .build();
   }
 
-  boolean hasSpawned() {
+  public boolean hasSpawned() {
     return stage == LoanMessage.Stage.SPAWNED;
   }
 }

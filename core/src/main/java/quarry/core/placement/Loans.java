@@ -13,6 +13,7 @@ import quarry.core.graph.Node;
 import quarry.core.graph.Tally;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
+import quarry.core.kernel.Timings;
 import quarry.core.loans.Deadline;
 import quarry.core.loans.Lending;
 import quarry.core.loans.Lent;
@@ -146,8 +147,18 @@ final class Loans implements Lent {
         .setCertify(node.isWanted())
         .setLenderTaskId(node.root().node().id().bytes())
         .setResting(node.root().isResting())
+        .setSeldom(isRenewedSeldom())
         .setAttainedMicros(site.account().attainedMicros())
         .build();
+  }
+
+  /** Nothing waits for news of a subtree while a long job has other work here. */
+  @Override
+  public boolean isRenewedSeldom() {
+    return placement.isBusy()
+        && all().size() == 1
+        && all().getFirst().hasSpawned()
+        && site.account().ticksAtRisk(site.env().clock().wallMs()) >= Timings.SELDOM_TICKS;
   }
 
   @Override

@@ -56,11 +56,11 @@ final class Board implements Uplink.Source {
   /** Tasks go before backups but for one deal in so many, since the tasks may be made up. */
   private static final int BACKUPS_TURN = 8;
 
-  /** Likewise for the poorest researchers, of whom a taker may only say that it has tasks. */
+  /** Likewise for the takers of least cost, which may be made up too. */
   private static final int BLIND_TURN = 4;
 
-  /** Shares that differ by less are alike. */
-  private static final int SHARE_STEP_PERCENT = 30;
+  /** Costs that differ by less are alike. */
+  private static final int COST_STEP = 30;
 
   /** A peer, or with {@code post} the lower board that it holds. */
   private record Key(PeerId peer, @Nullable Post post) {}
@@ -86,7 +86,7 @@ final class Board implements Uplink.Source {
     boolean served;
     boolean onlyBackups;
     int memoryMib;
-    int sharePercent;
+    int cost;
 
     Child(Identity identity, Report report) {
       this.identity = identity;
@@ -141,7 +141,7 @@ final class Board implements Uplink.Source {
     child.wanted = Math.min(report.getWanted(), from == null ? MAX_NAMES : MAX_WANTED);
     child.onlyBackups = report.getOnlyBackups();
     child.memoryMib = report.getMemoryMib();
-    child.sharePercent = report.getSharePercent();
+    child.cost = report.getCost();
     child.wantedAgain = child.served ? child.wanted : 0;
     child.served &= child.wanted > 0;
     if (!report.getIdleLeftOut()) {
@@ -263,7 +263,7 @@ final class Board implements Uplink.Source {
     }
     // An idle peer that goes to a poor researcher spares a busy one the change of jobs.
     if (env.random().nextInt(BLIND_TURN) > 0) {
-      takers.sort(Comparator.comparingInt(taker -> taker.sharePercent / SHARE_STEP_PERCENT));
+      takers.sort(Comparator.comparingInt(taker -> taker.cost / COST_STEP));
     }
     takers.sort(Comparator.comparing(taker -> taker.onlyBackups != backupsFirst));
     List<Child> served = takers.subList(0, Math.clamp(affordableNotices(), 1, takers.size()));
@@ -439,10 +439,10 @@ final class Board implements Uplink.Source {
   }
 
   @Override
-  public int sharePercent() {
+  public int cost() {
     return children.values().stream()
         .filter(child -> child.stillWants() > 0)
-        .mapToInt(child -> child.sharePercent)
+        .mapToInt(child -> child.cost)
         .min()
         .orElse(0);
   }

@@ -124,7 +124,14 @@ final class Claims {
     if ((yields || thief.hasUnclaimedSlot())
         && thief.askWhileBusy(
             lender,
-            Ask.newBuilder().setResearcher(researcher.bytes()).setBackups(claim.getBackup()))) {
+            Ask.newBuilder()
+                .setResearcher(researcher.bytes())
+                .addAllOnlyFor(
+                    (thief.hasUnclaimedSlot() && !claim.getBackup())
+                            || crews.mayFetchFor(researcher)
+                        ? List.of()
+                        : crews.preferredJobs())
+                .setBackups(claim.getBackup()))) {
       grantedMs = env.clock().nowMs();
       shares.favour(researcher);
       env.monitor().count("stealing_claims_granted", 1);
@@ -155,7 +162,7 @@ final class Claims {
       if (thief.askWhileBusy(
           peer.peer(),
           Ask.newBuilder()
-              .addAllOnlyFor(crews.preferredJobs())
+              .addAllOnlyFor(cores > 2 * mark ? List.of() : crews.preferredJobs())
               .setBelowCenticores((int) (100 * level)))) {
         askedForPoorer = peer.peer();
       }
@@ -197,7 +204,8 @@ final class Claims {
             .setTurn(spare.demand().turn())
             .setBackup(spare.tasks() == 0);
     Job job = spare.demand().job();
-    Crew crew = crews.of(job).times(1 + (double) owedMs / WIDENING_MS);
+    Crew crew =
+        crews.of(job).times(spare.tasks() == 0 ? 1 : 1 + Math.floor((double) owedMs / WIDENING_MS));
     for (Member peer :
         count == 0
             ? List.<Member>of()

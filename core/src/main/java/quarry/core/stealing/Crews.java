@@ -2,39 +2,47 @@ package quarry.core.stealing;
 
 import java.util.List;
 import quarry.core.cache.Lru;
+import quarry.core.identity.OwnerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.members.Members;
-import quarry.model.Hash;
 
 /** Sizes each job's {@link Crew} by its researcher's share of the grid. See journal/crews.md. */
 final class Crews {
   /** A crew has this many times the members that its share would keep busy. */
-  private static final double SLACK = 2;
+  private static final double SLACK = 1.4;
 
-  /** A crew has so many members besides the f that one batch needs. */
+  /** A crew has at least so many members on average, besides the f that one batch needs. */
   private static final int SPARE_MEMBERS = 5;
 
   /** Use that is within this ratio of the level is noise, and does not enlarge a crew. */
-  private static final double NOISE = 1.5;
+  private static final double NOISE = 2.5;
 
-  private static final double WIDENING = 1.25;
-  private static final int MAX_WIDENINGS = 8;
+  /** Peers size a crew a little differently, and widen it while its members sleep. */
+  private static final double MARGIN = 1.5;
+
   private static final int MAX_JOBS = 16;
-  private static final long KEPT_MS = 1_000;
 
   /** The files of a job are taken to be here for so long after its last step. */
   private static final long LOADED_MS = 600_000;
 
-  private record Sized(Crew crew, long atMs) {}
+  /** With as much served to others, this is a third of the gigabyte that a day should cost. */
+  private static final long FETCHED_BYTES_PER_MS = 2;
+
+  private static final long FREE_FETCH_DEBT_MS = 600_000;
+  private static final long MAX_FETCH_DEBT_MS = 3_600_000;
+
+  /** Ten megabytes of code weigh as much as a whole share. */
+  private static final long BYTES_PER_COST = 100_000;
 
   private final Env env;
   private final Members members;
   private final Shares shares;
-  private final Lru<Hash, Sized> byJob = new Lru<>(MAX_JOBS);
 
   /** When each job last ran here, by the first eight bytes of its ID. */
   private final Lru<Long, Long> usedMs = new Lru<>(MAX_JOBS);
+
+  private long fetchesPaidMs = Long.MIN_VALUE;
 
   Crews(Env env, Members members, Shares shares) {
     this.env = env;
@@ -50,7 +58,38 @@ final class Crews {
   }
 
   void used(Job job) {
-    usedMs.put(job.id().a(), env.clock().nowMs());
+    long nowMs = env.clock().nowMs();
+    if (usedMs.put(job.id().a(), nowMs) == null) {
+      fetchesPaidMs =
+          Math.min(
+              Math.max(fetchesPaidMs, nowMs) + codeBytes(job) / FETCHED_BYTES_PER_MS,
+              nowMs + MAX_FETCH_DEBT_MS);
+    }
+  }
+
+  /** Whether this peer leaves other work for a job of the researcher's that it has yet to fetch. */
+  boolean mayFetchFor(OwnerId researcher) {
+    return !divideTheGrid()
+        || fetchesPaidMs < env.clock().nowMs() + FREE_FETCH_DEBT_MS
+        || Crew.of(researcher, env.clock().wallMs(), fraction(researcher, 1, false))
+            .times(MARGIN)
+            .contains(env.self().owner());
+  }
+
+  /**
+   * Says which job an idle peer had best fetch: the researcher's cores in percent of the level,
+   * plus a term for the size of the code. It is 0 where there are no crews.
+   */
+  int costOfJoining(Demand demand) {
+    return divideTheGrid()
+        ? (int)
+            (100 * shares.gridCores(demand) / shares.level()
+                + (double) codeBytes(demand.job()) / BYTES_PER_COST)
+        : 0;
+  }
+
+  private static long codeBytes(Job job) {
+    return job.body().getCode().getSize();
   }
 
   /** The jobs that this peer can take without fetching; none if any job is as good. */
@@ -59,35 +98,22 @@ final class Crews {
     return divideTheGrid() ? usedMs.keySet().stream().sorted().toList() : List.of();
   }
 
-  Crew of(Job job) {
-    Sized sized = byJob.get(job.id());
-    if (sized == null || sized.atMs() <= env.clock().nowMs() - KEPT_MS) {
-      sized = new Sized(size(job), env.clock().nowMs());
-      byJob.put(job.id(), sized);
-    }
-    return sized.crew();
-  }
-
-  private Crew size(Job job) {
-    int peers = members.size();
-    if (peers <= Lifelines.SMALL_GRID) {
-      return Crew.WHOLE_GRID;
-    }
-    double cores = Math.max(shares.level(), shares.allCores(job.owner()) / NOISE);
+  private double fraction(OwnerId researcher, int collusion, boolean isLight) {
+    double cores = Math.max(shares.level(), shares.allCores(researcher) / NOISE);
     // Every peer has a core. A light job spreads over the idle ones before any census tells.
-    double gridCores = Math.max(peers, shares.total());
-    double idleCores = Calls.isLight(job.submission()) ? gridCores - shares.total() : 0;
-    int least = job.collusion() + SPARE_MEMBERS;
-    double fraction = Math.max(SLACK * (cores + idleCores) / gridCores, (double) least / peers);
-    Crew crew = Crew.of(job.owner(), env.clock().wallMs(), fraction);
-    for (int i = 0; i < MAX_WIDENINGS && !crew.isWholeGrid() && !has(crew, job, least); i++) {
-      crew = crew.times(WIDENING);
-    }
-    return crew;
+    double gridCores = Math.max(members.size(), shares.total());
+    double idleCores = isLight ? gridCores - shares.total() : 0;
+    return Math.max(
+        SLACK * (cores + idleCores) / gridCores,
+        (double) (collusion + SPARE_MEMBERS) / members.size());
   }
 
-  private boolean has(Crew crew, Job job, int count) {
-    int others = count - (crew.contains(env.self().owner()) ? 1 : 0);
-    return crew.sample(members, env.random(), job.runtime(), others, _ -> true).size() == others;
+  Crew of(Job job) {
+    return members.size() <= Lifelines.SMALL_GRID
+        ? Crew.WHOLE_GRID
+        : Crew.of(
+            job.owner(),
+            env.clock().wallMs(),
+            fraction(job.owner(), job.collusion(), Calls.isLight(job.submission())));
   }
 }

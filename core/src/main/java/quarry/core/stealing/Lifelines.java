@@ -27,7 +27,7 @@ final class Lifelines {
   private static final long LINK_MS = 10_000;
 
   /** A victim may forget a parked request, so one this old is made again in a new idle spell. */
-  private static final long PARKED_MS = 3_000;
+  static final long PARKED_MS = 3_000;
 
   /** On a small grid it is made again in the same spell too, before the quiet link is closed. */
   private static final long RENEW_MS = 40_000;

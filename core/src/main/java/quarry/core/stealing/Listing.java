@@ -35,7 +35,7 @@ final class Listing implements Uplink.Source {
     /** The least that its spare tasks need. */
     int memoryMib();
 
-    int sharePercent();
+    int cost();
 
     /** The most that a task on its idle core can have. */
     int heapMib();
@@ -172,8 +172,8 @@ final class Listing implements Uplink.Source {
   }
 
   @Override
-  public int sharePercent() {
-    return subject.sharePercent();
+  public int cost() {
+    return subject.cost();
   }
 
   @Override

@@ -86,7 +86,7 @@ public final class Stealing implements Finder {
     pledged = new PledgedCores(env);
     calls = new Calls(env, members, lifelines, crews, pledged, this::changed);
     claims = new Claims(env, members, workload, shares, crews, thief);
-    victim = new Victim(env, members, workload, shares);
+    victim = new Victim(env, members, workload, shares, crews);
     boards = new Boards(env, members);
   }
 
@@ -127,6 +127,8 @@ public final class Stealing implements Finder {
   @Override
   public void borrowed(Identity lender, Job job) {
     crews.used(job);
+    // Its first batch is not to wait for the names of its checkers.
+    crews.of(job).sample(members, env.random(), job.runtime(), 0, _ -> true);
     thief.borrowed(lender.peer());
     claims.borrowed(lender.peer(), job.owner());
     if (madeRoom) {
@@ -250,10 +252,14 @@ public final class Stealing implements Finder {
 
   private void called(Identity from, Call call) {
     Hash.from(call.getJobId());
-    OwnerId.from(call.getResearcher());
+    OwnerId researcher = OwnerId.from(call.getResearcher());
     Malformed.unless(call.getAttainedMicros() >= 0, "a call's numbers are out of range");
     if (admits(from)) {
-      pledges.called(from.peer(), call);
+      pledges.called(
+          from.peer(),
+          call.getInCircle() && !crews.mayFetchFor(researcher)
+              ? call.toBuilder().clearInCircle().build()
+              : call);
     }
   }
 
@@ -382,8 +388,8 @@ public final class Stealing implements Finder {
     }
 
     @Override
-    public int sharePercent() {
-      return victim.sharePercent();
+    public int cost() {
+      return victim.cost();
     }
 
     @Override

@@ -283,6 +283,7 @@ final class Thief {
   /** A backup may take as long as its last step did, which is not worth a short gap in its work. */
   private boolean takesBackups() {
     return members.settled()
+        && !asksOnlyColleagues()
         && idleSinceMs
             <= env.clock().nowMs()
                 - Math.clamp(workload.lastStepMs(), BACKUPS_AFTER_MS, BACKUPS_BY_MS);

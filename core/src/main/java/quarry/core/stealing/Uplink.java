@@ -43,8 +43,8 @@ final class Uplink {
     /** It has no use for a peer with less. */
     int memoryMib();
 
-    /** How well off the poorest researcher that it speaks for is, in percent of the level. */
-    int sharePercent();
+    /** The least {@link Crews#costOfJoining} of the jobs that it speaks for. */
+    int cost();
 
     Usage usage();
 
@@ -185,7 +185,7 @@ final class Uplink {
             .setWanted(standing)
             .setOnlyBackups(sentOnlyBackups)
             .setMemoryMib(sentMemoryMib)
-            .setSharePercent(source.sharePercent())
+            .setCost(source.cost())
             .setIdleVersion(sentVersion)
             .setPeriodMs(source.periodMs());
     if (from != null) {

@@ -1,5 +1,6 @@
 package quarry.core.stealing;
 
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,7 @@ final class Victim {
   private final Members members;
   private final Workload workload;
   private final Shares shares;
+  private final Crews crews;
   private final Alarm alarm;
 
   /** The newest, and so the likeliest to be idle still, comes last. */
@@ -59,7 +61,8 @@ final class Victim {
   private long spareSinceMs = NEVER;
   private long fedIdleMs = Long.MIN_VALUE;
 
-  Victim(Env env, Members members, Workload workload, Shares shares) {
+  Victim(Env env, Members members, Workload workload, Shares shares, Crews crews) {
+    this.crews = crews;
     this.env = env;
     this.members = members;
     this.workload = workload;
@@ -95,19 +98,13 @@ final class Victim {
     return least;
   }
 
-  /** The cores of the poorest researcher that it wants thieves for, in percent of the level. */
-  int sharePercent() {
-    double level = shares.level();
-    return level <= 0
-        ? 0
-        : (int)
-            (100
-                * surplus.stream()
-                    .filter(spare -> spare.tasks() > 0)
-                    .mapToDouble(spare -> shares.gridCores(spare.demand()))
-                    .min()
-                    .orElse(0)
-                / level);
+  /** The least {@link Crews#costOfJoining} of the jobs that it has tasks of. */
+  int cost() {
+    return surplus.stream()
+        .filter(spare -> spare.tasks() > 0)
+        .mapToInt(spare -> crews.costOfJoining(spare.demand()))
+        .min()
+        .orElse(0);
   }
 
   int thievesWaiting() {
@@ -124,6 +121,12 @@ final class Victim {
 
   void changed(List<Surplus> surplus) {
     this.surplus = surplus;
+    // A thief that wants only other jobs gets no offer, and would have steps cut for it for ever.
+    parked
+        .values()
+        .removeIf(it ->
+            !it.room().onlyFor().isEmpty()
+                && it.fromMs() <= env.clock().nowMs() - Lifelines.PARKED_MS);
     tasks = 0;
     backups = 0;
     for (Surplus spare : surplus) {
@@ -150,7 +153,12 @@ final class Victim {
     int lent = 0;
     for (Room left = room; lent < ask.getTasks(); lent++) {
       // A backup is for a thief that gets nothing else.
-      Demand taken = lend(thief, wanted.and(left::fits), ask.getBackups() && lent == 0);
+      Demand taken =
+          lend(
+              thief,
+              wanted.and(left::fits),
+              ask.getBackups() && lent == 0,
+              idle && room.onlyFor().isEmpty());
       if (taken == null) {
         break;
       }
@@ -200,11 +208,19 @@ final class Victim {
 
   /** Serves the researcher with the fewest cores first, and says which job it lent a task of. */
   @Nullable Demand lend(Identity thief, Predicate<Demand> wanted, boolean orBackup) {
+    return lend(thief, wanted, orBackup, false);
+  }
+
+  private @Nullable Demand lend(
+      Identity thief, Predicate<Demand> wanted, boolean orBackup, boolean mustFetch) {
     List<Demand> demands =
         workload.surplus().stream()
             .map(Surplus::demand)
             .filter(wanted)
-            .sorted(shares.poorestFirst().thenComparing(Demand.IN_TURN))
+            .sorted(
+                Comparator.<Demand>comparingInt(it -> mustFetch ? crews.costOfJoining(it) : 0)
+                    .thenComparing(shares.poorestFirst())
+                    .thenComparing(Demand.IN_TURN))
             .toList();
     Demand lent = lendFirst(thief, demands, false);
     return lent == null && orBackup ? lendFirst(thief, demands, true) : lent;

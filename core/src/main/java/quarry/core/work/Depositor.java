@@ -37,6 +37,7 @@ final class Depositor {
   private List<Ledger.Entry> trail = List.of();
   private long depositedMicros;
   private int ticks;
+  private int depositedTick;
 
   Depositor(Share share, Root root, long inheritedMs) {
     this.share = share;
@@ -90,12 +91,16 @@ final class Depositor {
     Progress.Builder finished = root.finished();
     long micros = doneMicros + finished.getCpuMicros() + finished.getCheckCpuMicros();
     boolean isDue =
-        ++ticks % Timings.DEPOSIT_TICKS == 0
+        ++ticks - depositedTick >= Timings.DEPOSIT_TICKS
             // Before a backup can be due: it may find this holder released, and only the homes
             // left.
             || !root.node().isStored()
             || Math.abs(micros - depositedMicros) >= Timings.DEPOSIT_MICROS;
-    if (ticks > 1 && isDue && hasLedger()) {
+    if (ticks > 1
+        && isDue
+        && hasLedger()
+        && ticks - depositedTick >= share.site.account().ticksAtRisk(env.clock().wallMs())) {
+      depositedTick = ticks;
       depositedMicros = micros;
       deposit(ledger(Set.of()));
     }

@@ -227,7 +227,7 @@ public final class Work {
     switch (message.getKindCase()) {
       case DEPOSIT -> home.deposit(from, message.getDeposit());
       case ENDING -> home.end(from, message.getEnding());
-      case LOOKUP -> home.lookup(from, Hash.from(message.getLookup()));
+      case LOOKUP -> home.lookup(from, message.getLookup());
       case FOUND -> readings.found(from, message.getFound());
       case KIND_NOT_SET -> ignoreUnknown();
     }

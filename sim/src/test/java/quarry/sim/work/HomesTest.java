@@ -115,6 +115,36 @@ class HomesTest {
     assertThat(lookUp(ending)).containsExactly(ledger.getChanges().getEntries(0));
   }
 
+  @Test
+  void theSevenHomesDoNotEachRepeatWhatARootsHolderHandsOver() {
+    grid.start().newResearcher(0).submit(JobSpec.of(Shape.BINARY, 4096, 500), 1);
+    grid.world().runFor(20_000);
+    long[] bytes = new long[2];
+    watch(message -> {
+      if (message
+          .getFound()
+          .getTaskId()
+          .equals(grid.orders().getFirst().chain().job().rootId().bytes())) {
+        bytes[message.getFound().getFromHolder() ? 0 : 1] += message.getSerializedSize();
+      }
+    });
+    assertThat(grid.finish(600_000)).isTrue();
+    assertThat(bytes[1]).isBetween(1L, 3 * bytes[0]);
+  }
+
+  @Test
+  void aLongJobsHoldersDepositOnlyEveryFewSeconds() {
+    grid.start().newResearcher(0).submit(JobSpec.of(Shape.BINARY, 65_536, 500), 1);
+    grid.world().runFor(200_000);
+    List<HomeMessage> messages = new ArrayList<>();
+    watch(messages::add);
+    grid.world().runFor(30_000);
+    int eachSecond = 30 * 3 * grid.hosts().size();
+    assertThat(messages)
+        .filteredOn(HomeMessage::hasDeposit)
+        .hasSizeBetween(eachSecond / 10, eachSecond / 3);
+  }
+
   /** Runs a job that is long enough for deposits, and then lets the homes empty. */
   private HomeMessage.Ending anEnding() {
     List<HomeMessage.Ending> endings = new ArrayList<>();
@@ -148,7 +178,10 @@ class HomesTest {
     List<Ledger.Entry> entries = new ArrayList<>();
     watch(message ->
         message.getFound().getLedgersList().forEach(it -> entries.addAll(it.getEntriesList())));
-    send(2, HomeMessage.newBuilder().setLookup(ending.getFact().getTaskId()));
+    send(
+        2,
+        HomeMessage.newBuilder()
+            .setLookup(HomeMessage.Lookup.newBuilder().setTaskId(ending.getFact().getTaskId())));
     return List.copyOf(entries);
   }
 

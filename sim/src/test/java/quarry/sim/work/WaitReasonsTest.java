@@ -32,7 +32,7 @@ class WaitReasonsTest {
     Order order = submit(JobSpec.of(Shape.WIDE, 24, 20_000));
     assertThat(reasons(order, 600))
         .contains("long tasks are running")
-        .allMatch(reason -> reason.matches(".*(long task|check|changing hands).*"));
+        .allMatch(reason -> reason.matches(".*(long task|check|changing hands|figures may lag).*"));
     assertThat(order.isClosed()).isTrue();
   }
 
