@@ -22,13 +22,6 @@ public record Arc(long first, long last) {
     return Long.compareUnsigned(position - first, last - first) <= 0;
   }
 
-  /** Whether the other's ends are within an eighth of this arc's length from its own. */
-  boolean resembles(Arc other) {
-    double slack = (double) ((last - first) >>> 3);
-    return Math.abs((double) (other.first - first)) <= slack
-        && Math.abs((double) (other.last - last)) <= slack;
-  }
-
   boolean wraps() {
     return Long.compareUnsigned(last, first) < 0;
   }

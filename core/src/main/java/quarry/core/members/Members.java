@@ -74,8 +74,9 @@ public interface Members {
   }
 
   /**
-   * As {@link #sampleWith}, among the owners on the arc. In a large grid it finds nobody until a
-   * round trip or two after the first call for an arc, which may be one for no peers.
+   * As {@link #sampleWith}, among the owners on the arc. In a large grid it finds nobody until the
+   * arc's registrars have answered. That takes a round trip or two after the first call, and longer
+   * for a peer that turns to many arcs.
    */
   default List<Member> sampleIn(Arc arc, String runtime, int count, Predicate<Member> wanted) {
     return sampleWith(runtime, count, it -> arc.contains(it.owner()) && wanted.test(it));

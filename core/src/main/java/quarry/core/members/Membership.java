@@ -468,7 +468,7 @@ public final class Membership {
     } else if (!samples.isReady()
         || (headcount.unlisted() > 0
             && env.random().nextLong(IDLE_SAMPLE_GAP_MS) < list.beatMs())) {
-      samples.of(Arc.ALL, repair.settled());
+      samples.of(Arc.ALL, 0, repair.settled());
     }
   }
 

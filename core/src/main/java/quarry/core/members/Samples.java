@@ -2,6 +2,7 @@ package quarry.core.members;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -9,15 +10,23 @@ import quarry.core.cache.Lru;
 import quarry.core.kernel.Env;
 
 /**
- * Keeps the segments from which this peer draws unlisted peers. A short arc is held whole. Of a
- * long one a few segments are held, each as likely as any other, so every owner on it is as likely
- * to be among them. They are replaced one by one while they are in use.
+ * Keeps the segments from which this peer draws unlisted peers. Of the whole grid it holds a few,
+ * and replaces them one by one. Of an arc it holds just enough for the draw. Each segment is as
+ * likely to be held as any other, and so is each owner.
  */
 final class Samples {
-  private static final int MAX_WHOLE = 24;
-  private static final int PER_LONG_ARC = 8;
-  private static final int MAX_LONG_ARCS = 32;
-  private static final int MAX_OF_SHORT_ARCS = 512;
+  private static final int OF_GRID = 8;
+  private static final int MAX_PER_ARC = 16;
+  private static final int MAX_OF_ARCS = 64;
+  private static final int SPARE_OWNERS = 4;
+
+  /** Each new segment costs two registrars a handshake, and there are 20 peers for each of them. */
+  private static final long FETCH_GAP_MS = 4000;
+
+  private static final int FETCH_BURST = 16;
+
+  /** A caller that finds nobody may try ever wider arcs, which must wait for the first. */
+  private static final int MAX_AWAITED = 5;
 
   /** At most one segment is renewed in this time, however many arcs are in use. */
   private static final long RENEWAL_GAP_MS = 45_000;
@@ -40,8 +49,10 @@ final class Samples {
   private final Headcount headcount;
   private final SegmentQueries queries;
   private final List<Segment> ofGrid = new ArrayList<>();
-  private final Lru<Arc, List<Segment>> ofLongArcs = new Lru<>(MAX_LONG_ARCS);
-  private final Lru<Arc, Segment> ofShortArcs = new Lru<>(MAX_OF_SHORT_ARCS);
+  private final Lru<Arc, Segment> ofArcs = new Lru<>(MAX_OF_ARCS);
+  private long salt;
+  private int awaited;
+  private long fetchesPaidMs = Long.MIN_VALUE;
   private long renewalDueMs = Long.MIN_VALUE;
 
   Samples(Env env, MemberList list, Headcount headcount, SegmentQueries queries) {
@@ -61,7 +72,7 @@ final class Samples {
   }
 
   private static boolean isMostlyIn(List<Segment> drawn) {
-    return 4 * count(drawn, Segment.State.KNOWN) >= 3 * PER_LONG_ARC;
+    return 4 * count(drawn, Segment.State.KNOWN) >= 3 * OF_GRID;
   }
 
   private static int count(List<Segment> segments, Segment.State state) {
@@ -83,54 +94,82 @@ final class Samples {
    *
    * @param mayFetch false while the list is too incomplete to say where the segments are
    */
-  @Nullable Sample of(Arc arc, boolean mayFetch) {
+  @Nullable Sample of(Arc arc, int count, boolean mayFetch) {
     if (!isNeeded()) {
       return Sample.NOBODY;
+    } else if (arc.last() + 1 != arc.first()) {
+      return mayFetch ? ofArc(arc, count + SPARE_OWNERS) : null;
     }
-    Roster roster = list.roster();
-    int spanned = Math.min(Registrars.count(roster), roster.ownersIn(Group.REGISTRARS, arc) + 1);
-    if (spanned <= MAX_WHOLE && !arc.equals(Arc.ALL)) {
-      return mayFetch ? ofShortArc(arc, spanned) : null;
-    }
-    List<Segment> drawn = drawnFor(arc);
+    int segments = Registrars.count(list.roster());
     if (mayFetch) {
-      drawn.removeIf(segment -> segment.state == Segment.State.UNANSWERED);
-      if (count(drawn, Segment.State.KNOWN) == PER_LONG_ARC) {
-        renew(drawn, drawn::remove);
+      ofGrid.removeIf(segment -> segment.state == Segment.State.UNANSWERED);
+      if (count(ofGrid, Segment.State.KNOWN) == OF_GRID) {
+        renew(ofGrid, ofGrid::remove);
       }
-      while (drawn.size() < PER_LONG_ARC) {
-        int rank = Registrars.rankAt(roster, arc.first()) + env.random().nextInt(spanned);
-        drawn.add(fetch(new Segment(Registrars.segment(roster, rank))));
+      while (ofGrid.size() < OF_GRID) {
+        ofGrid.add(
+            fetch(new Segment(Registrars.segment(list.roster(), env.random().nextInt(segments)))));
       }
     }
-    return isMostlyIn(drawn)
-        ? sample(arc, drawn, (double) spanned / count(drawn, Segment.State.KNOWN))
+    return isMostlyIn(ofGrid)
+        ? sample(arc, ofGrid, (double) segments / count(ofGrid, Segment.State.KNOWN))
         : null;
   }
 
-  private @Nullable Sample ofShortArc(Arc arc, int spanned) {
-    List<Segment> all = new ArrayList<>();
-    int first = Registrars.rankAt(list.roster(), arc.first());
-    for (int rank = first; rank < first + spanned; rank++) {
-      Segment segment =
-          ofShortArcs.computeIfAbsent(
-              Registrars.segment(list.roster(), rank), part -> fetch(new Segment(part)));
-      if (segment.state == Segment.State.UNANSWERED && ageMs(segment) > RETRY_MS) {
-        fetch(segment);
+  private @Nullable Sample ofArc(Arc arc, int owners) {
+    Roster roster = list.roster();
+    int spanned = Math.min(Registrars.count(roster), roster.ownersIn(Group.REGISTRARS, arc) + 1);
+    int first = Registrars.rankAt(roster, arc.first());
+    int start = startIn(arc, spanned);
+    List<Segment> held = new ArrayList<>();
+    long found = 0;
+    while (found < owners && held.size() < Math.min(spanned, MAX_PER_ARC)) {
+      Segment segment = hold(Registrars.segment(roster, first + (start + held.size()) % spanned));
+      if (segment == null) {
+        return null;
       }
-      all.add(segment);
+      held.add(segment);
+      // Its registrar is an owner too.
+      found +=
+          1
+              + (segment.state == Segment.State.AWAITED
+                  ? headcount.unlisted() / Registrars.count(roster)
+                  : segment.owners.stream()
+                      .filter(it -> arc.contains(it.getFirst().position))
+                      .count());
     }
-    renew(all, this::fetch);
-    return 4 * count(all, Segment.State.AWAITED) > spanned ? null : sample(arc, all, 1);
+    renew(held, this::fetch);
+    return count(held, Segment.State.AWAITED) > 0
+        ? null
+        : sample(arc, held, (double) spanned / held.size());
   }
 
-  /** An arc that has moved or grown a little keeps its segments. */
-  private List<Segment> drawnFor(Arc arc) {
-    if (arc.last() + 1 == arc.first()) {
-      return ofGrid;
+  /** A random one of the arc's segments, which mostly stays the same while the arc grows. */
+  private int startIn(Arc arc, int spanned) {
+    salt = salt == 0 ? env.random().nextLong() : salt;
+    SplittableRandom lots = new SplittableRandom(salt ^ arc.first());
+    int start = 0;
+    // Jump consistent hashing.
+    for (double next = 0; next < spanned; next = (start + 1) / (1 - lots.nextDouble())) {
+      start = (int) next;
     }
-    Arc key = ofLongArcs.keySet().stream().filter(arc::resembles).findFirst().orElse(arc);
-    return ofLongArcs.computeIfAbsent(key, _ -> new ArrayList<>());
+    return start;
+  }
+
+  /** Null if the segment is not held, and may not be fetched yet. */
+  private @Nullable Segment hold(Arc arc) {
+    Segment segment = ofArcs.get(arc);
+    if (segment != null
+        && !(segment.state == Segment.State.UNANSWERED && ageMs(segment) > RETRY_MS)) {
+      return segment;
+    }
+    long nowMs = env.clock().nowMs();
+    fetchesPaidMs = Math.max(fetchesPaidMs, nowMs - FETCH_BURST * FETCH_GAP_MS);
+    if (awaited < MAX_AWAITED && fetchesPaidMs + FETCH_GAP_MS <= nowMs) {
+      fetchesPaidMs += FETCH_GAP_MS;
+      segment = fetch(ofArcs.computeIfAbsent(arc, Segment::new));
+    }
+    return segment;
   }
 
   private void renew(List<Segment> segments, Consumer<Segment> renewal) {
@@ -154,7 +193,9 @@ final class Samples {
 
   private Segment fetch(Segment segment) {
     segment.askedAmong = headcount.unlisted();
-    queries.fetch(segment, () -> {});
+    awaited++;
+    env.monitor().count("members_segments_fetched", 1);
+    queries.fetch(segment, () -> awaited--);
     return segment;
   }
 

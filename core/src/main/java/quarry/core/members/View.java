@@ -106,7 +106,7 @@ record View(
 
   @Override
   public List<Member> sampleIn(Arc arc, String runtime, int count, Predicate<Member> wanted) {
-    Samples.Sample unlisted = samples.of(arc, repair.settled());
+    Samples.Sample unlisted = samples.of(arc, count, repair.settled());
     if (unlisted == null) {
       return new ArrayList<>();
     }
