@@ -16,6 +16,7 @@ Of 1,423 test methods, the 382 that took over a second had 95% of the time.
 |---|---|---|---|
 | leaving out methods of over 2 s | 2 | 22.2 min | 16.2 min |
 | over 1 s, on a commit with new tests that the list did not know | 8 | 23.6 min | 9.0 min |
+| **the same, after adding what took over 2 s in that run** | 8 | 15.8 min | 6.8 min |
 
 The second row is the list's weakness: nine new sweeps took seven minutes. `scripts/list-slow-tests` must be run now and then.
 The price is that the quick check leaves out nearly all fault tests on real processes, and the large corpora of the sandbox.
