@@ -13,7 +13,7 @@ from quarry import _upload
 
 
 def sent(*args):
-    return json.loads(_upload.body(None, args, (), {}))["args"]
+    return json.loads(_upload.body(None, args, {})({}))["args"]
 
 
 class ArgumentsTest(unittest.TestCase):

@@ -215,6 +215,33 @@ class ClientTest(unittest.TestCase):
         self.assertIn(job.id, [listed["id"] for listed in self.client.jobs()])
         self.assertEqual(command("result", "ten", "--profile", self.profile)["value"], 55)
 
+    def test_a_large_folder_is_streamed_and_a_result_is_the_next_jobs_input(self):
+        scratch = tempfile.TemporaryDirectory()
+        self.addCleanup(scratch.cleanup)
+        folder = Path(scratch.name)
+        (folder / "data" / "sub").mkdir(parents=True)
+        (folder / "data" / "big").write_bytes(os.urandom(20 << 20) + b"end")
+        for i in range(1500):
+            (folder / "data" / "sub" / str(i)).write_text(f"{i},")
+        head = "import quarry.api.*; public record J() implements Task<String> {"
+        source = folder / "J.java"
+        source.write_text(
+            head + " public Step<String> run() { return Step.done("
+            '(char) Inputs.bytes("big", 20 << 20, 3).get(2) + String.join("",'
+            ' Inputs.names("sub/").stream().map(Inputs::text).toList()).repeat(100)); } }'
+        )
+        shown = []
+        first = self.client.submit(
+            source, inputs=folder / "data", progress=lambda *state: shown.append(state)
+        )
+        text = "d" + "".join(f"{name}," for name in sorted(map(str, range(1500)))) * 100
+        self.assertEqual(first.result(), text)
+        self.assertEqual({activity for activity, _, _ in shown}, {"Reading", "Sending"})
+        source.write_text(
+            head + ' public Step<String> run() { return Step.done("!" + Inputs.result("r")); } }'
+        )
+        self.assertEqual(self.client.submit(source, inputs={"r": first}).result(), "!" + text)
+
     def test_files_as_windows_saves_them_and_inputs_of_both_kinds(self):
         folder = self.scratch / "my job"
         folder.mkdir()

@@ -14,12 +14,15 @@ _CHECK_AFTER_S = 3
 _SHORTEST_CHECK_S = 3
 
 
-def connect(address: str, deadline: float) -> HTTPConnection:
-    """Its calls raise `TimeoutError` once the peer has shown no life up to the deadline."""
+def connect(address: str, deadline: float, work_s: float) -> HTTPConnection:
+    """Its calls raise `TimeoutError` once the peer has shown no life up to the deadline.
+
+    `work_s` is how much longer than usual a live peer may take.
+    """
     # Not urllib, which would hand the token to any proxy that the environment names.
     connection = HTTPConnection(address, timeout=_left_s(deadline))
     connection.connect()
-    connection.sock = _Watched(connection.sock, partial(_require_life, address, deadline))
+    connection.sock = _Watched(connection.sock, partial(_require_life, address, deadline), work_s)
     return connection
 
 
@@ -40,10 +43,11 @@ def _require_life(address: str, deadline: float) -> None:
 class _Watched(socket.socket):
     """Runs a check after every few seconds in which no byte has moved."""
 
-    def __init__(self, connected: socket.socket, check: Callable[[], None]) -> None:
+    def __init__(self, connected: socket.socket, check: Callable[[], None], work_s: float) -> None:
         super().__init__(fileno=connected.detach())
         self.settimeout(_CHECK_AFTER_S)
         self._check = check
+        self._work_s = work_s
 
     def recv_into(self, *args: Any, **options: Any) -> int:
         return self._patiently(partial(super().recv_into, *args, **options))
@@ -54,7 +58,7 @@ class _Watched(socket.socket):
             rest = rest[self._patiently(partial(self.send, rest, flags)) :]
 
     def _patiently(self, move: Callable[[], int]) -> int:
-        limit = time.monotonic() + _LONGEST_SILENCE_S
+        limit = time.monotonic() + _LONGEST_SILENCE_S + self._work_s
         while True:
             try:
                 return move()

@@ -41,13 +41,18 @@ class Peer:
     _patience_s: float
 
     def call(
-        self, method: str, path: str, body: bytes | None = None, key: str | None = None
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        key: str | None = None,
+        work_s: float = 0,
     ) -> dict[str, Any]:
         """Every request is safe to repeat, so silence is met with another try."""
         deadline = time.monotonic() + self._patience_s
         while True:
             try:
-                return self.call_once(method, path, body, key, deadline)
+                return self.call_once(method, path, body, key, deadline, work_s)
             except NoAnswer as silence:
                 if time.monotonic() >= deadline:
                     silence.key = key
@@ -61,12 +66,13 @@ class Peer:
         body: bytes | None = None,
         key: str | None = None,
         deadline: float = math.inf,
+        work_s: float = 0,
     ) -> dict[str, Any]:
         """Only a peer that still shows life is waited for beyond the deadline."""
         if len(path) + len(quote(key or "")) > _MAX_HEAD_CHARS:
             raise Refused("a job's reference, a key or a campus cannot be that long")
         try:
-            status, text = self._send(method, path, body, key, deadline)
+            status, text = self._send(method, path, body, key, deadline, work_s)
             reply: dict[str, Any] = json.loads(text, parse_int=_integer, parse_float=_real)
         except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
             raise NoAnswer(
@@ -82,7 +88,13 @@ class Peer:
         raise kinds.get(status, Refused)(message)
 
     def _send(
-        self, method: str, path: str, body: bytes | None, key: str | None, deadline: float
+        self,
+        method: str,
+        path: str,
+        body: bytes | None,
+        key: str | None,
+        deadline: float,
+        work_s: float,
     ) -> tuple[int, bytes]:
         # Read afresh, as a restart changes both; the token first, as the peer writes it last.
         token = (self._profile / "http-token").read_text().strip()
@@ -90,7 +102,7 @@ class Peer:
         headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         if key is not None:
             headers["Idempotency-Key"] = quote(key)
-        connection = connect(address, deadline)
+        connection = connect(address, deadline, work_s)
         try:
             connection.request(method, f"/v1/{path}", body, headers)
             response = connection.getresponse()

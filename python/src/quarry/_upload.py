@@ -5,52 +5,36 @@ import codecs
 import json
 import os
 import zipfile
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from decimal import Decimal
 from numbers import Number
 from pathlib import Path
 from urllib.parse import unquote
 
+from ._inputs import StrPath
 from .errors import Refused
 
-StrPath = str | os.PathLike[str]
-Inputs = Iterable[StrPath] | Mapping[str, bytes]
-
-_MAX_BYTES = 75 << 20
+_MAX_CODE_BYTES = 75 << 20
 _ROUNDED_IN_PRINT = 2**53
 
 
 def body(
-    job: StrPath | None, args: Sequence[object], inputs: Inputs, settings: Mapping[str, object]
-) -> bytes:
+    job: StrPath | None, args: Sequence[object], settings: Mapping[str, object]
+) -> Callable[[object], bytes]:
+    """Reads the code now, and gives the body once it is told the inputs."""
     code = {} if job is None else _code(Path(job))
-    if isinstance(inputs, str | os.PathLike):
-        inputs = [inputs]
-    if isinstance(inputs, Mapping):
-        data = dict(inputs)
-    else:
-        paths = [Path(path) for path in inputs]
-        _require_room(sum(path.stat().st_size for path in paths))
-        data = {path.name: path.read_bytes() for path in paths}
-        if len(data) < len(paths):
-            raise Refused("two inputs have the same file name, and a job finds them by that")
-    _require_room(sum(map(len, data.values())) + sum(p.stat().st_size for p in code.values()))
+    if sum(path.stat().st_size for path in code.values()) > _MAX_CODE_BYTES:
+        raise Refused("the job's code takes more than 75 MiB")
     submission: dict[str, object] = {
         "sources": {key: _text(path) for key, path in code.items() if path.suffix == ".java"},
         "jars": {key: _base64(p.read_bytes()) for key, p in code.items() if p.suffix == ".jar"},
-        "inputs": {key: _base64(content) for key, content in data.items()},
         "args": [_argument(arg) for arg in args],
         **{key: value for key, value in settings.items() if value is not None},
     }
     if job is not None and Path(job).is_dir():
         submission["folder"] = Path(os.path.abspath(job)).name
-    return json.dumps(submission).encode()
-
-
-def _require_room(size: int) -> None:
-    if size > _MAX_BYTES:
-        raise Refused("the job's files take more than 75 MiB; `quarry submit` takes larger ones")
+    return lambda inputs: json.dumps({**submission, "inputs": inputs}).encode()
 
 
 def _code(job: Path) -> dict[str, Path]:

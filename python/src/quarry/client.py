@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import quote, urlencode
 
-from . import _upload
+from . import _inputs, _upload
 from ._peer import Peer, default_profile
 from .job import Job
 
@@ -20,7 +20,7 @@ class Client:
     `patience` seconds. Jobs go on when the program ends.
     """
 
-    def __init__(self, profile: _upload.StrPath | None = None, *, patience: float = 10) -> None:
+    def __init__(self, profile: _inputs.StrPath | None = None, *, patience: float = 10) -> None:
         folder = default_profile() if profile is None else Path(profile).expanduser()
         if not folder.is_dir():
             raise FileNotFoundError(f"there is no profile {folder}; `quarry join FILE` makes one")
@@ -28,9 +28,9 @@ class Client:
 
     def submit(
         self,
-        job: _upload.StrPath | None = None,
+        job: _inputs.StrPath | None = None,
         *args: object,
-        inputs: _upload.Inputs = (),
+        inputs: _inputs.Inputs = (),
         per_task: Iterable[str] = (),
         name: str | None = None,
         collusion: int | None = None,
@@ -39,10 +39,13 @@ class Client:
         resume: Job | str | None = None,
         key: str | None = None,
         final: bool = False,
+        progress: _inputs.Progress = _inputs.show_bar,
     ) -> Job:
         """Returns once the job is saved.
 
-        `job` is a .java file, a folder or a jar. `inputs` are paths, or contents by file name.
+        `job` is a .java file, a folder or a jar. `inputs` are paths of files and folders, or map
+        names to contents, paths or jobs that are done. For large inputs, `progress` is called with
+        an activity, the bytes done and all bytes.
         Submissions with the same `key` are one job. The other settings are those of
         `quarry submit`: `collusion` is 1 unless given, and `memory` is a size such as "2g".
         `per_task` names classes of the job's libraries that count as `@PerTask`.
@@ -56,9 +59,9 @@ class Client:
             "memory": memory,
             "resume": resume.id if isinstance(resume, Job) else resume,
         }
-        body = _upload.body(job, args, inputs, settings)
+        body = _upload.body(job, args, settings)
         key = uuid.uuid4().hex if key is None else key
-        return Job(self._peer, self._peer.call("POST", "jobs", body, key)["id"], final)
+        return Job(self._peer, _inputs.submit(self._peer, body, inputs, key, progress), final)
 
     def job(self, reference: str, *, final: bool = False) -> Job:
         """An earlier job: by its ID, or one of yours by its name or the start of its ID."""

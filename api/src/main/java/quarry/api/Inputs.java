@@ -4,8 +4,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * The read-only files that were submitted with the job ({@code --input FILE}), by name. Any task
- * may read them. To parse one only once on each machine, do that in a static initialiser.
+ * The read-only files that were submitted with the job ({@code --input}), by name. Any task may
+ * read them. A machine fetches only what its tasks read, so give each task a file or a range.
  */
 public final class Inputs {
   /** Where the runtime puts the running job's inputs. Jobs do not use it. */
@@ -13,27 +13,67 @@ public final class Inputs {
 
   /** The runtime's side of this class. */
   public interface Source {
-    List<String> names();
+    List<String> names(String prefix);
+
+    long size(String name);
 
     ByteBuffer bytes(String name);
 
+    ByteBuffer bytes(String name, long offset, int length);
+
     String text(String name);
+
+    List<String> lines(String name, long from, long to);
+
+    Object result(String name);
   }
 
   private Inputs() {}
 
   /** The names of all inputs, sorted. */
   public static List<String> names() {
-    return SOURCE.get().names();
+    return names("");
   }
 
-  /** A read-only view of an input, at no cost. The task fails if there is no such input. */
+  /** The names that begin so, such as those in the folder {@code "reads/"}, sorted. */
+  public static List<String> names(String prefix) {
+    return SOURCE.get().names(prefix);
+  }
+
+  /** An input's size in bytes. The task fails if there is no such input. */
+  public static long size(String name) {
+    return SOURCE.get().size(name);
+  }
+
+  /** A read-only view of a whole input, of at most 1 GiB. */
   public static ByteBuffer bytes(String name) {
     return SOURCE.get().bytes(name);
+  }
+
+  /** A range of an input, read-only. The task fails unless the input has all of it. */
+  public static ByteBuffer bytes(String name, long offset, int length) {
+    return SOURCE.get().bytes(name, offset, length);
   }
 
   /** A copy of an input as UTF-8 text, without a byte order mark. Other text fails the task. */
   public static String text(String name) {
     return SOURCE.get().text(name);
+  }
+
+  /**
+   * The lines of UTF-8 text whose first byte lies from {@code from} up to {@code to}, each whole.
+   * So ranges that divide a file divide its lines, wherever they are cut.
+   */
+  public static List<String> lines(String name, long from, long to) {
+    return SOURCE.get().lines(name, from, to);
+  }
+
+  /**
+   * A copy of another job's value ({@code --input-result NAME=JOB}). This job needs records and
+   * enums of the same names and components as those in it.
+   */
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"}) // Only the caller knows it.
+  public static <T> T result(String name) {
+    return (T) SOURCE.get().result(name);
   }
 }

@@ -53,6 +53,7 @@ public final class Peer {
         new Work(joined, membership.members(), membership.bulletins(), blobs, payloads, defences);
     stealing = new Stealing(joined, membership.members(), work.workload());
     keepers = new Keepers(joined, membership.members(), blobs, payloads, work.roots(), limits);
+    work.fetchInputsBy(keepers.inputFetcher());
   }
 
   /** Joins the grid through the contacts, and through any peers that the disk remembers. */
@@ -163,6 +164,11 @@ public final class Peer {
     if (keepers.stay()) {
       membership.setGoing(false);
     }
+  }
+
+  /** How much this machine may still send and receive today. */
+  public void setSpareTrafficBytes(long bytes) {
+    keepers.setSpareTrafficBytes(bytes);
   }
 
   /** The running jobs in whose committees this peer sits. */

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import quarry.core.keepers.Keepers;
 import quarry.peer.client.FolderMemory;
 import quarry.peer.client.KnownPeers;
+import quarry.peer.client.RecentInputs;
 import quarry.peer.client.Ticket;
 import quarry.peer.disk.FolderLock;
 import quarry.peer.disk.PayloadFiles;
@@ -21,6 +22,7 @@ import quarry.peer.disk.SqliteDisk;
 import quarry.peer.disk.Stamps;
 import quarry.peer.http.Access;
 import quarry.peer.http.Retries;
+import quarry.peer.http.StagedUploads;
 import quarry.peer.http.WebServer;
 import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
@@ -136,6 +138,8 @@ public final class DataFolder {
             Ticket.FOLDER_NAME,
             FolderMemory.FOLDER_NAME,
             Retries.FOLDER_NAME,
+            StagedUploads.FOLDER_NAME,
+            RecentInputs.FILE_NAME,
             PayloadFiles.FOLDER_NAME,
             Stamps.FOLDER_NAME)) {
       Path inner = folder.resolve(name);

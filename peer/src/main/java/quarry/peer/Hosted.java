@@ -150,6 +150,7 @@ final class Hosted implements Receiver, Suspends.Sleeper {
     }
     peer.work().obstacles().setShortOfTraffic(next.shortOfTraffic());
     network.trafficCap().setCeilingBytes(next.trafficCeilingBytes());
+    peer.setSpareTrafficBytes(next.trafficCeilingBytes() - trafficBytes());
     offer = next;
   }
 

@@ -3,12 +3,12 @@ package quarry.cli.job;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import quarry.model.inputs.InputData;
 import quarry.peer.client.JobJson;
 import quarry.runtime.job.Replay;
 import quarry.runtime.job.Trace;
@@ -21,7 +21,7 @@ final class Failures {
 
   /** What it takes to run one of a job's tasks. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Code(byte[] jar, Map<String, byte[]> inputs) {}
+  record Code(byte[] jar, InputData inputs) {}
 
   private Failures() {}
 

@@ -27,7 +27,7 @@ public final class Follower {
   /** Counted in tries of about nine seconds, not by a clock that leaps when a laptop sleeps. */
   private static final int SILENCES_BORNE = 10;
 
-  private static final String ERASE_LINE = "\r\033[K";
+  static final String ERASE_LINE = "\r\033[K";
   private static final String CLIP = "\033[?7l";
   private static final String WRAP = "\033[?7h";
 

@@ -8,8 +8,10 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import quarry.cli.Output;
 import quarry.cli.Problem;
 import quarry.cli.UserFolders;
+import quarry.model.inputs.InputPacker;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.RefusedJob;
 
@@ -30,8 +32,8 @@ final class JobSource {
 
   @Option(
       names = "--input",
-      paramLabel = "FILE",
-      description = "Read-only data for the job; may be repeated.")
+      paramLabel = "PATH",
+      description = "A file or a folder of read-only data for the job; may be repeated.")
   private List<Path> inputs = new ArrayList<>();
 
   @Mixin private PerTaskOption perTask;
@@ -40,10 +42,16 @@ final class JobSource {
     return job != null || !inputs.isEmpty() || !perTask.classes.isEmpty();
   }
 
-  JobPackage prepare() throws IOException, RefusedJob {
+  InputPacker inputs() throws IOException, RefusedJob {
+    return JobPackage.packerOf(inputs);
+  }
+
+  JobPackage prepare(InputPacker data, Output output) throws IOException, RefusedJob {
     if (job == null) {
       throw Problem.usage("name a job, such as: examples/Queens.java -- 12");
     }
-    return JobPackage.prepare(job, args, inputs, perTask.classes, UserFolders.cache());
+    try (ProgressBar bar = new ProgressBar("Reading", output)) {
+      return JobPackage.prepare(job, args, data, perTask.classes, UserFolders.cache(), bar);
+    }
   }
 }

@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import quarry.cli.Exit;
 import quarry.cli.Output;
 import quarry.cli.Problem;
@@ -18,7 +16,6 @@ import quarry.peer.keys.Profile;
 import quarry.runtime.codec.PlainValues;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.Trace;
-import quarry.wire.Blob;
 import quarry.wire.Failure;
 import quarry.wire.Outcome;
 
@@ -125,11 +122,8 @@ public final class Results {
 
   static Failures.Code download(Job job, GridClient client) throws IOException {
     requireCurrentRuntime(job);
-    Map<String, byte[]> inputs = new TreeMap<>();
-    for (Blob input : job.body().getInputsList()) {
-      inputs.put(input.getName(), client.download(job, input));
-    }
-    return new Failures.Code(client.download(job, job.body().getCode()), inputs);
+
+    return new Failures.Code(client.download(job, job.body().getCode()), client.inputs(job));
   }
 
   private static String explain(Failure failure, Chain chain, GridClient client, Profile profile)

@@ -1,9 +1,9 @@
 package quarry.cli.job;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -18,12 +18,14 @@ import quarry.cli.Startup;
 import quarry.core.client.JobStatus;
 import quarry.core.job.Job;
 import quarry.model.Hash;
+import quarry.model.inputs.InputPacker;
 import quarry.peer.client.Draft;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.GridException;
 import quarry.peer.client.JobOptions;
 import quarry.peer.client.Ticket;
 import quarry.peer.keys.Presence;
+import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.RefusedJob;
 
 /** {@code quarry submit}. */
@@ -34,7 +36,15 @@ public final class SubmitCommand implements Callable<Integer> {
   /** An upload of this size takes long enough to look like a hang. */
   private static final long NOTICEABLE_BYTES = 10_000_000;
 
+  private static final long LONG_UPLOAD_BYTES = 100_000_000;
+
   @Mixin private JobSource source;
+
+  @Option(
+      names = "--input-result",
+      paramLabel = "NAME=ID",
+      description = "A finished job's value as an input, with no download; may be repeated.")
+  private Map<String, String> results = new TreeMap<>();
 
   @Option(
       names = "--collusion",
@@ -83,7 +93,7 @@ public final class SubmitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, RefusedJob {
     JobOptions options = options();
-    if (retry != null && (source.isGiven() || resume != null)) {
+    if (retry != null && (source.isGiven() || !results.isEmpty() || resume != null)) {
       throw Problem.usage(
           "--retry sends the job as it was signed, so it takes no job, inputs or --resume");
     }
@@ -129,7 +139,12 @@ public final class SubmitCommand implements Callable<Integer> {
       }
       Draft draft = draft(client, options);
       client.deduct(Startup.elapsed());
-      return client.submit(draft, signed -> unsettled = signed);
+      Hash id;
+      try (ProgressBar bar = new ProgressBar("Sending", output)) {
+        id = client.submit(draft, this::signed, bar);
+      }
+      ticketFile(id).toFile().delete();
+      return id;
     } catch (GridException.NoAnswer e) {
       Ticket ticket = unsettled;
       if (ticket == null) {
@@ -142,10 +157,27 @@ public final class SubmitCommand implements Callable<Integer> {
     }
   }
 
+  /** A long upload can be resumed even if this process is killed. */
+  private void signed(Ticket ticket) {
+    unsettled = ticket;
+    if (ticket.inputs().tree().getBytes() >= LONG_UPLOAD_BYTES) {
+      keep(ticket);
+      output.note("If this breaks off: quarry submit --retry " + ticket.id().hex());
+    }
+  }
+
+  private JobPackage prepare(GridClient client) throws IOException, RefusedJob {
+    InputPacker inputs = source.inputs();
+    for (Map.Entry<String, String> result : results.entrySet()) {
+      client.addResult(inputs, result.getKey(), client.resolve(result.getValue()));
+    }
+    return source.prepare(inputs, output);
+  }
+
   private Draft draft(GridClient client, JobOptions options) throws IOException, RefusedJob {
-    Draft draft =
-        options.draft(resume == null || source.isGiven() ? source.prepare() : null, client);
-    long bytes = draft.chunks().values().stream().mapToLong(ByteString::size).sum();
+    boolean isGiven = resume == null || source.isGiven() || !results.isEmpty();
+    Draft draft = options.draft(isGiven ? prepare(client) : null, client);
+    long bytes = draft.body().getCode().getSize() + draft.body().getInputTree().getBytes();
     if (bytes >= NOTICEABLE_BYTES) {
       output.note("Sending " + bytes / 1_000_000 + " MB to the job's keepers.");
     }
@@ -160,8 +192,8 @@ public final class SubmitCommand implements Callable<Integer> {
     }
     Ticket ticket = Ticket.read(file);
     unsettled = ticket;
-    try {
-      client.retry(ticket);
+    try (ProgressBar bar = new ProgressBar("Sending", output)) {
+      client.retry(ticket, bar);
     } catch (GridException.Refused settled) {
       file.toFile().delete();
       throw settled;

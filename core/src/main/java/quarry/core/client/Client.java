@@ -93,10 +93,7 @@ public final class Client {
    *     Job.idOf(record.getSubmission().getBody())}
    */
   public void submit(
-      Submission.Body draft,
-      Function<Hash, ByteString> chunks,
-      Consumer<JobRecord> signed,
-      Consumer<Submitted> done) {
+      Submission.Body draft, JobData chunks, Consumer<JobRecord> signed, Consumer<Submitted> done) {
     long beganMs = clock.nowMs();
     sign(
         draft,
@@ -108,8 +105,7 @@ public final class Client {
   }
 
   /** The rest of a {@link #submit} that began at that time with {@link #sign}. */
-  public void send(
-      JobRecord signed, Function<Hash, ByteString> chunks, long beganMs, Consumer<Submitted> done) {
+  public void send(JobRecord signed, JobData chunks, long beganMs, Consumer<Submitted> done) {
     long leftMs = Math.max(0, beganMs + saveLimitMs - clock.nowMs());
     save(signed, chunks, saving -> saving.save(leftMs), done);
   }
@@ -145,6 +141,7 @@ public final class Client {
             .setPlace(Job.placeOf(body.build()))
             .setCollusion(draft.getCollusion())
             .setRuntime(draft.getRuntime())
+            .setInputBytes(draft.getInputTree().getBytes())
             .setBlobBytes(blobBytes > Chunks.CHUNK_BYTES ? blobBytes : 0)
             .build();
     Consumer<Reservation.Result> reserved =
@@ -163,7 +160,7 @@ public final class Client {
   }
 
   /** Sends the same signed job again. However often that is done, it is one job. */
-  public void retry(JobRecord signed, Function<Hash, ByteString> chunks, Consumer<Submitted> done) {
+  public void retry(JobRecord signed, JobData chunks, Consumer<Submitted> done) {
     save(signed, chunks, saving -> saving.saveAgain(saveLimitMs), done);
   }
 
@@ -173,7 +170,7 @@ public final class Client {
 
   /** What comes on top of that limit, if a job's data has to be fetched and then sent again. */
   public static long roundTripMs(Job job) {
-    long bytes = job.blobBytes();
+    long bytes = job.blobBytes() + job.inputBytes();
     return bytes > Chunks.CHUNK_BYTES ? 2 * bytes / Uplink.USUAL_BYTES_PER_MS : 0;
   }
 
@@ -338,10 +335,25 @@ public final class Client {
    */
   public void part(
       Hash id, Part part, ByteString index, long patienceMs, Consumer<Answer<ByteString>> done) {
+    var get = ClientRequest.GetPart.newBuilder().setJobId(id.bytes()).setPart(part);
+    part(ClientRequest.newBuilder().setGetPart(get).build(), part, index, patienceMs, done);
+  }
+
+  /** The same for a payload of a job's inputs. */
+  public void inputPart(
+      Hash id, Part part, ByteString index, long patienceMs, Consumer<Answer<ByteString>> done) {
+    var get = ClientRequest.GetPart.newBuilder().setJobId(id.bytes()).setPart(part);
+    part(ClientRequest.newBuilder().setGetInput(get).build(), part, index, patienceMs, done);
+  }
+
+  private void part(
+      ClientRequest request,
+      Part part,
+      ByteString index,
+      long patienceMs,
+      Consumer<Answer<ByteString>> done) {
     ask(
-        ClientRequest.newBuilder()
-            .setGetPart(ClientRequest.GetPart.newBuilder().setJobId(id.bytes()).setPart(part))
-            .build(),
+        request,
         60_000,
         patienceMs,
         reply -> {
@@ -355,10 +367,7 @@ public final class Client {
   }
 
   private void save(
-      JobRecord record,
-      Function<Hash, ByteString> chunks,
-      Consumer<Saving> begin,
-      Consumer<Submitted> done) {
+      JobRecord record, JobData chunks, Consumer<Saving> begin, Consumer<Submitted> done) {
     Chain chain;
     try {
       chain = Chain.verify(record, trust.signatures());

@@ -2,7 +2,6 @@ package quarry.core.client;
 
 import com.google.protobuf.ByteString;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.Chunks;
 import quarry.core.identity.Trust;
@@ -10,7 +9,6 @@ import quarry.core.keepers.Chain;
 import quarry.core.keepers.Committee;
 import quarry.core.keepers.Keepers;
 import quarry.core.keepers.Tokens;
-import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
@@ -28,7 +26,7 @@ final class Saving extends Errand<Submitted> {
   private final Trust trust;
   private final Dates dates;
   private final Chain signed;
-  private final Function<Hash, ByteString> chunks;
+  private final JobData chunks;
   private final Uplink uplink = new Uplink();
   private final long bytes;
   private final Stalls stalls;
@@ -60,14 +58,14 @@ final class Saving extends Errand<Submitted> {
       Trust trust,
       Dates dates,
       Chain signed,
-      Function<Hash, ByteString> chunks,
+      JobData chunks,
       Consumer<Submitted> done) {
     super(rotation, done);
     this.trust = trust;
     this.dates = dates;
     this.signed = signed;
     this.chunks = chunks;
-    bytes = signed.job().blobBytes();
+    bytes = signed.job().blobBytes() + signed.job().inputBytes();
     stalls = new Stalls(bytes);
     if (bytes > Chunks.CHUNK_BYTES) {
       uploadBytesLeft = UNCOUNTED_UPLOADS * bytes;
@@ -93,7 +91,8 @@ final class Saving extends Errand<Submitted> {
     }
     long endMs = clock.nowMs() + limitMs;
     Runnable goOn = () -> save(Math.max(0, endMs - clock.nowMs()));
-    new Survey(rotation, new Upload(signed.job(), chunks), goOn).begin(signed);
+    new Survey(rotation, new Upload(signed.job(), chunks), goOn)
+        .begin(signed, named(ClientRequest.Save.newBuilder()));
   }
 
   @Override
@@ -108,7 +107,11 @@ final class Saving extends Errand<Submitted> {
     new Try(gateway).begin();
   }
 
-  /** Small code goes along unasked, which saves a round trip. */
+  private ClientRequest.Save.Builder named(ClientRequest.Save.Builder save) {
+    return save.setRecord(signed.record()).addAllRelatedJobs(chunks.relatedJobs());
+  }
+
+  /** A small job goes along unasked, which saves a round trip. */
   private boolean isSmall() {
     return bytes <= uplink.portionBytes() && bytes <= Uplink.FIRST_PORTION_BYTES;
   }
@@ -144,6 +147,8 @@ final class Saving extends Errand<Submitted> {
     private final int gateway;
     private final int turn = turn();
     private final Upload upload = new Upload(signed.job(), chunks);
+    private final Placing placing = new Placing(signed.job().inputBytes());
+    private boolean wasPlacing;
     private long carried;
     private long askedMs;
     private boolean hasAnswered;
@@ -165,6 +170,7 @@ final class Saving extends Errand<Submitted> {
       }
       carried =
           save.getChunksList().stream().mapToLong(ByteString::size).sum()
+              + save.getInputChunksList().stream().mapToLong(it -> it.getData().size()).sum()
               + save.getPiece().getData().size();
       isUploading = carried > 0;
       long uncounted = Math.min(carried, uploadBytesLeft);
@@ -175,17 +181,13 @@ final class Saving extends Errand<Submitted> {
       if (isUploading) {
         stalls.expect();
       }
-      resetDeadline(uploadMs + (wasCopying ? PATIENCE_MS : 0));
+      resetDeadline(uploadMs + (wasCopying || wasPlacing ? PATIENCE_MS : 0));
       // A gateway that has not yet answered may be dead.
       long carryingMs =
           hasAnswered ? uplink.allowanceMs(carried) : carried / Uplink.USUAL_BYTES_PER_MS;
-      long patienceMs = (wasCopying ? 2 : 1) * PATIENCE_MS + carryingMs;
+      long patienceMs = (wasCopying || wasPlacing ? 2 : 1) * PATIENCE_MS + carryingMs;
       lateAtMs = askedMs + patienceMs;
-      ask(
-          gateway,
-          ClientRequest.newBuilder().setSave(save.setRecord(signed.record())).build(),
-          patienceMs,
-          this::read);
+      ask(gateway, ClientRequest.newBuilder().setSave(named(save)).build(), patienceMs, this::read);
     }
 
     private boolean isCurrent() {
@@ -211,7 +213,11 @@ final class Saving extends Errand<Submitted> {
 
     private void goOn(ClientReply.Missing missing) {
       long bytesLeft = upload.bytesLeft(missing);
-      if (carried > 0 && isCurrent()) {
+      boolean isHeldUp = missing.getChunkHashesCount() == 0;
+      if (missing.hasPlacedInputBytes() && isCurrent()) {
+        notePlaced(missing.getPlacedInputBytes());
+      }
+      if (carried > 0 && isCurrent() && !isHeldUp) {
         uplink.carried(carried, clock.nowMs() - askedMs);
         if (isWorthLeaving(bytesLeft)) {
           if (nextAnswers) {
@@ -222,7 +228,25 @@ final class Saving extends Errand<Submitted> {
           askNext();
         }
       }
-      send(upload.next(missing, uplink.portionBytes()));
+      ClientRequest.Save.Builder next = upload.next(missing, uplink.portionBytes());
+      if (next.hasPiece() || next.getChunksCount() + next.getInputChunksCount() > 0) {
+        send(next);
+      } else {
+        shortfall = isHeldUp ? shortfall : Upload.NOT_AT_HAND;
+        clock.after(Math.max(0, askedMs + POLL_MS - clock.nowMs()), () -> send(next));
+      }
+    }
+
+    /** The wait for keepers that are taking inputs is not counted, as that for their copying. */
+    private void notePlaced(long claimedBytes) {
+      long waitedMs = carried > 0 ? 0 : Math.max(POLL_MS, clock.nowMs() - askedMs);
+      long excusedMs = Math.min(copyingMsLeft, waitedMs);
+      copyingMsLeft -= excusedMs;
+      overtimeMs += excusedMs;
+      wasPlacing = copyingMsLeft > 0;
+      resetDeadline(0);
+      placing.heard(claimedBytes, waitedMs);
+      chunks.placed(placing.placedBytes());
     }
 
     /** The upload goes on meanwhile, since silent gateways would use up the time limit. */
@@ -230,7 +254,7 @@ final class Saving extends Errand<Submitted> {
       int next = rotation.roll().firstFrom(gateway + 1);
       if (!hasAskedNext && next != gateway) {
         hasAskedNext = true;
-        var save = ClientRequest.Save.newBuilder().setRecord(signed.record());
+        var save = named(ClientRequest.Save.newBuilder());
         rotation.ask(
             next,
             ClientRequest.newBuilder().setSave(save).build(),

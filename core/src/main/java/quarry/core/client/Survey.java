@@ -23,14 +23,11 @@ final class Survey {
     this.done = done;
   }
 
-  void begin(Chain signed) {
-    leastBytesLeft = signed.job().blobBytes();
+  void begin(Chain signed, ClientRequest.Save.Builder save) {
+    leastBytesLeft = signed.job().blobBytes() + signed.job().inputBytes();
     awaited = rotation.count();
     limit = rotation.clock().after(LIMIT_MS, this::end);
-    ClientRequest request =
-        ClientRequest.newBuilder()
-            .setSave(ClientRequest.Save.newBuilder().setRecord(signed.record()))
-            .build();
+    ClientRequest request = ClientRequest.newBuilder().setSave(save).build();
     for (int i = 0; i < rotation.count(); i++) {
       int gateway = i;
       rotation.ask(gateway, request, Errand.LIMIT_MS, reply -> read(gateway, reply), _ -> count());

@@ -124,7 +124,7 @@ final class Memory {
   }
 
   boolean admits(Account account) {
-    return workers.hasRoom(account.job) && !isKeptFrom(account);
+    return workers.hasRoom(account.job) && !isKeptFrom(account) && !slots.isStarved(account);
   }
 
   /** This machine could not do a task of the job, so for a while it leaves them to others. */

@@ -34,6 +34,8 @@ public final class Obstacles {
       return "lacks this job's runtime, " + account.job.runtime();
     } else if (!workers.canRun(account.job)) {
       return "has too little memory for this job";
+    } else if (slots.isStarved(account)) {
+      return "waits for the job's inputs";
     } else if (!memory.admits(account)) {
       return "has no memory free until other tasks end";
     } else if (isThrottled.test(account)) {

@@ -12,6 +12,7 @@ import quarry.core.facts.Facts;
 import quarry.core.identity.OwnerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.Workers;
 import quarry.core.payloads.Payloads;
 import quarry.model.Hash;
 import quarry.wire.Payload;
@@ -36,6 +37,7 @@ public final class Scheduler {
   private final Map<Hash, Account> accounts = new LinkedHashMap<>();
   private ToLongFunction<OwnerId> rank = _ -> 0;
   private Predicate<Account> isThrottled = _ -> false;
+  private InputFetcher inputFetcher;
   private long serial;
   private int fetching;
 
@@ -44,6 +46,7 @@ public final class Scheduler {
     this.env = env;
     this.payloads = payloads;
     this.settle = settle;
+    inputFetcher = (job, chunks, done) -> payloads.fetchFiles(job, chunks, List.of(), done);
     slots = new Slots(env.clock(), env.workers());
     memory = new Memory(env.workers(), env.clock(), slots);
     obstacles = new Obstacles(slots, memory, env.workers(), account -> isThrottled.test(account));
@@ -60,6 +63,10 @@ public final class Scheduler {
   /** A free core serves the researcher of the lowest rank. */
   public void rankBy(ToLongFunction<OwnerId> rank) {
     this.rank = rank;
+  }
+
+  public void fetchInputsBy(InputFetcher fetcher) {
+    inputFetcher = fetcher;
   }
 
   /** Holds back the ordinary turns of the accounts that pass the test. */
@@ -293,6 +300,34 @@ public final class Scheduler {
     turn.started(
         env.workers().run(job, order, report -> stepped(turn, order, timed(turn, report))),
         env.clock().nowMs());
+    if (job.inputBytes() > 0) {
+      supplyInputs(turn, order);
+    }
+  }
+
+  private void supplyInputs(Turn turn, StepOrder order) {
+    Workers.Step step = Objects.requireNonNull(turn.step);
+    StepInputs.Listener listener =
+        new StepInputs.Listener() {
+          @Override
+          public void waits(boolean waits) {
+            turn.awaitsInput = waits;
+            settle.run();
+          }
+
+          @Override
+          public long ranMs() {
+            return turn.ranMs(env.clock().nowMs());
+          }
+
+          @Override
+          public void lacks(String trouble) {
+            step.cancel();
+            stepped(turn, order, timed(turn, StepReport.newBuilder().setTrouble(trouble).build()));
+          }
+        };
+    turn.inputs = new StepInputs(env, payloads, inputFetcher, turn.account.job.id(), listener);
+    step.supplyFrom(turn.inputs);
   }
 
   /** A worker that dies reports no time, and its job must pay for the core all the same. */
@@ -327,6 +362,10 @@ public final class Scheduler {
     slots.remove(turn);
     setFetching(turn, false);
     turn.step = null;
+    if (turn.inputs != null) {
+      turn.inputs.close();
+      turn.inputs = null;
+    }
     if (turn.hold != null) {
       turn.hold.release();
       turn.hold = null;

@@ -75,7 +75,7 @@ public final class Slots {
       boolean beside = step.express && 1000 * step.ranMs(clock.nowMs()) <= Timings.EXPRESS_MICROS;
       free -= beside || rests(step) || step.spare ? 0 : 1;
     }
-    return Math.max(0, free);
+    return awaitingInput(_ -> true) >= MAX_STEPS_PER_SLOT * count ? 0 : Math.max(0, free);
   }
 
   /** Whose step each busy slot runs. */
@@ -185,6 +185,19 @@ public final class Slots {
         && steps.stream().anyMatch(step -> step.account == account);
   }
 
+  /** Whether so many of the job's steps wait for inputs that more would only share their link. */
+  boolean isStarved(Account account) {
+    return account.job.inputBytes() > 0 && awaitingInput(account::equals) > count;
+  }
+
+  private int awaitingInput(Predicate<Account> whose) {
+    int waiting = 0;
+    for (Turn step : steps) {
+      waiting += step.awaitsInput && whose.test(step.account) ? 1 : 0;
+    }
+    return waiting;
+  }
+
   /** How many of its steps hold a part of the heap that counts. */
   long takingRoom() {
     return steps.stream().filter(step -> workers.takesRoom(step.account.job)).count();
@@ -277,7 +290,7 @@ public final class Slots {
   }
 
   private boolean rests(Turn step) {
-    return step.resting && !isShortOfMemory;
+    return step.awaitsInput || (step.resting && !isShortOfMemory);
   }
 
   private void leaveExpress(Turn step) {

@@ -79,6 +79,12 @@ public final class Turn {
   /** Nobody waits for it now, so it is paused and needs no slot. */
   boolean resting;
 
+  /** Present while a step of a job with inputs runs. */
+  @Nullable StepInputs inputs;
+
+  /** It waits for a chunk of its job's inputs, so it is paused and needs no slot. */
+  boolean awaitsInput;
+
   /** It needs no slot, and runs only while one is left over. */
   boolean spare;
 
@@ -116,7 +122,7 @@ public final class Turn {
 
   /** Whether it has begun, and another step has its core. */
   public boolean isDisplaced() {
-    return paused && !resting;
+    return paused && !resting && !awaitsInput;
   }
 
   /** For how long it has had a core. */

@@ -12,6 +12,7 @@ import quarry.core.identity.Trust;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Malformed;
+import quarry.model.inputs.InputIndex;
 import quarry.wire.Blob;
 import quarry.wire.Submission;
 import quarry.wire.Task;
@@ -47,6 +48,9 @@ public record Job(Hash id, OwnerId owner, Submission submission, Hash scope) {
     }
     scope.add(body.getCollusion()).add(body.getCode());
     body.getInputsList().forEach(scope::add);
+    if (body.hasInputTree()) {
+      scope.add(body.getInputTree());
+    }
     return scope.hash();
   }
 
@@ -66,6 +70,9 @@ public record Job(Hash id, OwnerId owner, Submission submission, Hash scope) {
     Submission.Body body = submission.getBody();
     Additions.SUBMISSION.check(body.getAdditions());
     Runtimes.check(body);
+    if (body.hasInputTree()) {
+      InputIndex.check(body.getInputTree());
+    }
     checkCollusion(body.getCollusion());
     Hash id = idOf(body);
     Identity signer = signatures.signer(id, submission.getSignature());
@@ -143,7 +150,12 @@ public record Job(Hash id, OwnerId owner, Submission submission, Hash scope) {
     return body().getCollusion();
   }
 
-  /** The code, then the inputs. */
+  /** Of its inputs, with their index. Steps fetch what they read of them. */
+  public long inputBytes() {
+    return body().getInputTree().getBytes();
+  }
+
+  /** The code, then any inputs of an earlier release's job. */
   public List<Blob> blobs() {
     List<Blob> blobs = new ArrayList<>(body().getInputsList());
     blobs.addFirst(body().getCode());

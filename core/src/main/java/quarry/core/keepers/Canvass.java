@@ -60,6 +60,7 @@ final class Canvass {
             .setCall(number)
             .setPlace(request.getPlace())
             .setBlobBytes(request.getBlobBytes())
+            .setInputShareBytes(Stripes.shareBytes(shape, request.getInputBytes()))
             .setOwnerKey(researcher.bytes())
             .build();
     closest = context.closest(request.getPlace(), shape.size() + SPARES);

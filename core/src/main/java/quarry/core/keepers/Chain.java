@@ -308,7 +308,7 @@ public final class Chain {
     return switch (state()) {
       case RUNNING, FAILED -> true;
       // Cancelling a large job must give its room back.
-      case CANCELLED -> job.blobBytes() <= MAX_CANCELLED_BLOB_BYTES;
+      case CANCELLED -> job.blobBytes() + job.inputBytes() <= MAX_CANCELLED_BLOB_BYTES;
       default -> false;
     };
   }

@@ -2,6 +2,7 @@ package quarry.core.keepers;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -61,6 +62,7 @@ final class Custody implements Tenure.Holder {
   private final Context context;
   private final Store store;
   private final Vault vault;
+  private final InputShares inputs;
   private final Patrol patrol;
   private final Undecided undecided;
   private final Runs runs;
@@ -89,6 +91,7 @@ final class Custody implements Tenure.Holder {
       Context context,
       Store store,
       Vault vault,
+      InputShares inputs,
       Undecided undecided,
       Tokens tokens,
       Door door,
@@ -96,6 +99,7 @@ final class Custody implements Tenure.Holder {
     this.context = context;
     this.store = store;
     this.vault = vault;
+    this.inputs = inputs;
     this.tokens = tokens;
     this.door = door;
     this.changed = changed;
@@ -109,6 +113,7 @@ final class Custody implements Tenure.Holder {
     store.load();
     vault.start();
     undecided.start();
+    inputs.start(this::needsBlobs);
     patrol.start();
     watchDisk();
     context.blobs().keepOnly(this::needsBlobs);
@@ -221,7 +226,7 @@ final class Custody implements Tenure.Holder {
     if (!entry.durable) {
       return entry.failed ? Holding.NONE : Holding.SAVING;
     }
-    if (entry.keepsBlobs && !context.blobs().isKept(entry.id)) {
+    if (entry.keepsBlobs && lacksFiles(entry)) {
       return entry.failed ? Holding.NO_BLOBS : Holding.SAVING;
     }
     return Holding.WHOLE;
@@ -243,22 +248,23 @@ final class Custody implements Tenure.Holder {
     }
     Chain chain = chainOf(entry);
     entry.fetchingBlobs = true;
-    context
-        .blobs()
-        .fetch(
-            chain.job(),
-            Blobs.Use.KEEPING,
-            sources(entry, chain, source),
-            result -> {
-              entry.fetchingBlobs = false;
-              if (result != Blobs.Result.STORED) {
-                entry.failed = true;
-              } else if (store.isLatest(entry) && entry.durable) {
-                mended(entry);
-                changed.accept(entry.id);
-              }
-              releaseBlobs(chain.job());
-            });
+    List<PeerId> sources = sources(entry, chain, source);
+    Consumer<Blobs.Result> done =
+        result -> {
+          entry.fetchingBlobs = false;
+          if (result != Blobs.Result.STORED) {
+            entry.failed = true;
+          } else if (store.isLatest(entry) && entry.durable) {
+            mended(entry);
+            changed.accept(entry.id);
+          }
+          releaseBlobs(chain.job());
+        };
+    fetchCode(chain, sources, done, () -> inputs.keepEnded(chain, sources, done));
+  }
+
+  private boolean lacksFiles(Entry ended) {
+    return !context.blobs().isKept(ended.id) || inputs.lacksEnded(ended.id);
   }
 
   /** Writes an entry that is not on disk yet, and takes its seat if it has one. */
@@ -275,6 +281,7 @@ final class Custody implements Tenure.Holder {
     }
     fetch(
         chain,
+        inputs.ownSeat(chain),
         source,
         result -> {
           if (result == Blobs.Result.STORED && store.isLatest(entry)) {
@@ -353,6 +360,7 @@ final class Custody implements Tenure.Holder {
     store.remove(entry.id, reached);
     vault.tidy(entry.id);
     context.blobs().keepOnly(this::needsBlobs);
+    inputs.tidy(entry.id);
   }
 
   /** Gives up a job that too few of its first keepers hold, now that no more can save it. */
@@ -465,7 +473,7 @@ final class Custody implements Tenure.Holder {
       if (entry.hasEnded()) {
         undecided.forget(entry.id);
       }
-      if (entry.hasEnded() && entry.keepsBlobs && !context.blobs().isKept(entry.id)) {
+      if (entry.hasEnded() && entry.keepsBlobs && lacksFiles(entry)) {
         fetchBlobs(entry, source);
       }
       mended(entry);
@@ -547,17 +555,45 @@ final class Custody implements Tenure.Holder {
     }
   }
 
-  void fetch(Chain chain, PeerId source, Consumer<Blobs.Result> done) {
+  /** Gets the code, and the shares of the inputs that go with those seats. */
+  void fetch(Chain chain, BitSet seats, PeerId source, Consumer<Blobs.Result> done) {
     List<PeerId> sources = new ArrayList<>(chain.committee().peers());
     sources.remove(source);
     sources.addFirst(source);
     sources.remove(context.self());
-    context.blobs().fetch(chain.job(), Blobs.Use.KEEPING, sources, done);
+    fetchCode(chain, sources, done, () -> inputs.keep(chain, seats, source, done));
+  }
+
+  private void fetchCode(
+      Chain chain, List<PeerId> sources, Consumer<Blobs.Result> failed, Runnable then) {
+    context
+        .blobs()
+        .fetch(
+            chain.job(),
+            Blobs.Use.KEEPING,
+            sources,
+            result -> {
+              if (result == Blobs.Result.STORED) {
+                then.run();
+              } else {
+                failed.accept(result);
+              }
+            });
+  }
+
+  /** Whether this peer may yet be asked to save the job as one of its first keepers. */
+  boolean awaitsFirstSave(Chain chain) {
+    Entry entry = store.find(chain.id());
+    return chain.rank() == 1
+        && (entry == null || entry.rank == 1)
+        && !hasDropped(chain.id(), 1)
+        && maySaveAnew(chain);
   }
 
   void releaseBlobs(Job job) {
     if (!needsBlobs(job.id())) {
       context.blobs().release(job, Blobs.Use.KEEPING);
+      inputs.tidy(job.id());
     }
   }
 

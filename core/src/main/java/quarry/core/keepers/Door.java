@@ -27,6 +27,7 @@ final class Door {
   private final Context context;
   private final Store store;
   private final Vault vault;
+  private final InputShares inputs;
   private final Tokens tokens;
   private final Limits limits;
   private final List<Consumer<Boolean>> waitingForDisk = new ArrayList<>(0);
@@ -34,7 +35,9 @@ final class Door {
   private boolean leaving;
   private long challenge;
 
-  Door(Context context, Store store, Vault vault, Tokens tokens, Limits limits) {
+  Door(
+      Context context, Store store, Vault vault, InputShares inputs, Tokens tokens, Limits limits) {
+    this.inputs = inputs;
     this.context = context;
     this.store = store;
     this.vault = vault;
@@ -82,6 +85,9 @@ final class Door {
     Busy overload = overload(OwnerId.from(probe.getOwnerKey()), 1);
     if (overload == null && vault.keepsOut(probe.getBlobBytes())) {
       overload = busy(Busy.Cause.DISK_FULL, "results leave the keepers no room for the job's data");
+    }
+    if (overload == null) {
+      overload = inputs.hindrance(OwnerId.from(probe.getOwnerKey()), probe.getInputShareBytes());
     }
     if (overload != null) {
       context.send(from, KeepersMessage.newBuilder().setWilling(reply.setBusy(overload)));

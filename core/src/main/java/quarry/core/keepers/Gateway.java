@@ -27,6 +27,7 @@ import quarry.wire.JobRecord;
 import quarry.wire.KeepersMessage;
 import quarry.wire.ListPart;
 import quarry.wire.PeerListing;
+import quarry.wire.SegmentMessage;
 
 /** Serves clients. Any peer does, and nothing that it keeps is needed by anyone. */
 final class Gateway {
@@ -34,7 +35,7 @@ final class Gateway {
   private static final int MAX_CALLS_PER_OWNER = 1_024;
   private static final int CROWD_OF_CALLS = 64;
   private static final int MAX_CHUNKS_PER_SAVE = 512;
-  private static final String OWN_DISK_FULL = "the disk of the peer that was asked is full";
+  static final String OWN_DISK_FULL = "the disk of the peer that was asked is full";
 
   /** Member lists differ a little, so a witness nominates a few more than a canvass asks. */
   private static final int EXTRA_NOMINEES = 2;
@@ -57,6 +58,8 @@ final class Gateway {
   private final Lru<Hash, Chain> followed = new Lru<>(64);
 
   private final Pieces pieces = new Pieces();
+  private final InputUploads inputs;
+  final KeeperSearch inputFetcher;
   private int calls;
 
   Gateway(
@@ -74,6 +77,8 @@ final class Gateway {
     this.courier = courier;
     this.bailiff = bailiff;
     this.returnedEnds = returnedEnds;
+    inputFetcher = new KeeperSearch(context, this);
+    inputs = new InputUploads(context, pieces, inputFetcher);
   }
 
   void serve(Identity client, ClientRequest request, Consumer<ClientReply> reply) {
@@ -100,6 +105,7 @@ final class Gateway {
         case LIST_JOBS -> listJobs(owner, request.getListJobs(), call);
         case LIST_PEERS -> listPeers(client, request.getListPeers(), call);
         case GET_PART -> courier.serve(request.getGetPart(), call);
+        case GET_INPUT -> inputs.serve(request.getGetInput(), call);
         case GET_CHUNK -> getChunk(request.getGetChunk(), call);
         case GET_ARREARS -> bailiff.serve(request.getGetArrears(), call);
         case LIST_RIVALS -> listRivals(call);
@@ -137,6 +143,10 @@ final class Gateway {
     if (list != null) {
       list.receive(from, tell);
     }
+  }
+
+  void receive(PeerId from, SegmentMessage message) {
+    inputs.receive(from, message);
   }
 
   void listed(PeerId holder, Hash id) {
@@ -220,21 +230,49 @@ final class Gateway {
   private void save(Identity client, ClientRequest.Save request, Call call) {
     Chain chain = Chain.verify(request.getRecord(), context.signatures());
     Malformed.unless(chain.job().owner().equals(client.owner()), "only its owner can submit a job");
-    Malformed.unless(request.getChunksCount() <= MAX_CHUNKS_PER_SAVE, "too many chunks at once");
-    store(
-        chain,
-        request.hasPiece() ? pieces.add(chain.id(), request.getPiece()) : request.getChunksList(),
-        call);
+    Malformed.unless(
+        request.getChunksCount() + request.getInputChunksCount() <= MAX_CHUNKS_PER_SAVE,
+        "too many chunks at once");
+    ClientRequest.Save.Builder whole = request.toBuilder();
+    if (request.hasPiece()) {
+      ByteString hash = request.getPiece().getChunkHash();
+      for (ByteString chunk : pieces.add(chain.id(), request.getPiece())) {
+        if (chain.job().inputBytes() == 0 || !context.blobs().missing(chain.job()).isEmpty()) {
+          whole.addChunks(chunk);
+        } else {
+          whole.addInputChunksBuilder().setHash(hash).setData(chunk);
+        }
+      }
+    }
+    store(chain, whole.getChunksList(), call, () -> placeInputs(chain, whole.build(), call));
   }
 
-  /** Stores the chunks in turn, and then asks for the rest or goes to the keepers. */
-  private void store(Chain chain, List<ByteString> chunks, Call call) {
+  private void placeInputs(Chain chain, ClientRequest.Save request, Call call) {
+    Entry entry = store.find(chain.id());
+    if (chain.job().inputBytes() == 0 || chain.rank() > 1 || (entry != null && entry.rank > 1)) {
+      askKeepers(chain, call);
+    } else {
+      inputs.save(
+          chain,
+          request.getInputChunksList(),
+          request.getRelatedJobsList(),
+          call,
+          () -> askKeepers(chain, call));
+    }
+  }
+
+  private void askKeepers(Chain chain, Call call) {
+    pieces.forget(chain.id());
+    SaveInquiry saving = new SaveInquiry(context, call, chain);
+    register(saving);
+    saving.begin();
+  }
+
+  /** Stores chunks of the code, and then asks for the rest or goes on. */
+  private void store(Chain chain, List<ByteString> chunks, Call call, Runnable stored) {
     List<Hash> missing = context.blobs().missing(chain.job());
     if (missing.isEmpty()) {
-      pieces.forget(chain.id());
-      SaveInquiry inquiry = new SaveInquiry(context, call, chain);
-      register(inquiry);
-      inquiry.begin();
+      stored.run();
     } else if (chunks.isEmpty()) {
       ClientReply.Missing.Builder reply = ClientReply.Missing.newBuilder();
       missing.forEach(hash -> reply.addChunkHashes(hash.bytes()));
@@ -252,7 +290,7 @@ final class Gateway {
                   if (result != Blobs.Result.STORED) {
                     call.busy(Busy.Cause.DISK_FULL, OWN_DISK_FULL);
                   } else if (--writing[0] == 0 && !call.isAnswered()) {
-                    store(chain, List.of(), call);
+                    store(chain, List.of(), call, stored);
                   }
                 });
       }

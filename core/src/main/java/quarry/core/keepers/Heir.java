@@ -1,5 +1,6 @@
 package quarry.core.keepers;
 
+import java.util.BitSet;
 import java.util.function.Consumer;
 import quarry.core.blobs.Blobs;
 import quarry.core.identity.PeerId;
@@ -18,11 +19,20 @@ final class Heir {
   private final Context context;
   private final Store store;
   private final Vault vault;
+  private final InputShares inputs;
   private final Tokens tokens;
   private final Door door;
   private final Custody custody;
 
-  Heir(Context context, Store store, Vault vault, Tokens tokens, Door door, Custody custody) {
+  Heir(
+      Context context,
+      Store store,
+      Vault vault,
+      InputShares inputs,
+      Tokens tokens,
+      Door door,
+      Custody custody) {
+    this.inputs = inputs;
     this.vault = vault;
     this.context = context;
     this.store = store;
@@ -41,7 +51,10 @@ final class Heir {
     if (entry == null || chain == null || chain.committee().seatOf(proposer) < 0) {
       return;
     }
-    boolean able = entry.keepsBlobs ? custody.tenure(id) != null : hasRoom(chain.job(), invite);
+    boolean able =
+        entry.keepsBlobs
+            ? custody.tenure(id) != null
+            : hasRoom(chain.job(), invite) && inputs.canInherit(chain);
     // One that is going takes no new seat, but may have to keep its own.
     if (able && !entry.accepting && (!door.isLeaving() || custody.tenure(id) != null)) {
       entry.onTrial = false;
@@ -60,7 +73,12 @@ final class Heir {
   private void begin(
       PeerId proposer, KeepersMessage.Invite invite, Entry entry, Chain chain, boolean canWrite) {
     if (canWrite && store.isLatest(entry)) {
-      custody.fetch(chain, proposer, result -> fetched(proposer, entry, chain, result));
+      BitSet seats = inputs.ownSeat(chain);
+      if (seats.isEmpty()) {
+        seats.or(BitSet.valueOf(invite.getSeats().asReadOnlyByteBuffer()));
+      }
+      custody.fetch(
+          chain, seats, proposer, result -> fetched(proposer, invite, entry, chain, result));
       watchPace(entry, chain, invite.getOnlyIfFast(), FIRST_PACE_MS);
     } else {
       entry.accepting = false;
@@ -78,7 +96,7 @@ final class Heir {
 
   /** The job is short of a keeper while this peer copies it, so it says if another should try. */
   private void watchPace(Entry entry, Chain chain, boolean onlyIfFast, long forMs) {
-    long before = context.blobs().missingBytes(entry.id);
+    long before = missingBytes(chain);
     long dueBytes = forMs * SLOW_BYTES_PER_MS;
     if (before <= 2 * dueBytes) {
       return;
@@ -88,7 +106,7 @@ final class Heir {
           if (!entry.accepting || !store.isLatest(entry)) {
             return;
           }
-          boolean isSlow = before - context.blobs().missingBytes(entry.id) < dueBytes;
+          boolean isSlow = before - missingBytes(chain) < dueBytes;
           if (isSlow) {
             regret(chain, true);
           }
@@ -102,12 +120,21 @@ final class Heir {
     context.env().clock().after(forMs, check);
   }
 
-  private void fetched(PeerId proposer, Entry entry, Chain chain, Blobs.Result result) {
+  private long missingBytes(Chain chain) {
+    return context.blobs().missingBytes(chain.id()) + inputs.missingBytes(chain);
+  }
+
+  private void fetched(
+      PeerId proposer,
+      KeepersMessage.Invite invite,
+      Entry entry,
+      Chain chain,
+      Blobs.Result result) {
     if (result == Blobs.Result.DISK_FULL) {
       decline(chain);
     }
     if (result != Blobs.Result.STORED || !store.isLatest(entry)) {
-      stored(proposer, entry, chain, false);
+      stored(proposer, invite, entry, chain, false);
       return;
     }
     // One token for all who ask, as any of their proposals may win.
@@ -117,7 +144,7 @@ final class Heir {
           if (!written) {
             decline(chain);
           }
-          stored(proposer, entry, chain, written);
+          stored(proposer, invite, entry, chain, written);
         };
     if (entry.durable) {
       store.writeNote(entry, done);
@@ -144,7 +171,8 @@ final class Heir {
     }
   }
 
-  private void stored(PeerId proposer, Entry entry, Chain chain, boolean written) {
+  private void stored(
+      PeerId proposer, KeepersMessage.Invite invite, Entry entry, Chain chain, boolean written) {
     entry.accepting = false;
     custody.releaseBlobs(chain.job());
     if (!written || !store.isLatest(entry)) {
@@ -157,6 +185,7 @@ final class Heir {
             .setJobId(entry.id.bytes())
             .setEpoch(epoch)
             .setToken(entry.nextToken)
+            .setSeats(invite.getSeats())
             .setReceipt(context.sign(digest));
     context.send(proposer, KeepersMessage.newBuilder().setAcceptance(acceptance));
   }

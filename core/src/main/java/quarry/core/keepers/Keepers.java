@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.BlobStore;
+import quarry.core.cores.InputFetcher;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
@@ -21,6 +22,7 @@ import quarry.wire.ClientRequest;
 import quarry.wire.JobRecord;
 import quarry.wire.KeepersMessage;
 import quarry.wire.Motion;
+import quarry.wire.SegmentMessage;
 import quarry.wire.Stand;
 
 /** Saves jobs, decides their ends, keeps the results, and serves clients. */
@@ -46,6 +48,7 @@ public final class Keepers {
   private final Store store;
   private final Index index;
   private final Vault vault;
+  private final InputShares inputs;
   private final Door door;
   private final Custody custody;
   private final Heir heir;
@@ -78,10 +81,11 @@ public final class Keepers {
     store = new Store(context, tokens);
     index = new Index(context);
     vault = new Vault(context, store);
-    door = new Door(context, store, vault, tokens, limits);
+    inputs = new InputShares(context, store, vault);
+    door = new Door(context, store, vault, inputs, tokens, limits);
     Undecided undecided = new Undecided(context, store, vault);
-    custody = new Custody(context, store, vault, undecided, tokens, door, this::changed);
-    heir = new Heir(context, store, vault, tokens, door, custody);
+    custody = new Custody(context, store, vault, inputs, undecided, tokens, door, this::changed);
+    heir = new Heir(context, store, vault, inputs, tokens, door, custody);
     desk = new Desk(context, store, undecided, custody);
     courier = new Courier(context, vault);
     exchange = new Exchange(context, store, index, door, custody, this::listed, this::declined);
@@ -98,10 +102,19 @@ public final class Keepers {
             new ReturnedEnds(context, store, vault, custody));
   }
 
+  public InputFetcher inputFetcher() {
+    return gateway.inputFetcher;
+  }
+
   public void start() {
     custody.start();
     repair.start();
     context.env().clock().after(JOINING_MS, this::greet);
+  }
+
+  /** How much this machine may still send and receive today. */
+  public void setSpareTrafficBytes(long bytes) {
+    inputs.setSpareTrafficBytes(bytes);
   }
 
   public void receive(Identity from, KeepersMessage message) {
@@ -115,6 +128,8 @@ public final class Keepers {
       case LIST_TELL -> gateway.receive(peer, message.getListTell());
       case ARREARS_ASK -> bailiff.receive(peer, message.getArrearsAsk());
       case ARREARS_TELL -> bailiff.receive(peer, message.getArrearsTell());
+      case SEGMENT -> receive(peer, message.getSegment());
+      case RANGE -> gateway.inputFetcher.ranges.receive(from, message.getRange());
       case STAND -> receive(from, message.getStand());
       case PROPOSAL -> {
         Tenure tenure = tenure(message.getProposal().getJobId(), message.getProposal().getEpoch());
@@ -253,6 +268,15 @@ public final class Keepers {
         KeepersMessage.newBuilder()
             .setListTell(
                 index.list(OwnerId.from(ask.getOwnerKey()), ask.getPart()).setCall(ask.getCall())));
+  }
+
+  private void receive(PeerId from, SegmentMessage message) {
+    switch (message.getKindCase()) {
+      case ASK -> inputs.answerAsk(from, message);
+      case OFFER -> inputs.takeOffer(from, message, custody::awaitsFirstSave);
+      case HAVE, ANSWER -> gateway.receive(from, message);
+      case KIND_NOT_SET -> context.env().monitor().count("keepers_messages_unknown", 1);
+    }
   }
 
   private void receive(Identity from, Stand stand) {

@@ -171,7 +171,11 @@ final class Store {
 
   /** Takes the chain as the job's latest, in memory. {@link #write} makes that durable. */
   Entry put(Chain chain, long sinceMs, boolean keepsBlobs) {
-    long blobBytes = keepsBlobs ? chain.job().blobBytes() : 0;
+    long blobBytes =
+        keepsBlobs
+            ? chain.job().blobBytes()
+                + Math.min(chain.job().inputBytes(), InputShares.MAX_ENDED_BYTES)
+            : 0;
     RecordNote note =
         RecordNote.newBuilder()
             .setListing(chain.listing())

@@ -1,5 +1,6 @@
 package quarry.core.keepers;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -70,7 +71,8 @@ final class Succession {
     this.committee = chain.committee();
     this.self = self;
     this.attendance = attendance;
-    long bytes = chain.job().blobBytes();
+    long bytes =
+        chain.job().blobBytes() + Stripes.shareBytes(committee.shape(), chain.job().inputBytes());
     ticksPerSkip = LEAST_TICKS_PER_SKIP + bytes / COPIED_BYTES_PER_TICK;
   }
 
@@ -283,6 +285,7 @@ final class Succession {
           invite
               .setRecord(chain.record())
               .setValueBytes(attendance.neededBytes())
+              .setSeats(seatsToShare(lost))
               .setOnlyIfFast(reserves.contains(guest))
               .setIsNew(lost.stream().allMatch(turnedAway));
         }
@@ -296,6 +299,9 @@ final class Succession {
 
   /** With {@code whole}, only a successor in which every keeper has given its receipt. */
   private @Nullable Proposal propose(BitSet lost, boolean whole) {
+    accepted
+        .entrySet()
+        .removeIf(it -> committee.seatOf(it.getKey()) < 0 && lacksShares(it.getValue(), lost));
     List<Member> heirs = new ArrayList<>(candidates(lost, reach(lost)));
     boolean awaited = heirs.removeIf(heir -> !accepted.containsKey(heir.peer()));
     boolean lean = !whole && doesWithoutTheAbsent(!heirs.isEmpty());
@@ -365,6 +371,18 @@ final class Succession {
         .setMotion(Motion.newBuilder().setSuccessor(seating))
         .addAllReceipts(receipts)
         .build();
+  }
+
+  /** An heir may get any of the lost seats, so it copies the inputs of them all. */
+  private ByteString seatsToShare(BitSet lost) {
+    return chain.job().inputBytes() == 0
+        ? ByteString.EMPTY
+        : ByteString.copyFrom(lost.toByteArray());
+  }
+
+  private boolean lacksShares(KeepersMessage.Acceptance heirs, BitSet lost) {
+    BitSet copied = BitSet.valueOf(heirs.getSeats().asReadOnlyByteBuffer());
+    return chain.job().inputBytes() > 0 && !lost.stream().allMatch(copied::get);
   }
 
   private static int voters(Seating.Builder seating) {

@@ -16,6 +16,7 @@ import quarry.core.job.Runtimes;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Malformed;
+import quarry.model.inputs.InputIndex;
 import quarry.wire.Decision;
 import quarry.wire.KeepersMessage;
 import quarry.wire.Motion;
@@ -271,7 +272,9 @@ final class Tenure {
 
   /** Whether no quorum has come in time, so that this keeper has nothing to forget. */
   boolean hasWaitedInVain() {
-    long copyingTicks = chain.job().blobBytes() / (SENT_BYTES_PER_TICK / 4);
+    long copyingTicks =
+        (chain.job().blobBytes() + Math.min(chain.job().inputBytes(), InputIndex.SEGMENT_BYTES))
+            / (SENT_BYTES_PER_TICK / 4);
     return !started && ticks > EAGER_TICKS + copyingTicks && !agreement.hasSeenQuorum();
   }
 

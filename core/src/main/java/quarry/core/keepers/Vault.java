@@ -112,6 +112,11 @@ final class Vault {
     return roomBytes() - bytes + keptBytes(job.id()) - incomingBytes(job, _ -> true);
   }
 
+  /** Of all the values that it keeps. */
+  long bytes() {
+    return bytes;
+  }
+
   /** Whether it keeps any part of a value of the job. */
   boolean keeps(Hash id) {
     return kept.containsKey(id);

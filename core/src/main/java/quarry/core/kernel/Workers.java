@@ -1,8 +1,11 @@
 package quarry.core.kernel;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
 import quarry.core.job.Job;
+import quarry.wire.InputRange;
+import quarry.wire.Payload;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 
@@ -46,10 +49,9 @@ public interface Workers {
   }
 
   /**
-   * Starts a step at once, beside any that are running: the caller counts the slots. The job's
-   * blobs and the task's payloads are on the disk. The callback runs once, later, on the peer's
-   * thread, unless the step is cancelled. The payloads that its report names are on the disk by
-   * then.
+   * Starts a step at once, beside any that are running: the caller counts the slots. The job's code
+   * and the task's payloads are on the disk. The callback runs once, later, on the peer's thread,
+   * unless the step is cancelled. The payloads that its report names are on the disk by then.
    *
    * <p>A report's begun task is kept running if the callback orders it, not as a check, before it
    * returns. Otherwise it is cancelled.
@@ -58,6 +60,21 @@ public interface Workers {
 
   /** This peer has nothing more to do for the job, for now. */
   void forget(Job job);
+
+  /** Brings payloads of a job's inputs to the disk, for one step. */
+  interface InputSupply {
+    InputSupply NONE = (_, _) -> {};
+
+    /**
+     * The step cannot go on without it. A range with no size stands for its whole chunk. The
+     * callback gets the range's bytes, or none once the chunk is on the disk. Failing both, the
+     * step is cancelled.
+     */
+    void await(InputRange range, Consumer<ByteString> arrived);
+
+    /** The step will soon read these. */
+    default void prefetch(List<Payload> chunks) {}
+  }
 
   /** A running step. */
   interface Step {
@@ -69,6 +86,9 @@ public interface Workers {
 
     /** The step is eager from now on. */
     void hurry();
+
+    /** Call it in the event that starts the step, if its job has inputs. */
+    default void supplyFrom(InputSupply supply) {}
 
     /** Frees its core for good. */
     void cancel();

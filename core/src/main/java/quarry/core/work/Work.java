@@ -14,6 +14,7 @@ import quarry.core.checks.Checker;
 import quarry.core.checks.Screening;
 import quarry.core.checks.Scrutiny;
 import quarry.core.checks.Witness;
+import quarry.core.cores.InputFetcher;
 import quarry.core.cores.Library;
 import quarry.core.cores.Obstacles;
 import quarry.core.cores.Scheduler;
@@ -171,6 +172,10 @@ public final class Work {
 
   public Obstacles obstacles() {
     return scheduler.obstacles();
+  }
+
+  public void fetchInputsBy(InputFetcher fetcher) {
+    scheduler.fetchInputsBy(fetcher);
   }
 
   public void receive(Identity from, WorkMessage message) {

@@ -70,6 +70,11 @@ final class Misbehaviour implements Misconduct.Runner {
     }
 
     @Override
+    public void supplyFrom(Workers.InputSupply supply) {
+      requireNonNull(stage).supplyFrom(supply);
+    }
+
+    @Override
     public void hurry() {
       requireNonNull(stage).hurry();
     }

@@ -187,6 +187,11 @@ final class Recorder {
     }
 
     @Override
+    public void supplyFrom(Workers.InputSupply supply) {
+      step.supplyFrom(supply);
+    }
+
+    @Override
     public void hurry() {
       step.hurry();
     }

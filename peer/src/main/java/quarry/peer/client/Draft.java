@@ -7,13 +7,19 @@ import java.util.List;
 import java.util.Map;
 import quarry.core.blobs.Chunks;
 import quarry.model.Hash;
+import quarry.model.inputs.InputData;
 import quarry.runtime.job.JobPackage;
 import quarry.wire.Blob;
 import quarry.wire.Submission;
 
-/** A job that is ready to be signed and sent: its description, and its code and inputs by hash. */
-public record Draft(Submission.Body body, Map<Hash, ByteString> chunks) {
+/** A job that is ready to be signed and sent: its description, its code by hash, and its inputs. */
+public record Draft(Submission.Body body, Map<Hash, ByteString> chunks, InputData inputs) {
   public static final int DEFAULT_COLLUSION = 1;
+
+  /** For a job with no inputs. */
+  public Draft(Submission.Body body, Map<Hash, ByteString> chunks) {
+    this(body, chunks, InputData.NONE);
+  }
 
   /** The name may be empty. */
   public static Draft of(JobPackage job, String name, int collusion) {
@@ -27,8 +33,10 @@ public record Draft(Submission.Body body, Map<Hash, ByteString> chunks) {
             .setCollusion(collusion)
             .setTitle(job.title())
             .setWorkTotal(job.workTotal());
-    job.inputs().forEach((file, bytes) -> body.addInputs(split(file, bytes, chunks)));
-    return new Draft(body.build(), chunks);
+    if (job.inputs().tree().hasRoot()) {
+      body.setInputTree(job.inputs().tree());
+    }
+    return new Draft(body.build(), chunks, job.inputs());
   }
 
   /** The body of the draft from which this one was signed, but for its lineage. */
@@ -43,16 +51,16 @@ public record Draft(Submission.Body body, Map<Hash, ByteString> chunks) {
 
   /** Among one researcher's jobs, the higher goes first. The default is 0. */
   public Draft withPriority(int priority) {
-    return new Draft(body.toBuilder().setPriority(priority).build(), chunks);
+    return new Draft(body.toBuilder().setPriority(priority).build(), chunks, inputs);
   }
 
   /** Has the job go only to peers that can give one task this much heap. */
   public Draft withMemoryMib(int mebibytes) {
-    return new Draft(body.toBuilder().setMemoryMib(mebibytes).build(), chunks);
+    return new Draft(body.toBuilder().setMemoryMib(mebibytes).build(), chunks, inputs);
   }
 
   public Draft withName(String name) {
-    return new Draft(body.toBuilder().setName(name).build(), chunks);
+    return new Draft(body.toBuilder().setName(name).build(), chunks, inputs);
   }
 
   private static Blob split(String name, byte[] bytes, Map<Hash, ByteString> chunks) {

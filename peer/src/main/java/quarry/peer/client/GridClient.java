@@ -1,9 +1,8 @@
 package quarry.peer.client;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.core.client.Answer;
 import quarry.core.client.Client;
+import quarry.core.client.JobData;
 import quarry.core.client.JobStatus;
 import quarry.core.client.Memory;
 import quarry.core.client.NotFinal;
@@ -29,6 +29,11 @@ import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.keepers.Chain;
 import quarry.model.Hash;
+import quarry.model.Malformed;
+import quarry.model.PayloadReader;
+import quarry.model.Rope;
+import quarry.model.inputs.InputData;
+import quarry.model.inputs.InputPacker;
 import quarry.peer.Daemon;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Profile;
@@ -55,6 +60,7 @@ public final class GridClient implements AutoCloseable {
   private final Transport connections;
   private final Client client;
   private final OwnerId self;
+  private final RecentInputs recentInputs;
 
   /**
    * Uses the gateways in order, moving on from any that fail. It learns other peers from them, uses
@@ -78,6 +84,7 @@ public final class GridClient implements AutoCloseable {
 
   private GridClient(Profile profile, Function<Executor, Transport> transport, boolean remembers) {
     self = profile.identity().owner();
+    recentInputs = new RecentInputs(profile.folder());
     connections = transport.apply(loop);
     Memory memory = remembers ? new FolderMemory(profile.folder(), loop) : Memory.NONE;
     client =
@@ -104,10 +111,17 @@ public final class GridClient implements AutoCloseable {
    *     nothing was saved
    */
   public Hash submit(Draft draft, Consumer<Ticket> signed) throws IOException {
+    return submit(draft, signed, InputPacker.Progress.NONE);
+  }
+
+  /** The same, and tells how much of the inputs the keepers have. */
+  public Hash submit(Draft draft, Consumer<Ticket> signed, InputPacker.Progress progress)
+      throws IOException {
     long beganMs = loop.nowMs();
     Ticket ticket = sign(draft);
     signed.accept(ticket);
-    return saved(done -> client.send(ticket.record(), source(draft.chunks()), beganMs, done));
+    JobData data = dataOf(ticket, progress);
+    return saved(done -> client.send(ticket.record(), data, beganMs, done));
   }
 
   /** Signs a new job and sends it to nobody, for a caller that first stores the ticket. */
@@ -115,14 +129,20 @@ public final class GridClient implements AutoCloseable {
     Object outcome =
         loop.<Object>await(done -> client.sign(draft.body(), done::accept, done::accept));
     if (outcome instanceof JobRecord record) {
-      return new Ticket(record, draft.chunks());
+      return new Ticket(record, draft.chunks(), draft.inputs());
     }
     throw failure((Submitted) outcome);
   }
 
   /** Sends a signed job, for the first time or again. It stays one job. */
   public Hash retry(Ticket ticket) throws IOException {
-    return saved(done -> client.retry(ticket.record(), source(ticket.chunks()), done));
+    return retry(ticket, InputPacker.Progress.NONE);
+  }
+
+  /** The same, and tells how much of the inputs the keepers have. It sends only what they lack. */
+  public Hash retry(Ticket ticket, InputPacker.Progress progress) throws IOException {
+    JobData data = dataOf(ticket, progress);
+    return saved(done -> client.retry(ticket.record(), data, done));
   }
 
   /** As {@link #retry(Ticket)} with the ticket gone: it is made again from what the grid holds. */
@@ -140,7 +160,11 @@ public final class GridClient implements AutoCloseable {
     Deadline deadline = forFinding.later(extraMs);
     Map<Hash, ByteString> chunks =
         chunks(chain.job(), fetch -> deadline.limit(new Answer.Unknown<>(late), fetch));
-    Consumer<Consumer<Submitted>> send = done -> client.retry(chain.record(), source(chunks), done);
+    JobData data =
+        dataOf(
+            new Ticket(chain.record(), chunks, inputsToSend(chain.job())),
+            InputPacker.Progress.NONE);
+    Consumer<Consumer<Submitted>> send = done -> client.retry(chain.record(), data, done);
     // The upload of a large job has a limit of its own, which follows the link's speed.
     return saved(extraMs > 0 ? send : deadline.limit(new Submitted.Unknown(id, late), send));
   }
@@ -155,12 +179,45 @@ public final class GridClient implements AutoCloseable {
     Submission.Body body = Resumption.of(status, self);
     if (same != null) {
       Resumption.requireSame(body, same.body());
-      return new Draft(body, same.chunks());
+      return new Draft(body, same.chunks(), same.inputs());
     }
-    return new Draft(body, files(status.chain()));
+    return new Draft(body, files(status.chain()), inputsToSend(status.chain().job()));
   }
 
-  /** The chunks of a job's code and inputs, from its keepers. */
+  /** Makes a finished job's value an input of a new one. Its large parts stay on the grid. */
+  public void addResult(InputPacker inputs, String name, Hash id) throws IOException {
+    Chain chain = status(id).chain();
+    Resumption.require(
+        chain.state() == JobListing.State.DONE,
+        "only a job that is done has a result, and " + id + " is not");
+    ByteString value = chain.record().getEnd().getMotion().getOutcome().getOutcome().getValue();
+    ValueDownload.Source parts =
+        (part, index, patienceMs) -> answer(done -> client.part(id, part, index, patienceMs, done));
+    try {
+      inputs.addResult(name, id, Rope.parse(value, readerOf(parts)));
+    } catch (Malformed pastLimit) {
+      throw new GridException.Refused(String.valueOf(pastLimit.getMessage()));
+    }
+  }
+
+  /** The inputs of a job that runs or has failed. Each part is fetched when it is read. */
+  public InputData inputs(Job job) {
+    ValueDownload.Source parts =
+        (part, index, patienceMs) ->
+            answer(done -> client.inputPart(job.id(), part, index, patienceMs, done));
+    return InputData.remote(job.body().getInputTree(), readerOf(parts));
+  }
+
+  /** As much of them as it takes to submit them again. */
+  public InputData inputsToSend(Job job) throws IOException {
+    try {
+      return job.inputBytes() == 0 ? InputData.NONE : inputs(job).withIndexAtHand();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /** The chunks of a job's code, from its keepers. */
   public Map<Hash, ByteString> files(Chain chain) throws IOException {
     Resumption.require(
         chain.keepsBlobs(),
@@ -271,7 +328,7 @@ public final class GridClient implements AutoCloseable {
     return answer(done -> client.arrears(peer, done));
   }
 
-  /** The code or an input of a job that runs or has failed. */
+  /** The code of a job that runs or has failed. */
   public byte[] download(Job job, Blob blob) throws IOException {
     List<ByteString> chunks = new ArrayList<>();
     for (ByteString hash : blob.getChunkHashesList()) {
@@ -297,8 +354,23 @@ public final class GridClient implements AutoCloseable {
     return chunks;
   }
 
-  private static Function<Hash, ByteString> source(Map<Hash, ByteString> chunks) {
-    return hash -> requireNonNull(chunks.get(hash), "the job's data is incomplete");
+  private static PayloadReader readerOf(ValueDownload.Source parts) {
+    return payload -> {
+      List<ByteString> chunks = new ArrayList<>();
+      try {
+        ValueDownload.copy(
+            List.of(payload), parts, System::nanoTime, (_, chunk) -> chunks.add(chunk));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return ByteString.copyFrom(chunks);
+    };
+  }
+
+  private JobData dataOf(Ticket ticket, InputPacker.Progress progress) {
+    List<ByteString> related = new ArrayList<>(ticket.inputs().local().getSourceJobsList());
+    related.addAll(recentInputs.before(ticket));
+    return new TicketData(ticket, related, progress);
   }
 
   private Hash saved(Consumer<Consumer<Submitted>> operation) throws IOException {

@@ -60,7 +60,7 @@ public record JobOptions(
     }
     Draft given = Draft.of(job, "", body.getCollusion());
     Resumption.requireSame(body, given.body());
-    return appliedTo(new Draft(body, given.chunks()));
+    return appliedTo(new Draft(body, given.chunks(), given.inputs()));
   }
 
   private Draft appliedTo(Draft draft) throws IOException {

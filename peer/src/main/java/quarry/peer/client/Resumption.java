@@ -36,7 +36,7 @@ final class Resumption {
         given.getCode().equals(resumed.getCode()),
         "a resumed job needs the same code; `quarry replay --with` runs a failed task with new code");
     require(
-        given.getInputsList().equals(resumed.getInputsList()),
+        given.getInputTree().equals(resumed.getInputTree()),
         "a resumed job needs the same inputs, with the same names");
     require(
         given.getRoot().equals(resumed.getRoot()),

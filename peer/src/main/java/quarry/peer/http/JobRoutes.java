@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.client.JobStatus;
 import quarry.model.Hash;
@@ -42,12 +43,14 @@ final class JobRoutes implements AutoCloseable {
   private final Profile member;
   private final Path cache;
   private final GridRoutes grid;
+  private final StagedUploads uploads;
   private final Values values = new Values();
   private final FreshJobs fresh = new FreshJobs();
   private @Nullable GridClient client;
   private @Nullable Submitter submitter;
 
   JobRoutes(Daemon daemon, Profile member, Path cache, GridRoutes grid) {
+    uploads = new StagedUploads(member.folder());
     this.daemon = daemon;
     this.member = member;
     this.cache = cache;
@@ -55,14 +58,16 @@ final class JobRoutes implements AutoCloseable {
   }
 
   List<Route> routes() {
-    return List.of(
-        Route.post("/v1/jobs", this::submit),
-        Route.get("/v1/jobs", this::list, "offset", "limit"),
-        Route.get("/v1/jobs/{job}", this::status),
-        Route.get("/v1/jobs/{job}/result", this::result, "wait", JobJson.NOT_FINAL, "numbers"),
-        Route.get("/v1/jobs/{job}/value", this::value, JobJson.NOT_FINAL),
-        Route.get("/v1/jobs/{job}/profile", this::profile),
-        Route.post("/v1/jobs/{job}/cancel", this::cancel, "numbers"));
+    Stream<Route> jobs =
+        Stream.of(
+            Route.post("/v1/jobs", this::submit),
+            Route.get("/v1/jobs", this::list, "offset", "limit"),
+            Route.get("/v1/jobs/{job}", this::status),
+            Route.get("/v1/jobs/{job}/result", this::result, "wait", JobJson.NOT_FINAL, "numbers"),
+            Route.get("/v1/jobs/{job}/value", this::value, JobJson.NOT_FINAL),
+            Route.get("/v1/jobs/{job}/profile", this::profile),
+            Route.post("/v1/jobs/{job}/cancel", this::cancel, "numbers"));
+    return Stream.concat(jobs, uploads.routes().stream()).toList();
   }
 
   @Override
@@ -84,7 +89,7 @@ final class JobRoutes implements AutoCloseable {
 
   private synchronized Submitter submitter() {
     if (submitter == null) {
-      submitter = new Submitter(client(), member.folder(), cache);
+      submitter = new Submitter(client(), member.folder(), cache, uploads);
     }
     return submitter;
   }

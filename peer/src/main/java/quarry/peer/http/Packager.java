@@ -6,9 +6,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import quarry.model.inputs.InputData;
+import quarry.model.inputs.InputPacker;
 import quarry.peer.workers.ChildJvm;
 import quarry.peer.workers.ProcessWorkers;
-import quarry.runtime.engine.LargeRoot;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.Packaging;
 import quarry.wire.PackagingReply;
@@ -33,7 +34,7 @@ final class Packager implements AutoCloseable {
     starter = new Stage("starting", ChildJvm.builder(Packaging.Starter.class, JVM));
   }
 
-  JobPackage prepare(Upload upload, UploadRoom.Share share)
+  JobPackage prepare(Upload upload, InputPacker packer, UploadRoom.Share share)
       throws IOException, InterruptedException {
     starter.warm();
     ByteString jar =
@@ -43,26 +44,26 @@ final class Packager implements AutoCloseable {
                     .addAllCode(files(upload.code))
                     .setFolder(upload.folder)
                     .addAllPerTask(upload.perTask)
-                    .build())
+                    .build(),
+                InputData.NONE)
             .getJar();
     share.take(jar.size());
+    InputData inputs = packer.pack(InputPacker.Progress.NONE);
     PackagingRequest start =
         PackagingRequest.newBuilder()
             .addCode(PackagingRequest.File.newBuilder().setData(jar))
-            .addAllInputs(files(upload.inputs))
+            .setInputs(inputs.tree())
             .addAllArgs(upload.args)
             .build();
     if (start.getSerializedSize() > Packaging.MAX_FRAME_BYTES) {
       throw new Problem(
           Problem.Kind.TOO_LARGE, "unpacked, the job takes more than 128 MiB; use `quarry submit`");
     }
-    PackagingReply.Root root = starter.call(start).getRoot();
-    if (!root.getLarge().isEmpty()) {
-      share.take(root.getLarge().size());
-      upload.inputs.put(LargeRoot.INPUT, root.getLarge().toByteArray());
-    }
+    PackagingReply.Root root = starter.call(start, inputs).getRoot();
+    share.take(root.getTask().getBody().size());
     return new JobPackage(
-        jar.toByteArray(), upload.inputs, root.getTask(), root.getTitle(), root.getWorkTotal());
+            jar.toByteArray(), inputs, root.getTask(), root.getTitle(), root.getWorkTotal())
+        .withSmallRoot(packer);
   }
 
   private static List<PackagingRequest.File> files(Map<String, byte[]> files) {

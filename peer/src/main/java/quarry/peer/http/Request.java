@@ -15,7 +15,8 @@ import quarry.peer.client.Json;
 /**
  * A request that has found its route.
  *
- * @param job the part of the path that names a job, decoded; empty if the route has none
+ * @param job the part of the path that names a job or an upload, decoded; empty if the route has
+ *     none
  */
 record Request(HttpExchange exchange, String job, Map<String, String> query) {
   private static final int USUAL_PAGE = 100;
@@ -70,6 +71,24 @@ record Request(HttpExchange exchange, String job, Map<String, String> query) {
       throw Problem.bad(name + " must be a whole number from 0 to " + max);
     }
     return Integer.parseInt(text);
+  }
+
+  /** A count of bytes, or zero if it is not given. */
+  long bytes(String name) {
+    String text = query.getOrDefault(name, "0");
+    if (!text.matches("\\d{1,18}")) {
+      throw Problem.bad(name + " must be a whole number of bytes");
+    }
+    return Long.parseLong(text);
+  }
+
+  long contentLength() {
+    String length = header("Content-Length");
+    if (length == null) {
+      throw new Problem(Problem.Kind.LENGTH_REQUIRED, "this request needs a Content-Length");
+    }
+    // The server has already refused what is not a number.
+    return Long.parseLong(length);
   }
 
   /** Zero if it is not given. */

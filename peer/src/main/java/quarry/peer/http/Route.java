@@ -7,12 +7,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * One thing that can be asked.
  *
- * @param path as OpenAPI writes it, with {@code {job}} for a job's ID or name
+ * @param path as OpenAPI writes it, with a word in braces for the name of a job or an upload
  * @param parameters the names that its query may have
  */
 record Route(
     String method, String path, List<String> parameters, boolean needsToken, Handler handler) {
-  private static final String JOB = "{job}";
 
   interface Handler {
     Reply answer(Request request) throws IOException, InterruptedException;
@@ -35,7 +34,7 @@ record Route(
     }
     String job = "";
     for (int i = 0; i < wanted.length; i++) {
-      if (wanted[i].equals(JOB)) {
+      if (wanted[i].startsWith("{")) {
         job = Request.decodeSegment(given[i]);
       } else if (!wanted[i].equals(given[i])) {
         return null;

@@ -2,12 +2,14 @@ package quarry.peer.http;
 
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
+import quarry.model.PayloadReader;
 import quarry.peer.http.Problem.Kind;
 import quarry.peer.workers.ChildJvm;
 import quarry.runtime.job.Packaging;
@@ -43,12 +45,14 @@ final class Stage implements AutoCloseable {
     }
   }
 
-  PackagingReply call(PackagingRequest request) throws IOException, InterruptedException {
+  /** {@code inputs} gives what the process asks for meanwhile. */
+  PackagingReply call(PackagingRequest request, PayloadReader inputs)
+      throws IOException, InterruptedException {
     if (!turn.tryLock(QUEUE_LIMIT_S, TimeUnit.SECONDS)) {
       throw Problem.busy("this peer is " + activity + " other jobs", QUEUE_LIMIT_S);
     }
     try {
-      PackagingReply reply = exchange(arm(TIME_LIMIT), request);
+      PackagingReply reply = exchange(arm(TIME_LIMIT), request, inputs);
       arm(IDLE_LIMIT);
       if (reply.hasRefused()) {
         throw new Problem(Kind.REFUSED, reply.getRefused());
@@ -71,14 +75,23 @@ final class Stage implements AutoCloseable {
     }
   }
 
-  private PackagingReply exchange(Process child, PackagingRequest request)
+  private PackagingReply exchange(Process child, PackagingRequest request, PayloadReader inputs)
       throws IOException, InterruptedException {
     Duration cpuBefore = cpuOf(child);
     try {
-      child.getOutputStream().write(Frames.of(request));
-      child.getOutputStream().flush();
       DataInputStream in = new DataInputStream(child.getInputStream());
-      return PackagingReply.parseFrom(Frames.read(in, Packaging.MAX_FRAME_BYTES));
+      for (PackagingRequest next = request; ; ) {
+        child.getOutputStream().write(Frames.of(next));
+        child.getOutputStream().flush();
+        PackagingReply reply = PackagingReply.parseFrom(Frames.read(in, Packaging.MAX_FRAME_BYTES));
+        if (!reply.hasWanted()) {
+          return reply;
+        }
+        next = PackagingRequest.newBuilder().setChunk(inputs.read(reply.getWanted())).build();
+      }
+    } catch (UncheckedIOException unreadable) {
+      close();
+      throw passingTrouble("an input cannot be read: " + unreadable.getMessage());
     } catch (IOException e) {
       boolean outOfMemory =
           child.waitFor(1, TimeUnit.SECONDS) && child.exitValue() == ChildJvm.OUT_OF_MEMORY;

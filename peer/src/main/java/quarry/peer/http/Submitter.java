@@ -3,14 +3,17 @@ package quarry.peer.http;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import quarry.core.job.Job;
+import quarry.core.keepers.Chain;
 import quarry.model.Hash;
+import quarry.model.Malformed;
 import quarry.peer.client.Draft;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.GridException;
 import quarry.peer.client.Ticket;
 import quarry.peer.http.Problem.Kind;
+import quarry.runtime.job.JobPackage;
 import quarry.wire.Submission;
 
 /** Takes a submission from its request to its keepers' receipts. */
@@ -25,8 +28,10 @@ final class Submitter implements AutoCloseable {
   private final GridClient client;
   private final Packager packager;
   private final Retries retries;
+  private final StagedUploads uploads;
 
-  Submitter(GridClient client, Path profile, Path cache) {
+  Submitter(GridClient client, Path profile, Path cache, StagedUploads uploads) {
+    this.uploads = uploads;
     this.client = client;
     packager = new Packager(profile, cache);
     retries = new Retries(profile);
@@ -40,7 +45,8 @@ final class Submitter implements AutoCloseable {
     }
     int bytes = length(request);
     if (key == null) {
-      return withUpload(request, bytes, (upload, share) -> send(client.sign(draft(upload, share))));
+      return withUpload(
+          request, bytes, (upload, share) -> send(client.sign(draft(upload, share)), upload));
     }
     try (Retries.Claim claim = retries.claim(key)) {
       Hash earlier = claim.signed();
@@ -80,12 +86,21 @@ final class Submitter implements AutoCloseable {
   private Draft draft(Upload upload, UploadRoom.Share share)
       throws IOException, InterruptedException {
     if (!upload.code.isEmpty()) {
-      return upload.options().draft(packager.prepare(upload, share), client);
+      return upload.options().draft(prepare(upload, share), client);
     }
     // Its files come from the grid.
     Hash resumed = client.resolve(Objects.requireNonNull(upload.resume));
     share.await(client.status(resumed).chain().job().blobBytes());
     return upload.options().draft(null, client);
+  }
+
+  private JobPackage prepare(Upload upload, UploadRoom.Share share)
+      throws IOException, InterruptedException {
+    try {
+      return packager.prepare(upload, upload.inputs.packer(uploads, client), share);
+    } catch (Malformed pastLimit) {
+      throw new Problem(Kind.REFUSED, String.valueOf(pastLimit.getMessage()));
+    }
   }
 
   private Ticket sendOnce(Upload upload, UploadRoom.Share share, Retries.Claim claim)
@@ -108,7 +123,7 @@ final class Submitter implements AutoCloseable {
       claim.keep(ticket, upload.options());
     }
     try {
-      return send(ticket);
+      return send(ticket, upload);
     } catch (GridException.Refused notSaved) {
       claim.forget();
       throw notSaved;
@@ -119,24 +134,27 @@ final class Submitter implements AutoCloseable {
   private Draft draftAgain(Upload upload, UploadRoom.Share share, Submission.Body signed)
       throws IOException, InterruptedException {
     if (!upload.code.isEmpty()) {
-      return upload.options().draftAgain(packager.prepare(upload, share), signed);
+      return upload.options().draftAgain(prepare(upload, share), signed);
     }
     Draft draft = upload.options().draftAgain(null, signed);
-    share.await(signed.getCode().getSize() + Job.bytesOf(signed.getInputsList()));
+    share.await(signed.getCode().getSize());
     try {
-      return new Draft(
-          draft.body(), client.files(client.status(Hash.from(signed.getResumes())).chain()));
+      Chain ancestor = client.status(Hash.from(signed.getResumes())).chain();
+      return new Draft(draft.body(), client.files(ancestor), client.inputsToSend(ancestor.job()));
     } catch (GridException.Refused | GridException.NoAnswer gone) {
       return draft;
     }
   }
 
-  private Ticket send(Ticket ticket) throws IOException {
+  private Ticket send(Ticket ticket, Upload upload) throws IOException {
+    Set<String> staged = upload.inputs.uploads();
     try {
       if (ticket.chunks().isEmpty()) {
         client.retry(ticket.id());
       } else {
-        client.retry(ticket);
+        client.retry(
+            ticket,
+            (done, all) -> staged.forEach(name -> uploads.setPlaced(name, (double) done / all)));
       }
       return ticket;
     } catch (GridException.NoAnswer e) {
@@ -145,15 +163,10 @@ final class Submitter implements AutoCloseable {
   }
 
   private static int length(Request request) {
-    String length = request.header("Content-Length");
-    if (length == null) {
-      throw new Problem(Kind.LENGTH_REQUIRED, "a submission needs a Content-Length");
-    }
-    // The server has already refused what is not a number.
-    if (Long.parseLong(length) > Upload.MAX_BYTES) {
+    if (request.contentLength() > Upload.MAX_BYTES) {
       throw new Problem(
-          Kind.TOO_LARGE, "a request takes at most 100 MiB; `quarry submit` takes larger inputs");
+          Kind.TOO_LARGE, "a submission takes at most 100 MiB; send larger inputs to /v1/uploads");
     }
-    return Integer.parseInt(length);
+    return (int) request.contentLength();
   }
 }

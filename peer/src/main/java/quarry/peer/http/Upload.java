@@ -10,8 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
 import quarry.peer.client.JobOptions;
@@ -33,6 +32,7 @@ final class Upload {
   private static final int MAX_ARGS = 255;
   private static final int MAX_TEXT_CHARS = 8 << 20;
   private static final int MAX_PATH_BYTES = 255;
+  private static final Pattern FILE_NAME = Pattern.compile("[^/\\p{Cc}\\p{Cs}]{1,255}");
   private static final JsonFactory JSON =
       JsonFactory.builder()
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -47,7 +47,7 @@ final class Upload {
   /** Sources and jars. */
   final Map<String, byte[]> code = new LinkedHashMap<>();
 
-  final SortedMap<String, byte[]> inputs = new TreeMap<>();
+  final GivenInputs inputs = new GivenInputs();
   final List<String> args = new ArrayList<>();
   final List<String> perTask = new ArrayList<>();
   String folder = "";
@@ -88,9 +88,9 @@ final class Upload {
 
   private void readMember(String key, JsonParser in) {
     switch (key) {
-      case "sources" -> readFiles(key, ".java", code, in);
-      case "jars" -> readFiles(key, ".jar", code, in);
-      case "inputs" -> readFiles(key, "", inputs, in);
+      case "sources" -> readFiles(key, ".java", in);
+      case "jars" -> readFiles(key, ".jar", in);
+      case "inputs" -> inputs.read(in);
       case "args" -> readArgs(in);
       case "per_task" -> readPerTask(in);
       case "folder" -> folder = text(key, in);
@@ -151,23 +151,20 @@ final class Upload {
     }
   }
 
-  private void readFiles(String key, String suffix, Map<String, byte[]> files, JsonParser in) {
+  private void readFiles(String key, String suffix, JsonParser in) {
     require(in.hasToken(JsonToken.START_OBJECT), key + " must be an object of names and contents");
     for (String path; (path = in.nextName()) != null; ) {
-      require(code.size() + inputs.size() < MAX_FILES, "a job has at most 1,000 files");
-      boolean isInput = suffix.isEmpty();
+      require(code.size() < MAX_FILES, "a job has at most 1,000 files of code");
       require(
-          isInput ? isFileName(path) : isRelativePath(path) && path.endsWith(suffix),
-          "\"%s\" in %s is not %s"
-              .formatted(
-                  path, key, isInput ? "a file's name" : "a path such as lib/Name" + suffix));
+          isRelativePath(path) && path.endsWith(suffix),
+          "\"%s\" in %s is not a path such as lib/Name%s".formatted(path, key, suffix));
       require(in.nextToken() == JsonToken.VALUE_STRING, path + " must be a string");
-      files.put(path, suffix.equals(".java") ? in.getString().getBytes(UTF_8) : binary(in));
+      code.put(path, suffix.equals(".java") ? in.getString().getBytes(UTF_8) : binary(in));
     }
   }
 
   /** Decodes as it reads, so the text is never in memory and the limit on strings is no bar. */
-  private static byte[] binary(JsonParser in) {
+  static byte[] binary(JsonParser in) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     in.readBinaryValue(Base64Variants.MIME, bytes);
     return bytes.toByteArray();
@@ -189,11 +186,11 @@ final class Upload {
             .allMatch(it -> isFileName(it) && !it.startsWith("."));
   }
 
-  private static boolean isFileName(String name) {
-    return name.matches("[^/\\p{Cc}\\p{Cs}]{1,255}");
+  static boolean isFileName(String name) {
+    return FILE_NAME.matcher(name).matches();
   }
 
-  private static void require(boolean holds, String message) {
+  static void require(boolean holds, String message) {
     if (!holds) {
       throw Problem.bad(message);
     }

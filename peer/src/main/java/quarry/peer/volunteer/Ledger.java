@@ -85,6 +85,11 @@ public final class Ledger {
           }
 
           @Override
+          public void supplyFrom(InputSupply supply) {
+            step.supplyFrom(supply);
+          }
+
+          @Override
           public void hurry() {
             step.hurry();
           }

@@ -189,6 +189,11 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
       }
 
       @Override
+      public void supplyFrom(InputSupply supply) {
+        started.supply = supply;
+      }
+
+      @Override
       public void hurry() {
         started.hurry();
       }

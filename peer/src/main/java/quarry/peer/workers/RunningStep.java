@@ -4,6 +4,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
+import quarry.core.kernel.Workers;
 import quarry.wire.FromWorker;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
@@ -16,6 +17,7 @@ final class RunningStep {
   final Job job;
   StepOrder order;
   Consumer<StepReport> done;
+  Workers.InputSupply supply = Workers.InputSupply.NONE;
 
   /** Null once it is over, and while it waits to be run again. */
   @Nullable WorkerProcess worker;

@@ -12,6 +12,7 @@ import quarry.core.job.Job;
 import quarry.peer.disk.PayloadFiles;
 import quarry.wire.Blob;
 import quarry.wire.FromWorker;
+import quarry.wire.InputTree;
 import quarry.wire.Payload;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
@@ -42,13 +43,24 @@ final class WorkerProcess {
   /** A smaller program stays loaded after its job, so that the next like it finds compiled code. */
   private static final long LARGE_PROGRAM_BYTES = 16 << 20;
 
+  private record Program(Blob code, InputTree inputs) {
+    static Program of(Job job) {
+      return new Program(job.body().getCode(), job.body().getInputTree());
+    }
+
+    /** Its initialisers may hold what they have made of all its inputs. */
+    long bytes() {
+      return code.getSize() + inputs.getBytes();
+    }
+  }
+
   private final WorkerPipe pipe;
   private final Listener listener;
   private final long maxProgramBytes;
   private final Map<Long, RunningStep> runs = new LinkedHashMap<>();
 
   /** By code and inputs, not by job. The one used longest ago is first. */
-  private final LinkedHashMap<List<Blob>, Long> programs = new LinkedHashMap<>();
+  private final LinkedHashMap<Program, Long> programs = new LinkedHashMap<>();
 
   private long lastId;
   private boolean started;
@@ -77,7 +89,7 @@ final class WorkerProcess {
     ToWorker.Run.Builder run =
         ToWorker.Run.newBuilder()
             .setRun(step.run)
-            .setProgram(program(step.job.blobs()))
+            .setProgram(program(Program.of(step.job)))
             .setJob(step.job.id().bytes())
             .setRestarts(step.starts++)
             .setOrder(step.order);
@@ -86,8 +98,8 @@ final class WorkerProcess {
   }
 
   void prepare(Job job) {
-    if (!programs.containsKey(job.blobs())) {
-      pipe.send(ToWorker.newBuilder().setLoadProgram(program(job.blobs())));
+    if (!programs.containsKey(Program.of(job))) {
+      pipe.send(ToWorker.newBuilder().setLoadProgram(program(Program.of(job))));
     }
   }
 
@@ -121,8 +133,8 @@ final class WorkerProcess {
 
   void forget(Job job) {
     pipe.send(ToWorker.newBuilder().setForgetJob(job.id().bytes()));
-    if (job.blobBytes() > LARGE_PROGRAM_BYTES) {
-      dropIfIdle(job.blobs());
+    if (Program.of(job).bytes() > LARGE_PROGRAM_BYTES) {
+      dropIfIdle(Program.of(job));
     }
   }
 
@@ -158,35 +170,37 @@ final class WorkerProcess {
     pipe.kill();
   }
 
-  private long program(List<Blob> blobs) {
-    Long known = programs.get(blobs);
+  private long program(Program program) {
+    Long known = programs.get(program);
     long id = known != null ? known : ++lastId;
-    programs.putLast(blobs, id);
+    programs.putLast(program, id);
     if (known == null) {
       makeRoom();
       ToWorker.Define.Builder define = ToWorker.Define.newBuilder().setProgram(id);
-      for (Blob blob : blobs) {
-        define.addFiles(
-            ToWorker.File.newBuilder().setName(blob.getName()).setSize((int) blob.getSize()));
-      }
+      define.setCodeBytes((int) program.code().getSize()).setInputs(program.inputs());
       pipe.send(ToWorker.newBuilder().setDefine(define));
     }
     return id;
   }
 
   private void makeRoom() {
-    long loadedBytes = programs.keySet().stream().mapToLong(Job::bytesOf).sum();
-    for (List<Blob> oldest : List.copyOf(programs.keySet()).subList(0, programs.size() - 1)) {
+    long loadedBytes = programs.keySet().stream().mapToLong(this::weight).sum();
+    for (Program oldest : List.copyOf(programs.keySet()).subList(0, programs.size() - 1)) {
       if ((programs.size() > MAX_IDLE_PROGRAMS || loadedBytes > maxProgramBytes)
           && dropIfIdle(oldest)) {
-        loadedBytes -= Job.bytesOf(oldest);
+        loadedBytes -= weight(oldest);
       }
     }
   }
 
-  private boolean dropIfIdle(List<Blob> blobs) {
-    boolean idle = runs.values().stream().noneMatch(step -> step.job.blobs().equals(blobs));
-    Long id = idle ? programs.remove(blobs) : null;
+  /** Large inputs are read by tasks, and must not make two such jobs unload each other in turn. */
+  private long weight(Program program) {
+    return Math.min(program.bytes(), maxProgramBytes / 4);
+  }
+
+  private boolean dropIfIdle(Program program) {
+    boolean idle = runs.values().stream().noneMatch(step -> Program.of(step.job).equals(program));
+    Long id = idle ? programs.remove(program) : null;
     if (id != null) {
       pipe.send(ToWorker.newBuilder().setDropProgram(id));
     }
@@ -213,6 +227,10 @@ final class WorkerProcess {
       }
       return;
     }
+    if (message.hasWant()) {
+      supply(message.getWant());
+      return;
+    }
     if (message.hasNeed()) {
       pipe.sendChunk(message.getNeed().getProgram(), chunkFor(message.getNeed()));
       return;
@@ -226,15 +244,28 @@ final class WorkerProcess {
     }
   }
 
-  /** A worker can ask only for the chunks of programs that it was given. */
+  private void supply(FromWorker.Want want) {
+    RunningStep step = runs.get(want.getRun());
+    if (step == null) {
+      return;
+    }
+    if (want.hasAwaited()) {
+      var arrived = ToWorker.InputArrived.newBuilder().setRun(want.getRun());
+      step.supply.await(
+          want.getAwaited(),
+          range -> pipe.send(ToWorker.newBuilder().setInputArrived(arrived.setRange(range))));
+    } else {
+      step.supply.prefetch(want.getChunksList());
+    }
+  }
+
+  /** A worker can ask only for the code of programs that it was given. */
   private @Nullable Payload chunkFor(FromWorker.Need need) {
-    for (Map.Entry<List<Blob>, Long> program : programs.entrySet()) {
+    for (Map.Entry<Program, Long> program : programs.entrySet()) {
+      Blob code = program.getKey().code();
       if (program.getValue() == need.getProgram()
-          && Integer.toUnsignedLong(need.getFile()) < program.getKey().size()) {
-        Blob blob = program.getKey().get(need.getFile());
-        return Integer.toUnsignedLong(need.getChunk()) < blob.getChunkHashesCount()
-            ? Chunks.payload(blob, need.getChunk())
-            : null;
+          && Integer.toUnsignedLong(need.getChunk()) < code.getChunkHashesCount()) {
+        return Chunks.payload(code, need.getChunk());
       }
     }
     return null;

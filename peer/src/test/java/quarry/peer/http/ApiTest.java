@@ -49,6 +49,7 @@ import quarry.core.facts.Conviction;
 import quarry.core.identity.Identity;
 import quarry.core.keepers.Chain;
 import quarry.model.Hash;
+import quarry.model.inputs.InputPacker;
 import quarry.peer.Daemon;
 import quarry.peer.DaemonOptions;
 import quarry.peer.DataFolder;
@@ -106,7 +107,7 @@ class ApiTest {
         .map(route -> Description.signature(route.method(), route.path(), route.parameters()))
         .containsExactlyInAnyOrderElementsOf(Description.operations());
     for (Route route : routes) {
-      String path = route.path().replace("{job}", "x");
+      String path = route.path().replaceAll("\\{\\w+}", "x");
       assertThat(api.send(route.method(), path, "", "Authorization", "Bearer wrong").statusCode())
           .isEqualTo(401);
     }
@@ -601,7 +602,8 @@ class ApiTest {
     Upload upload =
         Upload.read(new ByteArrayInputStream(Json.write(job("Fib", "", 5)).getBytes(UTF_8)));
     try (Packager packager = new Packager(notAFolder, grid.cache)) {
-      assertThatThrownBy(() -> packager.prepare(upload, new UploadRoom().share()))
+      assertThatThrownBy(
+              () -> packager.prepare(upload, new InputPacker(), new UploadRoom().share()))
           .isInstanceOfSatisfying(
               Problem.class, it -> assertThat(it.reply().status()).isEqualTo(503));
     }

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.peer.workers.LonePeer.cpuTime;
 import static quarry.peer.workers.LonePeer.root;
 
+import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -21,6 +21,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.core.job.Job;
 import quarry.core.kernel.Workers;
+import quarry.model.inputs.InputData;
+import quarry.model.inputs.InputPacker;
 import quarry.runtime.job.JobPackage;
 import quarry.wire.StepReport;
 
@@ -176,8 +178,10 @@ class IsolationTest {
             "static final boolean MADE = make(Inputs.bytes(\"n\").get(0));"
                 + " static boolean make(int n) { %s }".formatted(statements),
             Files.write(folder.resolve("n"), new byte[] {1}));
-    TreeMap<String, byte[]> inputs = new TreeMap<>();
-    inputs.put("n", new byte[] {(byte) n});
+    InputData inputs =
+        new InputPacker()
+            .add("n", ByteString.copyFrom(new byte[] {(byte) n}))
+            .pack(InputPacker.Progress.NONE);
     return peer.job(new JobPackage(quick.jar(), inputs, quick.root(), "", 0));
   }
 

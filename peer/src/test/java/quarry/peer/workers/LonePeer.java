@@ -98,13 +98,21 @@ final class LonePeer implements AutoCloseable {
   }
 
   Job job(JobPackage job, int memoryMiB) {
+    job.inputs().local().getRecipesList().forEach(it -> store(job.inputs().read(it.getPayload())));
+    return withoutInputs(job, memoryMiB);
+  }
+
+  /** Only its code is on the disk. */
+  Job withoutInputs(JobPackage job, int memoryMiB) {
     Submission.Body.Builder body =
         Submission.Body.newBuilder()
             .setCode(blob("code", job.jar()))
             .setRoot(job.root())
             .setRuntime(JobPackage.RUNTIME)
             .setMemoryMib(memoryMiB);
-    job.inputs().forEach((name, bytes) -> body.addInputs(blob(name, bytes)));
+    if (job.inputs().tree().hasRoot()) {
+      body.setInputTree(job.inputs().tree());
+    }
     Hash id = Job.idOf(body.build());
     return new Job(id, new OwnerId(id), Submission.newBuilder().setBody(body).build());
   }

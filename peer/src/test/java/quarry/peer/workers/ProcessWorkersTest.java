@@ -4,24 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.peer.workers.LonePeer.root;
 
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import quarry.core.blobs.Chunks;
 import quarry.core.job.Job;
 import quarry.core.kernel.Workers;
+import quarry.model.inputs.InputData;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.SequentialRun;
+import quarry.wire.Payload;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
@@ -167,7 +169,7 @@ class ProcessWorkersTest {
 
   @Test
   void aPausedStepWaitsWhileLongerOnesEndAndThenGivesItsAnswer() throws Exception {
-    // The step has to ask for its input, so it cannot end before the pause arrives.
+    // The step has to ask for its code, so it cannot end before the pause arrives.
     Job job = job("spin", 100_000_000, Files.writeString(folder.resolve("paused"), "new"));
     CompletableFuture<StepReport> report = new CompletableFuture<>();
     Workers.Step step = workers.run(job, root(job), report::complete);
@@ -277,31 +279,83 @@ class ProcessWorkersTest {
   }
 
   @Test
-  void inputsArriveInChunksAndAMissingOneIsTroubleForNow() throws Exception {
-    byte[] data = new byte[3 << 20];
-    data[(2 << 20) + 1] = 7;
-    Job job = job("input", (2 << 20) - 2, Files.write(folder.resolve("data"), data));
-    peer.damage(Chunks.payload(job.body().getInputs(0), 2));
-    assertThat(await(start(job)).getTrouble()).contains("not on this machine");
-    peer.store(ByteString.copyFrom(data, 2 << 20, 1 << 20));
-    assertThat(valueOf(await(start(job)))).isEqualTo(7);
+  void aStepAsksForTheChunksThatItReadsAndNoOthersAndWaitingCostsNoFuel() throws Exception {
+    JobPackage reader = reader("", "Inputs.bytes(\"data\", (2 << 20) - 2, 4).getInt()");
+    Job job = peer.withoutInputs(reader, 0);
+    List<Payload> awaited = new ArrayList<>();
+    StepReport waited = await(startSupplied(job, reader, awaited));
+    assertThat(valueOf(waited)).isEqualTo(7);
+    assertThat(awaited).filteredOn(it -> it.getSize() > 10_000).hasSize(2);
+    assertThat(await(start(job)).getFuel()).isEqualTo(waited.getFuel());
+  }
+
+  @Test
+  void initialisersThatCatchEverythingSeeNothingOfAStepThatIsCancelledWhileTheyWait()
+      throws Exception {
+    JobPackage reader =
+        reader(
+            "static final int N = read(); static int read() { try { return Inputs.bytes(\"data\").getInt((2 << 20) - 2); } catch (Throwable e) { return -1; } }",
+            "N");
+    Job job = peer.withoutInputs(reader, 0);
+    for (int i = 0; i < 2; i++) {
+      List<Payload> awaited = new ArrayList<>();
+      Workers.Step starved = workers.run(job, root(job), _ -> {});
+      starved.supplyFrom((range, _) -> awaited.add(range.getChunk()));
+      peer.passUntil(() -> !awaited.isEmpty());
+      starved.cancel();
+      if (i == 0) {
+        workers.forget(job);
+      }
+    }
+    assertThat(valueOf(await(startSupplied(job, reader, new ArrayList<>())))).isEqualTo(7);
+  }
+
+  /** Its input has 20 MiB that no other test's has, and the number 7 across two chunks. */
+  private static JobPackage reader(String members, String value) throws Exception {
+    byte[] data = new byte[20 << 20];
+    new Random(value.hashCode()).nextBytes(data);
+    ByteBuffer.wrap(data).putInt((2 << 20) - 2, 7);
+    String source =
+        "import quarry.api.*; public record Job() implements Task<Integer> { %s public Step<Integer> run() { return Step.done(%s); } }"
+            .formatted(members, value);
+    return JobPackage.prepare(
+        Files.writeString(folder.resolve("Job.java"), source),
+        List.of(),
+        List.of(Files.write(folder.resolve("data"), data)),
+        folder);
+  }
+
+  private static CompletableFuture<StepReport> startSupplied(
+      Job job, JobPackage from, List<Payload> awaited) {
+    CompletableFuture<StepReport> report = new CompletableFuture<>();
+    workers
+        .run(job, root(job), report::complete)
+        .supplyFrom((range, arrived) -> {
+          awaited.add(range.getChunk());
+          ByteString chunk = from.inputs().read(range.getChunk());
+          if (range.getSize() == 0) {
+            peer.store(chunk);
+          }
+          arrived.accept(chunk.substring(range.getOffset(), range.getOffset() + range.getSize()));
+        });
+    return report;
   }
 
   @Test
   void aJobThatWasPreparedNeedsNothingMoreFromTheDisk() throws Exception {
-    Job job = job("input", 0, Files.write(folder.resolve("data"), new byte[] {0, 0, 0, 9}));
+    Job job = job("spin", 9, Files.writeString(folder.resolve("unread"), "a program of its own"));
     long checks = peer.payloads.checks();
     workers.prepare(job);
-    // The worker asks for the code and then for the input, and each read is checked.
-    peer.passUntil(() -> peer.payloads.checks() == checks + 2);
-    assertThat(valueOf(await(start(job)))).isEqualTo(9);
-    assertThat(peer.payloads.checks()).isEqualTo(checks + 2);
+    // Each read of the code is checked.
+    peer.passUntil(() -> peer.payloads.checks() == checks + 1);
+    assertThat(valueOf(await(start(job)))).isEqualTo(9L);
+    assertThat(peer.payloads.checks()).isEqualTo(checks + 1);
   }
 
   @Test
   void codeThatTheSandboxRefusesFailsTheTask() throws Exception {
     JobPackage junk =
-        new JobPackage(new byte[100], new TreeMap<>(), Task.getDefaultInstance(), "", 0);
+        new JobPackage(new byte[100], InputData.NONE, Task.getDefaultInstance(), "", 0);
     assertThat(await(start(peer.job(junk))).getOutcome().getFailure().getKind())
         .isEqualTo("refused");
   }

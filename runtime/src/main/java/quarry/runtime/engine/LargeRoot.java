@@ -1,9 +1,6 @@
 package quarry.runtime.engine;
 
-import com.google.protobuf.UnsafeByteOperations;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import quarry.runtime.inputs.JobInputs;
 import quarry.wire.Task;
 
 /**
@@ -11,8 +8,6 @@ import quarry.wire.Task;
  * which the job cannot see, and the submission has a task with no body in its place.
  */
 public final class LargeRoot {
-  /** No file has this name. */
-  public static final String INPUT = "/";
 
   public static final Task STAND_IN = Task.getDefaultInstance();
 
@@ -25,19 +20,7 @@ public final class LargeRoot {
   }
 
   /** The task itself, unless it stands in for the root. */
-  public static Task resolve(Task task, Map<String, byte[]> inputs) {
-    byte[] body = inputs.get(INPUT);
-    return body != null && task.equals(STAND_IN)
-        ? Task.newBuilder().setBody(UnsafeByteOperations.unsafeWrap(body)).build()
-        : task;
-  }
-
-  static SortedMap<String, byte[]> hiddenFrom(SortedMap<String, byte[]> inputs) {
-    if (!inputs.containsKey(INPUT)) {
-      return inputs;
-    }
-    SortedMap<String, byte[]> files = new TreeMap<>(inputs);
-    files.remove(INPUT);
-    return files;
+  public static Task resolve(Task task, JobInputs inputs) {
+    return task.equals(STAND_IN) ? Task.newBuilder().setBody(inputs.largeRoot()).build() : task;
   }
 }

@@ -1,19 +1,12 @@
 package quarry.runtime.engine;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import quarry.api.CheckedTask;
 import quarry.api.Inputs;
-import quarry.runtime.codec.ByteOrderMark;
+import quarry.model.inputs.InputData;
 import quarry.runtime.codec.Codec;
-import quarry.runtime.codec.TaskFailure;
+import quarry.runtime.inputs.ChunkSource;
+import quarry.runtime.inputs.JobInputs;
 import quarry.runtime.sandbox.JobCode;
 import quarry.runtime.sandbox.classes.Refusal;
 import quarry.runtime.sandbox.support.Meter;
@@ -22,7 +15,7 @@ import quarry.runtime.search.Memory;
 import quarry.wire.Task;
 
 /** A job's loaded code and its inputs. Any number of steps may share it. */
-public record Program(JobCode code, Codec codec, SortedMap<String, byte[]> inputs, Memory memory) {
+public record Program(JobCode code, Codec codec, JobInputs inputs, Memory memory) {
   /** Changes whenever the encoding, the fuel or the limits do. */
   public static final int REVISION = 4;
 
@@ -35,24 +28,27 @@ public record Program(JobCode code, Codec codec, SortedMap<String, byte[]> input
   private static final long SETUP_FUEL = 10_000 * Meter.FUEL_PER_MILLI;
 
   /** Call it on a step thread. The class initialisers may read the inputs. */
-  public static Program load(byte[] jar, Map<String, byte[]> inputs) throws Refusal {
-    return load(jar, inputs, () -> {});
+  public static Program load(byte[] jar, InputData inputs) throws Refusal {
+    return load(jar, JobInputs.of(inputs), () -> {});
   }
 
   /** The same, with a checkpoint as for {@link JobCode#load(byte[], Runnable)}. */
-  public static Program load(byte[] jar, Map<String, byte[]> inputs, Runnable checkpoint)
-      throws Refusal {
-    SortedMap<String, byte[]> sorted = new TreeMap<>(inputs);
+  public static Program load(byte[] jar, JobInputs inputs, Runnable checkpoint) throws Refusal {
+
     JobCode code =
-        ScopedValue.where(Inputs.SOURCE, new Source(sorted, true))
-            .call(() -> JobCode.load(jar, checkpoint));
+        ScopedValue.where(Inputs.SOURCE, inputs).call(() -> JobCode.load(jar, checkpoint));
     setupMeter(code);
-    return new Program(code, new Codec(code), sorted, new Memory());
+    return new Program(code, new Codec(code), inputs, new Memory());
   }
 
   /** The same code, for a job that has found other things. */
   public Program with(Memory other) {
     return new Program(code, codec, inputs, other);
+  }
+
+  /** The same code, for a step that gets its inputs in another way. */
+  public Program readingFrom(ChunkSource source) {
+    return new Program(code, codec, inputs.readingFrom(source), memory);
   }
 
   /** Runs a little of the job's code outside any step, such as its root's constructor. */
@@ -69,7 +65,7 @@ public record Program(JobCode code, Codec codec, SortedMap<String, byte[]> input
   }
 
   <T, X extends Throwable> T withInputs(ScopedValue.CallableOp<T, X> action) throws X {
-    return ScopedValue.where(Inputs.SOURCE, new Source(inputs, true)).call(action);
+    return ScopedValue.where(Inputs.SOURCE, inputs.decodingWith(codec)).call(action);
   }
 
   private static void setupMeter(JobCode code) {
@@ -80,48 +76,5 @@ public record Program(JobCode code, Codec codec, SortedMap<String, byte[]> input
             },
             text -> {});
     meter.begin(SETUP_FUEL);
-  }
-
-  /** A job's view of its inputs. */
-  public record Source(SortedMap<String, byte[]> inputs, boolean metered) implements Inputs.Source {
-    public Source {
-      inputs = LargeRoot.hiddenFrom(inputs);
-    }
-
-    @Override
-    public List<String> names() {
-      return new ArrayList<>(inputs.keySet());
-    }
-
-    @Override
-    public ByteBuffer bytes(String name) {
-      return ByteBuffer.wrap(find(name)).asReadOnlyBuffer();
-    }
-
-    @Override
-    public String text(String name) {
-      byte[] bytes = find(name);
-      if (metered) {
-        Meter.current().charge(bytes.length);
-      }
-      if (!UnsafeByteOperations.unsafeWrap(bytes).isValidUtf8()) {
-        throw TaskFailure.mistake(
-            "the input \"" + name + "\" is not UTF-8 text: save it as UTF-8, or use Inputs.bytes");
-      }
-      String text = new String(bytes, StandardCharsets.UTF_8);
-      return ByteOrderMark.strip(text);
-    }
-
-    private byte[] find(String name) {
-      byte[] bytes = inputs.get(String.valueOf(name));
-      if (bytes == null) {
-        throw TaskFailure.mistake(
-            "the job has no input named \""
-                + name
-                + "\"; --input gave it "
-                + (inputs.isEmpty() ? "none" : inputs.keySet()));
-      }
-      return bytes;
-    }
   }
 }

@@ -1,16 +1,16 @@
 package quarry.runtime.job;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import quarry.api.Measured;
+import quarry.model.Malformed;
+import quarry.model.inputs.InputData;
+import quarry.model.inputs.InputPacker;
 import quarry.runtime.codec.Names;
 import quarry.runtime.engine.LargeRoot;
 import quarry.runtime.engine.Program;
+import quarry.runtime.inputs.JobInputs;
 import quarry.runtime.sandbox.classes.Refusal;
 import quarry.runtime.sandbox.support.MachineErrors;
 import quarry.wire.Task;
@@ -19,17 +19,13 @@ import quarry.wire.Task;
  * A job that is ready to run or to submit: compiled, checked, and given its arguments. The same
  * sources and arguments give the same bytes.
  *
- * @param inputs the read-only files, by file name, and any {@link LargeRoot}
+ * @param inputs the read-only files, and any {@link LargeRoot}
  * @param title the root task as text
  * @param workTotal all the work in the job's own measure, or 0 if it declares none
  */
-@SuppressWarnings("ArrayRecordComponent") // Up to 256 MiB, so it is shared instead of copied.
-public record JobPackage(
-    byte[] jar, SortedMap<String, byte[]> inputs, Task root, String title, double workTotal) {
+@SuppressWarnings("ArrayRecordComponent") // Up to 64 MiB, so it is shared instead of copied.
+public record JobPackage(byte[] jar, InputData inputs, Task root, String title, double workTotal) {
   public static final String RUNTIME = Program.RUNTIME;
-
-  private static final long MAX_INPUT_BYTES = 256L << 20;
-  private static final int MAX_INPUTS = 256;
 
   /**
    * Prepares a job.
@@ -37,6 +33,7 @@ public record JobPackage(
    * @param job a {@code .java} file; a folder of them, with any library jars; or a jar with a
    *     {@code Main-Class}, and any libraries in its {@code Class-Path}
    * @param args one for each parameter of a public constructor of the root task
+   * @param inputs files, and folders of files
    * @param cacheDir keeps compiled jars; made if it is missing
    */
   public static JobPackage prepare(Path job, List<String> args, List<Path> inputs, Path cacheDir)
@@ -48,30 +45,56 @@ public record JobPackage(
   public static JobPackage prepare(
       Path job, List<String> args, List<Path> inputs, List<String> perTask, Path cacheDir)
       throws RefusedJob, IOException {
-    SortedMap<String, byte[]> files = read(inputs);
-    byte[] jar = JobJar.build(job, new JarCache(cacheDir));
-    return start(PerTaskClasses.mark(jar, perTask), files, args);
+    return prepare(job, args, packerOf(inputs), perTask, cacheDir, InputPacker.Progress.NONE);
+  }
+
+  /** The same, with inputs of any kind. The progress is that of hashing them. */
+  public static JobPackage prepare(
+      Path job,
+      List<String> args,
+      InputPacker inputs,
+      List<String> perTask,
+      Path cacheDir,
+      InputPacker.Progress progress)
+      throws RefusedJob, IOException {
+    byte[] jar = PerTaskClasses.mark(JobJar.build(job, new JarCache(cacheDir)), perTask);
+    try {
+      return start(jar, inputs.pack(progress), args).withSmallRoot(inputs);
+    } catch (Malformed pastLimit) {
+      throw new RefusedJob(String.valueOf(pastLimit.getMessage()));
+    }
+  }
+
+  /** Lists files and folders, and reads none of them yet. */
+  public static InputPacker packerOf(List<Path> inputs) throws RefusedJob, IOException {
+    InputPacker packer = new InputPacker();
+    try {
+      for (Path input : inputs) {
+        packer.add(input);
+      }
+    } catch (Malformed pastLimit) {
+      throw new RefusedJob(String.valueOf(pastLimit.getMessage()));
+    }
+    return packer;
+  }
+
+  /** Moves a {@link LargeRoot} into the inputs, which that packer has made. */
+  public JobPackage withSmallRoot(InputPacker packer) throws IOException {
+    if (!LargeRoot.isLarge(root)) {
+      return this;
+    }
+    InputData all =
+        packer.add(JobInputs.LARGE_ROOT, root.getBody()).pack(InputPacker.Progress.NONE);
+    return new JobPackage(jar, all, LargeRoot.STAND_IN, title, workTotal);
   }
 
   /** Runs job code: the classes' initialisers and the root task's constructor. */
-  static JobPackage start(byte[] jar, SortedMap<String, byte[]> files, List<String> args)
-      throws RefusedJob {
-    JobPackage job = OnStepThread.call(() -> withRoot(load(jar, files), jar, args));
-    if (LargeRoot.isLarge(job.root)) {
-      SortedMap<String, byte[]> inputs = new TreeMap<>(job.inputs);
-      inputs.put(LargeRoot.INPUT, job.root.getBody().toByteArray());
-      job = new JobPackage(jar, inputs, LargeRoot.STAND_IN, job.title, job.workTotal);
-    }
-    if (job.inputs.size() > MAX_INPUTS
-        || job.inputs.values().stream().mapToLong(bytes -> bytes.length).sum() > MAX_INPUT_BYTES) {
-      throw new RefusedJob(
-          "a job takes at most 256 inputs and 256 MiB, counting a root task of over 128 KiB as one");
-    }
-    return job;
+  static JobPackage start(byte[] jar, InputData inputs, List<String> args) throws RefusedJob {
+    return OnStepThread.call(() -> withRoot(load(jar, inputs), jar, inputs, args));
   }
 
   /** A refusal is the same on every peer, so the lines at which it arose are added only here. */
-  static Program load(byte[] jar, Map<String, byte[]> files) throws RefusedJob {
+  static Program load(byte[] jar, InputData files) throws RefusedJob {
     try {
       return Program.load(jar, files);
     } catch (Refusal e) {
@@ -81,14 +104,15 @@ public record JobPackage(
     }
   }
 
-  static JobPackage withRoot(Program program, byte[] jar, List<String> args) throws RefusedJob {
+  static JobPackage withRoot(Program program, byte[] jar, InputData inputs, List<String> args)
+      throws RefusedJob {
     Class<?> main = program.code().mainClass();
     try {
       return program.setUp(() -> {
         Object root = Arguments.construct(main, jar, args);
         double work = root instanceof Measured measured ? measured.work() : 0;
         double total = Double.isFinite(work) && work > 0 ? work : 0;
-        return new JobPackage(jar, program.inputs(), program.root(root), Names.of(root), total);
+        return new JobPackage(jar, inputs, program.root(root), Names.of(root), total);
       });
     } catch (RuntimeException | Error e) {
       if (MachineErrors.includes(e)) {
@@ -96,24 +120,5 @@ public record JobPackage(
       }
       throw new RefusedJob(main.getSimpleName() + " cannot start: " + Arguments.reason(e));
     }
-  }
-
-  private static SortedMap<String, byte[]> read(List<Path> inputs) throws RefusedJob, IOException {
-    SortedMap<String, byte[]> files = new TreeMap<>();
-    long bytes = 0;
-    for (Path input : inputs) {
-      if (!Files.isRegularFile(input)) {
-        throw new RefusedJob("the input " + input + " is not a file");
-      }
-      bytes += Files.size(input);
-      if (bytes > MAX_INPUT_BYTES) {
-        throw new RefusedJob("with " + input + ", the inputs take more than 256 MiB");
-      }
-      String name = input.getFileName().toString();
-      if (files.put(name, Files.readAllBytes(input)) != null) {
-        throw new RefusedJob("two inputs are named " + name + "; a job finds them by file name");
-      }
-    }
-    return files;
   }
 }

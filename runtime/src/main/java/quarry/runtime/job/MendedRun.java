@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import quarry.model.Malformed;
+import quarry.model.inputs.InputData;
 import quarry.runtime.codec.LambdaSite;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.codec.Translation;
@@ -35,11 +35,7 @@ public final class MendedRun {
 
   /** The task keeps what it held: its components, its captures and the values that it joined. */
   public static Outcome run(
-      byte[] failedJar,
-      byte[] mendedJar,
-      Map<String, byte[]> inputs,
-      Task task,
-      PrintStream printed)
+      byte[] failedJar, byte[] mendedJar, InputData inputs, Task task, PrintStream printed)
       throws RefusedJob {
     return OnStepThread.call(() -> {
       Translation.Version from = version(JobPackage.load(failedJar, inputs), failedJar);

@@ -15,15 +15,16 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
+import quarry.model.inputs.InputData;
 import quarry.runtime.confine.Confinement;
-import quarry.runtime.engine.LargeRoot;
 import quarry.runtime.worker.Frames;
 import quarry.runtime.worker.HeapTrimmer;
 import quarry.wire.PackagingReply;
 import quarry.wire.PackagingRequest;
+import quarry.wire.Payload;
 
 /**
  * {@link JobPackage#prepare} as two processes, for a caller that holds keys and so may run neither
@@ -33,6 +34,9 @@ public final class Packaging {
   public static final int MAX_FRAME_BYTES = 128 << 20;
 
   private static final int MAX_ROOT_BYTES = 100 << 20;
+
+  private static final OutputStream OUT = new FileOutputStream(FileDescriptor.out);
+  private static final BlockingQueue<ByteString> CHUNKS = new LinkedBlockingQueue<>();
 
   private interface Stage {
     PackagingReply.Builder answer(PackagingRequest request) throws RefusedJob, IOException;
@@ -67,7 +71,7 @@ public final class Packaging {
     System.setOut(System.err);
     HeapTrimmer.start();
     DataInputStream in = new DataInputStream(new FileInputStream(FileDescriptor.in));
-    OutputStream out = new FileOutputStream(FileDescriptor.out);
+
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> {
       System.err.println("packaging: " + error);
       Runtime.getRuntime().halt(1);
@@ -75,44 +79,58 @@ public final class Packaging {
     try {
       while (true) {
         PackagingRequest request = PackagingRequest.parseFrom(Frames.read(in, MAX_FRAME_BYTES));
-        // On another thread, so that this one sees at once if the caller is killed.
-        Thread.ofPlatform().start(() -> reply(stage, request, out));
+        if (!request.getChunk().isEmpty()) {
+          CHUNKS.add(request.getChunk());
+        } else {
+          // On another thread, so that this one sees at once if the caller is killed.
+          Thread.ofPlatform().start(() -> reply(stage, request));
+        }
       }
     } catch (EOFException callerIsGone) {
       Runtime.getRuntime().halt(0);
     }
   }
 
-  private static void reply(Stage stage, PackagingRequest request, OutputStream out) {
+  private static void reply(Stage stage, PackagingRequest request) {
+    PackagingReply.Builder reply;
     try {
-      PackagingReply.Builder reply;
-      try {
-        reply = stage.answer(request);
-      } catch (RefusedJob e) {
-        reply = PackagingReply.newBuilder().setRefused(String.valueOf(e.getMessage()));
-      } catch (IOException e) {
-        reply = PackagingReply.newBuilder().setTrouble(String.valueOf(e.getMessage()));
-      }
-      out.write(Frames.of(reply.build()));
+      reply = stage.answer(request);
+    } catch (RefusedJob e) {
+      reply = PackagingReply.newBuilder().setRefused(String.valueOf(e.getMessage()));
+    } catch (IOException e) {
+      reply = PackagingReply.newBuilder().setTrouble(String.valueOf(e.getMessage()));
+    }
+    send(reply);
+  }
+
+  private static ByteString read(Payload chunk) {
+    send(PackagingReply.newBuilder().setWanted(chunk));
+    try {
+      return CHUNKS.take();
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static void send(PackagingReply.Builder reply) {
+    try {
+      OUT.write(Frames.of(reply.build()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   private static PackagingReply.Builder start(PackagingRequest request) throws RefusedJob {
-    SortedMap<String, byte[]> inputs = new TreeMap<>();
-    request.getInputsList().forEach(it -> inputs.put(it.getName(), it.getData().toByteArray()));
+    InputData inputs = InputData.remote(request.getInputs(), Packaging::read);
     byte[] jar = request.getCode(0).getData().toByteArray();
     JobPackage job = JobPackage.start(jar, inputs, request.getArgsList());
-    byte[] large = job.inputs().getOrDefault(LargeRoot.INPUT, new byte[0]);
-    if (large.length > MAX_ROOT_BYTES) {
+    if (job.root().getBody().size() > MAX_ROOT_BYTES) {
       throw new RefusedJob("the root task takes more than 100 MiB; use `quarry submit`");
     }
     return PackagingReply.newBuilder()
         .setRoot(
             PackagingReply.Root.newBuilder()
                 .setTask(job.root())
-                .setLarge(ByteString.copyFrom(large))
                 .setTitle(job.title())
                 .setWorkTotal(job.workTotal()));
   }

@@ -15,7 +15,7 @@ import quarry.api.Inputs;
 import quarry.api.Slot;
 import quarry.api.Step;
 import quarry.api.Task;
-import quarry.runtime.engine.Program;
+import quarry.runtime.inputs.JobInputs;
 
 /**
  * A job as plain recursive Java, with no sandbox, meter, copies or limits: the yardstick for what
@@ -57,7 +57,7 @@ public final class PlainRun {
   }
 
   public static PlainRun of(JobPackage job, List<String> args) throws RefusedJob, IOException {
-    return new PlainRun(load(job.jar()), job.jar(), new Program.Source(job.inputs(), false), args);
+    return new PlainRun(load(job.jar()), job.jar(), JobInputs.unmetered(job.inputs()), args);
   }
 
   /** The same classes, which the JIT has then already seen, with other arguments. */

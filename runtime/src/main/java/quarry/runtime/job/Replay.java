@@ -2,8 +2,8 @@ package quarry.runtime.job;
 
 import java.io.PrintStream;
 import java.util.List;
-import java.util.Map;
 import quarry.model.Named;
+import quarry.model.inputs.InputData;
 import quarry.runtime.engine.Host;
 import quarry.runtime.engine.Limits;
 import quarry.runtime.engine.Program;
@@ -20,7 +20,7 @@ import quarry.wire.Task;
  * @param thrown what the task threw and its causes, which a certified failure leaves out
  */
 public record Replay(Outcome outcome, List<Trace> thrown) {
-  public static Replay run(byte[] jar, Map<String, byte[]> inputs, Task task, PrintStream printed)
+  public static Replay run(byte[] jar, InputData inputs, Task task, PrintStream printed)
       throws RefusedJob {
     return OnStepThread.call(() -> run(Program.load(jar, inputs), task, printed));
   }

@@ -28,19 +28,25 @@ final class PipedDepot implements Depot {
 
   @Override
   public ByteString read(Payload payload) {
+    ByteString bytes = readIfHere(payload);
+    if (bytes.size() != payload.getSize()) {
+      throw new StepStopped(
+          StepStopped.Reason.CANCELLED, "the task's data is not on this machine's disk");
+    }
+    return bytes;
+  }
+
+  /** Empty if the peer's disk lacks it. */
+  ByteString readIfHere(Payload payload) {
     peer.send(
         FromWorker.newBuilder()
             .setFetch(FromWorker.Fetch.newBuilder().setRun(run).setPayload(payload)));
     try {
-      ByteString bytes = answers.take();
-      if (bytes.size() == payload.getSize()) {
-        return bytes;
-      }
+      return answers.take();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+      return ByteString.EMPTY;
     }
-    throw new StepStopped(
-        StepStopped.Reason.CANCELLED, "the task's data is not on this machine's disk");
   }
 
   @Override

@@ -2,9 +2,7 @@ package quarry.runtime.worker;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -15,20 +13,24 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.engine.Program;
+import quarry.runtime.inputs.InputCache;
+import quarry.runtime.inputs.JobInputs;
 import quarry.runtime.sandbox.classes.Refusal;
 import quarry.runtime.sandbox.support.StepStopped;
 import quarry.wire.FromWorker;
 import quarry.wire.ToWorker;
 
 /**
- * A job's code and inputs, loaded on a thread of their own. It asks for one chunk at a time, so a
- * large input never fills the peer's memory or holds up its other steps. The initialisers are job
- * code, so they run only while a step that is not paused waits for them.
+ * A job's code, loaded on a thread of its own. It asks for one chunk at a time, so a large jar
+ * never fills the peer's memory or holds up its other steps. The initialisers are job code, so they
+ * run only while a step that is not paused waits for them.
  */
 final class PipedProgram {
   private final ToWorker.Define definition;
   private final Consumer<FromWorker.Builder> peer;
   private final Executor threads;
+  private final InputCache cache;
+  private final RelayedReads reads = new RelayedReads(this::leash, this::wakeWaiting);
   private final BlockingQueue<ByteString> chunks = new LinkedBlockingQueue<>();
   private final Set<WorkerRun> waiting = new HashSet<>();
   private volatile boolean dropped;
@@ -37,7 +39,12 @@ final class PipedProgram {
   /** From the first initialiser to the end of the load. */
   private @Nullable Leash leash;
 
-  PipedProgram(ToWorker.Define definition, Consumer<FromWorker.Builder> peer, Executor threads) {
+  PipedProgram(
+      ToWorker.Define definition,
+      Consumer<FromWorker.Builder> peer,
+      Executor threads,
+      InputCache cache) {
+    this.cache = cache;
     this.definition = definition;
     this.peer = peer;
     this.threads = threads;
@@ -71,7 +78,10 @@ final class PipedProgram {
       setWaiting(run, true);
       try {
         var _ = program.whenComplete((_, _) -> run.leash.wake());
-        run.leash.await(program::isDone);
+        while (!program.isDone()) {
+          reads.relay(run.inputs);
+          run.leash.await(() -> program.isDone() || reads.isWaiting());
+        }
       } finally {
         setWaiting(run, false);
       }
@@ -94,6 +104,10 @@ final class PipedProgram {
     steer();
   }
 
+  private synchronized void wakeWaiting() {
+    waiting.forEach(run -> run.leash.wake());
+  }
+
   private void loadInto(CompletableFuture<Program> result) {
     try {
       result.complete(read());
@@ -108,12 +122,9 @@ final class PipedProgram {
   }
 
   private Program read() throws Refusal, IOException, InterruptedException {
-    Map<String, byte[]> inputs = new HashMap<>();
-    for (int file = 1; file < definition.getFilesCount(); file++) {
-      inputs.put(definition.getFiles(file).getName(), fetch(file));
-    }
+    JobInputs inputs = new JobInputs(definition.getInputs(), reads, cache);
     try {
-      return Program.load(fetch(0), inputs, () -> leash().heed());
+      return Program.load(fetchCode(), inputs, () -> leash().heed());
     } finally {
       releaseThread();
     }
@@ -142,15 +153,14 @@ final class PipedProgram {
     Worker.endSpoilt(error, waiting);
   }
 
-  private byte[] fetch(int file) throws IOException, InterruptedException {
-    byte[] bytes = new byte[definition.getFiles(file).getSize()];
-    FromWorker.Need.Builder need =
-        FromWorker.Need.newBuilder().setProgram(definition.getProgram()).setFile(file);
+  private byte[] fetchCode() throws IOException, InterruptedException {
+    byte[] bytes = new byte[definition.getCodeBytes()];
+    FromWorker.Need.Builder need = FromWorker.Need.newBuilder().setProgram(definition.getProgram());
     for (int at = 0, index = 0; at < bytes.length; index++) {
       peer.accept(FromWorker.newBuilder().setNeed(need.setChunk(index)));
       ByteString chunk = dropped ? ByteString.EMPTY : chunks.take();
       if (chunk.isEmpty() || chunk.size() > bytes.length - at) {
-        throw new IOException("the job's code or inputs are not on this machine's disk");
+        throw new IOException("the job's code is not on this machine's disk");
       }
       chunk.copyTo(bytes, at);
       at += chunk.size();

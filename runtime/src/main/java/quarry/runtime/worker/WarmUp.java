@@ -3,12 +3,12 @@ package quarry.runtime.worker;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Map;
 import java.util.Objects;
 import java.util.jar.Attributes;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
+import quarry.model.inputs.InputData;
 import quarry.runtime.engine.Limits;
 import quarry.runtime.engine.Program;
 import quarry.runtime.job.SequentialRun;
@@ -23,7 +23,7 @@ public final class WarmUp {
   /** Call it on a step thread. */
   public static void run() {
     try {
-      Program program = Program.load(jar(), Map.of());
+      Program program = Program.load(jar(), InputData.NONE);
       Class<?> main = program.code().mainClass();
       Task root = program.setUp(() -> program.root(main.getConstructor().newInstance()));
       SequentialRun.run(program, root, Limits.NO_INLINING, System.err);

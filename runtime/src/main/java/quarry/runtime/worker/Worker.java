@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import quarry.runtime.codec.PayloadCache;
 import quarry.runtime.confine.Confinement;
+import quarry.runtime.inputs.InputCache;
 import quarry.runtime.sandbox.support.MachineErrors;
 import quarry.runtime.sandbox.support.StepThread;
 import quarry.runtime.search.Memory;
@@ -32,6 +33,7 @@ public final class Worker {
   private final Nursery nursery = new Nursery();
   private final PeerPipe peer = new PeerPipe();
   private final PayloadCache cache = new PayloadCache(Runtime.getRuntime().maxMemory() / 16);
+  private final InputCache inputs = new InputCache();
   private final Map<Long, PipedProgram> programs = new HashMap<>();
   private final Map<ByteString, Memory> memories = new ConcurrentHashMap<>();
   private final Map<Long, WorkerRun> runs = new ConcurrentHashMap<>();
@@ -90,7 +92,7 @@ public final class Worker {
       case DEFINE ->
           programs.put(
               message.getDefine().getProgram(),
-              new PipedProgram(message.getDefine(), peer::send, threads));
+              new PipedProgram(message.getDefine(), peer::send, threads, inputs));
       case KEEP ->
           run(message.getKeep().getRun()).ifPresent(run -> run.keep(message.getKeep().getOrder()));
       case FETCHED -> {
@@ -100,6 +102,9 @@ public final class Worker {
       case LOAD_PROGRAM -> {
         var _ = Objects.requireNonNull(programs.get(message.getLoadProgram())).load();
       }
+      case INPUT_ARRIVED ->
+          run(message.getInputArrived().getRun())
+              .ifPresent(run -> run.inputs.arrived(message.getInputArrived().getRange()));
       case HURRY_RUN -> run(message.getHurryRun()).ifPresent(WorkerRun::hurry);
       case CHUNK ->
           Optional.ofNullable(programs.get(message.getChunk().getProgram()))

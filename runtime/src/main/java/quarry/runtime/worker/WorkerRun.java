@@ -27,6 +27,7 @@ final class WorkerRun implements Host {
   private static final long MEMORY_GAP_NANOS = 500_000;
 
   final PipedDepot depot;
+  final PipedInputs inputs;
   final Leash leash = new Leash();
 
   private final ToWorker.Run first;
@@ -51,6 +52,7 @@ final class WorkerRun implements Host {
     this.peer = peer;
     this.memory = memory;
     depot = new PipedDepot(first.getRun(), peer, cache);
+    inputs = new PipedInputs(first.getRun(), peer, depot, leash);
     leash.setRestarts(first.getRestarts());
   }
 
@@ -62,7 +64,7 @@ final class WorkerRun implements Host {
 
   void run(Memory found) {
     try (leash) {
-      Program loaded = program.get(this).with(found);
+      Program loaded = program.get(this).with(found).readingFrom(inputs);
       StepRunner started = new StepRunner(loaded, Limits.STANDARD, this, depot, _ -> {});
       runner = started;
       leash.heed();

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import quarry.model.inputs.InputData;
 import quarry.runtime.codec.PlainValues;
 import quarry.runtime.engine.Program;
 import quarry.runtime.sandbox.support.Shape;
@@ -59,8 +60,9 @@ public final class TestJobs {
   /** Loads a job that has no arguments just once, and runs the action on a step thread. */
   public static <T> T withRoot(byte[] jar, BiFunction<Program, Task, T> action) throws RefusedJob {
     return OnStepThread.call(() -> {
-      Program program = JobPackage.load(jar, Map.of());
-      return action.apply(program, JobPackage.withRoot(program, jar, List.of()).root());
+      Program program = JobPackage.load(jar, InputData.NONE);
+      return action.apply(
+          program, JobPackage.withRoot(program, jar, InputData.NONE, List.of()).root());
     });
   }
 

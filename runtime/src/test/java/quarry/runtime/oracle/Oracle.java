@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.IntFunction;
@@ -31,7 +30,8 @@ import quarry.api.Inputs;
 import quarry.api.Slot;
 import quarry.api.Step;
 import quarry.api.Task;
-import quarry.runtime.engine.Program;
+import quarry.model.inputs.InputData;
+import quarry.runtime.inputs.JobInputs;
 import quarry.runtime.job.RefusedJob;
 import quarry.runtime.job.TestJobs;
 
@@ -90,7 +90,7 @@ final class Oracle {
             .collect(toSet());
     ClassLoader loader = new OracleLoader(classes, marked, way);
     Class<?> main = loader.loadClass(manifest.getValue(Attributes.Name.MAIN_CLASS));
-    return ScopedValue.where(Inputs.SOURCE, new Program.Source(new TreeMap<>(), false))
+    return ScopedValue.where(Inputs.SOURCE, JobInputs.unmetered(InputData.NONE))
         .where(ORDERS, way.orders)
         .call(() ->
             way.statics.duringJob(

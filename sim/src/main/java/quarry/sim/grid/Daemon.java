@@ -117,6 +117,7 @@ public final class Daemon {
     transport().tick(!terms.givenAddress());
     relays = transport().relays();
     long bytesToday = machine.line().usedBytes() - bytesBeforeToday;
+    peer.setSpareTrafficBytes(terms.trafficBytesPerDay() - bytesToday);
     boolean wasShort = shortOfTraffic;
     shortOfTraffic = DefaultCaps.isNearTrafficCap(terms.trafficBytesPerDay(), bytesToday);
     // Each second, since waking gives it its cores back.

@@ -112,7 +112,7 @@ public final class Order {
     }
     body.setCode(noise.newBlob("job.jar", files.codeBytes()));
     if (files.inputBytes() > 0) {
-      body.addInputs(noise.newBlob("data", files.inputBytes()));
+      body.setInputTree(noise.newInputs(files.inputBytes()));
     }
   }
 
@@ -269,7 +269,7 @@ public final class Order {
 
   private void noteAttempt(Reply reply) {
     String id = ticket == null ? null : id().hex();
-    long bytes = draft.getCode().getSize() + Job.bytesOf(draft.getInputsList());
+    long bytes = draft.getCode().getSize() + draft.getInputTree().getBytes();
     history
         .attempts()
         .add(new History.Attempt(name, openAttemptMs, world.nowMs(), reply, id, bytes));

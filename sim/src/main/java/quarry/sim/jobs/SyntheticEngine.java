@@ -55,7 +55,7 @@ public final class SyntheticEngine implements Engine {
   }
 
   @Override
-  public Reads reads(Job job, Step step) {
+  public List<Read> reads(Job job, Step step) {
     return InputReads.of(job, step.ran());
   }
 

@@ -8,6 +8,16 @@ final class FalseBytes {
   private FalseBytes() {}
 
   static Message change(Liar liar, Message truth) {
+    ByteString range = truth.getKeepers().getRange().getData();
+    if (!range.isEmpty() && liar.tells(Lie.FALSE_BYTES)) {
+      Message.Builder told = truth.toBuilder();
+      told.getKeepersBuilder()
+          .getRangeBuilder()
+          .setData(ByteString.copyFrom(new byte[range.size()]));
+      return told.build();
+    } else if (!range.isEmpty() && liar.tells(Lie.WITHHELD_BYTES)) {
+      return Liar.silence();
+    }
     ByteString data = truth.getPayloads().getAnswer().getData();
     boolean withholds = liar.tells(Lie.WITHHELD_BYTES);
     if (withholds && truth.getWork().getLoan().getResult().getStockCount() > 0) {

@@ -9,25 +9,16 @@ import quarry.core.job.Job;
  * @param verifyUs for a signature that the machine has not verified lately
  * @param loadUs for a worker to load and compile any job's code
  * @param loadUsPerCodeMb to unpack the jar as well
- * @param loadUsPerInputMb to read the inputs into the worker
  */
-public record Costs(
-    long messageUs,
-    long signUs,
-    long verifyUs,
-    long loadUs,
-    long loadUsPerCodeMb,
-    long loadUsPerInputMb) {
+public record Costs(long messageUs, long signUs, long verifyUs, long loadUs, long loadUsPerCodeMb) {
 
   /** For tests of the protocols. Verifying and loading are free. */
-  public static final Costs LIGHT = new Costs(200, 40, 0, 0, 0, 0);
+  public static final Costs LIGHT = new Costs(200, 40, 0, 0, 0);
 
   /** Those of a real peer at work: see journal/simulating-the-fleet.md. */
-  public static final Costs MEASURED = new Costs(450, 115, 220, 250_000, 26_000, 1000);
+  public static final Costs MEASURED = new Costs(450, 115, 220, 250_000, 26_000);
 
   long loadingUs(Job job) {
-    long codeBytes = job.body().getCode().getSize();
-    long inputBytes = job.blobBytes() - codeBytes;
-    return loadUs + (codeBytes * loadUsPerCodeMb + inputBytes * loadUsPerInputMb) / 1_000_000;
+    return loadUs + job.body().getCode().getSize() * loadUsPerCodeMb / 1_000_000;
   }
 }

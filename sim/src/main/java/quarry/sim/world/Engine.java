@@ -1,9 +1,7 @@
 package quarry.sim.world;
 
 import java.util.List;
-import java.util.Set;
 import quarry.core.job.Job;
-import quarry.wire.Payload;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
@@ -14,6 +12,9 @@ public interface Engine {
 
   /** A machine's counter of what its finished steps read of their jobs' inputs. */
   String INPUT_BYTES_READ = "sim_input_bytes_read";
+
+  /** A machine's counter of the whole payloads of inputs that its steps waited for. */
+  String INPUT_BYTES_FETCHED = "sim_input_bytes_fetched";
 
   /** A machine's counter of the times that its worker loaded a job. */
   String JOBS_LOADED = "sim_jobs_loaded";
@@ -58,13 +59,12 @@ public interface Engine {
     return List.of();
   }
 
-  /** The bytes of its job's inputs that a step reads, and the chunks in which they lie. */
-  record Reads(long bytes, Set<Payload> chunks) {
-    public static final Reads NONE = new Reads(0, Set.of());
-  }
+  /** A range of a job's one input, at a place from 0 to 1. */
+  record Read(double place, long length) {}
 
-  default Reads reads(Job job, Step step) {
-    return Reads.NONE;
+  /** What a step reads, in order. */
+  default List<Read> reads(Job job, Step step) {
+    return List.of();
   }
 
   /** A peer has thrown away what it had of the task, because that rested on a proven liar. */

@@ -104,6 +104,11 @@ public final class SimPayloads implements PayloadDisk {
     return files.containsKey(payload) && !files.get(payload).damaged;
   }
 
+  /** Of a payload of one part that is here. */
+  ByteString bytesOf(Payload payload) {
+    return Objects.requireNonNull(Objects.requireNonNull(files.get(payload)).parts.get(0));
+  }
+
   /** Spoils its file, which nobody notices until it is read. */
   public void damage(Payload payload) {
     Objects.requireNonNull(files.get(payload)).damaged = true;
@@ -242,7 +247,7 @@ public final class SimPayloads implements PayloadDisk {
         });
   }
 
-  private void dropIfDamaged(Payload payload) {
+  void dropIfDamaged(Payload payload) {
     if (files.containsKey(payload) && !has(payload)) {
       files.remove(payload);
       Objects.requireNonNull(listener).lost(payload);

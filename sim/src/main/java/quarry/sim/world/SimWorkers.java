@@ -2,13 +2,16 @@ package quarry.sim.world;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
 import quarry.core.kernel.Workers;
 import quarry.model.Hash;
+import quarry.wire.InputRange;
 import quarry.wire.Payload;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
@@ -28,10 +31,13 @@ final class SimWorkers implements Workers {
 
   private final SimProcess process;
   private final Machine machine;
+  private final SimInputs inputs;
   private final List<Run> runs = new ArrayList<>();
 
   /** For each job that the worker has, when it is loaded, by the time that the machine is awake. */
   private final Map<Hash, Long> loadedUs = new HashMap<>();
+
+  private final Set<Payload> awaited = new HashSet<>();
 
   long started;
 
@@ -41,6 +47,7 @@ final class SimWorkers implements Workers {
   SimWorkers(SimProcess process) {
     this.process = process;
     this.machine = process.machine;
+    inputs = new SimInputs(machine.disk().payloads());
   }
 
   @Override
@@ -140,6 +147,11 @@ final class SimWorkers implements Workers {
     private final double fuelPerUs = Engine.FUEL_PER_US * machine.speed();
     private Engine.Step step;
     private boolean eager;
+    private InputSupply supply = InputSupply.NONE;
+    private boolean paused;
+    private boolean awaitsInput;
+    private int readsDone;
+    private final Set<InputRange> given = new HashSet<>();
     private long burntFuel;
     private long resumedUs;
     private @Nullable End end;
@@ -156,12 +168,20 @@ final class SimWorkers implements Workers {
 
     @Override
     public void setPaused(boolean pause) {
+      paused = pause;
       if (runs.contains(this)) {
         suspend();
-        if (!pause) {
+        if (!pause && !awaitsInput) {
           resume(0);
         }
       }
+    }
+
+    /** Its first task reads at once. The others' reads are put at its end, where they are known. */
+    @Override
+    public void supplyFrom(InputSupply given) {
+      supply = given;
+      hasRead(1);
     }
 
     @Override
@@ -192,13 +212,36 @@ final class SimWorkers implements Workers {
         StepReport.Builder death = StepReport.newBuilder().setTrouble("a task needs more memory");
         return new Engine.Step(death.build(), DYING_FUEL, List.of());
       }
-      for (Payload chunk : machine.world().engine().reads(job, planned).chunks()) {
-        if (!machine.disk().payloads().has(chunk)) {
-          StepReport.Builder lack = StepReport.newBuilder().setTrouble("an input is not here");
-          return new Engine.Step(lack.build(), 0, List.of());
+      return planned;
+    }
+
+    /** Makes up to so many of its reads, and waits if a payload is missing. */
+    private boolean hasRead(int count) {
+      List<Engine.Read> reads = machine.world().engine().reads(job, step);
+      for (; readsDone < Math.min(count, reads.size()); readsDone++) {
+        InputRange missing =
+            inputs.firstMissing(job.body().getInputTree(), reads.get(readsDone), given);
+        if (missing != null) {
+          machine.disk().payloads().dropIfDamaged(missing.getChunk());
+          suspend();
+          awaitsInput = true;
+          awaited.add(missing.getChunk());
+          supply.await(missing, bytes -> arrived(missing, bytes.isEmpty(), count));
+          return false;
         }
       }
-      return planned;
+      return true;
+    }
+
+    private void arrived(InputRange range, boolean isWhole, int count) {
+      awaitsInput = false;
+      given.add(range);
+      if (awaited.remove(range.getChunk()) && isWhole) {
+        machine.monitor().count(Engine.INPUT_BYTES_FETCHED, range.getChunk().getSize());
+      }
+      if (runs.contains(this) && hasRead(count) && !paused) {
+        resume(0);
+      }
     }
 
     private void suspend() {
@@ -219,6 +262,9 @@ final class SimWorkers implements Workers {
     }
 
     private void finish() {
+      if (!hasRead(Integer.MAX_VALUE)) {
+        return;
+      }
       runs.remove(this);
       Engine engine = machine.world().engine();
       StepReport report = step.report();
@@ -228,7 +274,7 @@ final class SimWorkers implements Workers {
         machine.alone(() -> engine.abandoned(job, report.getFuel()));
       } else {
         machine.alone(() -> engine.finished(machine, job, step));
-        long readBytes = engine.reads(job, step).bytes();
+        long readBytes = engine.reads(job, step).stream().mapToLong(Engine.Read::length).sum();
         if (readBytes > 0) {
           machine.monitor().count(Engine.INPUT_BYTES_READ, readBytes);
         }

@@ -77,6 +77,7 @@ class SignedBodiesTest {
             Fact.Voter: 1 2
             Failure: 1 2 3 4
             Graph: 1
+            InputTree: 1 2
             JobCard.Body: 1 2 3 4 100
             MemberCertificate: 1 2
             MemberCertificate.Body: 1 2 3 4 5 6 7 100
@@ -86,7 +87,7 @@ class SignedBodiesTest {
             Seat: 1 2 3
             Seating: 1 2 3
             Signature: 1 2
-            Submission.Body: 1 2 3 4 5 6 7 8 9 10 11 12 19 20 21 22 23 24 25 100
+            Submission.Body: 1 2 3 4 5 6 7 8 9 10 11 12 19 20 21 22 23 24 25 26 100
             Submission.Roll: 1 2
             Succession: 1 2
             Task: 1 2 3 4

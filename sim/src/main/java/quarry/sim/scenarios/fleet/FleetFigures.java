@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import quarry.core.blobs.Chunks;
+import quarry.core.cores.InputFetcher;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Order;
 import quarry.sim.history.History;
@@ -13,6 +14,7 @@ import quarry.sim.history.Report;
 import quarry.sim.history.Spread;
 import quarry.sim.jobs.Books;
 import quarry.sim.scenarios.fleet.FleetOptions.Ingredient;
+import quarry.sim.world.Engine;
 
 /** The figures of a run of {@code fleet}, but for those of its traffic. */
 final class FleetFigures {
@@ -61,6 +63,10 @@ final class FleetFigures {
         .put("repeated_work", (books.extraUs() + books.abandonedUs()) / neededUs)
         .put("redone_after_convictions", grid.engine().discreditedUs() / neededUs)
         .put("saved_after_s", savedAfterS())
+        .put(
+            "input_fetched_over_read",
+            (total(Engine.INPUT_BYTES_FETCHED) + total(InputFetcher.RANGE_BYTES))
+                / Math.max(1, total(Engine.INPUT_BYTES_READ)))
         .put("jobs_ended_under_load", jobsEnded)
         .put("jobs_unsaved_when_load_ended", jobsUnsaved)
         .put("lies", script.betrayals().stream().map(Betrayal::lie).distinct().sorted().toList())
@@ -68,13 +74,9 @@ final class FleetFigures {
         .put("events", grid.world().events());
     addDisturbances(report);
     report.note(
-        ("%d researchers keep a job open for %d s, f = %d. Inputs are cut to the %d MiB that a job"
-                + " may have, and a job that would outlast the load is shortened.")
+        "%d researchers keep a job open for %d s, f = %d. A job that would outlast the load is shortened."
             .formatted(
-                script.research().researchers(),
-                options.lengthMs() / 1000,
-                script.collusion(),
-                Chunks.MAX_INPUT_BYTES >> 20));
+                script.research().researchers(), options.lengthMs() / 1000, script.collusion()));
     if (!options.without().isEmpty()) {
       report.note("LEFT OUT: " + options.without().stream().sorted().toList() + ".");
     }
@@ -82,6 +84,12 @@ final class FleetFigures {
       report.note("Open jobs were cancelled, so goodput and slowdown are of the others alone.");
     }
     return report;
+  }
+
+  private double total(String counter) {
+    return grid.hosts().stream()
+        .mapToDouble(host -> (double) host.machine().monitor().value(counter))
+        .sum();
   }
 
   /** From a job's first attempt, for those with files of over a megabyte. */

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import quarry.core.blobs.Chunks;
 import quarry.sim.jobs.JobFiles;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
@@ -90,8 +89,7 @@ public record Research(long seed, FleetOptions options, int researchers, double 
         random.nextBoolean()
             ? between(MIN_CODE_BYTES, MEDIAN_CODE_BYTES, random)
             : between(MEDIAN_CODE_BYTES, MAX_CODE_BYTES, random);
-    long inputBytes =
-        Math.min(between(MIN_INPUT_BYTES, MAX_INPUT_BYTES, random), Chunks.MAX_INPUT_BYTES);
+    long inputBytes = between(MIN_INPUT_BYTES, MAX_INPUT_BYTES, random);
     return new Job(
         spec.withTailUpToMs(MAX_LEAF_MS).withSalt(random.nextLong()),
         new JobFiles(

@@ -1,0 +1,20 @@
+package quarry.core.client;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quarry.model.Hash;
+
+/** The submitter's side of a job's code and inputs while they are sent. */
+public interface JobData {
+  /** Null for a part of the inputs that is not at hand, which the grid may have. */
+  @Nullable ByteString chunk(Hash hash);
+
+  /** Jobs whose keepers may have some of the inputs already, by their IDs. */
+  default List<ByteString> relatedJobs() {
+    return List.of();
+  }
+
+  /** A gateway says that the keepers have so much of the inputs. */
+  default void placed(long bytes) {}
+}

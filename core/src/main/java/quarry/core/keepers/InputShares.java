@@ -1,0 +1,405 @@
+package quarry.core.keepers;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quarry.core.blobs.Blobs;
+import quarry.core.identity.OwnerId;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+import quarry.core.payloads.Pins;
+import quarry.model.Hash;
+import quarry.model.Malformed;
+import quarry.model.PayloadHash;
+import quarry.model.inputs.InputIndex;
+import quarry.wire.Busy;
+import quarry.wire.KeepersMessage;
+import quarry.wire.Payload;
+import quarry.wire.SegmentMessage;
+
+/**
+ * This peer's shares of all jobs' inputs: how much room they get, how long each stays, and their
+ * repair.
+ *
+ * <p>Invariant: a job's inputs are pinned only while its record needs them or an upload of it has
+ * lately moved, so a broken upload leaves nothing but cache.
+ */
+final class InputShares {
+  /** Every holder of an ended job's record keeps inputs up to this size whole, for a replay. */
+  static final long MAX_ENDED_BYTES = 257L << 20;
+
+  private static final long REVIEW_MS = 5_000;
+  private static final long UPLOAD_LEASE_MS = 120_000;
+
+  /** An heir is a better repair, and has usually come by then. */
+  private static final long AWAY_MS = 30_000;
+
+  private static final int MAX_REPAIR_DOUBLINGS = 6;
+  private static final int MAX_OFFERED_SOURCES = 16;
+
+  /** A share comes in once, goes out once to other keepers, and about once to the job's steps. */
+  private static final int TRAFFIC_PER_BYTE = 3;
+
+  private static final class Kept {
+    final InputShare share;
+
+    /** The room that the share has been promised. */
+    final long bytes;
+
+    /** The segments of offers that are yet to be answered, and whom to answer. */
+    final Map<Integer, PeerId> offers = new HashMap<>();
+
+    final Map<Integer, Long> awaySinceMs = new HashMap<>();
+    long leasedUntilMs = Long.MIN_VALUE;
+    long repairAtMs = Long.MIN_VALUE;
+    int failedRepairs;
+
+    Kept(InputShare share, long bytes) {
+      this.share = share;
+      this.bytes = bytes;
+    }
+
+    long roomBytes() {
+      return Math.max(bytes, share.keptBytes());
+    }
+  }
+
+  private final Context context;
+  private final Store store;
+  private final Vault vault;
+  private final Pins pins;
+  private final Map<Hash, Kept> jobs = new LinkedHashMap<>();
+  private Predicate<Hash> isNeeded = _ -> true;
+  private long spareTrafficBytes = Long.MAX_VALUE;
+  private boolean reviewing;
+
+  InputShares(Context context, Store store, Vault vault) {
+    this.context = context;
+    this.store = store;
+    this.vault = vault;
+    pins = context.payloads().pins("keeper_inputs_1");
+    pins.onLoss(id -> Optional.ofNullable(jobs.get(id)).ifPresent(kept -> kept.share.doubt()));
+  }
+
+  /** After the store has loaded. The test says whether a job's record still needs its files. */
+  void start(Predicate<Hash> isNeeded) {
+    this.isNeeded = isNeeded;
+    context.env().monitor().watchInvariants(this::checkInvariants);
+    for (Entry entry : store.entries().values()) {
+      if (isNeeded.test(entry.id)) {
+        Chain chain = chainOf(entry);
+        if (chain.job().inputBytes() > 0) {
+          repair(open(chain), chain);
+        }
+      }
+    }
+    releaseStrayPins();
+  }
+
+  /** How much this machine may still send and receive today. */
+  void setSpareTrafficBytes(long bytes) {
+    spareTrafficBytes = bytes;
+  }
+
+  /** Why a new job's share of that size does not fit here, or null. */
+  @Nullable Busy hindrance(OwnerId researcher, long shareBytes) {
+    if (shareBytes <= 0) {
+      return null;
+    }
+    long allBytes = roomBytesOf(_ -> true);
+    long ownBytes = roomBytesOf(researcher::equals);
+    // A quarter stays for running jobs' data.
+    long roomBytes = context.env().payloadDisk().roomBytes() / 4 * 3 - vault.bytes();
+    if (shareBytes > roomBytes - allBytes) {
+      return Door.busy(
+          Busy.Cause.DISK_FULL,
+          "too few keepers have room for their share of the job's inputs, %d MB each"
+              .formatted(Math.ceilDiv(shareBytes, 1_000_000)));
+    } else if (shareBytes <= PayloadHash.CHUNK_BYTES) {
+      return null;
+    } else if (ownBytes > roomBytes / 2
+        || (ownBytes > roomBytes / 16 && shareBytes > roomBytes / 2 - ownBytes)) {
+      return Door.busy(
+          Busy.Cause.DISK_FULL, "your other jobs' inputs fill your share of the disks");
+    } else if (!affordsTraffic(allBytes + shareBytes)) {
+      return Door.busy(
+          Busy.Cause.DISK_FULL, "the job's inputs would use up its keepers' traffic for today");
+    }
+    return null;
+  }
+
+  /** Whether this peer can take over a share of a saved job. */
+  boolean canInherit(Chain chain) {
+    return jobs.containsKey(chain.id())
+        || shareBytes(chain) <= spareTrafficBytes / TRAFFIC_PER_BYTE;
+  }
+
+  /** Gets and pins the shares of those seats. The callback runs once, unless the job is dropped. */
+  void keep(Chain chain, BitSet seats, PeerId source, Consumer<Blobs.Result> done) {
+    if (chain.job().inputBytes() == 0) {
+      done.accept(Blobs.Result.STORED);
+    } else if (chain.rank() == 1 && seats.equals(ownSeat(chain)) && !admits(chain)) {
+      done.accept(Blobs.Result.DISK_FULL);
+    } else {
+      demand(open(chain), chain, sharesOf(chain, seats, new BitSet()), List.of(source), done);
+    }
+  }
+
+  /** The same for a job that has ended. Of larger inputs, each keeper keeps only what it has. */
+  void keepEnded(Chain chain, List<PeerId> sources, Consumer<Blobs.Result> done) {
+    if (chain.hasEnded() && isKeptWhole(chain.job())) {
+      demand(open(chain), chain, InputShare.Selection.ALL, sources, done);
+    } else {
+      done.accept(Blobs.Result.STORED);
+    }
+  }
+
+  /** Whether a share of the ended job is here that has yet to become all of its inputs. */
+  boolean lacksEnded(Hash id) {
+    Kept kept = jobs.get(id);
+    return kept != null && isKeptWhole(kept.share.job) && !kept.share.has(InputShare.Selection.ALL);
+  }
+
+  static boolean isKeptWhole(Job ended) {
+    return ended.inputBytes() > 0 && ended.inputBytes() <= MAX_ENDED_BYTES;
+  }
+
+  /** About how much a newcomer to the job's committee has yet to copy. */
+  long missingBytes(Chain chain) {
+    Kept kept = jobs.get(chain.id());
+    return ownSeat(chain).isEmpty()
+        ? chain.job().inputBytes() - (kept == null ? 0 : kept.share.arrivedBytes())
+        : 0;
+  }
+
+  /** Lets the job's inputs go, unless its record or an upload needs them. */
+  void tidy(Hash id) {
+    Kept kept = jobs.get(id);
+    Entry entry = store.find(id);
+    boolean isPastUpload = entry != null && entry.rank > 1;
+    if (kept != null
+        && !isNeeded.test(id)
+        && (isPastUpload || context.nowMs() >= kept.leasedUntilMs)) {
+      jobs.remove(id);
+      kept.share.close();
+    }
+  }
+
+  void answerAsk(PeerId from, SegmentMessage ask) {
+    List<Payload> chunks = ask.getAsk().getChunksList();
+    Malformed.unless(chunks.size() <= InputIndex.MAX_SEGMENT_CHUNKS, "too many chunks");
+    BitSet here = new BitSet();
+    for (int i = 0; i < chunks.size(); i++) {
+      here.set(i, context.payloads().isHere(chunks.get(i)));
+    }
+    Entry entry = store.find(Hash.from(ask.getJobId()));
+    SegmentMessage.Have.Builder have =
+        SegmentMessage.Have.newBuilder()
+            .setChunks(ByteString.copyFrom(here.toByteArray()))
+            .setRank(entry != null && entry.durable ? entry.rank : 0);
+    context.send(from, KeepersMessage.newBuilder().setSegment(ask.toBuilder().setHave(have)));
+  }
+
+  /** {@code maySave} says whether this peer's offer of a first seat in a job still stands. */
+  void takeOffer(PeerId gateway, SegmentMessage offer, Predicate<Chain> maySave) {
+    int segment = offer.getSegment();
+    Malformed.unless(
+        segment >= 0
+            && segment < InputIndex.MAX_SEGMENTS
+            && offer.getOffer().getSourcesCount() <= MAX_OFFERED_SOURCES,
+        "an offer of inputs is out of bounds");
+    List<PeerId> sources = offer.getOffer().getSourcesList().stream().map(PeerId::from).toList();
+    Chain chain = Chain.verify(offer.getOffer().getRecord(), context.signatures());
+    if (chain.job().inputBytes() == 0 || !maySave.test(chain) || !admits(chain)) {
+      answer(gateway, offer, SegmentMessage.Answer.REFUSED);
+      return;
+    }
+    boolean isNew = !jobs.containsKey(chain.id());
+    Kept kept = open(chain);
+    if (isNew) {
+      kept.leasedUntilMs = context.nowMs() + UPLOAD_LEASE_MS;
+    }
+    if (kept.offers.put(segment, gateway) == null) {
+      SegmentMessage named = offer.toBuilder().clearOffer().build();
+      InputShare.Selection own = sharesOf(chain, ownSeat(chain), new BitSet());
+      kept.share.demand(
+          (segments, one) -> one == segment && own.has(segments, one),
+          context.sources(gateway, sources),
+          (_, _) -> sources,
+          result -> offerEnded(kept, named, result));
+    }
+  }
+
+  /** Empty if this peer has none. */
+  BitSet ownSeat(Chain chain) {
+    BitSet seats = new BitSet();
+    int seat = chain.committee().seatOf(context.self());
+    if (seat >= 0) {
+      seats.set(seat);
+    }
+    return seats;
+  }
+
+  private void checkInvariants() {
+    for (Kept kept : jobs.values()) {
+      if (kept.share.keptBytes() > 0 && !pins.has(kept.share.job.id())) {
+        throw new IllegalStateException("segments count as kept, and are not pinned");
+      }
+    }
+  }
+
+  private boolean admits(Chain chain) {
+    return jobs.containsKey(chain.id())
+        || hindrance(chain.job().owner(), shareBytes(chain)) == null;
+  }
+
+  private void offerEnded(Kept kept, SegmentMessage offer, Blobs.Result result) {
+    if (result == Blobs.Result.STORED) {
+      kept.leasedUntilMs = context.nowMs() + UPLOAD_LEASE_MS;
+    }
+    answer(
+        requireNonNull(kept.offers.remove(offer.getSegment())),
+        offer,
+        switch (result) {
+          case STORED -> SegmentMessage.Answer.KEPT;
+          case UNAVAILABLE -> SegmentMessage.Answer.UNAVAILABLE;
+          case DISK_FULL -> SegmentMessage.Answer.REFUSED;
+        });
+  }
+
+  private void answer(PeerId gateway, SegmentMessage offer, SegmentMessage.Answer answer) {
+    context.send(
+        gateway, KeepersMessage.newBuilder().setSegment(offer.toBuilder().setAnswer(answer)));
+  }
+
+  private boolean affordsTraffic(long keptBytes) {
+    return keptBytes <= spareTrafficBytes / 2 / TRAFFIC_PER_BYTE;
+  }
+
+  private long roomBytesOf(Predicate<OwnerId> whose) {
+    return jobs.values().stream()
+        .filter(kept -> whose.test(kept.share.job.owner()))
+        .mapToLong(Kept::roomBytes)
+        .sum();
+  }
+
+  private static long shareBytes(Chain chain) {
+    return Stripes.shareBytes(chain.committee().shape(), chain.job().inputBytes());
+  }
+
+  private static InputShare.Selection sharesOf(Chain chain, BitSet seats, BitSet away) {
+    Shape shape = chain.committee().shape();
+    return (segments, segment) -> Stripes.holders(shape, segments, segment, away).intersects(seats);
+  }
+
+  private Kept open(Chain chain) {
+    if (!reviewing) {
+      reviewing = true;
+      context.env().clock().after(REVIEW_MS, this::review);
+    }
+    return jobs.computeIfAbsent(
+        chain.id(), _ -> new Kept(new InputShare(context, pins, chain.job()), shareBytes(chain)));
+  }
+
+  /** Asks a segment's holders first, then {@code others}, and then the other keepers. */
+  private void demand(
+      Kept kept,
+      Chain chain,
+      InputShare.Selection selection,
+      List<PeerId> others,
+      Consumer<Blobs.Result> done) {
+    List<PeerId> keepers = chain.committee().peers();
+    List<PeerId> anyone = Stream.concat(others.stream(), keepers.stream()).distinct().toList();
+    InputShare.Sources sources =
+        (segments, segment) -> {
+          List<PeerId> holders = new ArrayList<>();
+          Stripes.holders(chain.committee().shape(), segments, segment).stream()
+              .filter(seat -> seat < keepers.size())
+              .forEach(seat -> holders.add(keepers.get(seat)));
+          Collections.shuffle(holders, context.env().random());
+          // A gateway offers no lone segment, and has it itself.
+          holders.addAll(segments == 1 ? 0 : holders.size(), anyone);
+          return holders.stream().distinct().toList();
+        };
+    kept.share.demand(selection, anyone, sources, done);
+  }
+
+  private void review() {
+    List.copyOf(jobs.keySet()).forEach(this::tidy);
+    releaseStrayPins();
+    for (Kept kept : jobs.values()) {
+      Entry entry = store.find(kept.share.job.id());
+      if (entry != null && entry.durable && entry.chain != null) {
+        repair(kept, entry.chain);
+      }
+    }
+    context.env().monitor().gauge("keepers_input_bytes", roomBytesOf(_ -> true));
+    reviewing = !jobs.isEmpty();
+    if (reviewing) {
+      context.env().clock().after(REVIEW_MS, this::review);
+    }
+  }
+
+  /** An addition that was under way when its share closed leaves one, and so does a crash. */
+  private void releaseStrayPins() {
+    pins.jobs().stream().filter(id -> !jobs.containsKey(id)).forEach(pins::release);
+  }
+
+  /** Fetches what was damaged, and stands in for seats that have been away with no heir. */
+  private void repair(Kept kept, Chain chain) {
+    InputShare.Selection due =
+        chain.hasEnded() && isKeptWhole(chain.job())
+            ? InputShare.Selection.ALL
+            : sharesOf(chain, ownSeat(chain), longAway(kept, chain));
+    if (!kept.share.isIdle() || context.nowMs() < kept.repairAtMs || kept.share.has(due)) {
+      return;
+    }
+    demand(
+        kept,
+        chain,
+        due,
+        List.of(),
+        result -> {
+          if (result == Blobs.Result.STORED) {
+            kept.failedRepairs = 0;
+            return;
+          }
+          context.env().monitor().event("keepers_inputs_not_repaired", chain.id() + ": " + result);
+          int doublings = Math.min(kept.failedRepairs++, MAX_REPAIR_DOUBLINGS);
+          kept.repairAtMs = context.nowMs() + (REVIEW_MS << doublings);
+        });
+  }
+
+  private BitSet longAway(Kept kept, Chain chain) {
+    Committee committee = chain.committee();
+    boolean affordsMore = affordsTraffic(chain.job().inputBytes() - kept.share.keptBytes());
+    BitSet away = new BitSet();
+    for (int seat = 0; seat < committee.shape().size(); seat++) {
+      if (!committee.isVacant(seat) && context.members().isAlive(committee.peers().get(seat))) {
+        kept.awaySinceMs.remove(seat);
+      } else {
+        long sinceMs = kept.awaySinceMs.computeIfAbsent(seat, _ -> context.nowMs());
+        away.set(seat, affordsMore && context.nowMs() - sinceMs >= AWAY_MS);
+      }
+    }
+    return away;
+  }
+
+  private Chain chainOf(Entry entry) {
+    return entry.chain != null
+        ? entry.chain
+        : Chain.verify(store.record(entry), context.signatures());
+  }
+}

@@ -1,0 +1,245 @@
+package quarry.core.keepers;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import quarry.core.identity.PeerId;
+import quarry.core.payloads.Payloads;
+import quarry.model.Malformed;
+import quarry.model.inputs.InputIndex;
+import quarry.wire.KeepersMessage;
+import quarry.wire.Payload;
+import quarry.wire.SegmentMessage;
+
+/**
+ * One segment on its way through a gateway. The client sends only the chunks that the grid lacks.
+ * One keeper fetches them from the gateway and the others from that keeper, so the gateway's link
+ * carries each byte once in each direction.
+ */
+final class SegmentUpload {
+  private static final long ASK_MS = 500;
+
+  /** A client that is not sending may lack the chunks, which the grid may have after all. */
+  private static final long ASK_AGAIN_MS = 3_000;
+
+  private static final long OFFER_AGAIN_MS = 15_000;
+  private static final long LAG_MS = 20_000;
+  private static final int MAX_CLAIMANTS = 8;
+
+  private sealed interface State {}
+
+  private record Reading() implements State {}
+
+  private record Asking(long untilMs) implements State {}
+
+  private record Receiving(long askAgainMs) implements State {}
+
+  private record Offering() implements State {}
+
+  private record Closed() implements State {}
+
+  private final InputUpload upload;
+  private final Context context;
+  private final Shape shape;
+  private final int number;
+  private final boolean isOnly;
+  private final List<PeerId> holders = new ArrayList<>();
+  private final Map<PeerId, BitSet> claims = new LinkedHashMap<>();
+  private final Map<PeerId, Long> offeredMs = new LinkedHashMap<>();
+  private final List<PeerId> keptBy = new ArrayList<>();
+  private final Set<PeerId> failed = new HashSet<>();
+  private State state = new Reading();
+  private List<Payload> chunks = List.of();
+  private Payloads.Hold hold = () -> {};
+  private long lastKeptMs;
+
+  SegmentUpload(InputUpload upload, InputIndex index, int number) {
+    this.upload = upload;
+    this.number = number;
+    context = upload.context;
+    Committee committee = upload.chain.committee();
+    shape = committee.shape();
+    isOnly = index.segments() == 1;
+    Stripes.holders(shape, index.segments(), number).stream()
+        .filter(seat -> !committee.isVacant(seat))
+        .forEach(seat -> holders.add(committee.peers().get(seat)));
+    Collections.shuffle(holders, context.env().random());
+    InputPages.read(
+        context.payloads(),
+        index.pageOf(number),
+        page -> index.chunksIn(number, page),
+        this::begin,
+        upload::fail);
+  }
+
+  /** The chunks that too few peers claim to have for one of them to be honest. */
+  Stream<Payload> fromClient() {
+    if (!(state instanceof Receiving)) {
+      return Stream.empty();
+    }
+    return IntStream.range(0, chunks.size())
+        .filter(i -> claims.values().stream().filter(has -> has.get(i)).count() <= shape.lying())
+        .mapToObj(chunks::get);
+  }
+
+  void receive(PeerId from, SegmentMessage message) {
+    if (message.hasHave()) {
+      ByteString bits = message.getHave().getChunks();
+      Malformed.unless(bits.size() <= InputIndex.MAX_SEGMENT_CHUNKS / Byte.SIZE, "too many chunks");
+      claims.put(from, BitSet.valueOf(bits.asReadOnlyByteBuffer()));
+    } else if (!offeredMs.containsKey(from) || keptBy.contains(from)) {
+      return;
+    } else if (message.getAnswer() == SegmentMessage.Answer.KEPT) {
+      keptBy.add(from);
+      lastKeptMs = context.nowMs();
+      upload.lagging.remove(from);
+    } else if (failed.add(from)) {
+      offeredMs.remove(from);
+      upload.slow.add(keptBy.isEmpty() ? from : keptBy.getFirst());
+      if (failed.size() == shape.lying() + 1) {
+        claims.clear();
+        state = new Receiving(context.nowMs() + OFFER_AGAIN_MS);
+      }
+    }
+  }
+
+  /** Says whether the gateway is done with it. */
+  boolean advance() {
+    long nowMs = context.nowMs();
+    if (state instanceof Asking(long untilMs)
+        && (nowMs >= untilMs || unanswered().allMatch(upload.silent::contains))) {
+      unanswered().forEach(upload.silent::add);
+      state = new Receiving(nowMs + ASK_AGAIN_MS);
+    }
+    if (state instanceof Receiving(long askAgainMs)) {
+      if (fromClient().allMatch(context.payloads()::isHere)) {
+        state = new Offering();
+      } else if (nowMs >= askAgainMs) {
+        ask();
+        state = new Receiving(nowMs + OFFER_AGAIN_MS);
+      }
+    }
+    if (!(state instanceof Offering)) {
+      return false;
+    } else if (isOnly && isHere()) {
+      // Each keeper fetches it when it is asked to save the job, which spares a round of syncs.
+      upload.hold(chunks);
+      return true;
+    }
+    offer();
+    return isPlaced();
+  }
+
+  void close() {
+    state = new Closed();
+    hold.release();
+  }
+
+  private void begin(List<Payload> listed) {
+    if (state instanceof Reading) {
+      chunks = listed;
+      hold = context.payloads().holdFiles(upload.chain.id(), chunks);
+      if (isOnly && isHere()) {
+        state = new Offering();
+      } else {
+        state = new Asking(context.nowMs() + ASK_MS);
+        ask();
+      }
+      upload.advance();
+    }
+  }
+
+  private boolean isHere() {
+    return chunks.stream().allMatch(context.payloads()::isHere);
+  }
+
+  private Stream<PeerId> unanswered() {
+    return upload.neighbours.stream().filter(peer -> !claims.containsKey(peer));
+  }
+
+  private void ask() {
+    SegmentMessage.Builder ask =
+        message().setAsk(SegmentMessage.Ask.newBuilder().addAllChunks(chunks));
+    unanswered().forEach(peer -> context.send(peer, KeepersMessage.newBuilder().setSegment(ask)));
+  }
+
+  private void offer() {
+    List<PeerId> awaited = awaited().toList();
+    if (keptBy.isEmpty()) {
+      if (awaited.stream().anyMatch(this::hasFreshOffer)) {
+        return;
+      }
+      upload.slow.addAll(offeredMs.keySet());
+      awaited.stream()
+          .min(
+              Comparator.<PeerId>comparingLong(peer -> offeredMs.getOrDefault(peer, Long.MIN_VALUE))
+                  .thenComparing(upload.slow::contains)
+                  .thenComparing(upload.silent::contains)
+                  .thenComparing(context.self()::equals))
+          .ifPresent(this::offer);
+    } else {
+      awaited.stream().filter(peer -> !hasFreshOffer(peer)).forEach(this::offer);
+    }
+  }
+
+  private boolean hasFreshOffer(PeerId keeper) {
+    Long sinceMs = offeredMs.get(keeper);
+    return sinceMs != null && context.nowMs() - sinceMs < OFFER_AGAIN_MS;
+  }
+
+  private void offer(PeerId keeper) {
+    Set<PeerId> sources =
+        new LinkedHashSet<>(keptBy.subList(0, Math.min(keptBy.size(), shape.lying() + 1)));
+    claimants().forEach(sources::add);
+    List<PeerId> listed = new ArrayList<>(sources.stream().limit(2L * MAX_CLAIMANTS - 1).toList());
+    if (keptBy.isEmpty() || failed.contains(keeper)) {
+      listed.add(context.self());
+    }
+    SegmentMessage.Offer.Builder offer =
+        SegmentMessage.Offer.newBuilder().setRecord(upload.chain.record());
+    listed.forEach(source -> offer.addSources(source.bytes()));
+    offeredMs.put(keeper, context.nowMs());
+    context.send(keeper, KeepersMessage.newBuilder().setSegment(message().setOffer(offer)));
+  }
+
+  /** Few peers, among whom each chunk that is claimed often enough still is. */
+  private List<PeerId> claimants() {
+    int[] named = new int[chunks.size()];
+    List<PeerId> claimants = new ArrayList<>();
+    claims.forEach((peer, claimed) -> {
+      BitSet has = claimed.get(0, named.length);
+      if (has.stream().anyMatch(i -> named[i] <= shape.lying())) {
+        has.stream().forEach(i -> named[i]++);
+        claimants.add(peer);
+      }
+    });
+    return claimants;
+  }
+
+  /** A holder that is left behind can still fetch the segment from the others. */
+  private boolean isPlaced() {
+    if (keptBy.size() > shape.lying() && context.nowMs() - lastKeptMs >= LAG_MS) {
+      awaited().forEach(upload.lagging::add);
+    }
+    return keptBy.size() > shape.lying() + shape.crashed()
+        || (keptBy.size() > shape.lying() && awaited().allMatch(upload.lagging::contains));
+  }
+
+  private Stream<PeerId> awaited() {
+    return holders.stream().filter(peer -> upload.isAble(peer) && !keptBy.contains(peer));
+  }
+
+  private SegmentMessage.Builder message() {
+    return SegmentMessage.newBuilder().setJobId(upload.chain.id().bytes()).setSegment(number);
+  }
+}

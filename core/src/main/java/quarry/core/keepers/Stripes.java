@@ -1,0 +1,40 @@
+package quarry.core.keepers;
+
+import java.util.BitSet;
+import quarry.model.inputs.InputIndex;
+
+/**
+ * Which seats keep which segments of a job's inputs.
+ *
+ * <p>Invariant: at most b + c seats lack a segment. A job is saved with 2b + 2c + 1 receipts, so at
+ * least b + c + 1 of those stand for each segment, and one is left after b liars and c losses.
+ */
+final class Stripes {
+  private Stripes() {}
+
+  static BitSet holders(Shape shape, int segments, int segment) {
+    return holders(shape, segments, segment, new BitSet());
+  }
+
+  /** With the next seats in place of those that are away. */
+  static BitSet holders(Shape shape, int segments, int segment, BitSet away) {
+    int seats = shape.fullSize();
+    int copies = segments == 1 ? seats : copies(shape);
+    BitSet holders = new BitSet();
+    for (int i = 0; i < seats && holders.cardinality() < copies; i++) {
+      int seat = (segment + i) % seats;
+      holders.set(seat, !away.get(seat));
+    }
+    return holders;
+  }
+
+  /** About how much of inputs of that size one seat keeps. */
+  static long shareBytes(Shape shape, long inputBytes) {
+    return Math.min(
+        inputBytes, inputBytes / shape.fullSize() * copies(shape) + 2L * InputIndex.SEGMENT_BYTES);
+  }
+
+  private static int copies(Shape shape) {
+    return shape.fullSize() - shape.lying() - shape.crashed();
+  }
+}

@@ -1,0 +1,250 @@
+package quarry.model.inputs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import quarry.model.Hash;
+import quarry.model.Hasher;
+import quarry.model.Malformed;
+import quarry.model.PayloadHash;
+import quarry.model.Piece;
+import quarry.model.Rope;
+import quarry.wire.ChunkPage;
+import quarry.wire.InputFile;
+import quarry.wire.InputRoot;
+import quarry.wire.LocalInputs;
+import quarry.wire.LocalInputs.Recipe;
+import quarry.wire.LocalInputs.Slice;
+import quarry.wire.NamePage;
+import quarry.wire.Payload;
+
+/**
+ * Builds the tree of a job's inputs. It keeps no file's bytes, only where they lie. Past a limit it
+ * throws {@link Malformed}, in words fit for the submitter, before it has read anything.
+ */
+public final class InputPacker {
+  /** Smaller files share chunks, since each chunk costs a keeper a file and a sync. */
+  private static final int SMALL_BYTES = 64 << 10;
+
+  private static final int NAME_PAGE_FILES = 256;
+
+  /** Hears how many bytes have been dealt with, from any thread. */
+  public interface Progress {
+    Progress NONE = (_, _) -> {};
+
+    void at(long doneBytes, long allBytes);
+  }
+
+  /** A chunk with no payload is yet to be hashed, and one with no slices is on the grid. */
+  private final List<Recipe> chunks = new ArrayList<>();
+
+  private final SortedMap<String, InputFile> files = new TreeMap<>();
+  private final Map<Payload, Piece> onGrid = new HashMap<>();
+  private final Set<ByteString> sourceJobs = new LinkedHashSet<>();
+  private Recipe.Builder shared = Recipe.newBuilder();
+  private long sharedBytes;
+  private long streamBytes;
+
+  /** Adds a file by its own name, or a folder's files by their paths within it. */
+  public InputPacker add(Path path) throws IOException {
+    if (!Files.isDirectory(path)) {
+      Malformed.unless(
+          Files.isRegularFile(path), "the input " + path + " is not a file or a folder");
+      return add(path.getFileName().toString(), path, 0, Files.size(path));
+    }
+    SortedMap<String, Path> found = new TreeMap<>();
+    try (Stream<Path> walk =
+        Files.find(
+            path, Integer.MAX_VALUE, (_, it) -> !it.isDirectory(), FileVisitOption.FOLLOW_LINKS)) {
+      walk.limit(InputIndex.MAX_FILES + 1L)
+          .forEach(file ->
+              found.put(path.relativize(file).toString().replace(File.separatorChar, '/'), file));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    for (Map.Entry<String, Path> file : found.entrySet()) {
+      Malformed.unless(
+          Files.isRegularFile(file.getValue()), "the input " + file.getValue() + " is not a file");
+      add(file.getKey(), file.getValue(), 0, Files.size(file.getValue()));
+    }
+    return this;
+  }
+
+  public InputPacker add(String name, Path file, long offset, long size) {
+    String path = file.toAbsolutePath().toString();
+    return add(name, Slice.newBuilder().setPath(path).setOffset(offset).setSize(size).build());
+  }
+
+  public InputPacker add(String name, ByteString bytes) {
+    return add(name, sliceOf(bytes));
+  }
+
+  private InputPacker add(String name, Slice whole) {
+    list(name, whole.getSize(), false);
+    append(whole);
+    // The names decide where a shared chunk ends, so one more file changes only its own chunk.
+    long draw = Hasher.of("input name 1").add(name.getBytes(UTF_8)).hash().a();
+    if (Long.remainderUnsigned(draw, SMALL_BYTES) < whole.getSize()) {
+      endSharedChunk();
+    }
+    return this;
+  }
+
+  /** Adds another job's value. Its payloads become chunks as they are, so none is read. */
+  public InputPacker addResult(String name, Hash job, Rope value) {
+    list(name, value.size(), true);
+    sourceJobs.add(job.bytes());
+    for (Piece piece : value.pieces()) {
+      if (piece.isLiteral()) {
+        append(sliceOf(piece.bytes()));
+      } else {
+        endSharedChunk();
+        chunks.add(Recipe.newBuilder().setPayload(piece.name()).build());
+        onGrid.put(piece.name(), piece);
+      }
+    }
+    return this;
+  }
+
+  /** Hashes what has been added since the last call, on all cores. */
+  public InputData pack(Progress progress) throws IOException {
+    if (files.isEmpty()) {
+      return InputData.NONE;
+    }
+    endSharedChunk();
+    hashChunks(progress);
+    LocalInputs.Builder local = LocalInputs.newBuilder().addAllSourceJobs(sourceJobs);
+    InputRoot.Builder root = InputRoot.newBuilder();
+    addSegments(root, local);
+    for (List<InputFile> page :
+        files.values().stream().gather(Gatherers.windowFixed(NAME_PAGE_FILES)).toList()) {
+      root.addNamesBuilder()
+          .setFirst(page.getFirst().getName())
+          .setPage(addPage(NamePage.newBuilder().addAllFiles(page).build(), local));
+    }
+    Payload rootPage = addPage(root.build(), local);
+    long indexBytes =
+        local.getRecipesList().stream().mapToLong(page -> page.getPayload().getSize()).sum();
+    local.getTreeBuilder().setRoot(rootPage).setBytes(indexBytes + streamBytes);
+    chunks.stream().filter(chunk -> chunk.getSlicesCount() > 0).forEach(local::addRecipes);
+    Map<Payload, Piece> pieces = Map.copyOf(onGrid);
+    return new InputData(
+        local.build(),
+        chunk -> pieces.containsKey(chunk) ? pieces.get(chunk).bytes() : InputData.absent(chunk));
+  }
+
+  private void list(String name, long size, boolean isResult) {
+    Malformed.unless(
+        !name.isEmpty() && name.getBytes(UTF_8).length <= InputIndex.MAX_NAME_BYTES,
+        "an input's name has from 1 to 512 bytes, unlike \"" + name + "\"");
+    Malformed.unless(
+        !files.containsKey(name), "two inputs are named " + name + "; a job finds them by name");
+    Malformed.unless(files.size() < InputIndex.MAX_FILES, "a job has at most 100,000 inputs");
+    Malformed.unless(size <= InputIndex.MAX_BYTES - streamBytes, InputIndex.TOO_LARGE);
+    InputFile.Builder file = InputFile.newBuilder().setName(name).setIsResult(isResult);
+    files.put(name, file.setStart(streamBytes).setSize(size).build());
+    streamBytes += size;
+  }
+
+  private void append(Slice whole) {
+    long size = whole.getSize();
+    if (size >= SMALL_BYTES || sharedBytes + size > PayloadHash.CHUNK_BYTES) {
+      endSharedChunk();
+    }
+    if (size >= SMALL_BYTES) {
+      for (long at = 0; at < size; at += PayloadHash.CHUNK_BYTES) {
+        Slice part = part(whole, at, Math.min(PayloadHash.CHUNK_BYTES, size - at));
+        chunks.add(Recipe.newBuilder().addSlices(part).build());
+      }
+    } else if (size > 0) {
+      shared.addSlices(whole);
+      sharedBytes += size;
+    }
+  }
+
+  private void endSharedChunk() {
+    if (sharedBytes > 0) {
+      chunks.add(shared.build());
+      shared = Recipe.newBuilder();
+      sharedBytes = 0;
+    }
+  }
+
+  private void hashChunks(Progress progress) throws IOException {
+    AtomicLong doneBytes = new AtomicLong();
+    try {
+      IntStream.range(0, chunks.size())
+          .parallel()
+          .forEach(i -> {
+            chunks.set(i, hashed(chunks.get(i)));
+            progress.at(doneBytes.addAndGet(chunks.get(i).getPayload().getSize()), streamBytes);
+          });
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private void addSegments(InputRoot.Builder root, LocalInputs.Builder local) {
+    for (int next = 0; next < chunks.size(); ) {
+      ChunkPage.Builder page = ChunkPage.newBuilder();
+      int bytes = 0;
+      while (next < chunks.size()
+          && page.getChunksCount() < InputIndex.MAX_SEGMENT_CHUNKS
+          && bytes + chunks.get(next).getPayload().getSize() <= InputIndex.SEGMENT_BYTES) {
+        page.addBlockRoots(chunks.get(next).getBlockRoot());
+        Payload chunk = chunks.get(next++).getPayload();
+        page.addChunks(chunk);
+        bytes += (int) chunk.getSize();
+      }
+      root.addSegmentsBuilder().setBytes(bytes).setPage(addPage(page.build(), local));
+    }
+  }
+
+  private static Payload addPage(MessageLite page, LocalInputs.Builder local) {
+    Malformed.unless(
+        page.getSerializedSize() <= PayloadHash.CHUNK_BYTES, "so many inputs need shorter names");
+    Recipe recipe = hashed(Recipe.newBuilder().addSlices(sliceOf(page.toByteString())).build());
+    local.addRecipes(recipe);
+    return recipe.getPayload();
+  }
+
+  private static Recipe hashed(Recipe recipe) {
+    if (recipe.hasPayload()) {
+      return recipe;
+    }
+    ByteString bytes = InputData.join(recipe.getSlicesList());
+    return recipe.toBuilder()
+        .setPayload(PayloadHash.of(bytes.asReadOnlyByteBuffer()))
+        .setBlockRoot(new BlockTree(bytes).root())
+        .build();
+  }
+
+  static Slice sliceOf(ByteString bytes) {
+    return Slice.newBuilder().setData(bytes).setSize(bytes.size()).build();
+  }
+
+  private static Slice part(Slice whole, long at, long size) {
+    return whole.getPath().isEmpty()
+        ? sliceOf(whole.getData().substring((int) at, (int) (at + size)))
+        : whole.toBuilder().setOffset(whole.getOffset() + at).setSize(size).build();
+  }
+}

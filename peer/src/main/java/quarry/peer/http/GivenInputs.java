@@ -1,0 +1,122 @@
+package quarry.peer.http;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quarry.model.inputs.InputIndex;
+import quarry.model.inputs.InputPacker;
+import quarry.peer.client.GridClient;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/** The inputs that a submission brings or names. */
+final class GivenInputs {
+  private static final String FORMS =
+      " must be base 64, {\"upload\": NAME} with an optional offset and size, or {\"result\": JOB}";
+
+  private sealed interface Given {}
+
+  private record Inline(ByteString bytes) implements Given {}
+
+  /** With no size, it is the rest of the upload. */
+  private record Staged(String upload, long offset, @Nullable Long size) implements Given {}
+
+  private record Result(String job) implements Given {}
+
+  private final SortedMap<String, Given> inputs = new TreeMap<>();
+
+  boolean isEmpty() {
+    return inputs.isEmpty();
+  }
+
+  void read(JsonParser in) {
+    Upload.require(
+        in.hasToken(JsonToken.START_OBJECT), "inputs must be an object of names and contents");
+    for (String name; (name = in.nextName()) != null; ) {
+      Upload.require(inputs.size() < InputIndex.MAX_FILES, "a job has at most 100,000 inputs");
+      if (!Stream.of(name.split("/", -1))
+          .allMatch(it -> Upload.isFileName(it) && !it.equals(".."))) {
+        throw Problem.bad("\"" + name + "\" in inputs is not a file's name or a path in a folder");
+      }
+      inputs.put(
+          name,
+          in.nextToken() == JsonToken.VALUE_STRING
+              ? new Inline(UnsafeByteOperations.unsafeWrap(Upload.binary(in)))
+              : readReference(name, in));
+    }
+  }
+
+  Set<String> uploads() {
+    Set<String> uploads = new HashSet<>();
+    for (Given given : inputs.values()) {
+      if (given instanceof Staged staged) {
+        uploads.add(staged.upload());
+      }
+    }
+    return uploads;
+  }
+
+  /** Throws {@link Malformed} past a limit. */
+  InputPacker packer(StagedUploads uploads, GridClient client) throws IOException {
+    Map<String, Long> sizes = new HashMap<>();
+    for (String upload : uploads()) {
+      sizes.put(upload, uploads.size(upload));
+    }
+    InputPacker packer = new InputPacker();
+    for (Map.Entry<String, Given> input : inputs.entrySet()) {
+      String name = input.getKey();
+      switch (input.getValue()) {
+        case Inline inline -> packer.add(name, inline.bytes());
+        case Result result -> client.addResult(packer, name, client.resolve(result.job()));
+        case Staged staged -> {
+          long held = requireNonNull(sizes.get(staged.upload()));
+          long size = Objects.requireNonNullElse(staged.size(), held - staged.offset());
+          if (held == 0 || size < 0 || size > held - staged.offset()) {
+            throw Problem.bad(
+                "the upload %s has %d bytes, too few for %s"
+                    .formatted(staged.upload(), held, name));
+          }
+          packer.add(name, uploads.file(staged.upload()), staged.offset(), size);
+        }
+      }
+    }
+    return packer;
+  }
+
+  private static Given readReference(String name, JsonParser in) {
+    Upload.require(in.hasToken(JsonToken.START_OBJECT), name + FORMS);
+    Map<String, String> texts = new HashMap<>();
+    Map<String, Long> numbers = new HashMap<>();
+    for (String key; (key = in.nextName()) != null; ) {
+      JsonToken value = in.nextToken();
+      if (value == JsonToken.VALUE_STRING && (key.equals("upload") || key.equals("result"))) {
+        texts.put(key, in.getString());
+      } else if (value == JsonToken.VALUE_NUMBER_INT
+          && (key.equals("offset") || key.equals("size"))
+          && in.getLongValue() >= 0) {
+        numbers.put(key, in.getLongValue());
+      } else {
+        throw Problem.bad(name + FORMS);
+      }
+    }
+    String upload = texts.get("upload");
+    String job = texts.get("result");
+    if (upload != null && job == null) {
+      return new Staged(upload, numbers.getOrDefault("offset", 0L), numbers.get("size"));
+    } else if (job != null && upload == null && numbers.isEmpty()) {
+      return new Result(job);
+    }
+    throw Problem.bad(name + FORMS);
+  }
+}

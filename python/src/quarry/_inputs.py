@@ -1,0 +1,197 @@
+"""A job's inputs: small ones go in its submission, and large ones are streamed ahead of it."""
+
+import base64
+import hashlib
+import os
+import sys
+import time
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from concurrent.futures import Future, wait
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from stat import S_ISREG
+from threading import Thread
+from typing import Any
+
+from ._peer import Peer
+from .errors import Busy, NoAnswer, QuarryError, Refused
+from .job import Job
+
+StrPath = str | os.PathLike[str]
+Inputs = StrPath | Iterable[StrPath] | Mapping[str, bytes | os.PathLike[str] | Job]
+Progress = Callable[[str, int, int], None]
+
+_MAX_BYTES = 8 << 30
+_MAX_FILES = 100_000
+_INLINE_BYTES = 1 << 20
+_PART_BYTES = 16 << 20
+_POLL_S = 0.5
+_BAR_WIDTH = 24
+# The peer gives up on keepers that take less.
+_SLOWEST_BYTES_PER_S = 256_000
+
+
+@dataclass(frozen=True)
+class _File:
+    name: str
+    content: bytes | Path
+    size: int
+    # Changes whenever the content does.
+    stamp: str
+
+    def blocks(self, start: int) -> Iterator[bytes]:
+        if isinstance(self.content, bytes):
+            for at in range(start, self.size, _PART_BYTES):
+                yield self.content[at : at + _PART_BYTES]
+            return
+        with self.content.open("rb") as file:
+            file.seek(start)
+            for at in range(start, self.size, _PART_BYTES):
+                block = file.read(min(_PART_BYTES, self.size - at))
+                if _stamp(os.fstat(file.fileno())) != self.stamp:
+                    raise Refused(f"the input {self.content} changed while it was read")
+                yield block
+
+
+def show_bar(activity: str, done: int, total: int) -> None:
+    """The default progress: a live line, if standard error is a terminal."""
+    if sys.stderr is not None and sys.stderr.isatty():
+        bar = ("#" * (_BAR_WIDTH * done // total)).ljust(_BAR_WIDTH, "-")
+        line = f"{activity} [{bar}] {done // 10**6} of {total // 10**6} MB"
+        print("\r\033[K" + (line if done < total else ""), end="", file=sys.stderr, flush=True)
+
+
+def submit(
+    peer: Peer, body: Callable[[object], bytes], inputs: Inputs, key: str, progress: Progress
+) -> str:
+    """Saves the job, and returns its ID. `body` makes the submission from its "inputs"."""
+    files, listed = _sorted_out(inputs)
+    total = sum(file.size for file in files)
+    if total <= _INLINE_BYTES:
+        for file in files:
+            listed[file.name] = base64.b64encode(b"".join(file.blocks(0))).decode()
+        return str(peer.call("POST", "jobs", body(listed), key)["id"])
+    # A later try with the same key and files has the same upload, and goes on where this stopped.
+    stamps = "\n".join([ascii(key), *(file.stamp for file in files)])
+    upload, offset = hashlib.sha256(stamps.encode()).hexdigest()[:32], 0
+    for file in files:
+        listed[file.name] = {"upload": upload, "offset": offset, "size": file.size}
+        offset += file.size
+    submission = body(listed)
+    try:
+        _stream(peer, upload, files, lambda done: progress("Reading", done, total))
+        saved = _save(peer, upload, submission, key, total, progress)
+    except NoAnswer as silence:
+        silence.key = key
+        raise
+    except BaseException:
+        _delete(peer, upload)
+        raise
+    _delete(peer, upload)
+    return saved
+
+
+def _delete(peer: Peer, upload: str) -> None:
+    """If this fails, the peer deletes it after a day."""
+    with suppress(QuarryError):
+        peer.call_once("DELETE", f"uploads/{upload}", deadline=0)
+
+
+def _sorted_out(inputs: Inputs) -> tuple[list[_File], dict[str, object]]:
+    """The files in the order of their names, and what the submission says of the results."""
+    files: dict[str, _File] = {}
+    results: dict[str, object] = {}
+    total = 0
+    for name, content in inputs.items() if isinstance(inputs, Mapping) else _named(inputs):
+        if name in files:
+            raise Refused("two inputs have the same file name, and a job finds them by that")
+        if isinstance(content, Job):
+            results[name] = {"result": content.id}
+        else:
+            files[name] = _file(name, content)
+            total += files[name].size
+        if len(files) + len(results) > _MAX_FILES or total > _MAX_BYTES:
+            raise Refused("a job's inputs take at most 8 GiB, in at most 100,000 files")
+    return [files[name] for name in sorted(files)], results
+
+
+def _named(paths: StrPath | Iterable[StrPath]) -> Iterator[tuple[str, Path]]:
+    def fail(error: OSError) -> None:
+        raise error
+
+    for path in map(Path, [paths] if isinstance(paths, str | os.PathLike) else paths):
+        if not path.is_dir():
+            yield path.name, path
+            continue
+        for parent, _, names in os.walk(path, onerror=fail, followlinks=True):
+            prefix = "".join(f"{part}/" for part in Path(parent).relative_to(path).parts)
+            yield from ((prefix + name, Path(parent, name)) for name in names)
+
+
+def _file(name: str, content: bytes | os.PathLike[str]) -> _File:
+    if not isinstance(content, os.PathLike):
+        data = content if isinstance(content, bytes) else memoryview(content).tobytes()
+        return _File(name, data, len(data), hashlib.sha256(data).hexdigest())
+    status = os.stat(content)
+    if not S_ISREG(status.st_mode):
+        raise Refused(f"the input {content} is not a file")
+    return _File(name, Path(content), status.st_size, _stamp(status))
+
+
+def _stamp(status: os.stat_result) -> str:
+    changed = status.st_ctime_ns if os.name == "posix" else 0
+    return f"{status.st_dev} {status.st_ino} {status.st_size} {status.st_mtime_ns} {changed}"
+
+
+def _stream(peer: Peer, upload: str, files: list[_File], sent: Callable[[int], None]) -> None:
+    offset = peer.call("GET", f"uploads/{upload}")["size"]
+    for part in _parts(files, offset):
+        try:
+            peer.call("PUT", f"uploads/{upload}?offset={offset}", part)
+        except Busy:
+            # The peer may still be reading a try that was given up.
+            time.sleep(1)
+            peer.call("PUT", f"uploads/{upload}?offset={offset}", part)
+        offset += len(part)
+        sent(offset)
+
+
+def _parts(files: list[_File], start: int) -> Iterator[bytes]:
+    """The files' bytes in a row, from that offset."""
+    blocks: list[bytes] = []
+    size = 0
+    for file in files:
+        for block in file.blocks(start) if start < file.size else ():
+            blocks.append(block)
+            size += len(block)
+            if size >= _PART_BYTES:
+                yield b"".join(blocks)
+                blocks, size = [], 0
+        start = max(0, start - file.size)
+    if blocks:
+        yield b"".join(blocks)
+
+
+def _save(peer: Peer, upload: str, body: bytes, key: str, total: int, progress: Progress) -> str:
+    """Tries again for as long as each try gets more of the inputs to the keepers."""
+    placed = 0
+    while True:
+        reply: Future[dict[str, Any]] = Future()
+        Thread(target=_post, args=(peer, body, key, total, reply), daemon=True).start()
+        before = placed
+        while not wait([reply], _POLL_S).done:
+            with suppress(QuarryError):
+                share = peer.call_once("GET", f"uploads/{upload}", deadline=0)["placed"]
+                placed = max(placed, int(share * total))
+                progress("Sending", min(placed, total - 1), total)
+        if placed == before or not isinstance(reply.exception(), NoAnswer):
+            progress("Sending", total, total)
+            return str(reply.result()["id"])
+
+
+def _post(peer: Peer, body: bytes, key: str, total: int, reply: "Future[dict[str, Any]]") -> None:
+    try:
+        reply.set_result(peer.call("POST", "jobs", body, key, total / _SLOWEST_BYTES_PER_S))
+    except Exception as error:  # noqa: BLE001 - The waiting thread raises it.
+        reply.set_exception(error)

@@ -1,0 +1,18 @@
+package quarry.runtime.inputs;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import quarry.model.PayloadReader;
+import quarry.wire.InputRange;
+import quarry.wire.Payload;
+
+/** Gives the payloads of a job's inputs. A read waits until its bytes have come. */
+public interface ChunkSource extends PayloadReader {
+  /** These will be read soon, in this order. */
+  default void prefetch(List<Payload> chunks) {}
+
+  /** The range's bytes, or else those of its whole chunk. */
+  default ByteString readRange(InputRange range) {
+    return read(range.getChunk());
+  }
+}

@@ -1,0 +1,268 @@
+package quarry.runtime.inputs;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import quarry.api.Inputs;
+import quarry.model.Malformed;
+import quarry.model.inputs.InputData;
+import quarry.runtime.codec.ByteOrderMark;
+import quarry.runtime.codec.Codec;
+import quarry.runtime.codec.Style;
+import quarry.runtime.codec.TaskFailure;
+import quarry.runtime.sandbox.support.Meter;
+import quarry.runtime.sandbox.support.StepStopped;
+import quarry.runtime.sandbox.support.StepThread;
+import quarry.wire.InputFile;
+import quarry.wire.InputTree;
+import quarry.wire.Payload;
+
+/** One thread's view of a job's inputs. */
+public final class JobInputs implements Inputs.Source {
+  /** The name of a root task that is too large for its submission. The job cannot see it. */
+  public static final String LARGE_ROOT = "/";
+
+  private static final int MAX_READ_BYTES = 1 << 30;
+  private static final int BYTES_PER_FUEL = 4;
+  private static final int FUEL_PER_CALL = 500;
+  private static final int FUEL_PER_NAME = 50;
+  private static final int FIRST_LINE_END_BYTES = 1 << 10;
+  private static final int NAMES_SHOWN = 20;
+
+  private record Whole(Payload root, String name) {}
+
+  private final InputTree tree;
+  private final ChunkSource source;
+  private final InputCache cache;
+  private final TreeReader reader;
+  private final @Nullable Codec codec;
+  private final boolean metered;
+
+  public JobInputs(InputTree tree, ChunkSource source, InputCache cache) {
+    this(tree, source, cache, null, true);
+  }
+
+  private JobInputs(
+      InputTree tree,
+      ChunkSource source,
+      InputCache cache,
+      @Nullable Codec codec,
+      boolean metered) {
+    this.tree = tree;
+    this.source = source;
+    this.cache = cache;
+    this.codec = codec;
+    this.metered = metered;
+    reader = new TreeReader(tree, source, cache);
+  }
+
+  public static JobInputs of(InputData data) {
+    return new JobInputs(data.tree(), data::read, new InputCache());
+  }
+
+  /** For code that runs as plain Java. */
+  public static JobInputs unmetered(InputData data) {
+    return new JobInputs(data.tree(), data::read, new InputCache(), null, false);
+  }
+
+  /** Makes a stop that arose in a read one that job code cannot catch. */
+  public static StepStopped uncatchable(StepStopped stop) {
+    if (Thread.currentThread() instanceof StepThread thread && thread.meter != null) {
+      thread.meter.cancel();
+      thread.meter.charge(1);
+    }
+    return stop;
+  }
+
+  /** Another thread's view of the same inputs. */
+  public JobInputs readingFrom(ChunkSource other) {
+    return new JobInputs(tree, other, cache, codec, metered);
+  }
+
+  /** Another thread's view, which can also decode results. */
+  public JobInputs decodingWith(Codec jobs) {
+    return new JobInputs(tree, source, cache, jobs, metered);
+  }
+
+  /** Empty if there is none, or the tree is unsound. It costs no fuel. */
+  public ByteString largeRoot() {
+    try {
+      InputFile file = reader.find(LARGE_ROOT);
+      return file == null || file.getSize() > MAX_READ_BYTES
+          ? ByteString.EMPTY
+          : UnsafeByteOperations.unsafeWrap(read(file, 0, (int) file.getSize()));
+    } catch (Malformed | TaskFailure unsound) {
+      return ByteString.EMPTY;
+    }
+  }
+
+  @Override
+  public List<String> names(String prefix) {
+    List<String> names = sound(() -> reader.names(String.valueOf(prefix)));
+    names.remove(LARGE_ROOT);
+    charge(FUEL_PER_CALL + (long) FUEL_PER_NAME * names.size());
+    return names;
+  }
+
+  @Override
+  public long size(String name) {
+    return find(name).getSize();
+  }
+
+  @Override
+  public ByteBuffer bytes(String name) {
+    InputFile file = find(name);
+    // Inputs that all fit the cache are copied only once or twice, however often they are read.
+    boolean isCopied = tree.getBytes() > InputCache.WHOLE_FILES_BYTES;
+    charge(isCopied ? file.getSize() / BYTES_PER_FUEL : 0);
+    return ByteBuffer.wrap(whole(file)).asReadOnlyBuffer();
+  }
+
+  @Override
+  public ByteBuffer bytes(String name, long offset, int length) {
+    InputFile file = find(name);
+    requireRange(file, offset, offset + length);
+    charge(length / BYTES_PER_FUEL);
+    return ByteBuffer.wrap(read(file, offset, lengthOf(file, length))).asReadOnlyBuffer();
+  }
+
+  @Override
+  public String text(String name) {
+    InputFile file = find(name);
+    charge(file.getSize());
+    return ByteOrderMark.strip(utf8(file, UnsafeByteOperations.unsafeWrap(whole(file))));
+  }
+
+  @Override
+  public List<String> lines(String name, long from, long to) {
+    InputFile file = find(name);
+    requireRange(file, from, to);
+    charge(to - from);
+    // With the byte before it, which says whether a line begins at the range's start.
+    long start = Math.max(0, from - 1);
+    ByteString bytes =
+        UnsafeByteOperations.unsafeWrap(read(file, start, lengthOf(file, to - start)));
+    bytes = from == 0 ? bytes : bytes.substring(firstLine(bytes).size());
+    for (long at = to; at < file.getSize() && isMidLine(bytes); ) {
+      long length = Math.min(file.getSize() - at, FIRST_LINE_END_BYTES + at - to);
+      lengthOf(file, bytes.size() + length);
+      charge(length);
+      bytes =
+          bytes.concat(firstLine(UnsafeByteOperations.unsafeWrap(read(file, at, (int) length))));
+      at += length;
+    }
+    String text = utf8(file, bytes);
+    return new ArrayList<>((from == 0 ? ByteOrderMark.strip(text) : text).lines().toList());
+  }
+
+  @Override
+  @SuppressWarnings("NullAway") // A job's value may be null, and the API has no annotations.
+  public Object result(String name) {
+    InputFile file = find(name);
+    if (!file.getIsResult()) {
+      throw mistake(file, "is a file, and not the result of a job");
+    } else if (codec == null) {
+      throw mistake(file, "is a result, which only a task can read, and no static initialiser");
+    }
+    charge(file.getSize());
+    try {
+      return codec.decode(UnsafeByteOperations.unsafeWrap(whole(file)), Style.VALUE);
+    } catch (Malformed e) {
+      throw mistake(file, "cannot be read with this job's classes: " + e.getMessage());
+    }
+  }
+
+  private byte[] whole(InputFile file) {
+    InputCache.WholeFile whole =
+        cache.wholeFile(new Whole(tree.getRoot(), file.getName()), lengthOf(file, file.getSize()));
+    return fill(file.getStart(), whole.bytes, whole.filled);
+  }
+
+  private byte[] read(InputFile file, long offset, int length) {
+    return fill(file.getStart() + offset, new byte[length], new AtomicInteger());
+  }
+
+  private byte[] fill(long start, byte[] bytes, AtomicInteger filled) {
+    return sound(() -> {
+      reader.read(start, bytes, filled);
+      return bytes;
+    });
+  }
+
+  private InputFile find(String name) {
+    charge(FUEL_PER_CALL);
+    String wanted = String.valueOf(name);
+    return sound(() -> Optional.ofNullable(wanted.equals(LARGE_ROOT) ? null : reader.find(wanted)))
+        .orElseThrow(() ->
+            TaskFailure.mistake(
+                "the job has no input named \"" + wanted + "\"; --input gave it " + someNames()));
+  }
+
+  private String someNames() {
+    List<String> names = names("");
+    if (names.size() > NAMES_SHOWN) {
+      return names.subList(0, NAMES_SHOWN) + " and " + (names.size() - NAMES_SHOWN) + " more";
+    }
+    return names.isEmpty() ? "none" : names.toString();
+  }
+
+  private void charge(long fuel) {
+    if (metered) {
+      Meter.current().charge(fuel);
+    }
+  }
+
+  /** A tree is unsound on every peer alike, so that is a task's failure. */
+  private static <T> T sound(Supplier<T> reading) {
+    try {
+      return reading.get();
+    } catch (Malformed e) {
+      throw TaskFailure.mistake(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static boolean isMidLine(ByteString bytes) {
+    return !bytes.isEmpty() && bytes.byteAt(bytes.size() - 1) != '\n';
+  }
+
+  /** With its line feed, if it has one. */
+  private static ByteString firstLine(ByteString bytes) {
+    for (int i = 0; i < bytes.size(); i++) {
+      if (bytes.byteAt(i) == '\n') {
+        return bytes.substring(0, i + 1);
+      }
+    }
+    return bytes;
+  }
+
+  private static String utf8(InputFile file, ByteString bytes) {
+    if (!bytes.isValidUtf8()) {
+      throw mistake(file, "is not UTF-8 text: save it as UTF-8, or use Inputs.bytes");
+    }
+    return bytes.toStringUtf8();
+  }
+
+  private static void requireRange(InputFile file, long from, long to) {
+    if (from < 0 || to < from || to > file.getSize()) {
+      throw mistake(
+          file, "has " + file.getSize() + " bytes, and no range from " + from + " to " + to);
+    }
+  }
+
+  private static int lengthOf(InputFile file, long length) {
+    if (length > MAX_READ_BYTES) {
+      throw mistake(file, "must be read in ranges of at most 1 GiB");
+    }
+    return (int) length;
+  }
+
+  private static TaskFailure mistake(InputFile file, String fault) {
+    return TaskFailure.mistake("the input \"" + file.getName() + "\" " + fault);
+  }
+}

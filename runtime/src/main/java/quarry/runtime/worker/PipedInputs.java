@@ -1,0 +1,81 @@
+package quarry.runtime.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quarry.runtime.inputs.ChunkSource;
+import quarry.runtime.inputs.JobInputs;
+import quarry.runtime.sandbox.support.StepStopped;
+import quarry.wire.FromWorker;
+import quarry.wire.InputRange;
+import quarry.wire.Payload;
+
+/**
+ * One run's way to its job's inputs. A chunk that the peer cannot get is never an answer: the peer
+ * then cancels the run.
+ */
+final class PipedInputs implements ChunkSource {
+  private final long run;
+  private final PeerPipe peer;
+  private final PipedDepot depot;
+  private final Leash leash;
+
+  /** The range that was awaited, or nothing if its whole chunk is on the disk. */
+  private volatile @Nullable ByteString arrived;
+
+  PipedInputs(long run, PeerPipe peer, PipedDepot depot, Leash leash) {
+    this.run = run;
+    this.peer = peer;
+    this.depot = depot;
+    this.leash = leash;
+  }
+
+  void arrived(ByteString range) {
+    arrived = range;
+    leash.wake();
+  }
+
+  @Override
+  public ByteString read(Payload chunk) {
+    return readRange(InputRange.newBuilder().setChunk(chunk).build());
+  }
+
+  @Override
+  public ByteString readRange(InputRange range) {
+    try {
+      return fetch(range);
+    } catch (StepStopped stop) {
+      throw JobInputs.uncatchable(stop);
+    }
+  }
+
+  /** As {@link #readRange}, outside job code. */
+  ByteString fetch(InputRange range) {
+    while (true) {
+      // A long read has no other checkpoint.
+      leash.heed();
+      ByteString bytes = depot.readIfHere(range.getChunk());
+      if (!bytes.isEmpty()) {
+        return bytes;
+      }
+      arrived = null;
+      want(FromWorker.Want.newBuilder().setAwaited(range));
+      leash.await(() -> arrived != null);
+      ByteString given = requireNonNull(arrived);
+      if (!given.isEmpty()) {
+        return given;
+      }
+    }
+  }
+
+  @Override
+  public void prefetch(List<Payload> chunks) {
+    want(FromWorker.Want.newBuilder().addAllChunks(chunks));
+  }
+
+  private void want(FromWorker.Want.Builder want) {
+    peer.send(FromWorker.newBuilder().setWant(want.setRun(run)));
+  }
+}
