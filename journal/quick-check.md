@@ -26,4 +26,4 @@ The price is that the quick check leaves out nearly all fault tests on real proc
 - Maven starts a module only when those that it uses have passed their tests, so `runtime`, `peer`, `cli` and `lab` ran in a row: 6.8, 4.8, 4.3 and 2.3 minutes. Everything is now compiled first,
   and three groups of modules are tested side by side. That should take about 11 minutes. It was not timed.
 - The simulator's tests ran in five JVMs of two threads, and each [compiled the same code](faster-simulator.md#one-thread). They now run in one.
-  With a plain `mvn test` at low priority on a full machine that showed no gain: 17.6 minutes against 15.2, with 25 more tests.
+  With a plain `mvn test` at low priority on a full machine, two runs took 18.7 and 9.6 minutes against 16.6 before, so the load hides any gain.
