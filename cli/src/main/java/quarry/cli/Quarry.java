@@ -49,6 +49,7 @@ import quarry.cli.volunteer.VolunteerCommand;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
 import quarry.peer.volunteer.Platform;
+import quarry.runtime.job.RewriteCache;
 
 /** The quarry command. */
 @Command(
@@ -69,7 +70,8 @@ public final class Quarry {
     Startup.ownProcess();
     boolean isWindows = Platform.current() == Platform.WINDOWS;
     String[] typed = isWindows ? WindowsArguments.read(Quarry.class.getName()) : args;
-    System.exit(run(utf8(System.out), utf8(System.err), typed));
+    RewriteCache cache = new RewriteCache(UserFolders.cache());
+    System.exit(cache.serve(() -> run(utf8(System.out), utf8(System.err), typed)));
   }
 
   /** JSON is UTF-8 whatever the locale is. */
@@ -84,7 +86,7 @@ public final class Quarry {
     // Reading a command's annotations takes milliseconds, so only the one in use is read.
     if (args.length > 0 && commands.containsKey(args[0]) && !ABOUT_ALL_COMMANDS.contains(args[0])) {
       quarry.addSubcommand(args[0], commands.get(args[0]).get());
-    } else {
+    } else if (!List.of(args).equals(List.of("--version"))) {
       commands.forEach((name, command) -> quarry.addSubcommand(name, command.get()));
       ServiceLoader.load(Extension.class).forEach(quarry::addSubcommand);
     }

@@ -13,10 +13,15 @@ import org.jspecify.annotations.Nullable;
 import quarry.model.Hash;
 
 /**
- * The latest compiled jars, by the hash of their sources. Starting javac takes most of a second.
+ * The latest compiled or rewritten jars, by the hash of their sources. Starting javac takes most of
+ * a second.
  */
-record JarCache(Path folder) {
+record JarCache(Path folder, String suffix) {
   private static final int MAX_JARS = 200;
+
+  JarCache(Path folder) {
+    this(folder, ".jar");
+  }
 
   byte @Nullable [] get(Hash sources) {
     try {
@@ -36,7 +41,7 @@ record JarCache(Path folder) {
         newestFirst =
             files
                 .map(Path::toFile)
-                .filter(file -> file.getName().matches("\\p{XDigit}{64}\\.jar"))
+                .filter(file -> file.getName().matches("\\p{XDigit}{64}\\" + suffix))
                 .sorted(Comparator.comparingLong(File::lastModified).reversed())
                 .toList();
       }
@@ -49,6 +54,6 @@ record JarCache(Path folder) {
   }
 
   private Path file(Hash sources) {
-    return folder.resolve(sources.hex() + ".jar");
+    return folder.resolve(sources.hex() + suffix);
   }
 }

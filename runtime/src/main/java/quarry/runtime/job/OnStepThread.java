@@ -2,6 +2,7 @@ package quarry.runtime.job;
 
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import quarry.runtime.sandbox.Rewritten;
 import quarry.runtime.sandbox.classes.Refusal;
 import quarry.runtime.sandbox.support.MachineErrors;
 import quarry.runtime.sandbox.support.StepThread;
@@ -16,7 +17,8 @@ final class OnStepThread {
 
   static <T> T call(Action<T> action) throws RefusedJob {
     FutureTask<T> future = new FutureTask<>(action::run);
-    new StepThread(future, "job").start();
+    var cache = ScopedValue.where(Rewritten.CACHE, Rewritten.CACHE.orElse((_, _, it) -> it.call()));
+    new StepThread(() -> cache.run(future), "job").start();
     try {
       return future.get();
     } catch (InterruptedException e) {

@@ -5,20 +5,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.sandbox.classes.Callees;
 import quarry.runtime.sandbox.classes.Checker;
-import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.JobClasses;
 import quarry.runtime.sandbox.classes.PerTaskFields;
 import quarry.runtime.sandbox.classes.Reach;
 import quarry.runtime.sandbox.classes.Refusal;
-import quarry.runtime.sandbox.classes.ReviewedLibraries;
 import quarry.runtime.sandbox.classes.UnpackedJar;
-import quarry.runtime.sandbox.rewrite.ClassRewriter;
 import quarry.runtime.sandbox.support.EnumHashes;
 import quarry.runtime.sandbox.support.Frozen;
 import quarry.runtime.sandbox.support.Initialisers;
@@ -38,6 +32,7 @@ final class Loading {
   private static final long CHECKPOINT_FUEL = Meter.FUEL_PER_MILLI;
   private static final String LOST_CLASS = "Could not initialize class ";
 
+  private final byte[] jar;
   private final JobClasses classes;
   private final Runnable checkpoint;
 
@@ -46,9 +41,10 @@ final class Loading {
 
   private long fuelLeft = INITIALISER_FUEL;
 
-  Loading(UnpackedJar jar, Runnable checkpoint) {
+  Loading(byte[] jar, Runnable checkpoint) throws Refusal {
+    this.jar = jar;
     this.checkpoint = checkpoint;
-    classes = new JobClasses(jar);
+    classes = new JobClasses(UnpackedJar.read(jar));
     EnumHashes.settleJdks();
   }
 
@@ -92,18 +88,18 @@ final class Loading {
   }
 
   private @Nullable JobCode attempt() throws Refusal, ClassNotFoundException {
-    var reach = new Reach(classes, new Checker(classes, Map.copyOf(uninitialised)));
-    var rewriter = new ClassRewriter(reach, new Callees(reach));
-    Map<String, byte[]> classFiles = rewriter.rewriteAll();
-    var loader = new JobClassLoader(new HashMap<>(classFiles));
+    Rewritten.Rewriting anew =
+        () -> new Rewritten(new Reach(classes, new Checker(classes, Map.copyOf(uninitialised))));
+    Rewritten code = Rewritten.CACHE.orElse((_, _, it) -> it.call()).get(jar, uninitialised, anew);
+    var loader = new JobClassLoader(new HashMap<>(code.classFiles));
     List<Class<?>> loaded = new ArrayList<>();
-    for (String name : classFiles.keySet()) {
+    for (String name : code.classFiles.keySet()) {
       loaded.add(Class.forName(name, false, loader));
     }
     String main = classes.mainClass();
     Class<?> mainClass = loader.loadClass(main.replace('/', '.'));
     var frozen = new Frozen(name -> UnpackedJar.isAuthors(name.replace('.', '/'), main));
-    var initialisers = new Initialisers(frozen, withReviewedCaches(reach));
+    var initialisers = new Initialisers(frozen, code.withReviewedCaches);
     Meter meter = Meter.install(frozen, initialisers, this::allowanceSpent, _ -> {});
     checkpoint.run();
     List<Class<?>> order = new ArrayList<>(loaded);
@@ -112,14 +108,7 @@ final class Loading {
       return null;
     }
     loaded.removeIf(type -> type.getName().endsWith(PerTaskFields.HOLDER_SUFFIX));
-    return new JobCode(mainClass, loaded, frozen, new Handover(reach, rewriter.statics, frozen));
-  }
-
-  private Set<String> withReviewedCaches(Reach reach) {
-    return reach.present().stream()
-        .filter(type -> ReviewedLibraries.hasListedState(type))
-        .map(JobClass::displayName)
-        .collect(Collectors.toSet());
+    return new JobCode(mainClass, loaded, new Handover(code, frozen));
   }
 
   /** False if a library's initialiser failed. */

@@ -69,7 +69,7 @@ class CodecTest {
   }
 
   private static Class<?> type(String name) {
-    return program.code().find(name).orElseThrow();
+    return TestJobs.classNamed(program.code(), name);
   }
 
   private static Arbitrary<Object> scalars() {

@@ -349,7 +349,7 @@ class SearchTest {
     return TestJobs.with(
         program,
         _ -> {
-          Object[] kinds = program.code().find("Woods$Kind").orElseThrow().getEnumConstants();
+          Object[] kinds = TestJobs.classNamed(program.code(), "Woods$Kind").getEnumConstants();
           Object constant =
               List.of(kinds).stream()
                   .filter(it -> it.toString().equals(kind))

@@ -15,6 +15,7 @@ import java.util.function.Function;
 import quarry.model.inputs.InputData;
 import quarry.runtime.codec.PlainValues;
 import quarry.runtime.engine.Program;
+import quarry.runtime.sandbox.JobCode;
 import quarry.runtime.sandbox.support.Shape;
 import quarry.wire.Outcome;
 import quarry.wire.Task;
@@ -86,11 +87,18 @@ public final class TestJobs {
 
   /** One of the job's records, with these components. */
   public static Object record(Program program, String name, Object... components) {
-    return Shape.of(program.code().find(name).orElseThrow()).build(components);
+    return Shape.of(classNamed(program.code(), name)).build(components);
   }
 
   /** Runs the action on a step thread, with a meter. */
   public static <T> T with(Program program, Function<Program, T> action) throws RefusedJob {
     return OnStepThread.call(() -> program.setUp(() -> action.apply(program)));
+  }
+
+  public static Class<?> classNamed(JobCode code, String name) {
+    return code.classes().stream()
+        .filter(it -> it.getName().equals(name))
+        .findFirst()
+        .orElseThrow();
   }
 }

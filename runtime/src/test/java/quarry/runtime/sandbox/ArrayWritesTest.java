@@ -54,7 +54,7 @@ class ArrayWritesTest {
   }
 
   private static boolean writes(JobCode code, int task) {
-    Class<?> type = code.find("Job$T" + task).orElseThrow();
+    Class<?> type = TestJobs.classNamed(code, "Job$T" + task);
     return code.handover().arraysWrittenBy(type).contains(long[].class);
   }
 

@@ -69,7 +69,7 @@ final class Jobs {
     Object loaded =
         onStepThread(() -> {
           try {
-            return JobCode.load(jar);
+            return JobCode.load(jar, () -> {});
           } catch (Refusal e) {
             return e;
           }

@@ -122,7 +122,7 @@ final class MeteringBenchmark {
   /** Each call gives the fuel of one run. */
   private static LongSupplier metered(String[] arguments) throws Exception {
     if (isKernel(arguments)) {
-      JobCode code = JobCode.load(Jobs.jar(kernels(arguments)));
+      JobCode code = JobCode.load(Jobs.jar(kernels(arguments)), () -> {});
       Meter meter = code.installMeter(Jobs::outOfFuel, _ -> {});
       return () -> Jobs.step(code, meter, arguments[1], Jobs.FUEL).fuel();
     }

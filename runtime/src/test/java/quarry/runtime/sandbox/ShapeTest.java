@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import quarry.runtime.job.TestJobs;
 import quarry.runtime.sandbox.classes.Refusal;
 import quarry.runtime.sandbox.support.Shape;
 
@@ -15,11 +16,11 @@ class ShapeTest {
         Jobs.load(
             "return R.class;",
             "record R(int a, String b) { R { for (;a != 0;) {} } public int a() { throw new Error(); } }");
-    Shape shape = Shape.of(code.find("Job$R").orElseThrow());
+    Shape shape = Shape.of(TestJobs.classNamed(code, "Job$R"));
     assertThat(shape.read(shape.build(new Object[] {7, "x"}))).containsExactly(7, "x");
     assertThatIllegalArgumentException().isThrownBy(() -> shape.build(new Object[] {"7", "x"}));
     assertThatIllegalArgumentException().isThrownBy(() -> shape.build(new Object[] {null, "x"}));
-    assertThat(code.find("java.lang.String")).isEmpty();
+    assertThat(code.classes()).doesNotContain(String.class);
   }
 
   @Test
@@ -28,7 +29,7 @@ class ShapeTest {
         Jobs.load(
             "long n = name.length(); Supplier<Object> s = () -> name.repeat((int) n); return s;",
             "");
-    Class<?> lambda = code.find("Job$$Lambda$0").orElseThrow();
+    Class<?> lambda = TestJobs.classNamed(code, "Job$$Lambda$0");
     assertThat(Shape.isLambda(lambda)).isTrue();
     Object value =
         Jobs.onStepThread(() -> {

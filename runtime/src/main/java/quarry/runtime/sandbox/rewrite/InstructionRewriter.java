@@ -223,7 +223,7 @@ final class InstructionRewriter {
   }
 
   private boolean needsGuard(ArrayStoreInstruction store, int at) {
-    return statics.mayHaveTables(store.typeKind()) && !method.operands().storesToNewArray(at);
+    return statics.tableKinds.contains(store.typeKind()) && !method.operands().storesToNewArray(at);
   }
 
   private static void guard(CodeBuilder code, ArrayStoreInstruction store) {

@@ -26,7 +26,9 @@ public final class StaticTypes {
       Set.of("quarry/api/BranchAndBound", "quarry/api/Minimax");
 
   private final JobClasses classes;
-  private final Set<TypeKind> tableKinds = EnumSet.noneOf(TypeKind.class);
+
+  /** An array with such elements that is stored to may be a constant table. */
+  public final Set<TypeKind> tableKinds = EnumSet.noneOf(TypeKind.class);
 
   StaticTypes(Reach reach) {
     classes = reach.classes;
@@ -49,18 +51,6 @@ public final class StaticTypes {
           .filter(field -> isShared(field) && mayBeMutable(field.type(), classes))
           .forEach(_ -> tableKinds.addAll(EnumSet.allOf(TypeKind.class)));
     }
-  }
-
-  /** Whether an array with this kind of element that is stored to may be a constant table. */
-  boolean mayHaveTables(TypeKind element) {
-    return tableKinds.contains(element);
-  }
-
-  /** Whether each store that could reach an array of this class, or one of its rows, is guarded. */
-  public boolean guards(Class<?> array) {
-    Class<?> element = array.componentType();
-    return mayHaveTables(element == boolean.class ? TypeKind.BYTE : TypeKind.from(element))
-        && (!element.isArray() || guards(element));
   }
 
   /** Whether a value of this type may hold anything but arrays and immutable objects. */

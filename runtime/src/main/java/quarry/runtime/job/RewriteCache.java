@@ -1,0 +1,100 @@
+package quarry.runtime.job;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.ObjectInputFilter;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
+import java.io.UncheckedIOException;
+import java.net.URL;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import quarry.model.Hash;
+import quarry.model.Hasher;
+import quarry.runtime.engine.Program;
+import quarry.runtime.sandbox.Rewritten;
+import quarry.runtime.sandbox.classes.Refusal;
+
+/**
+ * Keeps the rewritten classes of a user's own jobs between commands. With a library, checking and
+ * rewriting take seconds. A file ends with the hash of the rest, so a damaged one is made again.
+ */
+public final class RewriteCache implements Rewritten.Cache {
+  private static final int HASH_BYTES = 32;
+  private static final ObjectInputFilter FILTER =
+      ObjectInputFilter.Config.createFilter(Rewritten.class.getName() + ";java.base/*;!*");
+
+  private final JarCache files;
+
+  public RewriteCache(Path folder) {
+    files = new JarCache(folder, ".rewritten");
+  }
+
+  /** The jobs that the action loads use this cache. */
+  public <T, X extends Throwable> T serve(ScopedValue.CallableOp<T, X> action) throws X {
+    return ScopedValue.where(Rewritten.CACHE, this).call(action);
+  }
+
+  @Override
+  public Rewritten get(byte[] jar, Map<String, String> leftOut, Rewritten.Rewriting rewriting)
+      throws Refusal {
+    try {
+      byte[] terms = serialize(List.of(build(), leftOut.toString()));
+      Hash key = Hasher.of("rewritten 1").add(terms).add(jar).hash();
+      Rewritten code = parse(files.get(key));
+      if (code == null) {
+        code = rewriting.call();
+        byte[] body = serialize(code);
+        byte[] file = Arrays.copyOf(body, body.length + HASH_BYTES);
+        checksum(body).bytes().copyTo(file, body.length);
+        files.put(key, file);
+      }
+      return code;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Tells builds apart, also those of one runtime while it is being developed. */
+  private static String build() throws IOException {
+    URL self = requireNonNull(Rewritten.class.getResource("Rewritten.class"));
+    return "%s %s %d %s"
+        .formatted(
+            Program.RUNTIME, self, self.openConnection().getLastModified(), Runtime.version());
+  }
+
+  private static @Nullable Rewritten parse(byte @Nullable [] file) throws IOException {
+    if (file == null || file.length < HASH_BYTES) {
+      return null;
+    }
+    byte[] body = Arrays.copyOf(file, file.length - HASH_BYTES);
+    byte[] sum = Arrays.copyOfRange(file, body.length, file.length);
+    if (!Arrays.equals(sum, checksum(body).bytes().toByteArray())) {
+      return null;
+    }
+    try (var in = new ObjectInputStream(new ByteArrayInputStream(body))) {
+      in.setObjectInputFilter(FILTER);
+      return (Rewritten) in.readObject();
+    } catch (ClassNotFoundException e) {
+      throw new IOException(e);
+    }
+  }
+
+  private static byte[] serialize(Object object) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var out = new ObjectOutputStream(bytes)) {
+      out.writeObject(object);
+    }
+    return bytes.toByteArray();
+  }
+
+  private static Hash checksum(byte[] body) {
+    return Hasher.of("rewritten file 1").add(body).hash();
+  }
+}

@@ -1,0 +1,105 @@
+package quarry.runtime.sandbox;
+
+import java.io.Serializable;
+import java.lang.classfile.Attributes;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.constantpool.StringEntry;
+import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LineNumber;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import quarry.runtime.sandbox.classes.Callees;
+import quarry.runtime.sandbox.classes.JobClass;
+import quarry.runtime.sandbox.classes.Reach;
+import quarry.runtime.sandbox.classes.Refusal;
+import quarry.runtime.sandbox.classes.ReviewedLibraries;
+import quarry.runtime.sandbox.rewrite.ClassRewriter;
+import quarry.runtime.sandbox.support.AddedNames;
+
+/** A job's rewritten classes, and all that is learned of them before any of their code runs. */
+@SuppressWarnings("serial") // Only the build that wrote one reads it.
+public final class Rewritten implements Serializable {
+  /** Gives what {@code rewriting} gives or once gave, which follows from the other arguments. */
+  public interface Cache {
+    Rewritten get(byte[] jar, Map<String, String> leftOut, Rewriting rewriting) throws Refusal;
+  }
+
+  public interface Rewriting extends ScopedValue.CallableOp<Rewritten, Refusal> {}
+
+  /** Never bound in a worker, where one job must not be able to spoil another's classes. */
+  public static final ScopedValue<Cache> CACHE = ScopedValue.newInstance();
+
+  final Map<String, byte[]> classFiles;
+  final List<String> literals = new ArrayList<>();
+  final Map<String, Set<Class<?>>> written = new HashMap<>();
+  final Map<String, String> lines = new HashMap<>();
+
+  /** The names of the classes with a field that is written after construction. */
+  final Set<String> changing = new HashSet<>();
+
+  final Set<String> withReviewedCaches = new HashSet<>();
+  final boolean assumesTheWorst;
+  final boolean comparesObjects;
+  private final Set<TypeKind> tableKinds;
+
+  Rewritten(Reach reach) {
+    var rewriter = new ClassRewriter(reach, new Callees(reach));
+    classFiles = rewriter.rewriteAll();
+    tableKinds = rewriter.statics.tableKinds;
+    Footprints footprints = new Footprints(reach);
+    assumesTheWorst = reach.classes.assumesTheWorst();
+    comparesObjects = assumesTheWorst || Comparisons.anyOfObjects(reach);
+    for (JobClass type : reach.present()) {
+      if (type.isRecord()) {
+        written.put(type.displayName(), assumesTheWorst ? ArrayWrites.ALL : footprints.of(type));
+      }
+      if (reach.classes.ancestry(type).own().stream()
+          .flatMap(own -> own.instanceFields().stream())
+          .anyMatch(it -> reach.isWrittenAfterConstruction(it.id()))) {
+        changing.add(type.displayName());
+      }
+      if (ReviewedLibraries.hasListedState(type)) {
+        withReviewedCaches.add(type.displayName());
+      }
+      type.methods.values().stream().filter(reach::isReached).forEach(this::read);
+    }
+  }
+
+  /** Whether each store that could reach an array of this class, or one of its rows, is guarded. */
+  boolean guards(Class<?> array) {
+    Class<?> element = array.componentType();
+    return tableKinds.contains(element == boolean.class ? TypeKind.BYTE : TypeKind.from(element))
+        && (!element.isArray() || guards(element));
+  }
+
+  private void read(JobClass.Method method) {
+    String file =
+        method
+            .owner
+            .model
+            .findAttribute(Attributes.sourceFile())
+            .map(source -> source.sourceFile().stringValue() + ":")
+            .orElse("line ");
+    int line = 0;
+    for (Object element : method.code()) {
+      if (element instanceof LineNumber number) {
+        line = number.line();
+        if (method.name.equals("<init>")) {
+          lines.putIfAbsent(method.owner.displayName(), file + line);
+        }
+      } else if (element instanceof InvokeInstruction call
+          && line > 0
+          && call.owner().asInternalName().contains(AddedNames.LAMBDA)) {
+        lines.putIfAbsent(call.owner().asInternalName().replace('/', '.'), file + line);
+      } else if (element instanceof ConstantInstruction.LoadConstantInstruction load
+          && load.constantEntry() instanceof StringEntry text) {
+        literals.add(text.stringValue());
+      }
+    }
+  }
+}

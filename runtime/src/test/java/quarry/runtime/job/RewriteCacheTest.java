@@ -1,0 +1,65 @@
+package quarry.runtime.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RewriteCacheTest {
+  private static final String JOB =
+      """
+      import quarry.api.*;
+      public record Job(int n) implements Task<Integer> {
+        static final int[] TABLE = {FIRST, 2};
+        public Step<Integer> run() {
+          if (n > 0) TABLE[0]++;
+          return Step.done(TABLE[0] + "\\ud800".charAt(0));
+        }
+      }
+      """;
+
+  private static SequentialRun.Result run(Path folder, int first, int n) throws Exception {
+    Path source = Files.writeString(folder.resolve("Job.java"), JOB.replace("FIRST", "" + first));
+    return new RewriteCache(folder)
+        .serve(() ->
+            SequentialRun.run(
+                JobPackage.prepare(source, List.of("" + n), List.of(), folder), System.err));
+  }
+
+  private static Path kept(Path folder) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.filter(it -> it.toString().endsWith(".rewritten")).findAny().orElseThrow();
+    }
+  }
+
+  @Test
+  void keptClassesGiveTheSameValueAndFuelAndStillGuardTables(@TempDir Path folder)
+      throws Exception {
+    SequentialRun.Result first = run(folder, 1, 0);
+    Files.setLastModifiedTime(kept(folder), FileTime.fromMillis(0));
+
+    assertThat(first.outcome().hasFailure()).isFalse();
+    assertThat(run(folder, 1, 0)).isEqualTo(first);
+    assertThat(run(folder, 1, 1).outcome().getFailure().toString()).contains("TABLE");
+    assertThat(Files.getLastModifiedTime(kept(folder)).toMillis()).isZero();
+    assertThat(run(folder, 5, 0).outcome()).isNotEqualTo(first.outcome());
+  }
+
+  @Test
+  void aDamagedFileIsMadeAgain(@TempDir Path folder) throws Exception {
+    SequentialRun.Result first = run(folder, 1, 0);
+    byte[] flipped = Files.readAllBytes(kept(folder));
+    flipped[flipped.length / 2] ^= 1;
+    for (byte[] damaged : List.of(flipped, new byte[3])) {
+      Files.write(kept(folder), damaged);
+      assertThat(run(folder, 1, 0)).isEqualTo(first);
+      assertThat(Files.readAllBytes(kept(folder))).isNotEqualTo(damaged);
+    }
+  }
+}
