@@ -35,6 +35,10 @@ import quarry.wire.VolunteerStatus;
 final class Hosted implements Receiver, Suspends.Sleeper {
   private final Host host;
   private final Hooks hooks;
+
+  /** Checkers are drawn with this, so what it has drawn must not betray what it will. */
+  private final SecureRandom random = new SecureRandom();
+
   private final TlsNetwork network;
   private final Peer peer;
   private final Members members;
@@ -69,8 +73,6 @@ final class Hosted implements Receiver, Suspends.Sleeper {
     if (hooks.countsOwnMachine()) {
       network.trafficCap().countOwnMachine();
     }
-    // Checkers are drawn with this, so what it has drawn must not betray what it will.
-    SecureRandom random = new SecureRandom();
     Env env =
         new Env(
             host.signer(),
@@ -189,8 +191,15 @@ final class Hosted implements Receiver, Suspends.Sleeper {
     boolean alone = members.size() <= 1;
     contacts.forgetGone(members);
     contacts.tick(alone);
+    reachability.prefer(peer.membership().registrars());
     reachability.tick();
     Member.Presence next = reachability.presence(offer.mostlyAwake());
+    network.balance(
+        offer.trafficBytesPerDay(),
+        next.address(),
+        reachability.campusAddress(),
+        members::sample,
+        random);
     if (!next.equals(presence)) {
       presence = next;
       peer.membership().announce(next);

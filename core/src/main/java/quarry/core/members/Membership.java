@@ -135,6 +135,15 @@ public final class Membership {
     return lookups;
   }
 
+  /** The peers at which others look this one up. None unless it is unlisted. */
+  public List<PeerId> registrars() {
+    return enlistment.isUnlisted() && repair.settled()
+        ? topology.registrars(gossip.self()).getFirst().stream()
+            .filter(it -> !links.isFull(it))
+            .toList()
+        : List.of();
+  }
+
   /** While this holds, the peer stays in the list even if it is casual. */
   public void listWhile(BooleanSupplier hasRole) {
     this.hasRole = hasRole;
@@ -306,7 +315,7 @@ public final class Membership {
       case BULLETINS -> board.receive(peer, message.getBulletins());
       case BULLETIN_OFFER -> board.offered(peer, message.getBulletinOffer());
       case BULLETIN_WANT -> board.serve(from, message.getBulletinWant());
-      case KIND_NOT_SET -> env.monitor().count("members_messages_unknown", 1);
+      case ROUTING, KIND_NOT_SET -> env.monitor().count("members_messages_unknown", 1);
     }
   }
 

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.wire.Credential;
 import quarry.wire.MembersMessage;
 import quarry.wire.Message;
+import quarry.wire.Signature;
 import quarry.wire.Submission;
 
 /** Finds the credentials and submissions in an encoded message or frame, by the schema. */
@@ -52,9 +53,13 @@ public final class Repeats {
     this.top = top;
   }
 
-  /** For frames that have the message in the field of this number. */
-  public static Repeats inFrames(int messageField) {
-    return new Repeats(Way.of(Map.of(messageField, MESSAGE)));
+  /**
+   * For frames that have a message, or an envelope with a message and a signature, in these fields.
+   */
+  public static Repeats inFrames(int message, int envelope, int sealedMessage, int signature) {
+    Way signer = requireNonNull(wayInto(Signature.getDescriptor(), new HashSet<>()));
+    Way sealed = Way.of(Map.of(sealedMessage, MESSAGE, signature, signer));
+    return new Repeats(Way.of(Map.of(message, MESSAGE, envelope, sealed)));
   }
 
   /** Whether the outermost field of this number can hold any. */
@@ -62,13 +67,13 @@ public final class Repeats {
     return field < top.fields().length && top.fields()[field] != null;
   }
 
-  /** In order. The bytes are this peer's own, so they are well formed. */
+  /** In order. None if the bytes are malformed, as the message in another's envelope may be. */
   public List<Span> in(byte[] bytes, int start, int length) {
     List<Span> spans = new ArrayList<>();
     try {
       follow(top, CodedInputStream.newInstance(bytes, start, length), start, spans);
     } catch (IOException e) {
-      throw new AssertionError("a frame that was just written cannot be read", e);
+      spans.clear();
     }
     return spans;
   }

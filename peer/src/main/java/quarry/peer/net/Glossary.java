@@ -33,7 +33,12 @@ final class Glossary {
 
   private static final int NUMBER_BITS = 14;
 
-  private static final Repeats REPEATS = Repeats.inFrames(Frame.MESSAGE_FIELD_NUMBER);
+  private static final Repeats REPEATS =
+      Repeats.inFrames(
+          Frame.MESSAGE_FIELD_NUMBER,
+          Frame.RELAYED_FIELD_NUMBER,
+          Frame.Relayed.MESSAGE_FIELD_NUMBER,
+          Frame.Relayed.SIGNATURE_FIELD_NUMBER);
 
   private final List<byte[]> entries = new ArrayList<>();
 

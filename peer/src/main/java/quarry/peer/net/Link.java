@@ -6,6 +6,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Trickle;
+import quarry.core.transport.Connection;
 import quarry.core.transport.LinkRules;
 import quarry.core.transport.RateLimit;
 import quarry.peer.keys.Address;
@@ -17,7 +18,7 @@ import quarry.wire.Frame.Signal;
  * A wire to a known member. It notices silence, and ends without loss when either side retires it.
  * Time is counted in ticks, so this machine's own sleep is never taken for the other's silence.
  */
-final class Link implements Wire.Reader {
+final class Link implements Connection<Frame>, Wire.Reader {
   /** Who is told what happens on links. */
   interface Listener {
     void opened(Link link);
@@ -81,7 +82,8 @@ final class Link implements Wire.Reader {
     return other;
   }
 
-  PeerId peer() {
+  @Override
+  public PeerId peer() {
     return other.peer();
   }
 
@@ -94,19 +96,27 @@ final class Link implements Wire.Reader {
     return hello;
   }
 
+  @Override
+  public long instance() {
+    return hello().getInstance();
+  }
+
   boolean isClient() {
     return purpose == Hello.Purpose.CLIENT;
   }
 
-  boolean wasDialledHere() {
+  @Override
+  public boolean wasDialledHere() {
     return dialled;
   }
 
-  long ageMs() {
+  @Override
+  public long ageMs() {
     return clock.nowMs() - openedMs;
   }
 
-  int idleTicks() {
+  @Override
+  public int idleTicks() {
     return idleTicks;
   }
 
@@ -115,7 +125,8 @@ final class Link implements Wire.Reader {
   }
 
   /** Whether a ping has gone unanswered. */
-  boolean isSuspect() {
+  @Override
+  public boolean isSuspect() {
     return silentTicks > LinkRules.PING_AFTER_TICKS;
   }
 
@@ -125,7 +136,8 @@ final class Link implements Wire.Reader {
   }
 
   /** Whether either side has lately said that it has such a link. */
-  boolean isCrowded() {
+  @Override
+  public boolean isCrowded() {
     return crowdedThereTicks > 0 || toldCrowdedTicks > 0;
   }
 
@@ -147,7 +159,8 @@ final class Link implements Wire.Reader {
     return trickle.isSlow(clock.nowMs());
   }
 
-  void send(Frame frame) {
+  @Override
+  public void send(Frame frame) {
     idleTicks = 0;
     // A client may be stopped at a terminal for as long as its user likes.
     awaitingSign = !isClient();
@@ -165,7 +178,8 @@ final class Link implements Wire.Reader {
   }
 
   /** Closes once both sides have sent all that they had queued. */
-  void retire() {
+  @Override
+  public void retire() {
     if (isClient()) {
       wire.close(new IOException("idle"));
     } else if (!retired) {

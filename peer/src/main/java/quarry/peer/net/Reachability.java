@@ -12,14 +12,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiFunction;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.members.Member;
-import quarry.core.transport.LinkRules;
+import quarry.core.transport.OwnRelays;
+import quarry.core.transport.Sampler;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
 import quarry.wire.Frame;
@@ -33,9 +32,6 @@ public final class Reachability {
   private static final int PROBE_RETRY_TICKS = 5;
   private static final int PROBE_AGAIN_TICKS = 600;
 
-  /** Draws live peers at random. */
-  public interface Sampler extends BiFunction<Integer, Predicate<Member>, List<Member>> {}
-
   /** Where a member says that it could dial this peer, if anywhere. */
   private record Word(OwnerId member, @Nullable Address address) {}
 
@@ -43,10 +39,8 @@ public final class Reachability {
   private final Sampler sampler;
   private final int port;
   private final boolean given;
-  private final List<PeerId> relays = new ArrayList<>();
-
-  /** Peers that will be announced as relays once they have answered. */
-  private final List<PeerId> courted = new ArrayList<>();
+  private final OwnRelays relays;
+  private List<PeerId> registrars = List.of();
 
   /** Relays that this peer has lately failed to dial, though it has a link to them. */
   private final Set<PeerId> shut = new HashSet<>();
@@ -63,14 +57,35 @@ public final class Reachability {
     this.port = port;
     this.given = given != null;
     address = given;
+    relays = new OwnRelays(network.routes(), this::isOpen, List.of());
   }
 
   /** Only a peer that can be dialled is ever steady. */
   public Member.Presence presence(boolean mostlyAwake) {
     return new Member.Presence(
         address == null ? "" : address.toString(),
-        Stream.concat(relays.stream(), network.spares().linked().stream()).distinct().toList(),
+        Stream.concat(relays.announced().stream(), network.spares().linked().stream())
+            .distinct()
+            .toList(),
         address != null && mostlyAwake);
+  }
+
+  /** Where a peer on the same network could dial this one. Empty if that is not known. */
+  public String campusAddress() {
+    return given
+        ? ""
+        : relays.announced().stream()
+            .map(network.routes()::linkTo)
+            .filter(Objects::nonNull)
+            .filter(link -> !link.wire().local().getAddress().isLoopbackAddress())
+            .findFirst()
+            .map(link -> new Address(Address.of(link.wire().local()).host(), port).toString())
+            .orElse("");
+  }
+
+  /** Those at which this peer is looked up become its relays. */
+  public void prefer(List<PeerId> registrars) {
+    this.registrars = registrars;
   }
 
   public void tick() {
@@ -81,8 +96,8 @@ public final class Reachability {
       noticeMove();
     }
     // Spares alone would leave a peer in the hands of those who chose themselves.
-    if (!given || !relays.isEmpty() || !network.spares().linked().isEmpty()) {
-      keepRelays();
+    if (!given || !relays.announced().isEmpty() || !network.spares().linked().isEmpty()) {
+      relays.tick(registrars, sampler);
     }
     if (ticks % PROBE_AGAIN_TICKS == 0) {
       dialRelaysAfresh();
@@ -111,28 +126,6 @@ public final class Reachability {
     }
   }
 
-  /** A relay whose link broke stays announced while it is dialled again: others still know it. */
-  private void keepRelays() {
-    relays.removeIf(relay -> !network.routes().keepLinked(relay));
-    int missing =
-        LinkRules.DRAWN_RELAYS
-            - courted.size()
-            - (int) relays.stream().filter(this::isOpen).count();
-    if (missing > 0) {
-      courted.addAll(findRelays(missing));
-    }
-    courted.removeIf(relay -> !network.routes().keepLinked(relay));
-    for (PeerId relay : List.copyOf(courted)) {
-      if (network.routes().linkTo(relay) != null) {
-        courted.remove(relay);
-        relays.add(relay);
-      }
-    }
-    while (relays.size() > LinkRules.DRAWN_RELAYS) {
-      relays.remove(Collections.min(relays, Comparator.comparing(this::isOpen)));
-    }
-  }
-
   /** A firewall that begins to drop connections leaves the link to a relay alone. */
   private boolean isOpen(PeerId relay) {
     return network.routes().looksDiallable(relay) && !shut.contains(relay);
@@ -140,8 +133,8 @@ public final class Reachability {
 
   /** A relay that was given its address goes on announcing it from behind such a firewall. */
   private void dialRelaysAfresh() {
-    shut.retainAll(relays);
-    for (PeerId relay : relays) {
+    shut.retainAll(relays.announced());
+    for (PeerId relay : relays.announced()) {
       Address announced = network.addressOf(relay);
       if (announced != null) {
         network
@@ -153,17 +146,6 @@ public final class Reachability {
                 _ -> shut.add(relay));
       }
     }
-  }
-
-  private List<PeerId> findRelays(int count) {
-    Predicate<Member> fit =
-        member ->
-            !relays.contains(member.peer())
-                && !courted.contains(member.peer())
-                && isOpen(member.peer());
-    List<Member> steady = sampler.apply(count, fit.and(member -> member.presence().steady()));
-    return (steady.isEmpty() ? sampler.apply(count, fit) : steady)
-        .stream().map(Member::peer).toList();
   }
 
   private void probe() {

@@ -12,6 +12,7 @@ import quarry.core.cache.Lru;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.members.Member;
+import quarry.core.transport.Sampler;
 import quarry.wire.Frame;
 
 /**
@@ -62,7 +63,7 @@ final class RelaySearch {
   }
 
   /** Searches for at most one peer. */
-  void tick(Reachability.Sampler sampler) {
+  void tick(Sampler sampler) {
     ticks++;
     helpedThisTick.clear();
     while (!missed.isEmpty()) {
@@ -84,7 +85,7 @@ final class RelaySearch {
     }
   }
 
-  private void search(Member sought, Reachability.Sampler sampler) {
+  private void search(Member sought, Sampler sampler) {
     Round last = rounds.get(sought.peer());
     int number =
         last == null || ticks - last.tick() > FORGOTTEN_AFTER_TICKS ? 0 : last.number() + 1;
@@ -95,7 +96,7 @@ final class RelaySearch {
   }
 
   /** Some that are known to answer, some of the sought peer's campus, and one from anywhere. */
-  private Set<PeerId> helpers(Member sought, int round, Reachability.Sampler sampler) {
+  private Set<PeerId> helpers(Member sought, int round, Sampler sampler) {
     Predicate<PeerId> fit =
         peer -> {
           Link link = routes.linkTo(peer);

@@ -2,7 +2,6 @@ package quarry.peer.net;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -14,8 +13,8 @@ import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.members.Member;
 import quarry.core.transport.Announcements;
-import quarry.core.transport.LinkRules;
 import quarry.core.transport.RateLimit;
+import quarry.core.transport.Router;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Incoming;
@@ -24,27 +23,11 @@ import quarry.wire.Frame;
 import quarry.wire.Frame.Relayed;
 import quarry.wire.Message;
 
-/**
- * Messages for peers that cannot be dialled. Each is signed by its sender for its addressee, and
- * passes through one relay, to which the addressee keeps a link.
- */
-final class Relaying {
+/** Signs, passes on and opens the envelopes of a real peer. */
+final class Relaying extends Router<Link, Frame> {
   private static final int PEERS_REMEMBERED = 4096;
 
   private static final Hash OFFER = Hasher.of("offer to relay 1").hash();
-
-  /** How a relay looks from here, the least promising first. */
-  private enum Prospect {
-    NONE,
-    SUSPECT,
-    FAILED_BEFORE,
-    SPARE_TO_DIAL,
-    SPARE_LINKED,
-    TO_DIAL,
-    LINKED
-  }
-
-  private record Path(PeerId relay, PeerId to) {}
 
   private final Host host;
   private final Routes routes;
@@ -53,10 +36,6 @@ final class Relaying {
   private final Consumer<Identity> offered;
   private final Announcements announcements = new Announcements();
 
-  /** The relay through which each peer last wrote, which serves before gossip names any. */
-  private final Lru<PeerId, PeerId> heardThrough = new Lru<>(PEERS_REMEMBERED);
-
-  private final Lru<Path, Long> failedAtMs = new Lru<>(PEERS_REMEMBERED);
   private final Lru<OwnerId, RateLimit> rates = new Lru<>(PEERS_REMEMBERED);
 
   Relaying(
@@ -65,6 +44,7 @@ final class Relaying {
       Receiver receiver,
       Consumer<PeerId> lost,
       Consumer<Identity> offered) {
+    super(routes, host.signer().identity().campus());
     this.host = host;
     this.routes = routes;
     this.receiver = receiver;
@@ -72,12 +52,28 @@ final class Relaying {
     this.offered = offered;
   }
 
-  /** False if the peer has no relay that is worth trying. */
-  boolean send(PeerId to, Message message) {
-    PeerId relay = bestRelay(to);
-    if (relay == null) {
-      return false;
-    }
+  @Override
+  protected @Nullable Member find(PeerId peer) {
+    return receiver.find(peer);
+  }
+
+  @Override
+  protected void lost(PeerId peer) {
+    lost.accept(peer);
+  }
+
+  @Override
+  protected Frame direct(Message message) {
+    return Frame.newBuilder().setMessage(message).build();
+  }
+
+  @Override
+  protected Frame emptyEnvelope(PeerId to) {
+    return frame(Relayed.newBuilder().setTo(to.bytes()));
+  }
+
+  @Override
+  protected List<Frame> seal(PeerId to, Message message) {
     ByteString bytes = message.toByteString();
     Hash hash = hash(bytes);
     Relayed signed =
@@ -85,11 +81,12 @@ final class Relaying {
             .setTo(to.bytes())
             .setSignature(host.signer().sign(digest(to, hash)))
             .build();
-    if (!Packets.isSmall(bytes.size())) {
-      post(relay, signed.toBuilder().setAnnounced(hash.bytes()).setAnnouncedBytes(bytes.size()));
-    }
-    post(relay, signed.toBuilder().setMessage(bytes));
-    return true;
+    Frame whole = frame(signed.toBuilder().setMessage(bytes));
+    return Packets.isSmall(bytes.size())
+        ? List.of(whole)
+        : List.of(
+            frame(signed.toBuilder().setAnnounced(hash.bytes()).setAnnouncedBytes(bytes.size())),
+            whole);
   }
 
   /** Offers to be the peer's relay, once by every way that may lead there. */
@@ -104,53 +101,15 @@ final class Relaying {
             ? Stream.concat(Stream.of(to), announcedBy(to).stream())
             : Stream.of(to);
     ways.filter(way -> !way.equals(host.self()) && routes.mayReach(way))
-        .forEach(way -> post(way, offer));
+        .forEach(way -> routes.send(way, frame(offer)));
   }
 
-  /** Whether the peer has said how to reach it, and none of that works from here. */
-  boolean isWalledOff(PeerId peer) {
-    Member member = receiver.find(peer);
-    List<PeerId> relays = announcedBy(peer);
-    return member != null
-        && !(member.presence().address().isEmpty() && relays.isEmpty())
-        && !routes.mayReach(peer)
-        && relays.stream().noneMatch(relay -> relay.equals(host.self()) || routes.mayReach(relay));
-  }
-
-  /**
-   * The drawn relays of a peer with spares have failed someone, so they are not dialled in turn.
-   */
-  void prepare(PeerId to) {
-    List<PeerId> relays = announcedBy(to);
-    if (relays.size() > LinkRules.DRAWN_RELAYS) {
-      relays.stream()
-          .limit(LinkRules.DRAWN_RELAYS)
-          .filter(relay -> !relay.equals(host.self()))
-          .forEach(routes::dialAhead);
-    }
-  }
-
-  private void post(PeerId relay, Relayed.Builder envelope) {
-    routes.send(relay, Frame.newBuilder().setRelayed(envelope).build());
+  private static Frame frame(Relayed.Builder envelope) {
+    return Frame.newBuilder().setRelayed(envelope).build();
   }
 
   Set<PeerId> slowSenders() {
     return announcements.slowSenders(host.loop().nowMs());
-  }
-
-  boolean hasCrowdedRelay(PeerId peer) {
-    return relaysOf(peer).stream()
-        .map(routes::linkTo)
-        .anyMatch(link -> link != null && link.isCrowded());
-  }
-
-  /** Sends an empty envelope, which comes back if the peer is gone. False if it has no relay. */
-  boolean probe(PeerId to) {
-    PeerId relay = bestRelay(to);
-    if (relay != null) {
-      post(relay, Relayed.newBuilder().setTo(to.bytes()));
-    }
-    return relay != null;
   }
 
   /** Opens an envelope for this peer, or passes it on. */
@@ -160,30 +119,18 @@ final class Relaying {
       open(from.peer(), envelope);
       return;
     }
-    Link onward = routes.linkTo(to);
-    if (onward == null || onward.isSuspect()) {
+    if (!passOn(
+        to, Frame.newBuilder().setRelayed(envelope).build(), envelope.getSerializedSize())) {
       boolean small = Packets.isSmall(envelope.getSerializedSize());
       Relayed returned = small ? envelope : envelope.toBuilder().clearMessage().build();
       from.send(Frame.newBuilder().setBounced(returned).build());
-    } else {
-      host.monitor().count("net_messages_passed_on", 1);
-      onward.send(Frame.newBuilder().setRelayed(envelope).build());
     }
   }
 
-  /** The relay could not be reached or could not deliver, so try the next. */
+  /** An offer is sent by every way at once, so it is not tried again. */
   void retry(PeerId relay, Relayed envelope) {
-    PeerId to = PeerId.from(envelope.getTo());
-    if (envelope.getOffer() || !relaysOf(to).contains(relay)) {
-      return;
-    }
-    failedAtMs.put(new Path(relay, to), host.loop().nowMs());
-    Link direct = routes.linkTo(to);
-    PeerId next = direct == null ? bestRelay(to) : to;
-    if (next == null) {
-      lost.accept(to);
-    } else {
-      routes.send(next, Frame.newBuilder().setRelayed(envelope).build());
+    if (!envelope.getOffer()) {
+      retry(relay, PeerId.from(envelope.getTo()), frame(envelope.toBuilder()));
     }
   }
 
@@ -227,9 +174,11 @@ final class Relaying {
       Message message =
           Incoming.parse(
               Message.parser(), bytes, weight -> rate.delayMs(nowMs, Limits.packetsFor(weight)));
-      heardThrough.put(sender.peer(), relay);
+      heard(sender.peer(), relay);
       host.monitor().count("net_messages_relayed_here", 1);
-      receiver.receive(sender, message);
+      if (!host.trust().admits(sender) || !takes(sender, message)) {
+        receiver.receive(sender, message);
+      }
     } catch (InvalidProtocolBufferException | Malformed e) {
       host.monitor().event("net_frames_malformed", sender + ": " + e.getMessage());
     }
@@ -242,56 +191,6 @@ final class Relaying {
       rates.put(owner, rate);
     }
     return rate;
-  }
-
-  private @Nullable PeerId bestRelay(PeerId to) {
-    PeerId best = null;
-    Prospect bestProspect = Prospect.NONE;
-    for (PeerId relay : relaysOf(to)) {
-      Long failedMs = failedAtMs.get(new Path(relay, to));
-      if (failedMs != null && host.loop().nowMs() - failedMs < LinkRules.BOUNCE_REMEMBERED_MS) {
-        continue;
-      }
-      Prospect prospect =
-          prospectOf(relay, announcedBy(to).indexOf(relay) >= LinkRules.DRAWN_RELAYS);
-      if (prospect.compareTo(bestProspect) > 0) {
-        best = relay;
-        bestProspect = prospect;
-      }
-    }
-    return best;
-  }
-
-  /** A spare chose itself and may be a liar, so it serves only where the drawn relays fail. */
-  private Prospect prospectOf(PeerId relay, boolean isSpare) {
-    Link link = routes.linkTo(relay);
-    if (link != null) {
-      return link.isSuspect()
-          ? Prospect.SUSPECT
-          : isSpare ? Prospect.SPARE_LINKED : Prospect.LINKED;
-    }
-    if (!routes.looksDiallable(relay)) {
-      return Prospect.NONE;
-    }
-    if (routes.hasFailed(relay)) {
-      return Prospect.FAILED_BEFORE;
-    }
-    return isSpare ? Prospect.SPARE_TO_DIAL : Prospect.TO_DIAL;
-  }
-
-  private List<PeerId> announcedBy(PeerId peer) {
-    Member member = receiver.find(peer);
-    return member == null ? List.of() : member.presence().relays();
-  }
-
-  private List<PeerId> relaysOf(PeerId peer) {
-    List<PeerId> relays = new ArrayList<>(announcedBy(peer));
-    PeerId last = heardThrough.get(peer);
-    if (last != null) {
-      relays.add(last);
-    }
-    relays.removeIf(relay -> relay.equals(host.self()) || relay.equals(peer));
-    return relays;
   }
 
   static Hash hash(ByteString message) {

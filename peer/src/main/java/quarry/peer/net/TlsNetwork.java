@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.kernel.Network;
 import quarry.core.kernel.Protocols;
 import quarry.core.members.Member;
+import quarry.core.transport.Sampler;
 import quarry.model.Malformed;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
@@ -95,14 +97,17 @@ public final class TlsNetwork implements Network {
       host.loop().execute(() -> receiver.receive(host.signer().identity(), message));
       return;
     }
-    Link link = routes.linkTo(to);
-    if (link == null) {
-      relaying.prepare(to);
-    }
-    boolean direct = link == null ? routes.looksDiallable(to) : !link.isSuspect();
-    if (direct || !relaying.send(to, message)) {
-      routes.send(to, Frame.newBuilder().setMessage(message).build());
-    }
+    relaying.send(to, message);
+  }
+
+  /** Call it every tick: see {@link quarry.core.transport.Router#tick}. */
+  public void balance(
+      long bytesPerDay,
+      String address,
+      String campusAddress,
+      Sampler anyone,
+      RandomGenerator random) {
+    relaying.tick(trafficCap().use(bytesPerDay), address, campusAddress, anyone, random);
   }
 
   @Override
@@ -187,7 +192,10 @@ public final class TlsNetwork implements Network {
       if (frame.hasRelayed()) {
         relaying.retry(peer, frame.getRelayed());
       }
-      lost |= frame.hasMessage() ? !relaying.send(peer, frame.getMessage()) : !isTentative(frame);
+      lost |=
+          frame.hasMessage()
+              ? !relaying.sendThroughRelay(peer, frame.getMessage())
+              : !isTentative(frame);
     }
     if (lost) {
       lost(peer);
@@ -232,7 +240,7 @@ public final class TlsNetwork implements Network {
       if (link.peer().equals(host.self())) {
         link.retire();
       } else {
-        routes.add(link);
+        relaying.opened(link);
       }
     }
 
@@ -260,7 +268,9 @@ public final class TlsNetwork implements Network {
       switch (frame.getKindCase()) {
         case MESSAGE -> {
           host.monitor().count("net_messages_received", 1);
-          receiver.receive(link.other(), frame.getMessage());
+          if (!relaying.takes(link.other(), frame.getMessage())) {
+            receiver.receive(link.other(), frame.getMessage());
+          }
         }
         case RELAYED -> relaying.receive(link, frame.getRelayed());
         case BOUNCED -> relaying.retry(link.peer(), frame.getBounced());

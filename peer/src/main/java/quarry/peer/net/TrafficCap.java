@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.atomic.AtomicLong;
+import quarry.core.transport.TrafficUse;
 
 /**
  * Counts the bytes between a peer and other machines, TLS included, and lets none pass beyond a
@@ -30,6 +31,10 @@ public final class TrafficCap extends ChannelDuplexHandler {
   /** What {@link #usedBytes} may rise to. For any thread. */
   public void setCeilingBytes(long ceilingBytes) {
     this.ceilingBytes = ceilingBytes;
+  }
+
+  TrafficUse use(long bytesPerDay) {
+    return new TrafficUse(usedBytes.get(), ceilingBytes, bytesPerDay);
   }
 
   public boolean isReached() {

@@ -58,6 +58,7 @@ public final class Volunteer {
       boolean mostlyAwake,
       long diskBytes,
       long trafficCeilingBytes,
+      long trafficBytesPerDay,
       boolean shortOfTraffic) {}
 
   private final Profile profile;
@@ -174,7 +175,12 @@ public final class Volunteer {
         (dedicated || ledger.isMostlyAwake()) && noRoom.isEmpty() && !shortOfTraffic;
     long ceilingBytes = bytes - bytesToday + preferences.trafficBytesPerDay();
     return new Offer(
-        slots, mostlyAwake, (long) preferences.diskMb() << 20, ceilingBytes, shortOfTraffic);
+        slots,
+        mostlyAwake,
+        (long) preferences.diskMb() << 20,
+        ceilingBytes,
+        preferences.trafficBytesPerDay(),
+        shortOfTraffic);
   }
 
   /** Saves the status if it has news, or totals that have waited long enough. */

@@ -13,6 +13,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import quarry.core.identity.PeerId;
 import quarry.core.members.Member;
+import quarry.core.transport.Sampler;
 import quarry.peer.keys.Address;
 
 /** A campus firewall admits its own campus, so a relay that works from inside may be of no use. */
@@ -108,7 +109,7 @@ class CampusFirewallsTest extends NodeFixture {
   }
 
   private void run(Node node, int port, Address given) {
-    Reachability.Sampler sampler =
+    Sampler sampler =
         (count, wanted) -> {
           List<Member> members = new ArrayList<>(directory.values());
           members.removeIf(member -> member.peer().equals(node.id()));

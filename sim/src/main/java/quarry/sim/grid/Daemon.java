@@ -10,6 +10,7 @@ import quarry.core.kernel.Env;
 import quarry.core.members.Member;
 import quarry.core.transport.DefaultCaps;
 import quarry.core.transport.LinkRules;
+import quarry.core.transport.TrafficUse;
 import quarry.sim.transport.SimTransport;
 import quarry.sim.world.Line;
 import quarry.sim.world.Machine;
@@ -114,7 +115,11 @@ public final class Daemon {
 
   private void tick(Peer peer, Clock clock) {
     clock.after(LinkRules.TICK_MS, () -> tick(peer, clock));
-    transport().tick(!terms.givenAddress());
+    long perDay = terms.trafficBytesPerDay();
+    transport()
+        .tick(
+            !terms.givenAddress(),
+            new TrafficUse(machine.line().usedBytes(), bytesBeforeToday + perDay, perDay));
     relays = transport().relays();
     long bytesToday = machine.line().usedBytes() - bytesBeforeToday;
     peer.setSpareTrafficBytes(terms.trafficBytesPerDay() - bytesToday);

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import quarry.core.identity.Identity;
 import quarry.core.transport.LinkRules;
 import quarry.core.transport.Repeats;
 import quarry.wire.Message;
@@ -33,13 +34,23 @@ final class Glossary {
     return saved;
   }
 
+  /** For the credential in the signature of an envelope. */
+  int savedBytes(Identity signer) {
+    int length = signer.credential().getSerializedSize();
+    return (isKnown(signer.peer().hashCode(), length) ? length : 0) - NAME_BYTES;
+  }
+
   private boolean isKnown(byte[] whole, Repeats.Span span) {
     int tail = span.start() + span.length() - LinkRules.MIN_ENTRY_BYTES;
-    int key = ByteBuffer.wrap(whole, tail, LinkRules.MIN_ENTRY_BYTES).hashCode();
-    if (entries.putIfAbsent(key, span.length()) != null) {
+    return isKnown(
+        ByteBuffer.wrap(whole, tail, LinkRules.MIN_ENTRY_BYTES).hashCode(), span.length());
+  }
+
+  private boolean isKnown(int key, int length) {
+    if (entries.putIfAbsent(key, length) != null) {
       return true;
     }
-    bytes += span.length();
+    bytes += length;
     for (Iterator<Integer> oldest = entries.values().iterator();
         bytes > LinkRules.GLOSSARY_BYTES;
         oldest.remove()) {

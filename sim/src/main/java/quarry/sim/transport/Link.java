@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Network;
 import quarry.core.kernel.Trickle;
+import quarry.core.transport.Connection;
 import quarry.core.transport.LinkRules;
 import quarry.sim.transport.Frame.Signal;
 import quarry.sim.world.Machine;
@@ -13,11 +14,11 @@ import quarry.sim.world.Socket;
 /**
  * One end of a connection. It notices silence, and ends without loss when either end retires it.
  */
-final class Link {
+final class Link implements Connection<Frame> {
   /** A TLS record's header, kind and tag. */
   private static final int RECORD_BYTES = 22;
 
-  final boolean dialledHere;
+  private final boolean dialledHere;
 
   private final SimTransport owner;
   private final Machine machine;
@@ -63,23 +64,38 @@ final class Link {
     this.otherEnd = otherEnd;
   }
 
-  PeerId peer() {
+  @Override
+  public PeerId peer() {
     return socket.receiver().id();
   }
 
-  long ageMs() {
+  @Override
+  public long ageMs() {
     return owner.clock.nowMs() - openedMs;
   }
 
-  int idleTicks() {
+  @Override
+  public int idleTicks() {
     return idleTicks;
+  }
+
+  /** The simulator has no copies of one data folder. */
+  @Override
+  public long instance() {
+    return 0;
+  }
+
+  @Override
+  public boolean wasDialledHere() {
+    return dialledHere;
   }
 
   boolean isOpen() {
     return state == State.OPEN;
   }
 
-  boolean isSuspect() {
+  @Override
+  public boolean isSuspect() {
     return silentTicks > LinkRules.PING_AFTER_TICKS;
   }
 
@@ -91,7 +107,8 @@ final class Link {
     return sendsSlowly() || readSlowlyTicks > 0;
   }
 
-  boolean isCrowded() {
+  @Override
+  public boolean isCrowded() {
     return crowdedThereTicks > 0 || toldCrowdedTicks > 0;
   }
 
@@ -104,13 +121,15 @@ final class Link {
     }
   }
 
-  void send(Frame frame) {
+  @Override
+  public void send(Frame frame) {
     idleTicks = 0;
     awaitingSign = true;
     write(frame);
   }
 
-  void retire() {
+  @Override
+  public void retire() {
     if (isOpen()) {
       state = State.RETIRED;
       owner.routes.remove(this);
@@ -152,6 +171,8 @@ final class Link {
     int bytes = frame.bytes();
     if (frame instanceof Frame.Direct(var message) && isSmall(bytes)) {
       bytes -= glossary.savedBytes(message);
+    } else if (frame instanceof Frame.Relayed it && it.message() != null && isSmall(bytes)) {
+      bytes -= glossary.savedBytes(it.message()) + glossary.savedBytes(it.sender());
     }
     int packets = Math.ceilDiv(bytes, LinkRules.PACKET_BYTES - LinkRules.PACKET_HEADER_BYTES);
     int wireBytes = bytes + packets * (LinkRules.PACKET_HEADER_BYTES + RECORD_BYTES);
@@ -210,7 +231,8 @@ final class Link {
       }
       case Frame.Direct(var message) -> owner.deliver(socket.receiver().identity(), message);
       case Frame.Relayed envelope -> owner.relaying.receive(this, envelope);
-      case Frame.Bounced(Frame.Relayed envelope) -> owner.relaying.retry(peer(), envelope);
+      case Frame.Bounced(Frame.Relayed envelope) ->
+          owner.relaying.retry(peer(), envelope.to(), envelope);
     }
   }
 

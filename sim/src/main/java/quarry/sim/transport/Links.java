@@ -87,8 +87,7 @@ final class Links {
     machine.monitor().count("net_dials", 1);
     Socket socket = new Socket(machine, to);
     var network = machine.world().network();
-    if (!to.address().equals(address)
-        || to.line().isBehindNat()
+    if (!answersAt(to, address)
         || !to.isPowered()
         || to.isPaused()
         || network.isCut(machine, to)
@@ -126,6 +125,17 @@ final class Links {
     }
   }
 
+  /** Each campus is one network, inside which NAT stops nobody. */
+  private boolean answersAt(Machine to, String address) {
+    return to.address().equals(address)
+        ? !to.line().isBehindNat()
+        : to.campus() == machine.campus() && campusAddressOf(to).equals(address);
+  }
+
+  static String campusAddressOf(Machine machine) {
+    return "inside-" + machine.address();
+  }
+
   /** Runs on the dialler's thread. */
   private interface Answer {
     void welcome(Link end);
@@ -159,7 +169,7 @@ final class Links {
     if (link.isSlow()) {
       noteSlow(link);
     }
-    owner.routes.add(link);
+    owner.relaying.opened(link);
     if (open.size() > LinkRules.makesRoomAbove(LinkRules.MAX_LINKS)) {
       machine.monitor().count(SimTransport.LINKS_EVICTED, 1);
       Link idlest = link;

@@ -12,13 +12,16 @@ import quarry.core.identity.PeerId;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Network;
 import quarry.core.members.Members;
+import quarry.core.transport.OwnRelays;
+import quarry.core.transport.TrafficUse;
+import quarry.model.Malformed;
 import quarry.sim.world.Machine;
 import quarry.wire.Message;
 
 /**
  * One process's links, routes and relays, over its machine's line. It stands for {@code
- * quarry.peer.net.TlsNetwork}, and each class here for the one of the same name there, so a change
- * to the rules of one belongs in both. They share the constants in {@code quarry.core.transport}.
+ * quarry.peer.net.TlsNetwork}. Both take their rules for routes and relays from {@code
+ * quarry.core.transport}.
  */
 public final class SimTransport implements Network {
   /** A machine's counter of the links that it gave up because it was near the cap on them. */
@@ -51,7 +54,7 @@ public final class SimTransport implements Network {
     links = new Links(this);
     routes = new Routes(this);
     relaying = new Relaying(this, routes);
-    ownRelays = new OwnRelays(routes, relays);
+    ownRelays = new OwnRelays(routes, routes::looksDiallable, relays);
   }
 
   /** Call it before the peer starts. */
@@ -60,15 +63,21 @@ public final class SimTransport implements Network {
   }
 
   /** Call it each second. A peer that was given its address keeps no relays. */
-  public void tick(boolean keepsRelays) {
+  public void tick(boolean keepsRelays, TrafficUse use) {
     if (!address.equals(machine.address())) {
       address = machine.address();
       links.all().forEach(this::replace);
     }
     links.tick();
     if (keepsRelays) {
-      ownRelays.tick(members());
+      ownRelays.tick(peer().membership().registrars(), members()::sampleListed);
     }
+    relaying.tick(
+        use,
+        machine.line().isBehindNat() ? "" : address,
+        Links.campusAddressOf(machine),
+        members()::sample,
+        machine.env().random());
   }
 
   /** Those to announce. */
@@ -89,11 +98,7 @@ public final class SimTransport implements Network {
     } else if (to.equals(machine.id())) {
       clock.after(0, () -> deliver(machine.identity(), message));
     } else if (addressee == null || machine.world().network().passes(machine, addressee, message)) {
-      Link link = routes.linkTo(to);
-      boolean direct = link == null ? routes.looksDiallable(to) : !link.isSuspect();
-      if (direct || !relaying.send(to, message)) {
-        routes.send(to, new Frame.Direct(message));
-      }
+      relaying.send(to, message);
     }
   }
 
@@ -125,7 +130,13 @@ public final class SimTransport implements Network {
   }
 
   void deliver(Identity from, Message message) {
-    peer().receive(from, message);
+    try {
+      if (!relaying.takes(from, message)) {
+        peer().receive(from, message);
+      }
+    } catch (Malformed e) {
+      machine.monitor().count("net_frames_malformed", 1);
+    }
   }
 
   void lost(PeerId other) {
@@ -144,9 +155,11 @@ public final class SimTransport implements Network {
     boolean isLost = false;
     for (Frame frame : frames) {
       if (frame instanceof Frame.Relayed envelope) {
-        relaying.retry(to, envelope);
+        relaying.retry(to, envelope.to(), envelope);
       }
-      isLost |= !(frame instanceof Frame.Direct(Message message) && relaying.send(to, message));
+      isLost |=
+          !(frame instanceof Frame.Direct(Message message)
+              && relaying.sendThroughRelay(to, message));
     }
     if (isLost) {
       lost(to);
