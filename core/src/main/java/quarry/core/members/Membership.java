@@ -103,7 +103,7 @@ public final class Membership {
     board =
         new BulletinBoard(
             env,
-            () -> Stream.concat(links.neighbours().stream(), registry.peers().stream()).toList());
+            () -> Stream.concat(links.neighbours().stream(), registry.ofOwnSegment()).toList());
     saved = new SavedList(env, list);
     lookups = new Lookups(env, list, gossip, links, repair, registry, acquaintances);
     view =

@@ -57,8 +57,14 @@ final class Registry {
     return leases.size();
   }
 
-  Set<PeerId> peers() {
-    return leases.keySet();
+  /** Those for whom this is the first registrar by position, so that each is named by one of its four. */
+  Stream<PeerId> ofOwnSegment() {
+    if (leases.isEmpty() || Registrars.count(list.roster()) == 0) {
+      return Stream.empty();
+    }
+    int rank = Registrars.rankAt(list.roster(), Listing.positionOf(env.self().owner()));
+    Arc own = Registrars.segment(list.roster(), rank);
+    return listings().filter(it -> own.contains(it.position)).map(Listing::peer);
   }
 
   @Nullable Listing get(PeerId peer) {

@@ -217,7 +217,8 @@ final class Link implements Connection<Frame>, Wire.Reader {
     // While frames are queued the other side must keep showing that it reads them.
     awaitingSign = !isClient() && wire.hasUnsent();
     silentTicks = 0;
-    idleTicks = 0;
+    // Else two crowded peers would keep a link open only to tell each other so.
+    idleTicks = frame != null && frame.getSignal() == Signal.CROWDED ? idleTicks : 0;
     trickle.note(wire.decoder().missingBytes(), clock.nowMs());
     long delayMs =
         rate.delayMs(

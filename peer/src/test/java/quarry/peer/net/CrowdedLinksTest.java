@@ -13,6 +13,17 @@ class CrowdedLinksTest extends NodeFixture {
   }
 
   @Test
+  void beingToldThatTheOtherIsCrowdedKeepsNoLinkOpen() throws Exception {
+    Node teller = listed("teller");
+    Node told = listed("told");
+    assertThat(told.meet(teller)).isNull();
+    told.tick(3);
+    teller.run(() -> teller.network.routes().send(told.id(), Link.signal(Frame.Signal.CROWDED)));
+    eventually("it is told", () -> isCrowded(told, teller));
+    assertThat(told.loop.call(() -> told.network.routes().linkTo(teller.id()).idleTicks())).isEqualTo(3);
+  }
+
+  @Test
   void aSenderThatIsReadSlowlyTellsItsOtherPeersAndTheyDoNotPassThatOn() throws Exception {
     Node sender = listed("sender");
     Node reader = listed("reader");

@@ -214,7 +214,7 @@ final class Link implements Connection<Frame> {
     }
     awaitingSign = false;
     silentTicks = 0;
-    idleTicks = 0;
+    idleTicks = frame == Signal.CROWDED ? idleTicks : 0;
     spendOn(frame);
     switch (frame) {
       case Signal.PING -> write(Signal.PONG);
