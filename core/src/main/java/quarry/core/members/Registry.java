@@ -57,7 +57,10 @@ final class Registry {
     return leases.size();
   }
 
-  /** Those for whom this is the first registrar by position, so that each is named by one of its four. */
+  /**
+   * Those for whom this is the first registrar by position, so that each is named by one of its
+   * four.
+   */
   Stream<PeerId> ofOwnSegment() {
     if (leases.isEmpty() || Registrars.count(list.roster()) == 0) {
       return Stream.empty();

@@ -20,7 +20,8 @@ class CrowdedLinksTest extends NodeFixture {
     told.tick(3);
     teller.run(() -> teller.network.routes().send(told.id(), Link.signal(Frame.Signal.CROWDED)));
     eventually("it is told", () -> isCrowded(told, teller));
-    assertThat(told.loop.call(() -> told.network.routes().linkTo(teller.id()).idleTicks())).isEqualTo(3);
+    assertThat(told.loop.call(() -> told.network.routes().linkTo(teller.id()).idleTicks()))
+        .isEqualTo(3);
   }
 
   @Test
