@@ -1,6 +1,8 @@
 package quarry.model;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.wire.Payload;
@@ -51,6 +53,23 @@ public class Piece {
 
   public final ByteString bytes() {
     return bytes.get();
+  }
+
+  /** Writes its bytes in blocks of at most that size, a multiple of 8. */
+  public void writeTo(OutputStream out, int blockBytes) throws IOException {
+    ByteString all = bytes();
+    for (int at = 0; at < size; at += blockBytes) {
+      all.substring(at, Math.min(size, at + blockBytes)).writeTo(out);
+    }
+  }
+
+  public final boolean hasName() {
+    return name != null;
+  }
+
+  /** For one who has just hashed its bytes. */
+  public final void setName(Payload hashed) {
+    name = hashed;
   }
 
   public final Payload name() {

@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.ReadableByteChannel;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Named;
 import quarry.model.Piece;
@@ -32,14 +33,21 @@ final class PayloadPipe {
   }
 
   /** Takes in the bytes that follow. They are stored under their true name. */
-  void store(Payload made, DataInputStream in) throws IOException {
+  Optional<Payload> store(Payload made, DataInputStream in) throws IOException {
     Following bytes = new Following(in, sizeOf(made));
     try {
-      files.write(bytes, made.getSize());
+      return Optional.of(files.write(bytes, made.getSize()));
     } catch (IOException e) {
       lastFailure = String.valueOf(e.getMessage());
+      bytes.drain();
+      return Optional.empty();
     }
-    bytes.drain();
+  }
+
+  void storeAndName(FromWorker.Store store, DataInputStream in) throws IOException {
+    ToWorker.Stored.Builder answer = ToWorker.Stored.newBuilder().setRun(store.getRun());
+    store(Payload.newBuilder().setSize(store.getSize()).build(), in).ifPresent(answer::setPayload);
+    outbox.send(ToWorker.newBuilder().setStored(answer).build());
   }
 
   /** The report, or trouble if the disk lacks what it names. */

@@ -124,6 +124,7 @@ final class WorkerPipe {
         outbox.workerHasRead(message.getReadBytes());
         switch (message.getKindCase()) {
           case MADE -> payloads.store(message.getMade(), in);
+          case STORE -> payloads.storeAndName(message.getStore(), in);
           case FETCH -> payloads.serve(message.getFetch());
           case REPORT -> {
             FromWorker.Report.Builder report = message.getReport().toBuilder();

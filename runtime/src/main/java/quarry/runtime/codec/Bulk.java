@@ -2,6 +2,8 @@ package quarry.runtime.codec;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.ref.SoftReference;
 import java.lang.reflect.Array;
 import java.nio.ByteBuffer;
@@ -24,10 +26,24 @@ final class Bulk {
   /** Some of the elements, encoded anew each time that they are read. */
   static final class Share extends Piece {
     private final Bulk bulk;
+    private final int at;
 
     private Share(Bulk bulk, Role role, int at, int size, @Nullable Payload name) {
       super(role, size, () -> bulk.encode(at, size), name);
       this.bulk = bulk;
+      this.at = at;
+    }
+
+    /** With no copy of the whole, which would soon set off a collection of the arrays. */
+    @Override
+    public void writeTo(OutputStream out, int blockBytes) throws IOException {
+      ByteBuffer block = ByteBuffer.allocate(Math.min(size, blockBytes));
+      int width = Tag.width(bulk.element());
+      for (int done = 0; done < size; done += blockBytes) {
+        int count = Math.min(blockBytes, size - done) / width;
+        Elements.write(bulk.array, (at + done) / width, count, block.clear());
+        out.write(block.array(), 0, block.position());
+      }
     }
 
     Bulk bulk() {

@@ -34,13 +34,18 @@ public final class PayloadCache {
     return new Arrived(role, name, job, source);
   }
 
+  /** Whether the piece is of an array that is in memory, so that writing it fetches nothing. */
+  public static boolean isOfAnArray(Piece piece) {
+    return piece instanceof Bulk.Share;
+  }
+
   /** Keeps a piece that a step has made. */
-  public void keep(Piece piece, ByteString bytes, Object job) {
+  public void keep(Piece piece, Object job) {
     if (piece instanceof Bulk.Share share) {
       Bulk bulk = share.bulk();
       put(keyOf(job, bulk.element(), bulk.pieces()), bulk, Bulk.bytesOf(bulk.array));
     } else {
-      put(new Key(null, null, List.of(piece.name())), bytes, piece.size);
+      put(new Key(null, null, List.of(piece.name())), piece.bytes(), piece.size);
     }
   }
 

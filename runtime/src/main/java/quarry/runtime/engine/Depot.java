@@ -2,6 +2,7 @@ package quarry.runtime.engine;
 
 import com.google.protobuf.ByteString;
 import quarry.model.PayloadReader;
+import quarry.model.Piece;
 import quarry.runtime.codec.PayloadCache;
 import quarry.wire.Payload;
 
@@ -12,6 +13,11 @@ import quarry.wire.Payload;
 public interface Depot extends PayloadReader {
   /** Called before the report that names it. */
   void write(Payload payload, ByteString bytes);
+
+  /** The same for a piece of an array. A depot that hashes it anyway may give it its name. */
+  default void write(Piece piece) {
+    write(piece.name(), piece.bytes());
+  }
 
   /** Is asked before {@link #read}. */
   PayloadCache cache();

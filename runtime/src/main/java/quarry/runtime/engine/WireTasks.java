@@ -2,6 +2,7 @@ package quarry.runtime.engine;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -122,12 +123,23 @@ final class WireTasks {
   }
 
   private void store(List<Piece> pieces) {
-    for (Piece piece : pieces) {
-      if (stored.add(piece.name())) {
-        ByteString bytes = piece.bytes();
-        depot.write(piece.name(), bytes);
-        depot.cache().keep(piece, bytes, codec);
-      }
+    if (pieces.isEmpty()) {
+      return;
     }
+    List<Piece> written = new ArrayList<>();
+    for (Piece piece : pieces) {
+      boolean isOfAnArray = PayloadCache.isOfAnArray(piece);
+      if ((piece.hasName() || !isOfAnArray) && stored.contains(piece.name())) {
+        continue;
+      } else if (isOfAnArray) {
+        depot.write(piece);
+      } else {
+        depot.write(piece.name(), piece.bytes());
+      }
+      stored.add(piece.name());
+      written.add(piece);
+    }
+    // Only now, since an array is kept under the names of all its pieces.
+    written.forEach(piece -> depot.cache().keep(piece, codec));
   }
 }

@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import quarry.model.Piece;
 import quarry.wire.FromWorker;
 import quarry.wire.ToWorker;
 
@@ -57,15 +59,15 @@ final class PeerPipe {
   }
 
   void send(FromWorker.Builder message) {
-    send(message, ByteString.EMPTY);
+    send(message, null);
   }
 
-  void send(FromWorker.Builder message, ByteString following) {
+  void send(FromWorker.Builder message, @Nullable Piece following) {
     writing.lock();
     try {
       out.write(Frames.of(message.setReadBytes(readBytes.get()).build()));
-      for (int at = 0; at < following.size(); at += Frames.BLOCK_BYTES) {
-        following.substring(at, Math.min(following.size(), at + Frames.BLOCK_BYTES)).writeTo(out);
+      if (following != null) {
+        following.writeTo(out, Frames.BLOCK_BYTES);
       }
     } catch (IOException e) {
       throw end();

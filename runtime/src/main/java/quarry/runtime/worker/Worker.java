@@ -105,6 +105,9 @@ public final class Worker {
       case INPUT_ARRIVED ->
           run(message.getInputArrived().getRun())
               .ifPresent(run -> run.inputs.arrived(message.getInputArrived().getRange()));
+      case STORED ->
+          run(message.getStored().getRun())
+              .ifPresent(run -> run.depot.deliverName(message.getStored()));
       case HURRY_RUN -> run(message.getHurryRun()).ifPresent(WorkerRun::hurry);
       case CHUNK ->
           Optional.ofNullable(programs.get(message.getChunk().getProgram()))
