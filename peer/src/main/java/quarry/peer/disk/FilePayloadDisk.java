@@ -50,6 +50,7 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
   private static final class Draft {
     final Path file;
     final BitSet parts = new BitSet();
+    final Checksum checksum = new Checksum();
     volatile ByteString index = ByteString.EMPTY;
     volatile boolean abandoned;
     volatile boolean whole;
@@ -174,7 +175,9 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
         () -> store(part, copy.nioBuffer(), draft),
         written -> {
           copy.release();
-          if (draft.whole && drafts.remove(payload, draft) && !files.adopt(payload, draft.file)) {
+          if (draft.whole
+              && drafts.remove(payload, draft)
+              && !files.adopt(payload, draft.file, draft.checksum)) {
             chore(chores, () -> Files.delete(draft.file));
           }
           done.accept(written);
@@ -325,7 +328,10 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
         return Written.FULL;
       }
       if (part.getNumber() == Parts.INDEX) {
-        draft.index = ByteString.copyFrom(bytes);
+        draft.index = ByteString.copyFrom(bytes.duplicate());
+      }
+      if (!draft.parts.get(part.getNumber() + 1)) {
+        draft.checksum.add(part.getNumber(), bytes);
       }
       draft.parts.set(part.getNumber() + 1);
       draft.whole = draft.parts.cardinality() == Parts.count(part.getWhole());

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,6 +28,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quarry.core.kernel.Parts;
 import quarry.core.kernel.PayloadDisk.Found;
 import quarry.model.Hash;
 import quarry.model.PayloadHash;
@@ -61,6 +63,9 @@ public final class PayloadFiles {
   private static final class Stored {
     volatile Path file;
     volatile long checkedUntilNanos = System.nanoTime();
+
+    /** Null until this process has verified the hash. */
+    volatile @Nullable Checksum checksum;
 
     Stored(Path file) {
       this.file = file;
@@ -140,13 +145,27 @@ public final class PayloadFiles {
     }
     Path draft = newDraft();
     try {
-      PayloadHash hash;
+      PayloadHash hash = new PayloadHash();
+      Checksum checksum = new Checksum();
       try (FileChannel out = FileChannel.open(draft, CREATE_NEW, WRITE)) {
-        hash = pass(in, sizeBytes, chunk -> writeAll(out, chunk));
-        writeAll(out, storedIndex(hash).asReadOnlyByteBuffer());
+        pass(
+            in,
+            sizeBytes,
+            PayloadHash.CHUNK_BYTES,
+            (number, chunk) -> {
+              hash.add(chunk);
+              checksum.add(number, chunk);
+              writeAll(out, chunk);
+            });
+        // A payload of one chunk travels without an index, so its file has none.
+        if (sizeBytes > PayloadHash.CHUNK_BYTES) {
+          ByteBuffer index = hash.index().asReadOnlyByteBuffer();
+          checksum.add(Parts.INDEX, index);
+          writeAll(out, index);
+        }
       }
       Payload payload = hash.payload();
-      if (!adopt(payload, draft)) {
+      if (!adopt(payload, draft, checksum)) {
         Files.delete(draft);
       }
       onMade.accept(payload);
@@ -165,7 +184,9 @@ public final class PayloadFiles {
         try (FileChannel out = FileChannel.open(draft, CREATE_NEW, WRITE)) {
           writeAll(out, bytes.asReadOnlyByteBuffer());
         }
-        if (!adopt(payload, draft)) {
+        Checksum checksum = new Checksum();
+        checksum.add(0, bytes.asReadOnlyByteBuffer());
+        if (!adopt(payload, draft, checksum)) {
           Files.delete(draft);
         }
       }
@@ -227,7 +248,7 @@ public final class PayloadFiles {
     }
     boolean isWhole = false;
     try {
-      if (!checks || isWhole(file, payload)) {
+      if (!checks || isWhole(file, payload, found)) {
         file.position(0);
         isWhole = true;
       }
@@ -267,7 +288,7 @@ public final class PayloadFiles {
     for (int read = 0; read < READS; read++) {
       try (FileChannel whole = openIfWhole(found, payload, true)) {
         if (whole != null) {
-          return adopt(payload, file) && unreadable.remove(payload, file);
+          return adopt(payload, file, found.checksum) && unreadable.remove(payload, file);
         }
       }
     }
@@ -393,8 +414,10 @@ public final class PayloadFiles {
   }
 
   /** Takes a checked draft as the payload's file, unless it has one. Never waits. */
-  boolean adopt(Payload payload, Path draft) {
-    boolean first = stored.putIfAbsent(payload, new Stored(draft).checked(payload)) == null;
+  boolean adopt(Payload payload, Path draft, @Nullable Checksum checksum) {
+    Stored adopted = new Stored(draft).checked(payload);
+    adopted.checksum = checksum;
+    boolean first = stored.putIfAbsent(payload, adopted) == null;
     usedBytes.addAndGet(first ? payload.getSize() : 0);
     return first;
   }
@@ -433,59 +456,63 @@ public final class PayloadFiles {
     return removed;
   }
 
-  private static boolean isWhole(FileChannel file, Payload payload) throws IOException {
+  private static boolean isWhole(FileChannel file, Payload payload, Stored found)
+      throws IOException {
+    Checksum known = found.checksum;
+    Checksum checksum = new Checksum();
+    List<ByteString> hashes = new ArrayList<>();
+    ByteBuffer index =
+        ByteBuffer.allocate(
+            Parts.count(payload) > 1 ? Parts.of(payload, Parts.INDEX).getSize() : 0);
     try {
-      if (payload.getUnsplit()) {
-        return isWholeInOnePiece(file, payload);
-      }
-      PayloadHash hash = pass(file, payload.getSize(), _ -> {});
-      ByteBuffer index = ByteBuffer.allocate(storedIndex(hash).size());
+      pass(
+          file,
+          payload.getSize(),
+          PayloadHash.chunkBytes(payload),
+          (number, chunk) -> {
+            checksum.add(number, chunk);
+            if (known == null) {
+              hashes.add(PayloadHash.ofChunk(chunk).bytes());
+            }
+          });
       fill(file, index);
-      return hash.payload().equals(payload)
-          && storedIndex(hash).equals(ByteString.copyFrom(index.flip()));
     } catch (EOFException e) {
       if (file.position() < file.size()) {
         throw e;
       }
       return false;
     }
-  }
-
-  private static boolean isWholeInOnePiece(FileChannel file, Payload payload) throws IOException {
-    ByteBuf room = pooled((int) payload.getSize());
-    try {
-      ByteBuffer bytes = room.nioBuffer();
-      fill(file, bytes);
-      return PayloadHash.ofChunk(bytes.flip()).bytes().equals(payload.getHash());
-    } finally {
-      room.release();
+    checksum.add(Parts.INDEX, index.flip());
+    if (known != null) {
+      return known.matches(checksum);
     }
-  }
-
-  /** A payload of one chunk travels without an index, so its file has none. */
-  private static ByteString storedIndex(PayloadHash hash) {
-    return hash.index().size() > Hash.BYTES ? hash.index() : ByteString.EMPTY;
+    ByteString chunks = ByteString.copyFrom(hashes);
+    boolean isWhole =
+        PayloadHash.named(chunks, payload.getSize()).getHash().equals(payload.getHash())
+            && (!index.hasRemaining() || chunks.equals(ByteString.copyFrom(index)));
+    if (isWhole) {
+      found.checksum = checksum;
+    }
+    return isWhole;
   }
 
   private interface Sink {
-    void take(ByteBuffer chunk) throws IOException;
+    void take(int number, ByteBuffer chunk) throws IOException;
   }
 
-  private static PayloadHash pass(ReadableByteChannel in, long sizeBytes, Sink sink)
+  private static void pass(ReadableByteChannel in, long sizeBytes, int chunkBytes, Sink sink)
       throws IOException {
-    PayloadHash hash = new PayloadHash();
-    ByteBuf room = pooled((int) Math.min(sizeBytes, PayloadHash.CHUNK_BYTES));
+    ByteBuf room = pooled((int) Math.min(sizeBytes, chunkBytes));
     try {
       ByteBuffer chunk = room.nioBuffer();
+      int number = 0;
       for (long left = sizeBytes; left > 0; left -= chunk.limit()) {
         fill(in, chunk.clear().limit((int) Math.min(left, chunk.capacity())));
-        hash.add(chunk.flip());
-        sink.take(chunk);
+        sink.take(number++, chunk.flip());
       }
     } finally {
       room.release();
     }
-    return hash;
   }
 
   /**
