@@ -18,7 +18,7 @@ final class Downlink {
   private static final long MAX_WINDOW_BYTES = 8 << 20;
 
   /** Parts that take longer are queueing, and hold their sources' turns meanwhile. */
-  private static final long TARGET_MS = 800;
+  private static final long TARGET_MS = 500;
 
   final Window large = new Window(FIRST_WINDOW_BYTES);
 

@@ -27,7 +27,7 @@ final class Download {
   static final int MAX_NEWS = 2048;
 
   private static final long FIRST_REST_MS = 100;
-  private static final int MOST_DOUBLINGS = 5;
+  private static final int MOST_DOUBLINGS = 4;
 
   /**
    * A holder of only some of the payloads is asked for others so often before that is a failure.
@@ -52,6 +52,9 @@ final class Download {
 
   private static final long SLOWEST_BYTES_PER_MS = 8;
   static final long LOOK_AGAIN_MS = 500;
+
+  /** A download with no more parts than this under way is falling behind its crowd. */
+  private static final int HUNGRY_PARTS = 4;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -126,11 +129,12 @@ final class Download {
   }
 
   /** A peer that asks this one is fetching too, and will have parts to give in return. */
-  void meet(PeerId asker, Distance distance) {
+  void meet(PeerId asker, Distance distance, boolean isImporter) {
     Source source =
-        (isInCrowd && !fetches.isEmpty()) ? sources.refer(asker, distance, false) : null;
+        (isInCrowd && !fetches.isEmpty()) ? sources.refer(asker, distance, isImporter) : null;
     if (source != null) {
       source.stock = Stock.GROWING;
+      source.imports = isImporter;
       wakeAt(clock.nowMs() + pollGapMs());
     }
   }
@@ -300,12 +304,9 @@ final class Download {
     boolean isSmall = first.part.getWhole().getSize() <= Network.BULK_BYTES;
     Window total = transfers.total(isSmall);
     Picker.View view = viewOf(usable);
-    if (imports.isImporter) {
-      // The whole campus waits for what comes from afar.
-      usable.sort(
-          Comparator.comparing(
-              source -> !(source.distance == Distance.OTHER_CAMPUS && source.imports)));
-    }
+    // The whole campus waits for what comes from afar, and then for what its importers pass on.
+    Distance upstream = imports.isImporter ? Distance.OTHER_CAMPUS : Distance.SAME_CAMPUS;
+    usable.sort(Comparator.comparing(source -> !(source.imports && source.distance == upstream)));
     long direct = Sources.bitsOf(usable, it -> it.hasHadAny && it.distance != Distance.RELAYED);
     boolean sparesRelays = Long.bitCount(direct) > 1 && !insists();
     int awaitedSlowness = Integer.MAX_VALUE;
@@ -369,8 +370,8 @@ final class Download {
     long queuedBytes = source.standing.window(isSmall).usedBytes + wanted.part.getSize();
     long allowanceMs = source.standing.allowanceMs(queuedBytes, terms.patienceMs() - failingMs());
     await(wanted, source, isSmall, allowanceMs);
-    boolean isPressing =
-        insists() || (imports.isImporter && source.distance != Distance.SAME_CAMPUS);
+    // Those who are being served keep their turns, so one who is not has to go before them.
+    boolean isPressing = insists() || underWay.size() <= HUNGRY_PARTS;
     send(source, TransferMessage.Want.newBuilder().setPart(wanted.part).setInsists(isPressing));
   }
 
@@ -389,7 +390,10 @@ final class Download {
     transfers.send(
         source.peer,
         TransferMessage.newBuilder()
-            .setWant(want.setSeen(source.seen).setHidden(transfers.isHidden())));
+            .setWant(
+                want.setSeen(source.seen)
+                    .setImports(isImporter())
+                    .setHidden(transfers.isHidden())));
   }
 
   private void await(Wanted wanted, Source source, boolean isSmall, long forMs) {

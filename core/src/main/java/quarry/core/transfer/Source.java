@@ -57,7 +57,7 @@ final class Source {
   }
 
   boolean seemsUseless() {
-    return failures > 0 || stock == Stock.NO_MORE || (!hasHadAny && wrongGuesses > 2);
+    return failures > 0 || stock == Stock.NO_MORE || (!hasHadAny && !imports && wrongGuesses > 2);
   }
 
   void served(long nowMs) {

@@ -86,7 +86,10 @@ public final class Transfers {
     Download download = downloads.get(topic);
     if (download != null) {
       Distance direct = Distance.between(from, env.self());
-      download.meet(from.peer(), (want.getHidden() && isHidden()) ? Distance.RELAYED : direct);
+      download.meet(
+          from.peer(),
+          (want.getHidden() && isHidden()) ? Distance.RELAYED : direct,
+          want.getImports());
     }
   }
 

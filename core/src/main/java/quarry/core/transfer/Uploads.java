@@ -121,11 +121,13 @@ final class Uploads {
     }
     // The crowd can copy a part that it has. Only seeds and importers can give it the others.
     boolean isRepeat = crowd.wasServedSince(want.getPart(), nowMs - SPREADS_MS);
-    boolean isScarce = download == null || (download.isImporter() && !want.getInsists());
-    return (isRepeat && isScarce)
-        ? uplink.isIdleFor(asker, nowMs)
-        : uplink.hasRoomFor(
-            asker, want.getInsists() || (download != null && !isRepeat && !isFar(asker)), nowMs);
+    boolean isExport = want.getImports() && isFar(asker);
+    boolean isScarce = download == null || (download.isImporter() && !isExport);
+    if (isRepeat && isScarce) {
+      return uplink.isIdleFor(asker, nowMs);
+    }
+    boolean isFirstCopy = download != null && !isRepeat && !isFar(asker);
+    return uplink.hasRoomFor(asker, want.getInsists() || isExport || isFirstCopy, nowMs);
   }
 
   private boolean isFar(Identity asker) {
