@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import quarry.core.identity.PeerId;
+import quarry.core.payloads.Payloads;
 import quarry.model.Hash;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
@@ -20,10 +21,13 @@ import quarry.wire.Payload;
 
 /**
  * Times payloads between peer processes with a peer's JVM flags, on loopback. {@code
- * scripts/bench-payloads} runs it.
+ * scripts/bench-payloads} runs it, and {@code scripts/bench-crowd} does with a slow line for each.
  */
 final class PayloadBenchmark {
-  private static final int PEERS = 9;
+  /** Unless it is 0: how many network namespaces there are, each for one peer of a crowd. */
+  private static final int CROWD = Integer.getInteger("crowd", 0);
+
+  private static final int PEERS = CROWD > 0 ? CROWD : 9;
   private static final int KB = 1 << 10;
   private static final int MB = 1 << 20;
 
@@ -52,7 +56,7 @@ final class PayloadBenchmark {
 
   public static void main(String[] args) throws Exception {
     if (args[0].equals("peer")) {
-      serve(Path.of(args[1]));
+      serve(Path.of(args[1]), args[2]);
       return;
     }
     TestCooperative cooperative = TestCooperative.in(Files.createDirectories(Path.of(args[0])));
@@ -64,6 +68,8 @@ final class PayloadBenchmark {
       command.addAll(List.of("-cp", System.getProperty("java.class.path")));
       command.addAll(List.of(PayloadBenchmark.class.getName(), "peer"));
       command.add(cooperative.join("owner" + i).folder().toString());
+      command.add(CROWD > 0 ? "10.0.0." + (i + 1) : "127.0.0.1");
+      command.addAll(0, CROWD > 0 ? List.of("ip", "netns", "exec", "p" + (i + 1)) : List.of());
       Process process =
           new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
       peers.add(new Child(process, process.inputReader()));
@@ -71,7 +77,11 @@ final class PayloadBenchmark {
       cooperative.operator().setContacts(List.of(new Contact(address, null)));
     }
     Thread.sleep(3000);
-    measure(peers);
+    if (CROWD > 0) {
+      crowd(peers, 64);
+    } else {
+      measure(peers);
+    }
     for (Child peer : peers) {
       peer.process().destroyForcibly().waitFor();
     }
@@ -93,20 +103,25 @@ final class PayloadBenchmark {
       System.out.printf("    sender: %s%n    receiver: %s%n", a.ask("cost"), b.ask("cost"));
       String small = a.make(50, 32 * KB);
       report("32 KB beside 256 MB", b.fetch("& " + a.make(1, 256 * MB) + " & " + small, 2));
-      String capture = a.make(1, 3 * MB);
-      double[] crowd =
-          peers.stream()
-              .skip(1)
-              .map(peer ->
-                  CompletableFuture.supplyAsync(
-                      () -> peer.fetch(capture, 0)[0], task -> new Thread(task).start()))
-              .toList()
-              .stream()
-              .mapToDouble(CompletableFuture::join)
-              .sorted()
-              .toArray();
-      report("3 MB to " + crowd.length + " at once", crowd);
+      crowd(peers, 3);
     }
+  }
+
+  private static void crowd(List<Child> peers, int megabytes) {
+    String file = peers.getFirst().make(1, megabytes * MB);
+    double[] crowd =
+        peers.stream()
+            .skip(1)
+            .map(peer ->
+                CompletableFuture.supplyAsync(
+                    () -> peer.ask("file " + file), task -> new Thread(task).start()))
+            .toList()
+            .stream()
+            .map(CompletableFuture::join)
+            .mapToDouble(Double::parseDouble)
+            .sorted()
+            .toArray();
+    report(megabytes + " MB to " + crowd.length + " at once", crowd);
   }
 
   private static void report(String name, double[] ms) {
@@ -114,8 +129,8 @@ final class PayloadBenchmark {
         "  %s: median %.2f ms, most %.2f%n", name, ms[ms.length / 2], ms[ms.length - 1]);
   }
 
-  private static void serve(Path folder) throws Exception {
-    Daemon daemon = Daemon.start(folder, DaemonOptions.dedicated(new Address("127.0.0.1", 0), 0));
+  private static void serve(Path folder, String host) throws Exception {
+    Daemon daemon = Daemon.start(folder, DaemonOptions.dedicated(new Address(host, 0), 0));
     System.out.println(daemon.address());
     long[] before = costs();
     for (String line; (line = IO.readln()) != null; ) {
@@ -124,6 +139,7 @@ final class PayloadBenchmark {
         case "make" ->
             IO.println(make(daemon, Integer.parseInt(words[1]), Integer.parseInt(words[2])));
         case "fetch" -> IO.println(fetch(daemon, words[2], Integer.parseInt(words[1])));
+        case "file" -> IO.println(timeFile(daemon, words[1], words[2]));
         default -> {
           long[] now = costs();
           System.out.printf(
@@ -173,12 +189,28 @@ final class PayloadBenchmark {
     return String.join(" ", times);
   }
 
+  private static Payload parse(String name) {
+    return Payload.newBuilder()
+        .setHash(Hash.fromHex(name.substring(0, 64)).bytes())
+        .setSize(Long.parseLong(name.substring(65)))
+        .build();
+  }
+
+  /** Infinite if the fetch gives up. */
+  private static double timeFile(Daemon daemon, String holder, String name) {
+    long startNanos = System.nanoTime();
+    List<PeerId> sources = List.of(new PeerId(Hash.fromHex(holder)));
+    CompletableFuture<Payloads.Fetched> end = new CompletableFuture<>();
+    daemon.call(peer ->
+        peer.payloads()
+            .fetchFiles(new Hash(1, 2, 3, 4), List.of(parse(name)), sources, end::complete));
+    return end.join().missing().isEmpty()
+        ? (System.nanoTime() - startNanos) / 1e6
+        : Double.POSITIVE_INFINITY;
+  }
+
   private static double timeOne(Daemon daemon, String holder, String name) {
-    Payload payload =
-        Payload.newBuilder()
-            .setHash(Hash.fromHex(name.substring(0, 64)).bytes())
-            .setSize(Long.parseLong(name.substring(65)))
-            .build();
+    Payload payload = parse(name);
     long startNanos = System.nanoTime();
     PeerId from = new PeerId(Hash.fromHex(holder));
     if (!PayloadTransferTest.fetch(daemon, from, List.of(payload)).isEmpty()) {
