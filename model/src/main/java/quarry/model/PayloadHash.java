@@ -26,6 +26,11 @@ public final class PayloadHash {
     digests = sha256;
   }
 
+  /** The quickest SHA-256 for so many bytes. It is this thread's own. */
+  public static MessageDigest digestFor(int bytes) {
+    return digests.apply(bytes);
+  }
+
   /** Leaves the buffer's position as it was. */
   public static Payload of(ByteBuffer bytes) {
     return new PayloadHash().add(bytes).payload();

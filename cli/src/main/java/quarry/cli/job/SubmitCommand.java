@@ -24,6 +24,7 @@ import quarry.peer.client.GridClient;
 import quarry.peer.client.GridException;
 import quarry.peer.client.JobOptions;
 import quarry.peer.client.Ticket;
+import quarry.peer.disk.NativeSha256;
 import quarry.peer.keys.Presence;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.RefusedJob;
@@ -167,6 +168,7 @@ public final class SubmitCommand implements Callable<Integer> {
   }
 
   private JobPackage prepare(GridClient client) throws IOException, RefusedJob {
+    NativeSha256.install();
     InputPacker inputs = source.inputs();
     for (Map.Entry<String, String> result : results.entrySet()) {
       client.addResult(inputs, result.getKey(), client.resolve(result.getValue()));

@@ -1,5 +1,7 @@
 package quarry.core.client;
 
+import quarry.model.inputs.InputIndex;
+
 import com.google.protobuf.ByteString;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +51,10 @@ final class Saving extends Errand<Submitted> {
   /** What the keepers last said, which tells the user more than a dead gateway does. */
   private @Nullable String shortfall;
 
-  private boolean held;
+  /** Each segment that is placed renews the limit, so a long upload outlives several gateways. */
+private long renewedAtBytes;
+
+private boolean held;
   private boolean isUploading;
   private boolean hasLeftSlowGateway;
 
@@ -178,8 +183,7 @@ final class Saving extends Errand<Submitted> {
       uploadMs = uplink.allowanceMs(uncounted);
       askedMs = clock.nowMs();
       uploadedSinceMs = askedMs;
-      if (isUploading) {
-        stalls.expect();
+      if (isUploading || wasPlacing) { stalls.expect();
       }
       resetDeadline(uploadMs + (wasCopying || wasPlacing ? PATIENCE_MS : 0));
       // A gateway that has not yet answered may be dead.
@@ -198,7 +202,7 @@ final class Saving extends Errand<Submitted> {
       hasAnswered = true;
       if (isCurrent()) {
         isUploading = false;
-        endUpload(reply.hasReceipts() ? Keepers.SAVE_ANSWER_MS : 0);
+        if (carried == 0) { stalls.end(); } endUpload(reply.hasReceipts() ? Keepers.SAVE_ANSWER_MS : 0);
         stalls.end();
         resetDeadline(0);
       }
@@ -247,6 +251,10 @@ final class Saving extends Errand<Submitted> {
       resetDeadline(0);
       placing.heard(claimedBytes, waitedMs);
       chunks.placed(placing.placedBytes());
+      if (placing.placedBytes() >= renewedAtBytes + InputIndex.SEGMENT_BYTES) {
+        renewedAtBytes = placing.placedBytes();
+        deadlineMs = Math.max(deadlineMs, clock.nowMs() + LIMIT_MS - Math.max(0, overtimeMs));
+      }
     }
 
     /** The upload goes on meanwhile, since silent gateways would use up the time limit. */

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Hash;
-import quarry.model.Hasher;
 import quarry.model.PayloadHash;
 import quarry.wire.InputRange;
 import quarry.wire.Payload;
@@ -30,7 +29,7 @@ public final class BlockTree {
   private final List<byte[]> levels = new ArrayList<>();
 
   public BlockTree(ByteString chunk) {
-    MessageDigest digest = Hasher.digest();
+    MessageDigest digest = PayloadHash.digestFor(chunk.size());
     levels.add(leaves(chunk, digest));
     while (levels.getLast().length > Hash.BYTES) {
       levels.add(parents(levels.getLast(), digest));
@@ -91,7 +90,7 @@ public final class BlockTree {
     if (data.size() != range.getSize()) {
       return false;
     }
-    MessageDigest digest = Hasher.digest();
+    MessageDigest digest = PayloadHash.digestFor(data.size());
     ByteBuffer beside = proof.asReadOnlyByteBuffer();
     byte[] nodes = leaves(data, digest);
     int from = firstBlock(range);
@@ -139,10 +138,12 @@ public final class BlockTree {
   private static byte[] parents(byte[] level, MessageDigest digest) {
     int pairBytes = 2 * Hash.BYTES;
     ByteBuffer parents = ByteBuffer.allocate(Math.ceilDiv(level.length, pairBytes) * Hash.BYTES);
+    byte[] pair = new byte[pairBytes + 1];
+    pair[pairBytes] = NODE;
     int at = 0;
     for (; at + pairBytes <= level.length; at += pairBytes) {
-      digest.update(level, at, pairBytes);
-      digest.update(NODE);
+      System.arraycopy(level, at, pair, 0, pairBytes);
+      digest.update(pair);
       parents.put(digest.digest());
     }
     return parents.put(level, at, level.length - at).array();

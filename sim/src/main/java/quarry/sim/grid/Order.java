@@ -80,7 +80,10 @@ public final class Order {
             .setCollusion(collusion);
     if (ancestor != null && ancestor.sameCode()) {
       Submission.Body earlier = ancestor.order().draft;
-      body.setCode(earlier.getCode()).addAllInputs(earlier.getInputsList());
+      body.setCode(earlier.getCode());
+      if (earlier.hasInputTree()) {
+        body.setInputTree(earlier.getInputTree());
+      }
     } else {
       addFiles(body, researcher.files());
     }

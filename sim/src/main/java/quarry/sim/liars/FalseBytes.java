@@ -1,6 +1,7 @@
 package quarry.sim.liars;
 
 import com.google.protobuf.ByteString;
+import quarry.model.inputs.InputIndex;
 import quarry.wire.Message;
 
 /** A liar as the source of payloads. */
@@ -8,6 +9,12 @@ final class FalseBytes {
   private FalseBytes() {}
 
   static Message change(Liar liar, Message truth) {
+    if (truth.getKeepers().getSegment().hasHave() && liar.tells(Lie.WITHHELD_BYTES)) {
+      Message.Builder told = truth.toBuilder();
+      ByteString all = ByteString.fromHex("ff".repeat(InputIndex.MAX_SEGMENT_CHUNKS / Byte.SIZE));
+      told.getKeepersBuilder().getSegmentBuilder().getHaveBuilder().setChunks(all);
+      return told.build();
+    }
     ByteString range = truth.getKeepers().getRange().getData();
     if (!range.isEmpty() && liar.tells(Lie.FALSE_BYTES)) {
       Message.Builder told = truth.toBuilder();

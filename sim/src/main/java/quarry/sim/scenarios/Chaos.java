@@ -18,6 +18,7 @@ import quarry.sim.grid.Order;
 import quarry.sim.grid.Researcher;
 import quarry.sim.history.Report;
 import quarry.sim.history.Violation;
+import quarry.sim.jobs.JobFiles;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
 import quarry.sim.liars.Cast;
@@ -41,6 +42,8 @@ public final class Chaos {
 
   private static final List<Lie> LIES = List.of(Lie.values());
   private static final List<Integer> NEEDS_MIB = List.of(0, 0, 400, 1024, 1536);
+
+  private static final long MAX_INPUT_BYTES = 30_000_000;
 
   private final Settings settings;
   private final boolean all;
@@ -165,6 +168,10 @@ public final class Chaos {
     Researcher researcher =
         grid.newResearcher(random.nextInt(grid.fleet().campuses()))
             .needing(all ? NEEDS_MIB.get(random.nextInt(NEEDS_MIB.size())) : 0);
+    // From the salt, so that the seed's other draws stay as they are.
+    if (all && Math.floorMod(spec.salt(), 3) == 0) {
+      researcher.shipping(new JobFiles(4096, 1 + Math.floorMod(spec.salt(), MAX_INPUT_BYTES)));
+    }
     Order order = researcher.submit(spec, settings.collusion());
     order.whenClosed(() -> {
       if (all && order.chain().outcome() == null) {
