@@ -1,7 +1,5 @@
 package quarry.core.client;
 
-import quarry.model.inputs.InputIndex;
-
 import com.google.protobuf.ByteString;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +10,7 @@ import quarry.core.keepers.Committee;
 import quarry.core.keepers.Keepers;
 import quarry.core.keepers.Tokens;
 import quarry.model.Malformed;
+import quarry.model.inputs.InputIndex;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
 
@@ -52,9 +51,9 @@ final class Saving extends Errand<Submitted> {
   private @Nullable String shortfall;
 
   /** Each segment that is placed renews the limit, so a long upload outlives several gateways. */
-private long renewedAtBytes;
+  private long renewedAtBytes;
 
-private boolean held;
+  private boolean held;
   private boolean isUploading;
   private boolean hasLeftSlowGateway;
 
@@ -183,13 +182,15 @@ private boolean held;
       uploadMs = uplink.allowanceMs(uncounted);
       askedMs = clock.nowMs();
       uploadedSinceMs = askedMs;
-      if (isUploading || wasPlacing) { stalls.expect();
+      if (isUploading || wasPlacing) {
+        stalls.expect();
       }
       resetDeadline(uploadMs + (wasCopying || wasPlacing ? PATIENCE_MS : 0));
       // A gateway that has not yet answered may be dead.
       long carryingMs =
           hasAnswered ? uplink.allowanceMs(carried) : carried / Uplink.USUAL_BYTES_PER_MS;
-      long patienceMs = (wasCopying || wasPlacing ? 2 : 1) * PATIENCE_MS + carryingMs;
+      long patienceMs =
+          (wasCopying || (wasPlacing && !isUploading) ? 2 : 1) * PATIENCE_MS + carryingMs;
       lateAtMs = askedMs + patienceMs;
       ask(gateway, ClientRequest.newBuilder().setSave(named(save)).build(), patienceMs, this::read);
     }
@@ -202,7 +203,10 @@ private boolean held;
       hasAnswered = true;
       if (isCurrent()) {
         isUploading = false;
-        if (carried == 0) { stalls.end(); } endUpload(reply.hasReceipts() ? Keepers.SAVE_ANSWER_MS : 0);
+        if (carried == 0) {
+          stalls.end();
+        }
+        endUpload(reply.hasReceipts() ? Keepers.SAVE_ANSWER_MS : 0);
         stalls.end();
         resetDeadline(0);
       }

@@ -119,7 +119,8 @@ final class Bequest {
             : !Placement.afterLeaving(context, entry, custody.holding(entry))
                 .awaited(entry)
                 .isEmpty();
-    return awaited ? entry.bytes + Vault.bytesOf(vault.keptFor(id)) : 0;
+    long bytes = Math.max(entry.bytes, tenure == null ? 0 : tenure.chain().job().inputBytes());
+    return awaited ? bytes + Vault.bytesOf(vault.keptFor(id)) : 0;
   }
 
   private boolean isSafe(Hash id, Map<PeerId, List<Item>> offers) {

@@ -263,8 +263,8 @@ final class Custody implements Tenure.Holder {
     fetchCode(chain, sources, done, () -> inputs.keepEnded(chain, sources, done));
   }
 
-  private boolean lacksFiles(Entry ended) {
-    return !context.blobs().isKept(ended.id) || inputs.lacksEnded(ended.id);
+  private boolean lacksFiles(Entry entry) {
+    return !context.blobs().isKept(entry.id) || (entry.hasEnded() && inputs.lacksEnded(entry.id));
   }
 
   /** Writes an entry that is not on disk yet, and takes its seat if it has one. */

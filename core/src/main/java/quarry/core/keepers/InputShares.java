@@ -120,8 +120,8 @@ final class InputShares {
     }
     long allBytes = roomBytesOf(_ -> true);
     long ownBytes = roomBytesOf(researcher::equals);
-    // A quarter stays for running jobs' data.
-    long roomBytes = context.env().payloadDisk().roomBytes() / 4 * 3 - vault.bytes();
+    // A fifth stays for running jobs' data.
+    long roomBytes = (context.env().payloadDisk().roomBytes() - vault.bytes()) / 5 * 4;
     if (shareBytes > roomBytes - allBytes) {
       return Door.busy(
           Busy.Cause.DISK_FULL,

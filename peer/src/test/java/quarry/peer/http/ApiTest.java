@@ -114,6 +114,32 @@ class ApiTest {
   }
 
   @Test
+  void anUploadGoesOnOnlyWhereItStoppedAndItsRangesAreInputs() {
+    String path = "/v1/uploads/parts";
+    assertThat(api.send("PUT", path, "one").statusCode()).isEqualTo(200);
+    assertThat(api.send("PUT", path + "?offset=4", "gap").statusCode()).isEqualTo(400);
+    assertThat(api.send("PUT", path + "?offset=1", "other").statusCode()).isEqualTo(409);
+    assertThat(api.send("PUT", path + "?offset=2", "etwo").statusCode()).isEqualTo(200);
+    assertThat(api.get(200, path).get("size").asInt()).isEqualTo(6);
+
+    String source =
+        "import quarry.api.*; public record J() implements Task<String> { public Step<String> run() { return Step.done(Inputs.text(\"d/b\") + Inputs.text(\"a\")); } }";
+    Map<String, Object> job =
+        Map.of(
+            "sources",
+            Map.of("J.java", source),
+            "inputs",
+            Map.of(
+                "a",
+                Map.of("upload", "parts", "size", 3),
+                "d/b",
+                Map.of("upload", "parts", "offset", 3)));
+    assertThat(api.await(api.save(job)).get("value").asString()).isEqualTo("twoone");
+    assertThat(api.send("DELETE", path, "").statusCode()).isEqualTo(200);
+    assertThat(api.send("POST", "/v1/jobs", Json.write(job)).body()).contains("too few for a");
+  }
+
+  @Test
   void aJobIsSavedListedAndFoundByItsName() throws IOException {
     String id = api.save(job("Fib", "a/b é+", 20));
     assertThat(api.await("a%2Fb%20%C3%A9+").get("value").asInt()).isEqualTo(6765);

@@ -9,7 +9,7 @@ import quarry.sim.jobs.Shape;
 
 class JobFilesTest {
   @Test
-  void everyPeerThatWorksOnAJobPaysForItsFiles() {
+  void everyPeerThatWorksOnAJobPaysForItsCodeAndEachKeeperForItsShare() {
     Grid grid = new Grid(1, Fleet.uniform(10)).start();
     JobFiles files = new JobFiles(3_000_000, 20_000_000);
     grid.newResearcher(0).shipping(files).submit(JobSpec.of(Shape.BINARY, 200, 1000), 1);
@@ -17,8 +17,10 @@ class JobFilesTest {
     assertThat(grid.finish(600_000)).isTrue();
     assertThat(grid.hosts())
         .filteredOn(host -> host.machine().startedSteps() > 0)
-        .filteredOn(host -> grid.world().network().traffic(host.machine()).bytes() > 23_000_000)
+        .filteredOn(host -> grid.world().network().traffic(host.machine()).bytes() > 3_000_000)
         .hasSizeGreaterThanOrEqualTo(9);
+    assertThat(grid.world().log().count("payloads_bytes_fetched"))
+        .isGreaterThan(4 * files.inputBytes() + 8 * files.codeBytes());
     assertThat(grid.report("files").ok()).isTrue();
   }
 }

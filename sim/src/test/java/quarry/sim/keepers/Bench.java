@@ -3,6 +3,8 @@ package quarry.sim.keepers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,12 +23,20 @@ import quarry.core.identity.Signatures;
 import quarry.core.keepers.Chain;
 import quarry.core.keepers.Limits;
 import quarry.core.keepers.Shape;
+import quarry.core.kernel.Parts;
 import quarry.model.Hash;
+import quarry.model.PayloadHash;
+import quarry.model.inputs.InputData;
+import quarry.model.inputs.InputPacker;
 import quarry.sim.world.Machine;
 import quarry.sim.world.World;
 import quarry.wire.Blob;
+import quarry.wire.ClientRequest;
+import quarry.wire.InputTree;
 import quarry.wire.JobRecord;
+import quarry.wire.LocalInputs;
 import quarry.wire.Outcome;
+import quarry.wire.Payload;
 import quarry.wire.Submission;
 
 /** Real keepers, members and blobs. No task runs: a job ends when the test says so. */
@@ -112,6 +122,36 @@ final class Bench {
     Chunks.Split split = Chunks.split(name, bytes);
     split.chunks().forEach(chunk -> chunks.put(Chunks.hash(chunk), chunk));
     return split.blob();
+  }
+
+  InputTree inputs(ByteString bytes) {
+    try {
+      InputData data = new InputPacker().add("data", bytes).pack(InputPacker.Progress.NONE);
+      for (LocalInputs.Recipe recipe : data.local().getRecipesList()) {
+        chunks.put(Hash.from(recipe.getPayload().getHash()), data.read(recipe.getPayload()));
+      }
+      return data.tree();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The last chunk of inputs that have a whole number of them. */
+  static Payload lastChunk(ByteString input) {
+    return PayloadHash.of(
+        input.substring(input.size() - PayloadHash.CHUNK_BYTES).asReadOnlyByteBuffer());
+  }
+
+  ByteString fetchInput(Chain job, Payload chunk, long limitMs) {
+    return got(
+        await(
+            done -> client().inputPart(job.id(), Parts.of(chunk, 0), ByteString.EMPTY, 6_000, done),
+            limitMs));
+  }
+
+  /** A small job's code counts as one. */
+  static int megabytesIn(ClientRequest request) {
+    return Math.max(request.getSave().getChunksCount(), request.getSerializedSize() >> 20);
   }
 
   /** An attempt that is under way, or over. */

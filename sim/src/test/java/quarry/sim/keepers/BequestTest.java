@@ -229,7 +229,7 @@ class BequestTest {
     Bench bench = new Bench(1, 8).start();
     ByteString input = ByteString.copyFrom(new byte[30 << 20]);
     for (int i = 0; i < jobs; i++) {
-      bench.save(bench.draft().addInputs(bench.blob("in", input)));
+      bench.save(bench.draft().setInputTree(bench.inputs(input)));
     }
     bench.join();
     bench.world.runFor(5_000);
@@ -246,7 +246,7 @@ class BequestTest {
   void aKeeperWaitsForASlowHeir() {
     Bench bench = new Bench(1, 8).start();
     ByteString input = ByteString.copyFrom(new byte[2 << 20]);
-    Chain job = bench.save(bench.draft().addInputs(bench.blob("in", input)));
+    Chain job = bench.save(bench.draft().setInputTree(bench.inputs(input)));
     bench.join();
     bench.world.runFor(5_000);
     SimNetwork.Undo stall = bench.world.network().filter((_, _, message) -> !message.hasPayloads());

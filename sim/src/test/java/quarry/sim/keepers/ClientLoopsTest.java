@@ -16,7 +16,7 @@ class ClientLoopsTest {
     Bench bench = new Bench(1, 8).start();
     ByteString input = ByteString.copyFrom(new byte[2 << 20]);
     Bench.Attempt attempt =
-        bench.begin(bench.client(), bench.draft().addInputs(bench.blob("in", input)));
+        bench.begin(bench.client(), bench.draft().setInputTree(bench.inputs(input)));
     bench.ticketOf(attempt);
     bench.stations.forEach(station -> station.machine.disk().setFull(true));
     assertThat(bench.world.runUntil(() -> attempt.reply != null, 9_800))
@@ -31,7 +31,7 @@ class ClientLoopsTest {
     bench.world.network().filter((_, to, message) -> !slow.contains(to) || !message.hasPayloads());
     ByteString input = ByteString.copyFrom(new byte[1_200_000]);
     Bench.Attempt attempt =
-        bench.submit(bench.client(), bench.draft().addInputs(bench.blob("in", input)));
+        bench.submit(bench.client(), bench.draft().setInputTree(bench.inputs(input)));
     assertThat(attempt.reply).isInstanceOf(Submitted.Unknown.class);
   }
 
@@ -40,7 +40,7 @@ class ClientLoopsTest {
     Bench bench = new Bench(1, 8).start();
     ByteString input = ByteString.copyFrom(new byte[2 << 20]);
     Bench.Attempt attempt =
-        bench.begin(bench.client(), bench.draft().addInputs(bench.blob("in", input)));
+        bench.begin(bench.client(), bench.draft().setInputTree(bench.inputs(input)));
     bench.ticketOf(attempt);
     List<Machine> far = bench.stations.subList(0, 4).stream().map(it -> it.machine).toList();
     Machine laptop = bench.laptop.machine;

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import quarry.core.blobs.Chunks;
 import quarry.core.client.Answer;
 import quarry.core.client.Client;
 import quarry.core.client.Submitted;
@@ -40,10 +39,10 @@ class RoomTest {
 
     ByteString input = ByteString.copyFrom(new byte[5 * MB]);
     Bench.Attempt large =
-        bench.submit(bench.client(), bench.draft().addInputs(bench.blob("in", input)));
+        bench.submit(bench.client(), bench.draft().setInputTree(bench.inputs(input)));
     assertThat(large.reply).isInstanceOf(Submitted.Busy.class);
     assertThat(large.ticket).isNull();
-    bench.save(bench.draft().addInputs(bench.blob("in", input.substring(0, 3 * MB))));
+    bench.save(bench.draft().setInputTree(bench.inputs(input.substring(0, 3 * MB))));
   }
 
   @Test
@@ -224,10 +223,10 @@ class RoomTest {
     new Random(1).nextBytes(data);
     Bench bench = new Bench(1, 10).start();
     bench.stations.forEach(it -> setRoom(it, 20 * MB));
-    Chain job = bench.save(bench.draft().addInputs(bench.blob("in", ByteString.copyFrom(data))));
+    Chain job = bench.save(bench.draft().setInputTree(bench.inputs(ByteString.copyFrom(data))));
     bench.finish(job.id());
     bench.world.runFor(40_000);
-    Payload chunk = Chunks.payload(job.job().body().getInputs(0), 0);
+    Payload chunk = Bench.lastChunk(ByteString.copyFrom(data));
     Chain next = bench.save();
     finish(bench, next, Content.synthetic(1, 20 * MB - 1000));
     bench.end(next.id());

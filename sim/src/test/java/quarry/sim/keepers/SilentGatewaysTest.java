@@ -132,11 +132,11 @@ class SilentGatewaysTest {
     for (Station gateway : gateways) {
       gateway.gatewayLie =
           (request, reply) -> {
-            chunks[gateways.indexOf(gateway)] += request.getSave().getChunksCount();
+            chunks[gateways.indexOf(gateway)] += Bench.megabytesIn(request);
             return reply;
           };
     }
-    var draft = bench.draft().addInputs(bench.blob("in", ByteString.copyFrom(input)));
+    var draft = bench.draft().setInputTree(bench.inputs(ByteString.copyFrom(input)));
     Bench.Attempt attempt = bench.begin(bench.laptop.client(gateways), draft);
     assertThat(bench.world.runUntil(() -> chunks[0] > 8, 10_000)).isTrue();
     gateways.getFirst().machine.pause(Machine.SleepClock.LEAPS);
@@ -150,7 +150,7 @@ class SilentGatewaysTest {
   void keepersTurnToTheNextGatewayIfTheFirstFreezesAsTheyFetch(boolean nextIsAKeeper) {
     byte[] input = new byte[20 << 20];
     new Random(1).nextBytes(input);
-    var draft = bench.draft().addInputs(bench.blob("in", ByteString.copyFrom(input)));
+    var draft = bench.draft().setInputTree(bench.inputs(ByteString.copyFrom(input)));
     List<Station> gateways = new ArrayList<>(bench.stations);
     Bench.Attempt attempt = bench.begin(bench.laptop.client(gateways), draft);
     Chain signed = bench.ticketOf(attempt);

@@ -67,7 +67,7 @@ class SlowHeirsTest {
     new SplittableRandom(1).nextBytes(input);
     Bench.Attempt attempt =
         bench.begin(
-            bench.client(), bench.draft().addInputs(bench.blob("in", ByteString.copyFrom(input))));
+            bench.client(), bench.draft().setInputTree(bench.inputs(ByteString.copyFrom(input))));
     bench.world.runFor(90_000);
     assertThat(attempt.reply).isInstanceOf(Submitted.Saved.class);
     // The gateway would need no copy.

@@ -40,7 +40,7 @@ class SlowLinksTest {
   }
 
   private Submission.Body.Builder draft(int inputBytes) {
-    return bench.draft().addInputs(bench.blob("data", bytes(inputBytes)));
+    return bench.draft().setInputTree(bench.inputs(bytes(inputBytes)));
   }
 
   private Bench.Attempt submit(Client client, int inputBytes, long limitMs) {
@@ -307,10 +307,10 @@ class SlowLinksTest {
   }
 
   @Test
-  void aClientFetchesAnInputOnce() {
-    Chain job = bench.save(draft(MB));
+  void aClientFetchesTheCodeOnce() {
+    Chain job = bench.save(bench.draft().setCode(bench.blob("code", bytes(MB))));
     bench.slowLink.narrow(bench.laptop.machine, 600);
-    Hash hash = Hash.from(job.job().body().getInputs(0).getChunkHashes(0));
+    Hash hash = Hash.from(job.job().body().getCode().getChunkHashes(0));
     ByteString chunk =
         Bench.got(bench.await(done -> bench.client().chunk(job.job(), hash, done), 61_000));
     assertThat(chunk).isEqualTo(bytes(MB));

@@ -44,13 +44,13 @@ class StalledUploadTest {
     for (Station gateway : known) {
       gateway.gatewayLie =
           (request, reply) -> {
-            chunks += request.getSave().getChunksCount();
+            chunks += Bench.megabytesIn(request);
             return reply;
           };
     }
     byte[] input = new byte[megabytes * 1_000_000];
     new SplittableRandom(1).nextBytes(input);
-    var draft = bench.draft().addInputs(bench.blob("in", ByteString.copyFrom(input)));
+    var draft = bench.draft().setInputTree(bench.inputs(ByteString.copyFrom(input)));
     return bench.begin(bench.laptop.client(known), draft);
   }
 

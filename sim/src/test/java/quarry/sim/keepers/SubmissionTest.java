@@ -10,7 +10,6 @@ import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import quarry.core.blobs.Chunks;
 import quarry.core.client.Answer;
 import quarry.core.client.Client;
 import quarry.core.client.JobStatus;
@@ -19,6 +18,7 @@ import quarry.core.keepers.Chain;
 import quarry.core.keepers.Limits;
 import quarry.model.Hash;
 import quarry.model.Malformed;
+import quarry.model.PayloadHash;
 import quarry.sim.world.SimNetwork;
 import quarry.sim.world.World;
 import quarry.wire.Busy;
@@ -387,7 +387,7 @@ class SubmissionTest {
     new SplittableRandom(1).nextBytes(bytes);
     ByteString input = ByteString.copyFrom(bytes);
     Bench.Attempt attempt =
-        bench.begin(bench.client(), bench.draft().addInputs(bench.blob("data", input)));
+        bench.begin(bench.client(), bench.draft().setInputTree(bench.inputs(input)));
     bench.world.runUntil(() -> attempt.reply != null, 60_000);
     assertThat(attempt.reply).isInstanceOf(Submitted.Saved.class);
     Chain job = Chain.verify(attempt.ticket, bench.signatures());
@@ -398,10 +398,8 @@ class SubmissionTest {
       bench.join();
       bench.world.runFor(10_000);
     }
-    Hash last = Hash.from(job.job().body().getInputs(0).getChunkHashes(8));
-    ByteString chunk =
-        Bench.got(bench.await(d -> bench.client().chunk(job.job(), last, d), 60_000));
-    assertThat(chunk).isEqualTo(input.substring(8 * Chunks.CHUNK_BYTES));
+    assertThat(bench.fetchInput(job, Bench.lastChunk(input), 60_000))
+        .isEqualTo(input.substring(input.size() - PayloadHash.CHUNK_BYTES));
   }
 
   @Test
