@@ -33,6 +33,9 @@ final class Deck {
   /** A crew is widened until a host has so many others to draw from. */
   private static final int MIN_POOL = 4;
 
+  /** For so long, a crew that seems empty may only be one whose names have yet to come. */
+  private static final long NAMES_MS = 5_000;
+
   /** A draw that has lost so many times to one that could start sooner is used as it is. */
   private static final int MAX_PASSES = 16;
 
@@ -148,13 +151,14 @@ final class Deck {
     return crew.times(reach).sample(members, env.random(), runtime, count, wanted);
   }
 
-  /**
-   * Too few of the crew can be had. All hosts of a job turn to the same next members, and only step
-   * by step, since the crew's names may be on their way.
-   */
+  /** Too few of the crew can be had. All hosts of a job turn to the same next members. */
   private void widen() {
     long nowMs = env.clock().nowMs();
-    if (nowMs - widenedMs >= Timings.TICK_MS && !crew.times(reach).isWholeGrid()) {
+    Crew reached = crew.times(reach);
+    if (nowMs - widenedMs >= Timings.TICK_MS
+        && !reached.isWholeGrid()
+        && (nowMs - widenedMs >= NAMES_MS
+            || !reached.sample(members, env.random(), "", 1, _ -> true).isEmpty())) {
       widenedMs = nowMs;
       reach *= WIDENING;
     }

@@ -72,7 +72,7 @@ final class Inquiry {
   private final Job job;
   private final List<Question> questions;
   private final Count count;
-  private final Deck deck;
+
   private final Canvass canvass;
   private final Turnout turnout;
 
@@ -84,6 +84,7 @@ final class Inquiry {
   /** The time by the clock of each checker that has found the items too old. */
   private final Map<Person, Long> laterClocks = new HashMap<>(0);
 
+  private Deck deck;
   private Clock.@Nullable Timer timer;
   private List<Identity> parties = List.of();
   private int engagements;
@@ -306,7 +307,8 @@ final class Inquiry {
     }
     if (purpose == Purpose.DISPUTE || open().stream().anyMatch(Question::isContested)) {
       // A few liars may be most of a crew, so a panel comes from the whole grid.
-      canvass.drawFrom(certifier.decks.of(job.runtime()));
+      deck = certifier.decks.of(job.runtime());
+      canvass.drawFrom(deck);
     }
     missing -= engageSoonest(missing);
     if (missing <= 0 || nowMs >= canvass.dueMs()) {

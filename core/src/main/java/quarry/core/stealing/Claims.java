@@ -3,7 +3,9 @@ package quarry.core.stealing;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
@@ -33,13 +35,22 @@ final class Claims {
   /** The chance of a local change of turn at each census, for a gain of 100%. */
   private static final double TURN_CHANCE = 0.05;
 
+  /** In a small crew each peer must act sooner: the chance is so many cores over a share. */
+  private static final double CREW_TURN_CORES = 3.3;
+
   /** Claims at each census for each e-fold of debt; more where a share is only a few cores. */
   private static final double CLAIMS_PER_DEBT = 0.3;
 
   private static final double SMALL_SHARE_CLAIMS = 6;
 
-  /** Claims reach beyond the crew by its own size for each so long that it has not sufficed. */
-  private static final long WIDENING_MS = 30_000;
+  /**
+   * Peers outside a crew fetch a job only for a share that misses its mark by so many cores, for so
+   * long.
+   */
+  private static final double ROUGH_CORES = 1.5;
+
+  private static final long CREW_FIRST_MS = 10_000;
+  private static final int STRANGERS_TURN = 2;
 
   private static final int MAX_CLAIMS = 8;
   private static final long CLAIM_GAP_MS = 100;
@@ -61,13 +72,22 @@ final class Claims {
   private final Workload workload;
   private final Shares shares;
   private final Crews crews;
+  private final Lifelines lifelines;
   private final Thief thief;
 
   private @Nullable PeerId askedForPoorer;
   private long grantedMs;
   private long claimedMs;
 
-  Claims(Env env, Members members, Workload workload, Shares shares, Crews crews, Thief thief) {
+  Claims(
+      Env env,
+      Members members,
+      Workload workload,
+      Shares shares,
+      Crews crews,
+      Lifelines lifelines,
+      Thief thief) {
+    this.lifelines = lifelines;
     this.crews = crews;
     this.env = env;
     this.members = members;
@@ -158,14 +178,18 @@ final class Claims {
         || !outweighs(level)) {
       return;
     }
-    for (Member peer : members.sample(1, _ -> true)) {
-      if (thief.askWhileBusy(
-          peer.peer(),
-          Ask.newBuilder()
-              .addAllOnlyFor(cores > 2 * mark ? List.of() : crews.preferredJobs())
-              .setBelowCenticores((int) (100 * level)))) {
-        askedForPoorer = peer.peer();
-      }
+    boolean mayFetch =
+        !crews.divideTheGrid() || (cores > mark + ROUGH_CORES && crews.mayFetchForAnyone());
+    Ask.Builder ask =
+        Ask.newBuilder()
+            .addAllOnlyFor(mayFetch ? List.of() : crews.preferredJobs())
+            .setBelowCenticores((int) (100 * level));
+    Optional<PeerId> lender =
+        mayFetch
+            ? members.sample(1, _ -> true).stream().map(Member::peer).findFirst()
+            : lifelines.anyColleague(null);
+    if (lender.isPresent() && thief.askWhileBusy(lender.get(), ask)) {
+      askedForPoorer = lender.get();
     }
   }
 
@@ -174,7 +198,9 @@ final class Claims {
     double cores = shares.gridCores(poorest);
     double gain = (richest(running) - worth(cores)) / (cores + 0.1);
     // Few others can act in the place of a machine that is itself about as large as a share.
-    double chance = TURN_CHANCE + (running.size() - 1) / (4 * (1 + cores));
+    double chance =
+        Math.max(TURN_CHANCE, crews.divideTheGrid() ? CREW_TURN_CORES / (1 + shares.level()) : 0)
+            + (running.size() - 1) / (4 * (1 + cores));
     if (gain > 0 && env.random().nextDouble() < gain * chance) {
       shares.favour(poorest.researcher());
     }
@@ -204,16 +230,32 @@ final class Claims {
             .setTurn(spare.demand().turn())
             .setBackup(spare.tasks() == 0);
     Job job = spare.demand().job();
-    Crew crew =
-        crews.of(job).times(spare.tasks() == 0 ? 1 : 1 + Math.floor((double) owedMs / WIDENING_MS));
-    for (Member peer :
-        count == 0
-            ? List.<Member>of()
-            : crew.sample(members, env.random(), job.runtime(), count, _ -> true)) {
+    boolean isNeedy =
+        spare.tasks() > 0
+            && owedMs >= CREW_FIRST_MS
+            && (cores == 0 || cores + ROUGH_CORES < OWED_BELOW * level);
+    for (PeerId peer : count == 0 ? List.<PeerId>of() : drawClaimed(job, count, isNeedy)) {
       env.monitor().count("stealing_claims_sent", 1);
-      Wire.send(env, peer.peer(), StealingMessage.newBuilder().setClaim(claim));
+      Wire.send(env, peer, StealingMessage.newBuilder().setClaim(claim));
     }
     return count;
+  }
+
+  /** Those who have the job's files: its crew, and others who have run its tasks. */
+  private List<PeerId> drawClaimed(Job job, int count, boolean isNeedy) {
+    Crew crew = crews.of(job);
+    Crew among =
+        isNeedy && !crew.isWholeGrid() && env.random().nextInt(STRANGERS_TURN) == 0
+            ? Crew.WHOLE_GRID
+            : crew;
+    return Stream.concat(
+            among.sample(members, env.random(), job.runtime(), count, _ -> true).stream()
+                .map(Member::peer),
+            Stream.generate(() -> lifelines.anyColleague(job.owner()))
+                .limit(crew.isWholeGrid() ? 0 : count)
+                .flatMap(Optional::stream))
+        .distinct()
+        .toList();
   }
 
   /** Whether a researcher with so many cores deserves one from here, before any who waits here. */

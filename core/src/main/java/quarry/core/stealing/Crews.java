@@ -30,7 +30,6 @@ final class Crews {
   private static final long FETCHED_BYTES_PER_MS = 2;
 
   private static final long FREE_FETCH_DEBT_MS = 600_000;
-  private static final long MAX_FETCH_DEBT_MS = 3_600_000;
 
   /** Ten megabytes of code weigh as much as a whole share. */
   private static final long BYTES_PER_COST = 100_000;
@@ -58,19 +57,28 @@ final class Crews {
   }
 
   void used(Job job) {
-    long nowMs = env.clock().nowMs();
-    if (usedMs.put(job.id().a(), nowMs) == null) {
+    usedMs.put(job.id().a(), env.clock().nowMs());
+  }
+
+  /** This peer has left other work for a loan of the job. */
+  void yieldedTo(Job job) {
+    if (!usedMs.containsKey(job.id().a()) && !isInCrewOf(job.owner())) {
       fetchesPaidMs =
-          Math.min(
-              Math.max(fetchesPaidMs, nowMs) + codeBytes(job) / FETCHED_BYTES_PER_MS,
-              nowMs + MAX_FETCH_DEBT_MS);
+          Math.max(fetchesPaidMs, env.clock().nowMs()) + codeBytes(job) / FETCHED_BYTES_PER_MS;
     }
   }
 
   /** Whether this peer leaves other work for a job of the researcher's that it has yet to fetch. */
   boolean mayFetchFor(OwnerId researcher) {
+    return mayFetchForAnyone() || isInCrewOf(researcher);
+  }
+
+  boolean mayFetchForAnyone() {
+    return fetchesPaidMs < env.clock().nowMs() + FREE_FETCH_DEBT_MS;
+  }
+
+  private boolean isInCrewOf(OwnerId researcher) {
     return !divideTheGrid()
-        || fetchesPaidMs < env.clock().nowMs() + FREE_FETCH_DEBT_MS
         || Crew.of(researcher, env.clock().wallMs(), fraction(researcher, 1, false))
             .times(MARGIN)
             .contains(env.self().owner());

@@ -2,11 +2,14 @@ package quarry.core.stealing;
 
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.core.members.Member;
@@ -32,7 +35,7 @@ final class Lifelines {
   /** On a small grid it is made again in the same spell too, before the quiet link is closed. */
   private static final long RENEW_MS = 40_000;
 
-  private static final long COLLEAGUE_MS = 60_000;
+  private static final long COLLEAGUE_MS = 300_000;
 
   private static final class Lifeline {
     final boolean near;
@@ -41,8 +44,11 @@ final class Lifelines {
     /** When it last answered or made an offer. */
     long heardMs = Long.MIN_VALUE;
 
-    /** When it last lent this peer a task, or had it check one. */
+    /** When it last lent this peer a task, borrowed one, or had it check one. */
     long workedWithMs = Long.MIN_VALUE;
+
+    /** Whose task it last lent to this peer, or borrowed from it. */
+    @Nullable OwnerId researcher;
 
     Lifeline(boolean near) {
       this.near = near;
@@ -98,6 +104,25 @@ final class Lifelines {
   void workedWith(PeerId peer) {
     keep(peer);
     Objects.requireNonNull(lifelines.get(peer)).workedWithMs = env.clock().nowMs();
+  }
+
+  void shareLoanWith(PeerId peer, OwnerId researcher) {
+    workedWith(peer);
+    Objects.requireNonNull(lifelines.get(peer)).researcher = researcher;
+  }
+
+  /** With a researcher, one that has run their tasks. */
+  Optional<PeerId> anyColleague(@Nullable OwnerId researcher) {
+    List<PeerId> all =
+        lifelines.keySet().stream()
+            .filter(this::isColleague)
+            .filter(it ->
+                researcher == null
+                    || researcher.equals(Objects.requireNonNull(lifelines.get(it)).researcher))
+            .toList();
+    return all.isEmpty()
+        ? Optional.empty()
+        : Optional.of(all.get(env.random().nextInt(all.size())));
   }
 
   boolean isColleague(PeerId peer) {

@@ -66,6 +66,7 @@ public final class Stealing implements Finder {
   private long requestsSecond;
   private Member.@Nullable Presence presence;
   private long movedMs;
+  private long lookedWallMs;
   private int knownPeers;
 
   /** Lending calls {@link #changed} back, in the middle of an answer. */
@@ -85,8 +86,8 @@ public final class Stealing implements Finder {
     pledges = new Pledges(env, workload, thief);
     pledged = new PledgedCores(env);
     calls = new Calls(env, members, lifelines, crews, pledged, this::changed);
-    claims = new Claims(env, members, workload, shares, crews, thief);
-    victim = new Victim(env, members, workload, shares, crews);
+    claims = new Claims(env, members, workload, shares, crews, lifelines, thief);
+    victim = new Victim(env, members, workload, shares, crews, lifelines);
     boards = new Boards(env, members);
   }
 
@@ -126,10 +127,13 @@ public final class Stealing implements Finder {
 
   @Override
   public void borrowed(Identity lender, Job job) {
+    if (workload.idleSlots() == 0) {
+      crews.yieldedTo(job);
+    }
     crews.used(job);
     // Its first batch is not to wait for the names of its checkers.
     crews.of(job).sample(members, env.random(), job.runtime(), 0, _ -> true);
-    thief.borrowed(lender.peer());
+    thief.borrowed(lender.peer(), job.owner());
     claims.borrowed(lender.peer(), job.owner());
     if (madeRoom) {
       calls.joined(job);
@@ -343,7 +347,10 @@ public final class Stealing implements Finder {
       presence = self.presence();
       movedMs = nowMs;
     }
-    movedMs = members.settled() ? movedMs : nowMs;
+    // A peer that has slept has lost its links, though it may announce the same relays.
+    boolean hasSlept = env.clock().wallMs() - lookedWallMs > YOUNG_MS;
+    lookedWallMs = env.clock().wallMs();
+    movedMs = members.settled() && !hasSlept ? movedMs : nowMs;
     boolean young = nowMs < movedMs + YOUNG_MS;
     // A few members more or fewer can move all the boards of a small grid.
     if (young || (members.size() != knownPeers && Post.bitsFor(knownPeers) <= 1)) {

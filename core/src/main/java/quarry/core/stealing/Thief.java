@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
+import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.core.members.Members;
@@ -97,6 +98,13 @@ final class Thief {
     this.workload = workload;
     alarm = new Alarm(env.clock(), this::seek);
     room = Room.of(Integer.MAX_VALUE);
+    env.monitor().watchInvariants(this::checkInvariants);
+  }
+
+  private void checkInvariants() {
+    if (idleSinceMs == NEVER ? !onlyFor.isEmpty() : anyJobFromMs - idleSinceMs > LOADED_ONLY_MS) {
+      throw new IllegalStateException("a thief turns jobs down beyond the start of an idle spell");
+    }
   }
 
   /** {@link Long#MAX_VALUE} if no core is idle. */
@@ -230,9 +238,9 @@ final class Thief {
     return asked != null && asked.deadlineMs() > env.clock().nowMs();
   }
 
-  void borrowed(PeerId lender) {
+  void borrowed(PeerId lender, OwnerId researcher) {
     settle(lender, 1);
-    lifelines.workedWith(lender);
+    lifelines.shareLoanWith(lender, researcher);
     endSpell();
   }
 

@@ -45,6 +45,7 @@ final class Victim {
   private final Workload workload;
   private final Shares shares;
   private final Crews crews;
+  private final Lifelines lifelines;
   private final Alarm alarm;
 
   /** The newest, and so the likeliest to be idle still, comes last. */
@@ -61,7 +62,14 @@ final class Victim {
   private long spareSinceMs = NEVER;
   private long fedIdleMs = Long.MIN_VALUE;
 
-  Victim(Env env, Members members, Workload workload, Shares shares, Crews crews) {
+  Victim(
+      Env env,
+      Members members,
+      Workload workload,
+      Shares shares,
+      Crews crews,
+      Lifelines lifelines) {
+    this.lifelines = lifelines;
     this.crews = crews;
     this.env = env;
     this.members = members;
@@ -163,7 +171,11 @@ final class Victim {
         break;
       }
       left = left.after(taken);
+      if (crews.divideTheGrid()) {
+        lifelines.shareLoanWith(thief.peer(), taken.researcher());
+      }
     }
+
     if (lent > 0 && idle) {
       fedIdleMs = env.clock().nowMs();
     }

@@ -9,7 +9,9 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import quarry.core.job.Job;
+import quarry.core.kernel.Env;
 import quarry.core.kernel.ForwardingWorkers;
+import quarry.core.stealing.Crew;
 import quarry.model.Hash;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
@@ -18,6 +20,9 @@ import quarry.sim.grid.Order;
 import quarry.sim.history.Waits;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
+import quarry.sim.liars.Cast;
+import quarry.sim.liars.Lie;
+import quarry.wire.CheckMessage;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 
@@ -25,6 +30,7 @@ import quarry.wire.StepReport;
 class CrewsTest {
   private static final int PEERS = 96;
   private static final int RESEARCHERS = 16;
+  private static final long FILL_MS = 20_000;
 
   private record Load(Host host, Hash job) {}
 
@@ -32,17 +38,18 @@ class CrewsTest {
   private final Set<Load> loads = new HashSet<>();
   private final List<Order> large = new ArrayList<>();
 
-  CrewsTest() {
+  private void fill() {
     grid.forEveryHost(this::watchLoads);
     grid.start();
     for (int i = 0; i < RESEARCHERS; i++) {
       large.add(submit(JobSpec.of(Shape.BINARY, 100_000, 1_000).withSalt(i)));
     }
-    grid.world().runFor(20_000);
+    grid.world().runFor(FILL_MS);
   }
 
   @Test
   void aNewJobGetsItsShareFromFewPeers() {
+    fill();
     Order order = submit(JobSpec.of(Shape.BINARY, 120, 1_000));
     long atItsShareMs = 2 * 120 * 1_000 * (RESEARCHERS + 1) / PEERS;
 
@@ -52,6 +59,7 @@ class CrewsTest {
 
   @Test
   void peersWhoseJobsEndFindOthersWithinTwoSeconds() {
+    fill();
     Waits waits = grid.measureWaits();
     large.stream().skip(1).forEach(Order::cancel);
     grid.world().runFor(15_000);
@@ -60,6 +68,34 @@ class CrewsTest {
     assertThat(grid.hosts())
         .filteredOn(host -> host.machine().runningSteps() > 0)
         .hasSizeGreaterThan(PEERS * 9 / 10);
+  }
+
+  @Test
+  void checkersComeFromTheCrewAndPanelsFromTheWholeGrid() {
+    grid.hosts()
+        .subList(PEERS - 3, PEERS)
+        .forEach(host -> Cast.alone(host, Lie.ALWAYS_WRONG, Grid.SETTLE_MS + FILL_MS + 5_000));
+    fill();
+    List<Boolean> checkers = new ArrayList<>();
+    List<Boolean> panellists = new ArrayList<>();
+    Env env = grid.hosts().getFirst().machine().env();
+    grid.world()
+        .network()
+        .filter((_, to, message) -> {
+          if (message.getWork().getCheck().hasRequest()) {
+            CheckMessage.Request request = message.getWork().getCheck().getRequest();
+            Job job = Job.verify(request.getSubmission(), env.trust().signatures());
+            Crew widened = Crew.of(job.owner(), env.clock().wallMs(), 0.25);
+            (request.getDispute() ? panellists : checkers)
+                .add(widened.contains(to.identity().owner()));
+          }
+          return true;
+        });
+    grid.world().runFor(4_000);
+
+    assertThat(checkers).filteredOn(inCrew -> !inCrew).hasSizeLessThan(checkers.size() / 20);
+    grid.world().runFor(8_000);
+    assertThat(panellists).filteredOn(inCrew -> inCrew).hasSizeLessThan(panellists.size() / 2);
   }
 
   private Order submit(JobSpec spec) {
