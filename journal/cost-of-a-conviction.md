@@ -49,6 +49,9 @@ Four liars begin 70 or 80 s apart, in a job of 40 rounds with tasks of 2 s. One 
 
 `CostOfAConvictionTest` holds the last case under 1%. What is left is panels, specimens, and the round that started on a liar's false hint, whose values really change.
 
+Removing the pairs changed no outcome on 520 fresh seeds, run with and without them. With four agreeing liars among 40 peers, none of 120 jobs was wrong. With three faulty machines among 20,
+the same 4 of 200 were wrong when a tenth of the tasks showed the bug, and the same 2 of 200 with a third. Nobody was caught in any of those, which is the floor.
+
 ## The two silent caps
 
 At f = 0 nothing stands behind a host's unchecked parts, so facts still list those hosts, and a conviction still redoes the subtree. That list stopped at 32,768 hosts, and now at 131,072.

@@ -49,6 +49,16 @@ Both expected failures of `OutbreakTest` pass, and its row with tasks of 150 s i
 Nor did 12 with tasks of 30 s. In 20 of the 96 the convict was the only faulty machine left, and in 16 the others were cut off for good, 0 to 5 s after the first dissent.
 With six of twenty peers faulty, a panel sometimes splits and the job fails as unrepeatable. The sweep allows that failure, and I did not count it.
 
+## Two more wrong answers
+
+Unrelated changes shifted the draws, and the test of the split failed. On 40 seeds, with a split that heals after a minute, six values were wrong. My sweep had only splits that outlast the job.
+
+- **Faulty machines acquitted each other.** Cut off together, they failed the specimen, called a panel, and got no verdict. That counted as a pass, so they came back as screened hosts and certified a second false value.
+  A peer with the convict's answer now passes only if its panel convicts the other side.
+- **A proof got out, and its specimen did not,** since the finder was cut off between the two bulletins. The proof closed the dispute, and there was nothing to call the roll on. A keeper now makes the specimen from the notice's item.
+
+In about one such split in fifteen, the four faulty machines make a panel of their own and convict an honest peer. That is the known limit of a panel of four.
+
 ## What a liar can make of it
 
 - A dispute that never ends holds a job for eight of its steps and 3.6 s. It takes a signed vote that differs from another member's, in that job. A liar who shows that vote only to the keepers, without the item, is not convicted.
@@ -59,4 +69,5 @@ With six of twenty peers faulty, a panel sometimes splits and the job fails as u
 
 - A job of over ten CPU hours is wrong if every other faulty machine stays away from the conviction until the end.
 - A faulty run that a backup overtakes before its check is never compared, and leaves no sign. That was the third seed of the test with tasks of 150 s.
+- Five or more faulty machines that are cut off together can still acquit each other, by such a panel.
 - A keeper that restarts forgets its disputes. The others remember them.

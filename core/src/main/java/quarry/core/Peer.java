@@ -117,7 +117,7 @@ public final class Peer {
     Job job = Job.verify(record.getSubmission(), env.trust().signatures());
     ClientReply.Builder fuller = answer.toBuilder();
     work.provenance()
-        .against(job, record.getEnd().getMotion().getOutcome())
+        .against(job, record.getEnd().getMotion())
         .forEach(conviction -> fuller.getFoundBuilder().addConvicted(conviction.proof()));
     return fuller.build();
   }

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import quarry.core.cache.Lru;
 import quarry.core.checks.Specimens.Case;
+import quarry.core.facts.Conviction;
 import quarry.core.facts.Facts;
 import quarry.core.identity.Identity;
 import quarry.core.job.Job;
@@ -209,6 +210,21 @@ public final class Screening {
     new Trial(certifier, job, votes, item, maxMs, maxMs, listener).start(first);
   }
 
+  /** Spreads the item if a lie was proven on it, and its finder was cut off before it could. */
+  public void supplySpecimen(Job job, CheckItem item) {
+    if (latestIn(job).isPresent() || hasOutbreak(job)) {
+      return;
+    }
+    Hash taskId = job.taskId(item.getTask());
+    var specimen = Specimen.newBuilder().setSubmission(job.submission()).setItem(item);
+    certifier.lies.convictions().stream()
+        .filter(conviction -> conviction.taskId().equals(taskId))
+        .map(conviction -> Conviction.parse(conviction.proof()))
+        .filter(proof -> proof.getBasis().equals(Facts.basis(job, item)))
+        .findFirst()
+        .ifPresent(proof -> publish(specimen.setProof(proof).build()));
+  }
+
   /** Declares an outbreak of the job's latest lie, on enough of the keepers' {@link Alarms}. */
   public void raise(Job job, List<Vote> alarms) {
     latestIn(job)
@@ -339,15 +355,23 @@ public final class Screening {
     if (agrees) {
       specimens.publishOutbreak(given, Facts.answer(fact));
     }
-    Result ifWrong = agrees ? Result.FAILED : Result.DIFFERED;
+
     Hash mask = Facts.mask(answer, Facts.signerOf(rival).peer());
     certifier.dispute(
-        given.job(), item, fact, mask, rival, true, () -> judged(given, ifWrong, tookMs));
+        given.job(), item, fact, mask, rival, true, () -> judged(given, rival, agrees, tookMs));
   }
 
-  private void judged(Case given, Result ifWrong, long tookMs) {
+  /**
+   * A peer with the convict's answer passes only if its panel has convicted the other side. No
+   * verdict is no acquittal: machines with one bug may be cut off together.
+   */
+  private void judged(Case given, Vote rival, boolean agrees, long tookMs) {
+    Job job = given.job();
     boolean isWrong =
-        outvoted.remove(given.basis()) || !given.job().reliesOn(env.self(), env.trust());
+        outvoted.remove(given.basis())
+            || !job.reliesOn(env.self(), env.trust())
+            || (agrees && job.reliesOn(Facts.signerOf(rival), env.trust()));
+    Result ifWrong = agrees ? Result.FAILED : Result.DIFFERED;
     record(given, isWrong ? ifWrong : Result.PASSED, tookMs);
   }
 

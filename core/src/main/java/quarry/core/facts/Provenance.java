@@ -85,11 +85,6 @@ public final class Provenance {
     return isNews ? proofs : List.of();
   }
 
-  /** As the other, whenever they were caught. */
-  public List<Conviction> against(Job job, Fact result) {
-    return against(job, Motion.newBuilder().setOutcome(result).build());
-  }
-
   private LongPredicate shunnedIn(Job job) {
     return member -> lies.shuns(member, job.researcher());
   }

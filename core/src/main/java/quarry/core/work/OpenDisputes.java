@@ -4,11 +4,11 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.checks.Dissents;
 import quarry.core.checks.Items;
+import quarry.core.checks.Screening;
 import quarry.core.facts.Conviction;
 import quarry.core.facts.Facts;
 import quarry.core.identity.Identity;
@@ -51,10 +51,12 @@ final class OpenDisputes {
 
   private final Env env;
   private final Job job;
+  private final Screening screening;
   private final Map<Hash, Dispute> byBasis = new LinkedHashMap<>();
   private long settledMs = Long.MIN_VALUE;
 
-  OpenDisputes(Env env, Job job) {
+  OpenDisputes(Env env, Job job, Screening screening) {
+    this.screening = screening;
     this.env = env;
     this.job = job;
   }
@@ -99,9 +101,9 @@ final class OpenDisputes {
 
   /**
    * Asks one informant of each to see it through, and says whether there are any. If none answers,
-   * {@code arbiter} gets its item, once.
+   * this keeper runs its item, once.
    */
-  boolean pursue(BiConsumer<LieProof, CheckItem> arbiter) {
+  boolean pursue(long longestStepMs) {
     dropSettled();
     byBasis.forEach((basis, dispute) -> {
       if (dispute.unanswered > 0 && dispute.unanswered % MAX_UNANSWERED == 0) {
@@ -109,7 +111,7 @@ final class OpenDisputes {
       }
       if (dispute.unanswered++ >= MAX_UNANSWERED * dispute.informants.size()
           && dispute.item != null) {
-        arbiter.accept(dispute.votes, dispute.item);
+        screening.arbitrate(job, dispute.votes, dispute.item, longestStepMs);
         dispute.item = null;
       }
       var request = SpecimenMessage.newBuilder().setBasis(basis.bytes());
@@ -125,8 +127,14 @@ final class OpenDisputes {
 
   private void dropSettled() {
     Predicate<Identity> isShunned = party -> !job.reliesOn(party, env.trust());
-    if (byBasis.values().removeIf(it -> it.parties.stream().anyMatch(isShunned))) {
-      settledMs = env.clock().nowMs();
+    for (Dispute dispute : List.copyOf(byBasis.values())) {
+      if (dispute.parties.stream().anyMatch(isShunned)) {
+        byBasis.values().remove(dispute);
+        settledMs = env.clock().nowMs();
+        if (dispute.item != null) {
+          screening.supplySpecimen(job, dispute.item);
+        }
+      }
     }
   }
 }

@@ -107,7 +107,7 @@ final class Quarantine {
     this.screening = screening;
     this.keepers = keepers;
     this.over = over;
-    disputes = new OpenDisputes(env, job);
+    disputes = new OpenDisputes(env, job, screening);
   }
 
   /** The outcome has come, with its holder's last report. */
@@ -204,7 +204,7 @@ final class Quarantine {
     long nowMs = env.clock().nowMs();
     Optional<Suspicion> lie = screening.suspicionIn(job, held.stepMs());
     long untilMs = leasedUntilMs.values().stream().reduce(disputed.leastUntilMs(), Math::max);
-    if (disputes.pursue((votes, item) -> screening.arbitrate(job, votes, item, held.stepMs()))) {
+    if (disputes.pursue(held.stepMs())) {
       untilMs = Long.MAX_VALUE;
     } else if (lie.isEmpty()) {
       // The specimen may be slower than the proof that has closed a dispute.

@@ -28,6 +28,7 @@ import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
 import quarry.sim.grid.Order;
+import quarry.sim.history.Violation;
 import quarry.sim.jobs.JobFiles;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
@@ -91,10 +92,7 @@ class OutbreakTest {
     "150000, 0.93, true"
   })
   void aFalseCertificateIsUndone(int leafMs, double doneAtConviction, boolean votersAreGone) {
-    pair.forEach(host -> infect(host, leafMs));
-    others.forEach(host -> infect(host, leafMs));
-    Order order = submit(leafMs);
-    certifyAFalseValue(leafMs);
+    Order order = withAFalseCertificate(leafMs, doneAtConviction);
     if (votersAreGone) {
       pair.forEach(host -> new Faults(grid).destroy(host, false));
     }
@@ -145,7 +143,7 @@ class OutbreakTest {
       assertThat(grid.finish(200L * leafMs)).as("seed %d", seed).isTrue();
       if (differed.getAsBoolean()) {
         shown++;
-        assertNoWrongValue(order, seed);
+        assertNoWrongValue(order, seed, _ -> false);
         assertThat(order.workOverSequential()).as("seed %d", seed).isLessThan(6.5);
       }
     }
@@ -153,8 +151,15 @@ class OutbreakTest {
 
   /** The proof, or the outbreak, may then be known on the far side alone. */
   @ParameterizedTest
-  @ValueSource(longs = {0, 1500, 3500, 5000})
-  void alsoIfTheyAreCutOffSoLongAfterTheFirstDissent(long delayMs) {
+  @CsvSource({
+    "0, 600000",
+    "1500, 600000",
+    "3500, 600000",
+    "5000, 600000",
+    "4500, 60000",
+    "6000, 60000"
+  })
+  void alsoIfTheyAreCutOffSoLongAfterTheFirstDissent(long delayMs, long splitMs) {
     int shown = 0;
     for (long seed = FIRST_SEED; shown < SWEEPS * 4; seed++) {
       assertThat(seed - FIRST_SEED).as("seeds without a sign").isLessThan(10L * (1 + shown));
@@ -173,21 +178,47 @@ class OutbreakTest {
       if (grid.world().runUntil(differed, 60_000)) {
         shown++;
         grid.world().runFor(delayMs);
-        faults.split(it -> others.stream().map(Host::machine).anyMatch(it::equals), 600_000);
+        faults.split(it -> others.stream().map(Host::machine).anyMatch(it::equals), splitMs);
         assertThat(grid.finish(600_000)).as("seed %d", seed).isTrue();
-        assertNoWrongValue(order, seed);
+        // Four who agree are a panel, whose proof against a sound peer spreads once the split
+        // heals.
+        assertNoWrongValue(
+            order,
+            seed,
+            it -> splitMs < 600_000 && it.kind() == Violation.Kind.HONEST_PEERS_SHUNNED);
       }
     }
   }
 
   @Test
+  void alsoIfAProofGetsOutAndItsSpecimenDoesNot() {
+    Order order = halfwayWithTheFalseVotersGone();
+    Set<ByteString> lost = new HashSet<>();
+    Set<Machine> finders = new HashSet<>();
+    grid.world()
+        .network()
+        .filter((from, to, message) -> {
+          if (dissents(message.getWork().getCheck())
+              && grid.world().log().count("lies_proven") == 0) {
+            finders.add(to);
+          }
+          List<Bulletin> specimens =
+              message.getMembers().getBulletins().getBulletinsList().stream()
+                  .filter(it -> it.getTopic().equals("specimens") && finders.contains(from))
+                  .toList();
+          specimens.forEach(it -> lost.add(it.getNews()));
+          return specimens.isEmpty();
+        });
+    showTheBugToASoundChecker();
+
+    assertThat(grid.finish(400_000)).isTrue();
+    assertThat(lost).isNotEmpty();
+    assertNoWrongValue(order, FIRST_SEED, _ -> false);
+  }
+
+  @Test
   void alsoIfTheItemThatShowsTheBugIsTooLargeForABulletin() {
-    pair.forEach(host -> infect(host, 2000));
-    others.forEach(host -> infect(host, 2000));
-    Order order = submit(2000);
-    certifyAFalseValue(2000);
-    pair.forEach(host -> new Faults(grid).destroy(host, false));
-    runUntilDone(order, 0.5);
+    halfwayWithTheFalseVotersGone();
     advice = ByteString.copyFrom(new byte[2 * Bulletins.MAX_NEWS_BYTES]);
     List<Machine> senders = new ArrayList<>();
     grid.world()
@@ -205,10 +236,7 @@ class OutbreakTest {
   @ParameterizedTest
   @ValueSource(longs = {60_000, 600_000})
   void alsoIfTheOtherFaultyMachinesAreCutOffUntilTheEnd(long splitMs) {
-    pair.forEach(host -> infect(host, 2000));
-    others.forEach(host -> infect(host, 2000));
-    Order order = submit(2000);
-    certifyAFalseValue(2000);
+    Order order = withAFalseCertificate(2000, 0.93);
     Faults faults = new Faults(grid);
     pair.forEach(host -> faults.destroy(host, false));
     runUntilDone(order, 0.93);
@@ -352,9 +380,9 @@ class OutbreakTest {
   }
 
   /** With 30% of the peers faulty, a panel often splits. That failure claims no value. */
-  private void assertNoWrongValue(Order order, long seed) {
+  private void assertNoWrongValue(Order order, long seed, Predicate<Violation> isAllowed) {
     if (!order.chain().outcome().getFailure().getKind().equals("unrepeatable")) {
-      assertThat(grid.report("outbreak").violations()).as("seed %d", seed).isEmpty();
+      assertThat(grid.report("outbreak").violations()).as("seed %d", seed).allMatch(isAllowed);
     }
   }
 
@@ -367,6 +395,28 @@ class OutbreakTest {
           return true;
         });
     return () -> differed[0];
+  }
+
+  /** On some seeds the pair's value goes up too late for the bug to show again, or never. */
+  private Order withAFalseCertificate(int leafMs, double mostDone) {
+    for (long seed = FIRST_SEED; ; seed++) {
+      assertThat(seed - FIRST_SEED).as("seeds without a false certificate").isLessThan(20);
+      makeGrid(seed);
+      pair.forEach(host -> infect(host, leafMs));
+      others.forEach(host -> infect(host, leafMs));
+      Order order = submit(leafMs);
+      if (getsAFalseValueCertified(leafMs)
+          && order.books().totals().firstUs() <= mostDone * (double) order.answer().cpuUs()) {
+        return order;
+      }
+    }
+  }
+
+  private Order halfwayWithTheFalseVotersGone() {
+    Order order = withAFalseCertificate(2000, 0.5);
+    pair.forEach(host -> new Faults(grid).destroy(host, false));
+    runUntilDone(order, 0.5);
+    return order;
   }
 
   private static boolean dissents(CheckMessage check) {
@@ -403,10 +453,6 @@ class OutbreakTest {
                 || !(isFaulty.test(from) && isFaulty.test(to))
                 || grid.world().log().count("lies_proven") > 0);
     meetOne(others);
-  }
-
-  private void certifyAFalseValue(int leafMs) {
-    assertThat(getsAFalseValueCertified(leafMs)).isTrue();
   }
 
   /** For a while the pair can be checked only by each other, as chance has it for some task. */
