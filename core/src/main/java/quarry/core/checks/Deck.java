@@ -65,6 +65,7 @@ final class Deck {
   private double reach = 1;
 
   private long widenedMs;
+  private long narrowsFromMs = Long.MIN_VALUE;
 
   /** The witness that is shown every batch for now, and how many items it has seen. */
   private @Nullable Member witness;
@@ -106,6 +107,10 @@ final class Deck {
       sample(count, fit).forEach(member -> drawn.add(new Card(member, 0)));
     }
     if (drawn.isEmpty()) {
+      if (sample(MIN_POOL, _ -> true).size() == MIN_POOL) {
+        // They are enough, and it is this batch that has used them all up.
+        narrowsFromMs = env.clock().nowMs() + Timings.WIDENED_MS;
+      }
       widen();
     }
     return drawn;
@@ -164,14 +169,30 @@ final class Deck {
     }
   }
 
+  /**
+   * Each member beyond the crew must fetch the job, so they are left once the nearer ones will do.
+   */
+  private void narrow() {
+    long nowMs = env.clock().nowMs();
+    while (reach > 1
+        && nowMs >= narrowsFromMs
+        && crew.times(reach / WIDENING)
+                .sample(members, env.random(), runtime, MIN_POOL, this::isOffBench)
+                .size()
+            == MIN_POOL) {
+      reach = Math.max(1, reach / WIDENING);
+    }
+  }
+
+  private boolean isOffBench(Member member) {
+    return benchedMs.getOrDefault(member.peer(), Long.MIN_VALUE) <= env.clock().nowMs();
+  }
+
   private void refresh() {
+    narrow();
     pool.removeIf(this::isGone);
     cards.removeIf(card -> isGone(card.member()));
     long nowMs = env.clock().nowMs();
-    if (reach > 1 && nowMs - widenedMs >= Timings.WIDENED_MS) {
-      widenedMs = nowMs;
-      reach = Math.max(1, reach / WIDENING);
-    }
     if (pool.isEmpty()) {
       replacedMs = nowMs;
     } else if (nowMs - replacedMs >= (isOfCrew() ? Timings.CREW_POOL_MS : Timings.POOL_MS)) {
@@ -184,10 +205,7 @@ final class Deck {
     Set<Person> taken = new HashSet<>(Set.of(env.self().person()));
     pool.forEach(member -> taken.add(member.person()));
     pool.addAll(
-        sample(
-            POOL_SIZE - pool.size(),
-            it ->
-                !taken.contains(it.person()) && benchedMs.getOrDefault(it.peer(), nowMs) <= nowMs));
+        sample(POOL_SIZE - pool.size(), it -> !taken.contains(it.person()) && isOffBench(it)));
     if (isOfCrew() && pool.size() < MIN_POOL && sample(MIN_POOL, _ -> true).size() < MIN_POOL) {
       widen();
     }

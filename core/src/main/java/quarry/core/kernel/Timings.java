@@ -250,8 +250,8 @@ public final class Timings {
   /** The same within a crew, where each new checker costs a link, and the inputs that it lacks. */
   public static final long CREW_POOL_MS = 15_000;
 
-  /** A crew that a host has widened narrows by one step this often. */
-  public static final long WIDENED_MS = 60_000;
+  /** A crew that a batch has used up stays widened for so long, which outlasts its rests. */
+  public static final long WIDENED_MS = 15_000;
 
   /** A bulletin reaches most peers that are awake within this. */
   public static final long BULLETIN_MS = 1_000;

@@ -7,12 +7,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import quarry.core.Script;
+import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Person;
 import quarry.core.job.Job;
 import quarry.core.kernel.ForwardingWorkers;
+import quarry.core.kernel.Timings;
+import quarry.core.stealing.Crew;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
@@ -89,6 +93,21 @@ class DeckTest {
     }
     assertThat(turns).doesNotContainKey(benched).hasSize(5);
     assertThat(turns.values()).allSatisfy(count -> assertThat(count).isBetween(99, 101));
+  }
+
+  @Test
+  void aCrewThatIsUsedUpIsWidenedAndLaterNarrowedAgain() {
+    Grid grid = new Grid(1, Fleet.uniform(70)).start();
+    Host own = grid.hosts().getFirst();
+    Crew crew = Crew.of(own.machine().identity().owner(), 0, 0.2);
+    Deck ofCrew = new Deck(own.machine().env(), own.peer().membership().members(), "").from(crew);
+    Predicate<Identity> beyond = it -> !crew.contains(it.owner());
+
+    assertThat(ofCrew.draw(1, beyond)).isEmpty();
+    assertThat(grid.world().runUntil(() -> !ofCrew.draw(1, beyond).isEmpty(), 5_000)).isTrue();
+
+    grid.world().runFor(Timings.WIDENED_MS);
+    assertThat(ofCrew.draw(1, beyond)).isEmpty();
   }
 
   private static void announce(Host host, List<String> names) {
