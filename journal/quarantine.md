@@ -69,5 +69,6 @@ In about one such split in fifteen, the four faulty machines make a panel of the
 
 - A job of over ten CPU hours is wrong if every other faulty machine stays away from the conviction until the end.
 - A faulty run that a backup overtakes before its check is never compared, and leaves no sign. That was the third seed of the test with tasks of 150 s.
-- Five or more faulty machines that are cut off together can still acquit each other, by such a panel.
+- **Four faulty machines that are cut off together at the dissent, and come back, can still win.** With `alsoIfTheyAreCutOffSoLongAfterTheFirstDissent(0, 60000)` on fresh seeds, the second (7002) shunned an honest peer and gave a wrong value.
+  I did not trace it. Most likely their own panel proved the truth a lie, so that the specimen passes the faulty. With the split 4.5 or 6 s after the dissent, none of 24 jobs was wrong.
 - A keeper that restarts forgets its disputes. The others remember them.
