@@ -29,7 +29,7 @@ hashed, and of all that those contain, and fails with that advice.
 |---|---|
 | submission, charter, member certificate, job card, announcement | Has `additions`. Others verify, store and pass these on without needing all of their meaning |
 | `Blob`, `Task`, `Roll`, `Succession` inside those | Fixed. What is new about them goes in the outer body's additions |
-| `Graph`, `Outcome`, `Payload` in a fact | Fixed. Every holder, home and keeper must resolve a graph alike, so ignoring a field would be wrong. A runtime extends a task's body and its values, which are bytes already |
+| `Graph`, `Outcome`, `Payload` in a fact | Fixed. Every holder, home and keeper must resolve a graph alike, so ignoring a field would be wrong. A runtime extends a task's body and its values, which are bytes already. [Tiles](tiles.md) added fields along with protocol 4; they are unset in all older data, so its hashes hold |
 | `CheckItem`, the facts in it, and `Basis` | Fixed. A checker that ignored part of its question would sign a basis that it had not been given, and honest votes on one basis must agree |
 | `Seating`, and the credentials in it | Fixed, for the same reason: all must count a quorum alike. The certificates inside have their additions |
 | a machine's key, receipts, ballots, timeouts, cancellations, verdicts of death | Signed as separate values under a purpose string. A new statement takes a new purpose |

@@ -27,6 +27,7 @@ class LayersTest {
           "blobs",
           "stealing",
           "facts",
+          "tiles",
           "graph",
           "cores",
           "checks",

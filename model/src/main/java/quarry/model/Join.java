@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.wire.Failure;
 import quarry.wire.Graph;
@@ -63,6 +64,11 @@ public final class Join {
 
   private final BitSet started = new BitSet();
 
+  /** The last tuple that was picked from. All of its picks are decided in a row. */
+  private int pickedVertex = -1;
+
+  private List<Outcome> picked = List.of();
+
   /** Starts the graph, or throws {@link Malformed}. The listener hears of the first tasks. */
   public Join(Graph graph, Listener listener) {
     this.graph = graph;
@@ -75,7 +81,7 @@ public final class Join {
     firstUser = new int[size + 1];
     demand[size - 1] = 1;
     for (int v = size - 1; v >= 0; v--) {
-      for (int input : validInputs(v)) {
+      for (int input : validInputs(graph, v)) {
         firstUser[input]++;
         demand[input] += demand[v] > 0 ? 1 : 0;
       }
@@ -147,13 +153,14 @@ public final class Join {
     return graph.getVertices(v);
   }
 
-  private List<Integer> validInputs(int v) {
-    List<Integer> inputs = vertex(v).getInputsList();
+  /** Throws {@link Malformed} unless they suit the vertex's kind, and come before it. */
+  public static List<Integer> validInputs(Graph graph, int v) {
+    List<Integer> inputs = graph.getVertices(v).getInputsList();
     boolean fits =
-        switch (vertex(v).getKind()) {
+        switch (graph.getVertices(v).getKind()) {
           case DONE, SPAWN -> inputs.isEmpty();
-          case THEN, CHECK -> inputs.size() == 1;
-          case ALL, ANY, FIRST, CONCAT -> true;
+          case THEN, CHECK, PICK -> inputs.size() == 1;
+          case ALL, ANY, FIRST, CONCAT, TUPLE -> true;
           case UNRECOGNIZED -> false;
         };
     for (int input : inputs) {
@@ -249,6 +256,8 @@ public final class Join {
               || (gate.getPacks() && !Values.isLooseList(Rope.parse(input.getValue())))
               || (gate.getProofreads() && Values.isTiny(Rope.parse(input.getValue()).size()));
       return passes ? input : null;
+    } else if (gate.getKind() == Vertex.Kind.PICK) {
+      return pick(gate);
     }
     Outcome news = outcomes[arrived];
     if (gate.getKind() == Vertex.Kind.ANY && news != null && is(news, Values.TRUE)) {
@@ -264,6 +273,19 @@ public final class Join {
     return mayCopyInputs(gate) ? whenAllPassed(gate) : null;
   }
 
+  private @Nullable Outcome pick(Vertex gate) {
+    if (pickedVertex != gate.getInputs(0)) {
+      if (!mayCopyInputs(gate)) {
+        return null;
+      }
+      pickedVertex = gate.getInputs(0);
+      picked = Tuples.elementsOf(input(gate, 0).getValue());
+    }
+    return Integer.compareUnsigned(gate.getPick(), picked.size()) < 0
+        ? picked.get(gate.getPick())
+        : failure("mistake", "a tile did not give all of its outputs");
+  }
+
   private boolean mayCopyInputs(Vertex vertex) {
     long bytes = 0;
     for (int i = 0; i < vertex.getInputsCount(); i++) {
@@ -276,11 +298,16 @@ public final class Join {
     return switch (kind) {
       case ANY -> is(input, Values.TRUE);
       case FIRST -> !is(input, Values.EMPTY_OPTIONAL);
+      case TUPLE -> false;
       default -> input.hasFailure();
     };
   }
 
   private Outcome whenAllPassed(Vertex gate) {
+    if (gate.getKind() == Vertex.Kind.TUPLE) {
+      return Tuples.of(
+          IntStream.range(0, gate.getInputsCount()).mapToObj(i -> input(gate, i)).toList());
+    }
     List<Rope> values = new ArrayList<>();
     Set<Payload> payloads = new LinkedHashSet<>();
     long bytes = 0;

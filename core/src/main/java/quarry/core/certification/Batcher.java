@@ -63,6 +63,7 @@ public final class Batcher implements Prover {
   /** Answers that wait until this peer has passed a specimen. Their nodes still count as asked. */
   private final LinkedHashMap<Node, Runnable> unscreened = new LinkedHashMap<>();
 
+  private final LoanStream stream;
   private long queuedWeight;
   private boolean awaited;
   private boolean stale;
@@ -87,6 +88,7 @@ public final class Batcher implements Prover {
     this.screening = screening;
     this.stamp = stamp;
     this.unproven = unproven;
+    stream = new LoanStream(env.clock());
   }
 
   @Override
@@ -95,7 +97,8 @@ public final class Batcher implements Prover {
       return;
     }
     Node parent = node.parent();
-    if (own.weight() >= Timings.CRUMB_MICROS || (node.isRoot() && node.root().isOneStep())) {
+    if (own.weight() >= (node.isInTile() ? MOST_CRUMBS_MICROS / 3 : Timings.CRUMB_MICROS)
+        || (node.isRoot() && node.root().isOneStep())) {
       enqueue(node, own);
     } else if (own.fact().hasGraph()) {
       return;
@@ -104,7 +107,7 @@ public final class Batcher implements Prover {
     } else {
       Crumbs siblings = crumbs.computeIfAbsent(parent, _ -> new Crumbs());
       siblings.weight += siblings.nodes.add(node) ? own.weight() : 0;
-      if (siblings.needCertificates()) {
+      if (node.isInTile() ? siblings.weight >= MOST_CRUMBS_MICROS : siblings.needCertificates()) {
         crumbs.remove(parent);
         siblings.nodes.forEach(this::enqueue);
       }
@@ -182,7 +185,7 @@ public final class Batcher implements Prover {
                 : Timings.BATCH_MICROS * account.stretch(env.clock().nowMs()) / 2
                     + Timings.BATCH_MICROS / 2;
     while (!queue.isEmpty()
-        && (due || awaited || !isBusy || queuedWeight >= fullMicros)
+        && (due || queuedWeight >= fullMicros || ((awaited || !isBusy) && !stream.holdsBatch()))
         && !certifier.isFull(account)) {
       certifier.certify(account.job(), cut(fullMicros), isHungry);
     }
@@ -205,6 +208,7 @@ public final class Batcher implements Prover {
       stale = false;
     }
     if (!has(node)) {
+      stream.queued(node.isRoot() && own.facts().isEmpty(), queue.isEmpty());
       queue.put(node, own);
       queuedWeight += own.weight();
     }
@@ -252,7 +256,7 @@ public final class Batcher implements Prover {
     if (fact == null) {
       unproven.accept(node, question.whyUnproven());
     } else {
-      graph.accept(node, stamp.apply(fact, own));
+      graph.acceptProof(node, own, stamp.apply(fact, own));
     }
   }
 }

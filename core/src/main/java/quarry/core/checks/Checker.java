@@ -429,7 +429,9 @@ public final class Checker {
             evaluation, env.clock().after(Math.min(delayMs, Timings.TICK_MS), evaluation::queue));
         return;
       }
-      Turn turn = new Turn(account, Turn.Kind.CHECK, order, micros, payloads, evaluation);
+      // Many short items are a long check, which has no claim to the express lane.
+      long expectedMicros = Math.max(micros, microsLeft - evaluation.cpuMicros);
+      Turn turn = new Turn(account, Turn.Kind.CHECK, order, expectedMicros, payloads, evaluation);
       if (delayMs > 0) {
         hasUsedLeftovers = true;
         leftovers.confine(

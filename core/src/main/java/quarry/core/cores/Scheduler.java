@@ -94,6 +94,17 @@ public final class Scheduler {
     return Math.max(0, slots.free() - fetching);
   }
 
+  /** The busy slots that a loan of the job would get at once. None if another job's step waits. */
+  public int slotsYieldingTo(Hash job) {
+    for (Account other : accounts.values()) {
+      if (!other.queue.isEmpty() && (other.hasOwnTurns() || !other.job.id().equals(job))) {
+        return 0;
+      }
+    }
+    Account account = accounts.get(job);
+    return account == null ? 0 : slots.checksYieldingTo(account);
+  }
+
   /** The most that a job may declare, if its step is to start now. */
   public int freeMib() {
     return memory.freeMib();
@@ -183,6 +194,9 @@ public final class Scheduler {
         if (slots.free() == 0) {
           next.express = slots.fitsExpress(next.expectedMicros);
           next.favoured = next.kind == Turn.Kind.CHECK || slots.outranksAny(next.account);
+          if (!next.express && next.errand.isAwaited()) {
+            slots.pauseCheckOf(next.account);
+          }
         }
         start(next);
       }
@@ -230,13 +244,14 @@ public final class Scheduler {
       }
       boolean hasCore =
           free
+              || (turn.errand.isAwaited() && slots.checksYieldingTo(account) > 0)
               || (slots.fitsExpress(turn.expectedMicros) && turn.errand.mayRunBeside())
               || ((hasSlot
                       || (turn.kind == Turn.Kind.CHECK && slots.yieldsToCheck(turn.expectedMicros)))
                   && (turn.spare || turn.errand.mayDisplace()));
       // Or one idle core would draw all of a job's tasks, and their payloads, to this peer.
       boolean mayFetch = account.fetching < slots.count() && !memory.isCramped(account);
-      if (hasCore && (mayFetch || !lacksPayloads(turn))) {
+      if (hasCore && turn.errand.mayStart() && (mayFetch || !lacksPayloads(turn))) {
         return turn;
       }
     }

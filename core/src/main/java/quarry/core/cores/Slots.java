@@ -37,6 +37,12 @@ public final class Slots {
   /** Past this a step leaves that lane. It allows for the trip to the worker and back. */
   private static final long EXPRESS_MS = 5 * Timings.EXPRESS_MICROS / 1000;
 
+  /** A longer check never pauses for its job's steps: it would end too late if they are as long. */
+  private static final long YIELDING_CHECK_MICROS = 1_000_000;
+
+  /** Nor does one that is this far behind. Its host would soon engage a second checker. */
+  private static final long CHECK_DELAY_MS = 300;
+
   private final Clock clock;
   private final Workers workers;
   private final HeadStarts headStarts;
@@ -157,6 +163,41 @@ public final class Slots {
     return longestMs;
   }
 
+  /** How many busy slots an awaited step of the job would get at once. */
+  public int checksYieldingTo(Account account) {
+    int checks = 0;
+    for (Turn step : steps) {
+      checks += givesWay(step, account) ? 1 : 0;
+    }
+    return Math.clamp(MAX_STEPS_PER_SLOT * count - steps.size(), 0, checks);
+  }
+
+  void pauseCheckOf(Account account) {
+    steps.stream()
+        .filter(step -> givesWay(step, account))
+        .min(Comparator.comparingLong(this::delayMs))
+        .ifPresent(check -> check.gaveWay = true);
+  }
+
+  private boolean givesWay(Turn step, Account account) {
+    return step.kind == Turn.Kind.CHECK
+        && step.account == account
+        && !((step.paused && steps.size() > count)
+            || step.gaveWay
+            || rests(step)
+            || step.express
+            || step.spare)
+        && step.expectedMicros <= YIELDING_CHECK_MICROS
+        && delayMs(step) < CHECK_DELAY_MS
+        && !workers.takesRoom(account.job);
+  }
+
+  /** A check's order is when its batch would have ended, had it started on arrival. */
+  private long delayMs(Turn check) {
+    long nowMs = clock.nowMs();
+    return nowMs + Math.max(0, check.expectedMicros / 1000 - check.ranMs(nowMs)) - check.order;
+  }
+
   boolean fitsExpress(long micros) {
     boolean fits =
         count > 0 && micros <= Timings.EXPRESS_MICROS && steps.size() <= MAX_STEPS_PER_SLOT * count;
@@ -230,6 +271,9 @@ public final class Slots {
   }
 
   void remove(Turn step) {
+    if (step.step != null && !step.gaveWay) {
+      steps.stream().filter(it -> it.gaveWay).findFirst().ifPresent(check -> check.gaveWay = false);
+    }
     leaveExpress(step);
     if (steps.remove(step) && steps.size() >= count && isSmall(step.account)) {
       long nowMs = clock.nowMs();
@@ -257,6 +301,7 @@ public final class Slots {
     if (crowded) {
       steps.sort(
           Comparator.<Turn, Boolean>comparing(step -> step.spare)
+              .thenComparing(step -> step.gaveWay && step.rank(nowMs) >= 0)
               .thenComparingLong(step ->
                   goesFirst(step, nowMs)
                       ? Long.MIN_VALUE + step.sizeMicros(nowMs)

@@ -30,6 +30,16 @@ public final class Turn {
       return false;
     }
 
+    /** If not, it keeps its place in the queue. */
+    default boolean mayStart() {
+      return true;
+    }
+
+    /** Whether another peer waits for it, so that a short check of its job pauses for it. */
+    default boolean isAwaited() {
+      return false;
+    }
+
     /** Whether it may start in place of a running step, which then shares its core. */
     default boolean mayDisplace() {
       return true;
@@ -90,6 +100,9 @@ public final class Turn {
 
   /** If set, it is cancelled when another step needs memory, and this hears how long it ran. */
   @Nullable LongConsumer evicted;
+
+  /** It is a check that has left its slot to an awaited step. */
+  boolean gaveWay;
 
   boolean paused;
   private boolean hurried;

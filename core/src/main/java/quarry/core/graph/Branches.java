@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.facts.CopyRoom;
 import quarry.core.facts.Evidence;
 import quarry.core.facts.Own;
+import quarry.core.tiles.Tile;
 import quarry.model.Join;
 import quarry.model.Malformed;
 import quarry.wire.Graph;
@@ -32,6 +33,9 @@ final class Branches implements Join.Listener {
   final boolean hasAny;
   final boolean hasFirst;
   final boolean isInTurn;
+
+  /** By vertex: how many tasks it and the later ones spawn, with all those of their ranges. */
+  private final long[] spawnedFrom;
 
   /** Where its step was cut, if that ran here. */
   final @Nullable ByteString cut;
@@ -83,8 +87,15 @@ final class Branches implements Join.Listener {
       any |= vertex.getKind() == Vertex.Kind.ANY;
       first |= vertex.getKind() == Vertex.Kind.FIRST;
       Malformed.unless(
-          !Join.hasTask(vertex) || vertex.getTask().getDepth() > node.task.getDepth(),
+          !Join.hasTask(vertex) || Tile.isAbove(node.task, vertex.getTask()),
           "a task is no deeper than its spawner");
+    }
+    spawnedFrom = new long[edges.length + 1];
+    for (int v = last(); v >= 0; v--) {
+      Vertex vertex = graph.getVertices(v);
+      spawnedFrom[v] =
+          spawnedFrom[v + 1]
+              + (vertex.getKind() == Vertex.Kind.SPAWN ? Math.max(1, vertex.getWidth()) : 0);
     }
     hasAny = any;
     isInTurn = any && graph.getVerticesList().getLast().getInTurn();
@@ -105,6 +116,10 @@ final class Branches implements Join.Listener {
   /** About what such a graph takes on the heap while it is open. */
   static long heapBytes(Graph graph) {
     return 2L * graph.getSerializedSize() + (long) VERTEX_BYTES * graph.getVerticesCount();
+  }
+
+  long spawnedAfter(int vertex) {
+    return spawnedFrom[vertex + 1];
   }
 
   int last() {

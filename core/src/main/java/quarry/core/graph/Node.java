@@ -40,6 +40,7 @@ public final class Node {
   /** From its step until its outcome is sound: what it spawned. */
   @Nullable Branches branches;
 
+  long openedMs;
   @Nullable Outcome outcome;
   @Nullable Evidence evidence;
 
@@ -77,6 +78,11 @@ public final class Node {
 
   public long bornMs() {
     return bornMs;
+  }
+
+  /** When it last spawned. */
+  public long openedMs() {
+    return openedMs;
   }
 
   public Root root() {
@@ -220,6 +226,38 @@ public final class Node {
    */
   public boolean isHeldBack() {
     return isSpeculative() && parents.stream().allMatch(edge -> edge.from.isInTurn);
+  }
+
+  /** How many tasks of a wide join it stands for, or 0 if it is no range of one. */
+  public int width() {
+    return parents.isEmpty()
+        ? 0
+        : parents.getFirst().from.graph().getVertices(parents.getFirst().vertex).getWidth();
+  }
+
+  /**
+   * Its place among the tasks of a join, from the right. That does not depend on the join's cut.
+   */
+  public long position() {
+    if (parents.isEmpty()) {
+      return 0;
+    }
+    Edge edge = parents.getFirst();
+    return (edge.parent().width() > width() ? edge.parent().position() : 0)
+        + edge.from.spawnedAfter(edge.vertex);
+  }
+
+  /** Of a range: how many tasks the graph stands for that its outermost range here is in. */
+  public long joinWidth() {
+    Branches from = parents.getFirst().from;
+    return from.node.width() > width() && !from.node.isRoot()
+        ? from.node.joinWidth()
+        : from.spawnedAfter(-1);
+  }
+
+  /** Whether it is one of the tasks of a tile. */
+  public boolean isInTile() {
+    return !parents.isEmpty() && parents.getFirst().parent().task.getTile();
   }
 
   /** Whether it is all that its parent still waits for. */

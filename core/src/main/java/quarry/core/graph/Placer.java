@@ -2,6 +2,7 @@ package quarry.core.graph;
 
 import quarry.core.facts.Certified;
 import quarry.core.identity.PeerId;
+import quarry.wire.Outcome;
 
 /** Sees to it that a node gets an outcome or a graph. */
 public interface Placer {
@@ -15,6 +16,9 @@ public interface Placer {
 
   /** It needs no place any more. {@code handedOn} says that another peer will carry on. */
   void withdraw(Node node, boolean handedOn);
+
+  /** A holder has hinted at its outcome. */
+  default void hinted(Node node, Outcome outcome) {}
 
   /** Its outcome is certified. */
   void certified(Node node, Certified outcome);

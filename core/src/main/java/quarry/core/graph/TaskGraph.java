@@ -2,6 +2,7 @@ package quarry.core.graph;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,6 +22,7 @@ import quarry.core.facts.Own;
 import quarry.core.job.Job;
 import quarry.core.kernel.Clock;
 import quarry.model.Hash;
+import quarry.model.Join;
 import quarry.model.Malformed;
 import quarry.wire.Fact;
 import quarry.wire.Graph;
@@ -185,6 +187,26 @@ public final class TaskGraph {
         });
   }
 
+  /**
+   * Takes the certificate of this peer's own claim. A smaller graph is passed over if the tasks
+   * that it leaves have been folded away meanwhile, since they would all run again.
+   */
+  public void acceptProof(Node node, Own claim, Certified fact) {
+    List<Task> left = new ArrayList<>();
+    if (node.outcome != null
+        && node.branches != null
+        && claim.fact().hasGraph()
+        && claim.fact().getGraph().equals(fact.fact().getGraph())
+        && !claim.fact().getGraph().equals(node.branches.graph())) {
+      new Join(claim.fact().getGraph(), (_, task) -> left.add(task));
+    }
+    if (left.stream().allMatch(task -> nodes.containsKey(job.taskId(task)))) {
+      accept(node, fact);
+    } else {
+      on(node, () -> fold(node));
+    }
+  }
+
   /** Goes ahead on a holder's word. The node keeps its place until the evidence is sound. */
   public void hint(Node node, Evidence.Hinted hint) {
     on(
@@ -195,6 +217,7 @@ public final class TaskGraph {
           } else if (hint.fact().hasGraph()) {
             open(node, hint);
           } else {
+            placer().hinted(node, hint.fact().getOutcome());
             finish(node, hint.fact().getOutcome(), hint);
           }
         });
@@ -322,6 +345,7 @@ public final class TaskGraph {
     }
     prover().withdraw(node);
     setBranches(node, branches);
+    node.openedMs = clock.nowMs();
     name(Facts.payloads(spawn.fact()));
     node.outcome = null;
     node.evidence = null;
@@ -338,7 +362,9 @@ public final class TaskGraph {
    * Links the first of a new graph's tasks and those that the old one had, if there are too many.
    */
   private void deferMost(Branches branches, @Nullable Branches old) {
-    if (nodes.size() + branches.readied() <= MANY_NODES) {
+    // A shortcut's tasks come from a later round, and lead to all the rounds that have begun since.
+    if (nodes.size() + branches.readied() <= MANY_NODES
+        || (old != null && branches.readied() <= MANY_NODES)) {
       return;
     }
     Set<ByteString> had = new HashSet<>();

@@ -161,7 +161,7 @@ public final class Timings {
   public static final long EXPRESS_MICROS = 20_000;
 
   /** A job whose waiting tasks take longer than this has them lent like any other. */
-  public static final long HEAVY_JOIN_MICROS = 4_000;
+  public static final long HEAVY_JOIN_MICROS = 1_500;
 
   /** A step that has run this long is no usual one, which would have been cut by now. */
   public static final long LONG_STEP_MS = 450;

@@ -93,6 +93,11 @@ public final class Claims {
     return claims.containsKey(ticket);
   }
 
+  /** Whether a lender's successor is about to claim it. */
+  public boolean awaitsHeir() {
+    return heir != null;
+  }
+
   public boolean isEmpty() {
     return claims.isEmpty();
   }

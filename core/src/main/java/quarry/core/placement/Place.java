@@ -2,6 +2,7 @@ package quarry.core.placement;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cores.Turn;
 import quarry.core.facts.Certified;
@@ -63,6 +64,9 @@ final class Place implements Turn.Errand {
   private final Site site;
   private Clock.@Nullable Timer timer;
 
+  /** Of a range that is to be split here: the cut that does no more. */
+  private @Nullable ByteString split;
+
   /** Once it has failed here, it is only on offer until then. */
   private long othersFirstUntilMs = NEVER;
 
@@ -109,6 +113,8 @@ final class Place implements Turn.Errand {
     if (!node.root().runs(node) || (node.isHeldBack() && unread.isEmpty())) {
       return;
     }
+    split =
+        cut == null && unread.isEmpty() && !retries.any() ? placement.dealer.splitting(node) : null;
     boolean movable = isMovable();
     if (movable) {
       placement.shelf.addReady(this, node.isSpeculative());
@@ -118,7 +124,11 @@ final class Place implements Turn.Errand {
     } else if (movable && site.nowMs() < othersFirstUntilMs) {
       timer = site.env().clock().after(othersFirstUntilMs - site.nowMs(), this::makeReady);
     } else if (!movable || !node.isSpeculative()) {
-      boolean isJoin = node.kind() != Vertex.Kind.SPAWN;
+      if (keptInTileMs() > 0) {
+        timer = site.env().clock().after(keptInTileMs(), this::makeReady);
+      }
+      boolean isJoin =
+          node.kind() != Vertex.Kind.SPAWN && !node.task().getTile() && !node.isInTile();
       boolean isOwed = placement.rota.owes(this);
       boolean isUrgent = isJoin || !movable || isOwed;
       turn =
@@ -126,7 +136,7 @@ final class Place implements Turn.Errand {
               site.account(),
               isUrgent ? Turn.Kind.URGENT : Turn.Kind.ORDINARY,
               isOwed ? -1 : isUrgent ? 0 : Rota.orderOf(node),
-              isJoin && !site.times().hasHeavyJoins() ? 0 : Long.MAX_VALUE,
+              split != null || (isJoin && !site.times().hasHeavyJoins()) ? 0 : Long.MAX_VALUE,
               node.task().getPayloadsList(),
               this);
       site.services().scheduler().queue(turn);
@@ -136,12 +146,37 @@ final class Place implements Turn.Errand {
   /** A tail would leave this peer nothing but a loan to renew, round after round. */
   @Override
   public boolean isMovable() {
-    if (node.isRoot() || node.kind() == Vertex.Kind.CHECK || cut != null || staysHere) {
+    if (node.isRoot()
+        || node.kind() == Vertex.Kind.CHECK
+        || cut != null
+        || split != null
+        || staysHere) {
       return false;
     }
     return retries.any()
         || !unread.isEmpty()
-        || (!node.isTail() && (node.kind() == Vertex.Kind.SPAWN || site.times().hasHeavyJoins()));
+        || (!node.isTail()
+            && keptInTileMs() <= 0
+            && (node.kind() == Vertex.Kind.SPAWN
+                || node.task().getTile()
+                || site.times().hasHeavyJoins()));
+  }
+
+  /** For how much longer it stays with the other tasks of its tile. */
+  long keptInTileMs() {
+    return node.isInTile()
+        ? Objects.requireNonNull(node.parent()).openedMs() + Tiler.WHOLE_TILE_MS - site.nowMs()
+        : 0;
+  }
+
+  @Override
+  public boolean isAwaited() {
+    return node.isRoot() || keptInTileMs() > 0;
+  }
+
+  @Override
+  public boolean mayStart() {
+    return !node.task().getTile() || !placement.isOpeningTile();
   }
 
   /** A root's backup is its lender's to make. */
@@ -172,6 +207,14 @@ final class Place implements Turn.Errand {
     } else {
       loans.lending().takeBack();
     }
+  }
+
+  /** Of a tile: whether that peer is still running all of it. */
+  boolean isWholeAt(PeerId peer) {
+    return state == State.LENT
+        && node.outcome() == null
+        && site.nowMs() - sinceMs < Tiler.WHOLE_TILE_MS
+        && loans.lending().isHeldBy(peer);
   }
 
   boolean isLentAhead() {
@@ -265,10 +308,15 @@ final class Place implements Turn.Errand {
   public StepOrder start() {
     become(State.RUNNING);
     placement.rota.started(this);
+    if (node.kind() == Vertex.Kind.THEN && !node.isTail() && !site.times().hasHeavyJoins()) {
+      long heavyMs = StepTimes.HEAVY_JOIN_MS;
+      timer = site.env().clock().after(heavyMs, () -> placement.timed(node, 1000 * heavyMs));
+    }
     // A proof that needs any of a step needs all of it, so the steps of a search stay short.
     int stretch = node.isWanted() ? site.account().stretch(site.nowMs()) : 1;
     StepOrder.Builder order = StepOrder.newBuilder().setTask(node.task()).setStretch(stretch);
-    return (cut == null ? order.setEager(placement.wantsTasks(node)) : order.setCut(cut)).build();
+    ByteString at = cut == null ? split : cut;
+    return (at == null ? order.setEager(placement.wantsTasks(node)) : order.setCut(at)).build();
   }
 
   @Override

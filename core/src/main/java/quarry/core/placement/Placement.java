@@ -24,6 +24,7 @@ import quarry.core.loans.Loan;
 import quarry.model.Hash;
 import quarry.wire.Fact;
 import quarry.wire.LoanMessage;
+import quarry.wire.Outcome;
 import quarry.wire.Progress;
 import quarry.wire.StepReport;
 import quarry.wire.Vertex;
@@ -43,6 +44,8 @@ public final class Placement implements Placer {
   final TaskGraph graph;
   final Shelf shelf;
   final Recovery recovery;
+  final Tiler tiler;
+  final RangeDealer dealer;
   final Rota rota = new Rota(this);
   final Presence presence = new Presence();
   private final BiConsumer<Node, LoanMessage.GiveBack.Builder> giveUp;
@@ -60,6 +63,8 @@ public final class Placement implements Placer {
     this.giveUp = giveUp;
     shelf = new Shelf(site.account(), graph.search(), this::isBusy);
     recovery = new Recovery(this);
+    tiler = new Tiler(this);
+    dealer = new RangeDealer(site, tiler);
   }
 
   public Offering offering() {
@@ -127,6 +132,16 @@ public final class Placement implements Placer {
     place.become(Place.State.NOWHERE);
     place.loans.close(handedOn);
     recovery.forget(place);
+  }
+
+  @Override
+  public void hinted(Node node, Outcome outcome) {
+    Place place = places.get(node);
+    if (place != null && !place.loans.isEmpty()) {
+      Loan loan = place.loans.all().getFirst();
+      long lentMicros = 1000 * (1 + site.nowMs() - loan.sinceMs());
+      tiler.ended(node, outcome, Math.clamp(loan.progress().getCpuMicros(), 0, lentMicros));
+    }
   }
 
   @Override
@@ -250,6 +265,7 @@ public final class Placement implements Placer {
   }
 
   public void tick() {
+    tiler.tick();
     boolean newSuspects = site.suspects().tick();
     long nowMs = site.nowMs();
     for (Place place : List.copyOf(places.values())) {
@@ -272,6 +288,10 @@ public final class Placement implements Placer {
   /** {@code nodes} are the root's. */
   public void reviewTurns(Root root, List<Node> nodes) {
     rota.review(root, nodes);
+    nodes.stream()
+        .filter(tiler::isStuck)
+        .findFirst()
+        .ifPresent(tile -> site.env().clock().after(0, () -> tiler.untile(tile)));
   }
 
   /** Limits how far a false hint can lead the tasks under a root before anyone checks it. */
@@ -310,6 +330,21 @@ public final class Placement implements Placer {
     return demand() + (isYoung ? 1 : 0) > shelf.ready();
   }
 
+  /** Whether a tile has this peer's cores, and is expected to end soon. */
+  public boolean runsWholeTile() {
+    for (Place place : running) {
+      if (place.node.task().getTile() || place.keptInTileMs() > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** One tile has tasks for all the cores, as soon as its step has ended. */
+  boolean isOpeningTile() {
+    return running.stream().anyMatch(place -> place.node.task().getTile());
+  }
+
   void setRunning(Place place, boolean now) {
     if (now) {
       running.add(place);
@@ -328,6 +363,9 @@ public final class Placement implements Placer {
     if (!report.hasOutcome() && !report.hasGraph()) {
       site.account().attained(site.account().attainedMicros() + report.getCpuMicros());
       place.troubled(report.getTrouble());
+      if (node.task().getTile()) {
+        tiler.untile(node);
+      }
       return;
     }
     long micros = report.getCpuMicros();
@@ -341,7 +379,15 @@ public final class Placement implements Placer {
           "a peer had no memory for the tasks that it spawns, until others that wait there end");
       return;
     }
-    site.times().ran(node, micros);
+    site.times().ran(micros);
+    if (report.hasOutcome()) {
+      tiler.ended(node, report.getOutcome(), micros);
+    } else if (place.cut == null) {
+      tiler.stepped(node, report);
+    }
+    if (report.getGraph().getVerticesCount() != 1 && !node.task().getTile()) {
+      timed(node, micros);
+    }
     if (report.hasOutcome() || (report.getTasks() > 1 && micros > Timings.EXPRESS_MICROS)) {
       site.times().sawOutcome();
     }
@@ -369,6 +415,24 @@ public final class Placement implements Placer {
     Place next = begun == null ? null : places.get(begun);
     if (next != null && next.turn != null && !rota.owesAny()) {
       site.services().scheduler().carryOn(next.turn);
+    }
+  }
+
+  /** Learns from the time of a task, which counts for those that forwarded to it. */
+  void timed(Node node, long micros) {
+    Node first = node;
+    while (first.kind() == Vertex.Kind.SPAWN && first.isTail() && !first.isRoot()) {
+      first = Objects.requireNonNull(first.parent());
+    }
+    if (first.kind() != Vertex.Kind.SPAWN && !first.isTail()) {
+      boolean wereHeavy = site.times().hasHeavyJoins();
+      site.times().joined(micros);
+      if (!wereHeavy && site.times().hasHeavyJoins()) {
+        places.values().stream()
+            .filter(it -> it.state == Place.State.READY && it.node.kind() == Vertex.Kind.THEN)
+            .toList()
+            .forEach(Place::makeReady);
+      }
     }
   }
 

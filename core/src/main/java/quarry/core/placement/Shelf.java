@@ -4,24 +4,36 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import quarry.core.cache.Lru;
 import quarry.core.cores.Account;
 import quarry.core.graph.Search;
 import quarry.core.identity.Identity;
+import quarry.core.identity.PeerId;
 import quarry.core.loans.Deadline;
+import quarry.wire.Vertex;
 
 /** The places whose tasks are on offer, in the order in which thieves get them. */
 final class Shelf implements Offering {
-  /** The shallowest task is most likely the largest, and the rightmost is wanted here last. */
+  /**
+   * The shallowest task is most likely the largest, and the rightmost is wanted here last. Of the
+   * waiting tasks that have fired, the oldest holds up the most.
+   */
   private static final Comparator<Place> SHALLOW_FIRST =
       Comparator.<Place>comparingInt(place -> place.node.task().getDepth())
-          .thenComparingLong(place -> -place.serial);
+          .thenComparingLong(
+              place -> place.node.kind() == Vertex.Kind.SPAWN ? -place.serial : place.serial);
 
   /** A task far to the right of a leftmost answer is seldom needed, and may run for minutes. */
   private static final int MAX_LENT_AHEAD = 8;
+
+  private static final int MAX_TILE_HOLDERS = 256;
+  private static final int MAX_READERS = 4096;
+  private static final int LOOKAHEAD = 64;
 
   private final Account account;
   private final Search search;
@@ -32,11 +44,26 @@ final class Shelf implements Offering {
   private final Set<Place> overdue = new LinkedHashSet<>();
   private final List<Place> lentAhead = new ArrayList<>(0);
 
+  private boolean isClosed;
+
+  /**
+   * Who last had each position of a join. In the next round it most likely reads the same inputs.
+   */
+  private final Map<Long, PeerId> readers = new Lru<>(MAX_READERS);
+
+  /** The last tile that each peer was lent. One has tasks for all of a peer's cores. */
+  private final Map<PeerId, Place> tiles = new Lru<>(MAX_TILE_HOLDERS);
+
   /** While the job {@code isBusy} here, it is not yet waiting for a late task. */
   Shelf(Account account, Search search, BooleanSupplier isBusy) {
     this.isBusy = isBusy;
     this.account = account;
     this.search = search;
+  }
+
+  /** While it is closed, thieves get no task that is merely ready. */
+  void setClosed(boolean closed) {
+    isClosed = closed;
   }
 
   void addReady(Place place, boolean isSpeculative) {
@@ -82,7 +109,7 @@ final class Shelf implements Offering {
 
   @Override
   public int tasks() {
-    return ready.size() + urgent().size();
+    return (isClosed ? 0 : ready.size()) + urgent().size();
   }
 
   @Override
@@ -92,12 +119,12 @@ final class Shelf implements Offering {
 
   @Override
   public int unheld() {
-    return ready.size() + speculativeOnOffer().size();
+    return (isClosed ? 0 : ready.size()) + speculativeOnOffer().size();
   }
 
   @Override
   public boolean lend(Identity thief, boolean orBackup) {
-    return lendFrom(ready, thief)
+    return (!isClosed && (lendFrom(readBefore(thief.peer()), thief) || lendFrom(ready, thief)))
         || lendFrom(orBackup ? overdue : urgent(), thief)
         || (orBackup && (lendFrom(late, thief) || lendFrom(speculativeOnOffer(), thief)));
   }
@@ -114,10 +141,47 @@ final class Shelf implements Offering {
     return lentAhead.size() < MAX_LENT_AHEAD ? speculative.descendingSet() : Set.of();
   }
 
+  @Override
+  public @Nullable PeerId preferredHolder() {
+    return readsInputs() && !ready.isEmpty() ? readers.get(ready.first().node.position()) : null;
+  }
+
+  private boolean readsInputs() {
+    return account.job().body().getInputsCount() > 0;
+  }
+
+  /** One of the next tasks whose place in its join the peer had last time, if there is one. */
+  private Set<Place> readBefore(PeerId peer) {
+    if (!readsInputs()) {
+      return Set.of();
+    }
+    return ready.stream()
+        .limit(LOOKAHEAD)
+        .filter(it -> it.node.task().getDepth() == ready.first().node.task().getDepth())
+        .filter(it -> peer.equals(readers.get(it.node.position())))
+        .findFirst()
+        .map(Set::of)
+        .orElse(Set.of());
+  }
+
+  private boolean hasTile(PeerId peer) {
+    Place last = tiles.get(peer);
+    return last != null && last.isWholeAt(peer);
+  }
+
   private boolean lendFrom(Set<Place> places, Identity thief) {
     for (Place place : places) {
-      if (place.mayLend(thief.peer())) {
+      boolean isTile = place.node.task().getTile();
+      if (isTile && hasTile(thief.peer())) {
+        return false;
+      } else if (place.mayLend(thief.peer())) {
         place.lend(thief.peer());
+        if (readsInputs()) {
+          readers.put(place.node.position(), thief.peer());
+        }
+        if (isTile) {
+          tiles.put(thief.peer(), place);
+        }
         if (search.isLeftToRight() && place.isLentAhead()) {
           lentAhead.add(place);
         }

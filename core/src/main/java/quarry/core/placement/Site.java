@@ -29,7 +29,8 @@ public record Site(
       Lender lender,
       Readings readings,
       Scrutiny scrutiny,
-      IntSupplier thievesWaiting) {}
+      IntSupplier thievesWaiting,
+      IntSupplier pledgingPeers) {}
 
   public Job job() {
     return account.job();

@@ -1,11 +1,12 @@
 package quarry.core.placement;
 
-import quarry.core.graph.Node;
 import quarry.core.kernel.Timings;
-import quarry.wire.Vertex;
 
 /** How long one job's steps have been. */
 public final class StepTimes {
+  /** A waiting task that is still running after this long is heavy, and so are those beside it. */
+  static final long HEAVY_JOIN_MS = 20;
+
   private long longestMs;
   private long joinMicros;
   private boolean hasSeenOutcome;
@@ -29,11 +30,13 @@ public final class StepTimes {
     hasSeenOutcome = true;
   }
 
-  void ran(Node node, long micros) {
+  void ran(long micros) {
     longestMs = Math.max(longestMs, micros / 1000);
-    if (node.kind() != Vertex.Kind.SPAWN && !node.isTail()) {
-      joinMicros += (micros - joinMicros) / 4;
-    }
+  }
+
+  /** A waiting task has taken so long, with the tasks that it forwarded to. */
+  void joined(long micros) {
+    joinMicros += (Math.min(micros, 1000 * HEAVY_JOIN_MS) - joinMicros) / 4;
   }
 
   /** Whether its waiting tasks have lately been long enough to be worth moving. */

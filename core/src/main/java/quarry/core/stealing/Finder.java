@@ -40,6 +40,19 @@ public interface Finder {
    */
   long rank(OwnerId researcher);
 
+  /** How many peers have idle cores pledged to this one. */
+  default int pledgingPeers() {
+    return 0;
+  }
+
+  /** A result is about to go to the lender. Says how many more cores it pledges. */
+  default int pledgeTo(PeerId lender) {
+    return 0;
+  }
+
+  /** A holder's result has pledged so many more cores. {@link #changed} follows. */
+  default void freed(Identity holder, int cores) {}
+
   /** Who checks the job. */
   Crew crewOf(Job job);
 

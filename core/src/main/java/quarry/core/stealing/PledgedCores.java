@@ -3,6 +3,7 @@ package quarry.core.stealing;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
@@ -29,7 +30,9 @@ final class PledgedCores {
     final Identity thief;
     final boolean near;
     int cores;
+    int mostCores;
     Room room = Room.of(0);
+    Pledge last = Pledge.getDefaultInstance();
     @Nullable Hash job;
     long untilMs;
 
@@ -38,9 +41,15 @@ final class PledgedCores {
       this.near = near;
     }
 
-    /** Idle cores before busy ones, this campus first, and then where a task has most room. */
+    /**
+     * Idle cores before busy ones. Then half of each peer, as checks go to all alike; this campus;
+     * and where a task has most room.
+     */
     int merit() {
-      return (job == null ? 2048 : 0) + (near ? 1024 : 0) + cores;
+      return (job == null ? 4096 : 0)
+          + (2 * cores > mostCores ? 2048 : 0)
+          + (near ? 1024 : 0)
+          + cores;
     }
   }
 
@@ -59,9 +68,19 @@ final class PledgedCores {
     boolean adds = job == null && hand.job == null;
     hand.cores = Math.clamp((adds ? hand.cores : 0L) + pledge.getCores(), 0, Thief.MAX_TASKS_ASKED);
     hand.room = new Room(pledge.getHeapMib(), pledge.getFullForList());
+    hand.mostCores = Math.max(hand.mostCores, hand.cores);
+    hand.last = pledge;
     hand.job = job;
     hand.untilMs = env.clock().nowMs() + (job == null ? PLEDGE_MS : YIELD_MS);
     Quota.trim(hands, MAX_HANDS, each -> each.thief.owner());
+  }
+
+  /** Raises an earlier pledge, whose room is free again. */
+  void freed(PeerId thief, int cores) {
+    Hand hand = hands.get(thief);
+    if (hand != null && hand.job == null) {
+      pledged(hand.thief, hand.last.toBuilder().setCores(cores).build());
+    }
   }
 
   void unreachable(PeerId peer) {
@@ -69,12 +88,21 @@ final class PledgedCores {
   }
 
   boolean has(PeerId peer) {
-    return hands.containsKey(peer);
+    Hand hand = hands.get(peer);
+    return hand != null && hand.cores > 0;
+  }
+
+  int peers() {
+    long nowMs = env.clock().nowMs();
+    return (int)
+        hands.values().stream()
+            .filter(it -> it.job == null && it.cores > 0 && it.untilMs > nowMs)
+            .count();
   }
 
   int cores() {
     long nowMs = env.clock().nowMs();
-    hands.values().removeIf(hand -> hand.cores == 0 || hand.untilMs <= nowMs);
+    hands.values().removeIf(hand -> hand.untilMs <= nowMs);
     int cores = 0;
     for (Hand hand : hands.values()) {
       cores += hand.cores;
@@ -83,13 +111,15 @@ final class PledgedCores {
   }
 
   /** Lends up to so many tasks, and says how many it did. */
-  int push(int tasks, Lending lending) {
+  int push(int tasks, Supplier<Set<PeerId>> preferred, Lending lending) {
     if (tasks == 0 || cores() == 0) {
       return 0;
     }
     Set<Hand> refused = new HashSet<>();
     int lent = 0;
-    for (Hand hand = best(refused); hand != null && lent < tasks; hand = best(refused)) {
+    for (Hand hand = best(refused, preferred.get());
+        hand != null && lent < tasks;
+        hand = best(refused, preferred.get())) {
       Demand taken = lending.lend(hand.thief, hand.room, hand.job);
       if (taken != null) {
         hand.room = hand.room.after(taken);
@@ -103,12 +133,15 @@ final class PledgedCores {
     return lent;
   }
 
-  private @Nullable Hand best(Set<Hand> refused) {
+  private @Nullable Hand best(Set<Hand> refused, Set<PeerId> preferred) {
     Hand best = null;
     for (Hand hand : hands.values()) {
-      if (hand.cores > 0
-          && (best == null || hand.merit() > best.merit())
-          && !refused.contains(hand)) {
+      if (hand.cores == 0 || refused.contains(hand)) {
+        continue;
+      }
+      if (hand.job == null && preferred.contains(hand.thief.peer())) {
+        return hand;
+      } else if (best == null || hand.merit() > best.merit()) {
         best = hand;
       }
     }

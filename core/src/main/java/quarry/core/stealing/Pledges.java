@@ -41,6 +41,14 @@ final class Pledges {
   private final Alarm alarm;
   private final Lru<PeerId, Yield> yields = new Lru<>(MAX_YIELDS);
   private @Nullable PeerId patron;
+  private @Nullable Hash patronsJob;
+
+  /**
+   * The earlier holder of the patron's root. The loans that it has on their way are in its ledger.
+   */
+  private @Nullable PeerId formerPatron;
+
+  private int formerPledge;
   private long patronUntilMs;
   private long risenMs = Long.MIN_VALUE;
   private long preparedMs = Long.MIN_VALUE;
@@ -61,7 +69,10 @@ final class Pledges {
     }
     boolean idle = workload.idleSlots() > 0;
     if (call.getHasRoot() && (idle || !yieldsTo(call))) {
+      formerPatron = Hash.from(call.getJobId()).equals(patronsJob) ? patron : null;
+      formerPledge = pledged;
       serve(caller);
+      patronsJob = Hash.from(call.getJobId());
     } else if (idle) {
       thief.offered(caller, StealingMessage.Offer.newBuilder().setTasks(1).build());
     } else if (yieldsTo(call)) {
@@ -87,14 +98,14 @@ final class Pledges {
 
   void changed() {
     long nowMs = env.clock().nowMs();
-    if (patron == null) {
+    if (patron == null || (patronsJob != null && workload.isFilledBriefly(patronsJob))) {
       return;
     }
     if (nowMs >= (pledged > 0 ? risenMs + PledgedCores.PLEDGE_MS : patronUntilMs)) {
       setPatron(null);
       return;
     }
-    int cores = Math.clamp(thief.unclaimedSlots(), 0, Thief.MAX_TASKS_ASKED);
+    int cores = cores();
     if (cores > pledged && nowMs < risenMs + RISE_GAP_MS) {
       alarm.ringBy(risenMs + RISE_GAP_MS);
     } else if (cores != pledged || (cores > 0 && !thief.room().equals(pledgedRoom))) {
@@ -105,14 +116,34 @@ final class Pledges {
     }
   }
 
+  /** A rise that a result carries costs no message, so it need not wait. */
+  int raiseWithResult(PeerId lender) {
+    boolean isRemembered = env.clock().nowMs() < risenMs + PledgedCores.PLEDGE_MS / 2;
+    int more =
+        lender.equals(patron) && isRemembered && thief.room().equals(pledgedRoom)
+            ? cores() - pledged
+            : 0;
+    if (more > 0) {
+      risenMs = env.clock().nowMs();
+      setPledged(pledged + more);
+    }
+    return Math.max(0, more);
+  }
+
+  private int cores() {
+    int yielding = patronsJob == null ? 0 : workload.slotsYieldingTo(patronsJob);
+    int cores = thief.unclaimedSlots() + (yielding > 0 && workload.accepting() ? yielding : 0);
+    return Math.clamp(cores, 0, Thief.MAX_TASKS_ASKED);
+  }
+
   /** Whether to take a loan that the patron has pushed. */
   boolean takesPush(PeerId lender) {
     if (!lender.equals(patron)) {
-      return false;
+      return lender.equals(formerPatron) && formerPledge-- > 0 && cores() > 0;
     }
     patronUntilMs = env.clock().nowMs() + PATRON_MS;
     setPledged(Math.max(0, pledged - 1));
-    return thief.hasUnclaimedSlot();
+    return cores() > 0;
   }
 
   /** Whether to take a loan for which this peer has offered to pause a step. */

@@ -141,6 +141,21 @@ public final class Stealing implements Finder {
   }
 
   @Override
+  public int pledgingPeers() {
+    return pledged.peers();
+  }
+
+  @Override
+  public int pledgeTo(PeerId lender) {
+    return pledges.raiseWithResult(lender);
+  }
+
+  @Override
+  public void freed(Identity holder, int cores) {
+    pledged.freed(holder.peer(), cores);
+  }
+
+  @Override
   public void gather(Demand demand) {
     calls.gather(demand);
   }
@@ -242,7 +257,9 @@ public final class Stealing implements Finder {
     }
     lending = true;
     try {
-      return pledged.push(tasks, this::push) == 0 ? surplus : workload.surplus();
+      return pledged.push(tasks, workload::preferredHolders, this::push) == 0
+          ? surplus
+          : workload.surplus();
     } finally {
       lending = false;
     }

@@ -77,6 +77,7 @@ final class Thief {
   private int guesses;
   private @Nullable PeerId patron;
   private boolean pledged;
+  private boolean isFedByPatron;
   private Room room;
   private long idleSinceMs = NEVER;
 
@@ -241,6 +242,7 @@ final class Thief {
   void borrowed(PeerId lender, OwnerId researcher) {
     settle(lender, 1);
     lifelines.shareLoanWith(lender, researcher);
+    isFedByPatron = lender.equals(patron);
     endSpell();
   }
 
@@ -290,11 +292,12 @@ final class Thief {
 
   /** A backup may take as long as its last step did, which is not worth a short gap in its work. */
   private boolean takesBackups() {
+    // A patron that feeds this peer pauses for its ledger, and a hand-over would pause it for
+    // longer.
+    long gapMs = isFedByPatron ? BACKUPS_BY_MS : workload.lastStepMs();
     return members.settled()
         && !asksOnlyColleagues()
-        && idleSinceMs
-            <= env.clock().nowMs()
-                - Math.clamp(workload.lastStepMs(), BACKUPS_AFTER_MS, BACKUPS_BY_MS);
+        && idleSinceMs <= env.clock().nowMs() - Math.clamp(gapMs, BACKUPS_AFTER_MS, BACKUPS_BY_MS);
   }
 
   private void watch(PeerId victim) {

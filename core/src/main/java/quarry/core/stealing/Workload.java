@@ -1,10 +1,12 @@
 package quarry.core.stealing;
 
 import java.util.List;
+import java.util.Set;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
+import quarry.model.Hash;
 import quarry.wire.Submission;
 
 /**
@@ -26,6 +28,23 @@ public interface Workload {
 
   /** How many cores have nothing to run, less the loans whose code is still on its way. */
   int idleSlots();
+
+  /** The peers that most likely have the data of the next tasks. */
+  default Set<PeerId> preferredHolders() {
+    return Set.of();
+  }
+
+  /** How many busy cores would pause a short check of the job for a loan of it. */
+  default int slotsYieldingTo(Hash job) {
+    return 0;
+  }
+
+  /**
+   * Whether a loan of the job has all the cores that it can get, and is about to give its result.
+   */
+  default boolean isFilledBriefly(Hash job) {
+    return false;
+  }
 
   /** A guess at how long a new loan would wait for a core: the age of the youngest step. */
   long waitMs();

@@ -60,6 +60,9 @@ final class Holding {
   private boolean wentToRest;
   private boolean ended;
 
+  /** It was certified while it had no lender. */
+  private boolean owesNote;
+
   Holding(Holdings holdings, Share share, Task task, boolean oneStep, long inheritedMs) {
     this.holdings = holdings;
     this.share = share;
@@ -210,6 +213,7 @@ final class Holding {
       return;
     }
     reportsInTick = 0;
+    leaveOwedNote();
     Standing standing = share.site.services().standing();
     boolean fellSilent = claims.tick(lender -> standing.isGone(share.job, lender));
     orphanTicks = claims.isEmpty() ? orphanTicks + 1 : 0;
@@ -301,10 +305,20 @@ final class Holding {
     } else if (result != null && !result.build().equals(lastResult)) {
       lastResult = result.build();
       claims.all().forEach(this::sendResult);
-      if (claims.isEmpty() && node().evidence() instanceof Certified) {
-        depositor.leaveNote();
+      owesNote = claims.isEmpty() && node().evidence() instanceof Certified;
+      // Each home passes each note on to the heir, which would be too busy with them to adopt
+      // loans.
+      if (!claims.awaitsHeir()) {
+        leaveOwedNote();
       }
     }
+  }
+
+  private void leaveOwedNote() {
+    if (owesNote && claims.isEmpty()) {
+      depositor.leaveNote();
+    }
+    owesNote = false;
   }
 
   private void sendAgain() {
@@ -342,7 +356,7 @@ final class Holding {
         .addAllSuspects(share.site.suspects().toTell())
         .addAllStock(share.site.services().payloads().stock(payloads));
     claim.sentResult(result.hasHint() && !result.getChecking());
-    WorkMessages.send(env, claim.lender(), LoanMessage.newBuilder().setResult(result));
+    holdings.results.add(claim.lender(), result.build());
   }
 
   private Progress.Builder progress() {

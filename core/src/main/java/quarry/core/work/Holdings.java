@@ -47,6 +47,7 @@ final class Holdings {
   private final Set<Holding> arriving = new LinkedHashSet<>();
 
   final EndedJobs endedJobs = new EndedJobs();
+  final ResultOutbox results;
   private final Borrowed borrowed = new Borrowed();
   private int count;
 
@@ -55,6 +56,7 @@ final class Holdings {
     this.library = library;
     this.newShare = newShare;
     env = services.env();
+    results = new ResultOutbox(env);
   }
 
   Collection<Share> shares() {
@@ -62,8 +64,12 @@ final class Holdings {
   }
 
   @Nullable Share shareOf(Job job) {
-    Share share = shares.get(job.id().a());
-    return share != null && share.job.id().equals(job.id()) ? share : null;
+    return shareOf(job.id());
+  }
+
+  @Nullable Share shareOf(Hash job) {
+    Share share = shares.get(job.a());
+    return share != null && share.job.id().equals(job) ? share : null;
   }
 
   List<Holding> all() {
@@ -255,10 +261,16 @@ final class Holdings {
     } else {
       share.placement.place(holding.node());
     }
-    if (holding.node().id().equals(share.job.rootId()) && lend.getEarlierCount() == 0) {
+    if (holding.node().id().equals(share.job.rootId())
+        && (lend.getEarlierCount() == 0 || isAmongIdlePeers())) {
       finder.gather(new Demand(share.job, share.site.account().attainedMicros()));
     }
     holding.watchStart();
+  }
+
+  /** Then a root's successor calls for the pledges that its earlier holder had. */
+  private boolean isAmongIdlePeers() {
+    return 2 * services.thievesWaiting().getAsInt() >= services.standing().members().size();
   }
 
   private static void heedUnserved(Holding holding, LoanMessage.Lend lend) {

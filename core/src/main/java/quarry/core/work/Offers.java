@@ -2,6 +2,9 @@ package quarry.core.work;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quarry.core.checks.Certifier;
 import quarry.core.cores.Account;
@@ -17,6 +20,7 @@ import quarry.core.placement.Site;
 import quarry.core.stealing.Demand;
 import quarry.core.stealing.Room;
 import quarry.core.stealing.Workload;
+import quarry.model.Hash;
 import quarry.wire.Submission;
 
 /** Tells the search for work what this peer has to give and room to take. */
@@ -62,6 +66,29 @@ final class Offers implements Workload {
   @Override
   public int idleSlots() {
     return Math.max(0, services.scheduler().idleSlots() - holdings.unstarted());
+  }
+
+  @Override
+  public Set<PeerId> preferredHolders() {
+    return holdings.shares().stream()
+        .map(share -> share.placement.offering().preferredHolder())
+        .filter(Objects::nonNull)
+        .collect(Collectors.toSet());
+  }
+
+  @Override
+  public int slotsYieldingTo(Hash job) {
+    int yielding = services.scheduler().slotsYieldingTo(job);
+    return yielding == 0
+        ? 0
+        : Math.clamp(
+            yielding + services.scheduler().idleSlots() - holdings.unstarted(), 0, yielding);
+  }
+
+  @Override
+  public boolean isFilledBriefly(Hash job) {
+    Share share = holdings.shareOf(job);
+    return share != null && share.placement.runsWholeTile();
   }
 
   @Override

@@ -39,6 +39,7 @@ import quarry.core.payloads.Payloads;
 import quarry.core.placement.Site;
 import quarry.core.stealing.Finder;
 import quarry.core.stealing.Workload;
+import quarry.core.tiles.TilingWorkers;
 import quarry.model.Hash;
 import quarry.wire.CheckMessage;
 import quarry.wire.HomeMessage;
@@ -83,7 +84,10 @@ public final class Work {
       Blobs blobs,
       Payloads payloads,
       Defences defences) {
-    env = plain.withClock(new FollowedClock(plain.clock(), this::settle));
+    env =
+        plain
+            .withClock(new FollowedClock(plain.clock(), this::settle))
+            .withWorkers(new TilingWorkers(plain.workers(), plain.clock()));
     Standing standing = new Standing(env, members);
     lies = new LieProofs(plain, bulletins);
     provenance = new Provenance(standing, lies, defences);
@@ -117,7 +121,8 @@ public final class Work {
             lender,
             readings,
             scrutiny,
-            () -> finder().thievesWaiting());
+            () -> finder().thievesWaiting(),
+            () -> finder().pledgingPeers());
     holdings =
         new Holdings(
             services, library, job -> new Share(services, certifier, screening, provenance, job));
@@ -219,12 +224,20 @@ public final class Work {
       case LEADS -> holdings.hear(from, message.getLeads());
       case TAKE_OVER -> handover.takeOver(from, message.getTakeOver().getTicket());
       case REPORT -> lender.reported(from, message.getReport());
-      case RESULT -> lender.returned(from, message.getResult());
+      case RESULT -> returned(from, message.getResult());
+      case RESULTS -> message.getResults().getResultsList().forEach(it -> returned(from, it));
       case GIVE_BACK -> lender.givenBack(from, message.getGiveBack());
       case ROOT ->
           Optional.ofNullable(roots.of(Hash.from(message.getRoot().getJobId())))
               .ifPresent(root -> root.receive(from, message.getRoot()));
       case KIND_NOT_SET -> ignoreUnknown();
+    }
+  }
+
+  private void returned(Identity from, LoanMessage.Result result) {
+    lender.returned(from, result);
+    if (result.getFreedCores() > 0) {
+      finder().freed(from, result.getFreedCores());
     }
   }
 
@@ -278,6 +291,7 @@ public final class Work {
       shares.forEach(Share::settle);
       lender.flush();
       scheduler.fill();
+      holdings.results.flush(finder());
       finder().changed();
       shares.forEach(share -> share.placement.feed());
     } finally {

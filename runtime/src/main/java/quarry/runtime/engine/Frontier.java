@@ -105,6 +105,9 @@ final class Frontier {
         Vertex.newBuilder()
             .setKind(kind)
             .setTask(wire.task(Body.rope(call, node.use, wire.codec), node.depth, base));
+    if (call instanceof Range range && range.gate == Vertex.Kind.ALL) {
+      vertex.setWidth(range.to - range.from);
+    }
     return append(input == NONE ? vertex : vertex.addInputs(input));
   }
 

@@ -254,6 +254,9 @@ final class MacroStep {
     if (node.equals(begun) && !report.hasBegun()) {
       report.setBegun(vertices.size());
     }
+    if (node.op() == Node.Op.RANGE) {
+      vertex.setWidth((int) (node.b() - node.a()));
+    }
     return add(vertex.setTask(node.task()));
   }
 

@@ -6,9 +6,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import quarry.core.tiles.Tile;
 import quarry.model.Join;
 import quarry.wire.Fact;
 import quarry.wire.Outcome;
+import quarry.wire.StepReport;
 import quarry.wire.Task;
 import quarry.wire.Vertex;
 
@@ -44,6 +46,12 @@ public final class Oracle {
 
   /** Of any task of any synthetic job, with whatever input. */
   public static Outcome outcomeOf(Task task) {
+    if (task.getTile()) {
+      StepReport opened = Tile.step(task);
+      return opened.hasGraph()
+          ? outcomeOf(Fact.newBuilder().setGraph(opened.getGraph()).build())
+          : opened.getOutcome();
+    }
     Node node = Node.of(task);
     return node == null ? Tasks.NO_TASK : Bulk.named(node, run(node, task.getInput()).outcome);
   }

@@ -56,8 +56,18 @@ public final class Liar {
             env.network().send(to, told);
           }
         };
-    return env.withNetwork(lying)
+    return env.withNetwork((to, truth) -> apart(truth).forEach(each -> lying.send(to, each)))
         .withWorkers(Misconduct.workers(env.workers(), new FalseSteps(liar)));
+  }
+
+  /** Results that go together get a message each, so that each can be a lie. */
+  private static List<Message> apart(Message truth) {
+    LoanMessage loan = truth.getWork().getLoan();
+    return loan.hasResults()
+        ? loan.getResults().getResultsList().stream()
+            .map(it -> message(LoanMessage.newBuilder().setResult(it)))
+            .toList()
+        : List.of(truth);
   }
 
   /** Stands for a message that is not sent. */

@@ -35,6 +35,8 @@ import quarry.sim.world.World;
 public final class Chaos {
   private static final List<Shape> SHAPES = Shape.DRAWN;
   private static final int MAX_PEERS = 200;
+  private static final int SEEDS_PER_MESH = 3;
+  private static final int MESH_CELLS = 1500;
   private static final long HEALED_LIMIT_MS = 1_200_000;
 
   /** Long enough for stale sleepers and hand-overs to do any harm that they can. */
@@ -107,6 +109,9 @@ public final class Chaos {
     for (int i = 0; i < jobs; i++) {
       world.after(i == 0 ? 0 : random.nextLong(faultPhaseMs * 3 / 4), () -> submit(jobs));
     }
+    if (all && settings.seed() % SEEDS_PER_MESH == 0) {
+      world.after(faultPhaseMs / 2, this::submitMesh);
+    }
     for (int i = random.nextInt(4, 20); i > 0; i--) {
       faults.later(random.nextLong(faultPhaseMs), trouble::inject);
     }
@@ -153,6 +158,19 @@ public final class Chaos {
       Limits.Load few = new Limits.Load(random.nextInt(1, 4), usual.records(), usual.bytes());
       grid.setLimits(new Limits(Limits.DEFAULT.perResearcher(), few));
     }
+  }
+
+  /** A graph that is wide and fine enough to be tiled, and a fault just as it starts. */
+  private void submitMesh() {
+    List<Shape> shapes = List.of(Shape.COLUMNS, Shape.STENCIL, Shape.SCATTERED, Shape.WIDE_ROUNDS);
+    int width = 3 * grid.fleet().peers();
+    JobSpec spec =
+        Graphs.rows(shapes.get(random.nextInt(shapes.size())), width, 1 + MESH_CELLS / width, 3)
+            .withTailUpToMs(random.nextInt(3, 2000))
+            .withSalt(random.nextLong());
+    grid.newResearcher(0)
+        .submit(spec, settings.collusion())
+        .whenSaved(() -> faults.later(0, trouble::inject));
   }
 
   /** Together the jobs keep the grid busy for about as long as the faults go on. */

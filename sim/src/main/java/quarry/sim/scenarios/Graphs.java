@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import quarry.sim.grid.Daemon;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
@@ -26,6 +27,7 @@ public final class Graphs {
   private static final int USUAL_PEERS = 64;
   private static final int WIDE_AREA_PEERS = 32;
   private static final int CORES = 256;
+  private static final int MBIT_PER_S = 1000;
   private static final long QUIET_MS = 15_000;
   private static final long LIMIT_MS = 600_000;
 
@@ -58,7 +60,9 @@ public final class Graphs {
         peers < WIDE_AREA_PEERS
             ? new Fleet(peers, 1, 1, 1, 1)
             : new Fleet(peers, ROUND_TRIPS_MS.length, slots, slots, 1);
-    return new Grid(world, fleet).start();
+    Grid grid = new Grid(world, fleet);
+    grid.hosts().forEach(host -> host.connect(Daemon.Terms.dedicated(MBIT_PER_S)));
+    return grid.start();
   }
 
   public static JobSpec rows(Shape shape, int width, int rows, int cellMs) {

@@ -48,6 +48,7 @@ abstract class Stage implements Prover {
             new Lender(script.env, script.standing),
             new Readings(script.env, script.members),
             new Scrutiny(script.env, lies, Defences.DEFAULT),
+            () -> 0,
             () -> 0),
         scheduler.open(script.job),
         new FactStore(script.job, new Provenance(script.standing, lies, Defences.DEFAULT)),

@@ -30,7 +30,8 @@ class InputsOnDemandTest {
     assertThat(grid.finish(3_600_000)).isTrue();
     assertThat(grid.report("inputs").violations()).isEmpty();
     long readBytes = total(grid, Engine.INPUT_BYTES_READ);
-    assertThat(readBytes).isGreaterThanOrEqualTo(16_000_000);
+    // Each leaf runs twice, and reads a whole number of bytes.
+    assertThat(readBytes).isGreaterThanOrEqualTo(2L * leaves * (8_000_000 / leaves));
     assertThat(total(grid, Engine.INPUT_BYTES_FETCHED) + total(grid, InputFetcher.RANGE_BYTES))
         .isBetween(1L, readBytes * 6 / 5);
   }

@@ -1,0 +1,53 @@
+package quarry.core.placement;
+
+import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+import quarry.core.graph.Node;
+import quarry.core.tiles.Tiling;
+import quarry.model.Cuts;
+
+/**
+ * Splits a wide join's ranges where the pledges are, into about one loan for each idle peer. A
+ * range that is lent whole must find thieves of its own, which takes three trips at each level.
+ */
+final class RangeDealer {
+  /**
+   * The ranges of one join are split within this, and all go by the peers that were idle before.
+   */
+  private static final long DEAL_MS = 100;
+
+  private final Site site;
+  private final Tiler tiler;
+  private int idlePeers;
+  private long countedMs;
+
+  RangeDealer(Site site, Tiler tiler) {
+    this.tiler = tiler;
+    this.site = site;
+    countedMs = site.nowMs();
+  }
+
+  /** A cut at which the node's step only splits it, or null if it is best lent or run whole. */
+  @Nullable ByteString splitting(Node node) {
+    if (node.width() <= 1 || !node.isWanted()) {
+      return null;
+    }
+    int pledging = site.services().pledgingPeers().getAsInt();
+    if (pledging >= idlePeers || site.nowMs() - countedMs > DEAL_MS) {
+      idlePeers = pledging;
+      countedMs = site.nowMs();
+    }
+    long share = Math.ceilDiv(node.joinWidth(), idlePeers + 1);
+    if (idlePeers == 0
+        || (node.width() <= 2 * share && share > site.services().scheduler().slots().count())) {
+      return null;
+    }
+    boolean tiles =
+        share > 1
+            && !tiler.hasGivenUp()
+            && node.width() <= Cuts.FAN_OUT
+            && site.times().hasSeenOutcome()
+            && share * site.times().longestMs() < Tiler.WHOLE_TILE_MS;
+    return tiles ? new Tiling(1, (int) share).before(Cuts.after(1)) : Cuts.after(1);
+  }
+}

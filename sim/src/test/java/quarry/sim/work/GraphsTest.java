@@ -1,0 +1,121 @@
+package quarry.sim.work;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.sim.grid.Grid;
+import quarry.sim.grid.Host;
+import quarry.sim.grid.Order;
+import quarry.sim.jobs.JobFiles;
+import quarry.sim.jobs.JobSpec;
+import quarry.sim.jobs.Node;
+import quarry.sim.jobs.Shape;
+import quarry.sim.scenarios.Graphs;
+import quarry.sim.world.Machine;
+
+/** Graphs of slots and rounds, by the messages that they take and under faults. */
+final class GraphsTest {
+  private final Grid grid = Graphs.grid(1, 16);
+  private int loans;
+  private int asks;
+  private int checks;
+
+  @ParameterizedTest
+  @CsvSource({"COLUMNS, 0", "COLUMNS, 1", "STENCIL, 0", "STENCIL, 1", "SCATTERED, 1"})
+  void shortTasksOfAWideGraphShareTheirLoans(Shape shape, int collusion) {
+    Order order = finish(submit(Graphs.rows(shape, 256, 12, 2), collusion));
+    assertThat(loans).isLessThan(order.spec().leaves() / 4);
+    assertThat(order.books().totals().runsPerStep()).isBetween(collusion + 1.0, 2.1);
+  }
+
+  @Test
+  void continuationsThatForwardToLongTasksAreLent() {
+    Order order = finish(submit(Graphs.rows(Shape.STENCIL, 8, 10, 500), 1));
+    assertThat(order.tookMs()).isLessThan(2 * order.answer().criticalPathUs() / 1000);
+    assertThat(grid.world().log().count("work_graphs_tiled")).isZero();
+  }
+
+  @Test
+  void holdersOfShortLoansNeedNotAskForTheNextAndShareTheirChecks() {
+    finish(submit(Graphs.rows(Shape.STENCIL, 16, 200, 5), 1));
+    assertThat(asks).isLessThan(loans / 4);
+    assertThat(checks).isLessThan(loans / 3);
+  }
+
+  @Test
+  void aShortcutKeepsTheManyQuickRoundsThatBeganWhileItWasChecked() {
+    Order order = finish(submit(Graphs.rows(Shape.WIDE_ROUNDS, 32, 200, 5), 1));
+    assertThat(grid.world().log().count("work_shortcuts")).isPositive();
+    assertThat(order.books().totals().runsPerStep()).isBetween(2.0, 2.1);
+  }
+
+  @Test
+  void inAJobWithInputsATaskGoesToThePeerThatHadItsPlaceInTheLastRound() {
+    int without = tasksThatKeptTheirHolders(0);
+    int with = tasksThatKeptTheirHolders(1 << 20);
+    assertThat(with).isGreaterThan(without * 3 / 2);
+  }
+
+  private int tasksThatKeptTheirHolders(int inputBytes) {
+    Map<Integer, Machine> holders = new HashMap<>();
+    List<Boolean> stayed = new ArrayList<>();
+    grid.world()
+        .network()
+        .filter((_, to, message) -> {
+          Node task = Node.of(message.getWork().getLoan().getLend().getTask());
+          Machine last =
+              task == null || task.op() != Node.Op.LEAF ? null : holders.put((int) task.a(), to);
+          if (last != null) {
+            stayed.add(last.equals(to));
+          }
+          return true;
+        });
+    JobSpec rounds = Graphs.rows(Shape.WIDE_ROUNDS, 24, 30, 200).withTailUpToMs(220);
+    finish(grid.newResearcher(0).shipping(new JobFiles(50_000, inputBytes)).submit(rounds, 0));
+    return Collections.frequency(stayed, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCrashCostsATiledGraphOnlyItsLastFewSeconds(boolean ofItsHolder) {
+    Order order = submit(Graphs.rows(Shape.STENCIL, 128, 100, 10), 1);
+    grid.world().runFor(10_000);
+    assertThat(order.isClosed()).isFalse();
+    Comparator<Host> byTiling =
+        Comparator.comparingLong(it -> it.machine().monitor().value("work_graphs_tiled"));
+    Host victim =
+        grid.hosts().stream().max(ofItsHolder ? byTiling : byTiling.reversed()).orElseThrow();
+    assertThat(victim.machine().monitor().value("work_graphs_tiled"))
+        .isEqualTo(ofItsHolder ? 1 : 0);
+    victim.destroy(true);
+    assertThat(finish(order).books().totals().runsPerStep()).isBetween(2.0, 2.3);
+  }
+
+  private Order submit(JobSpec spec, int collusion) {
+    grid.world()
+        .network()
+        .filter((_, _, message) -> {
+          loans += message.getWork().getLoan().hasLend() ? 1 : 0;
+          asks += message.getStealing().hasAsk() ? 1 : 0;
+          checks += message.getWork().getCheck().hasRequest() ? 1 : 0;
+          return true;
+        });
+    grid.judgeVotes();
+    return grid.newResearcher(0).submit(spec, collusion);
+  }
+
+  private Order finish(Order order) {
+    assertThat(grid.finish(120_000)).isTrue();
+    assertThat(grid.report("graphs").violations()).isEmpty();
+    return order;
+  }
+}
