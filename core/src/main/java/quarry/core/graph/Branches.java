@@ -34,8 +34,8 @@ final class Branches implements Join.Listener {
   final boolean hasFirst;
   final boolean isInTurn;
 
-  /** By vertex: how many tasks it and the later ones spawn, with all those of their ranges. */
-  private final long[] spawnedFrom;
+  /** How many tasks it spawns, with all those of its ranges. */
+  final long width;
 
   /** Where its step was cut, if that ran here. */
   final @Nullable ByteString cut;
@@ -81,22 +81,18 @@ final class Branches implements Join.Listener {
     cut = spawn instanceof Own own ? own.cuts().get(node.id) : null;
     graph = spawn.fact().getGraph();
     edges = new Edge[graph.getVerticesCount()];
+    long spawned = 0;
     boolean any = false;
     boolean first = false;
     for (Vertex vertex : graph.getVerticesList()) {
       any |= vertex.getKind() == Vertex.Kind.ANY;
+      spawned += vertex.getKind() == Vertex.Kind.SPAWN ? Math.max(1, vertex.getWidth()) : 0;
       first |= vertex.getKind() == Vertex.Kind.FIRST;
       Malformed.unless(
           !Join.hasTask(vertex) || Tile.isAbove(node.task, vertex.getTask()),
           "a task is no deeper than its spawner");
     }
-    spawnedFrom = new long[edges.length + 1];
-    for (int v = last(); v >= 0; v--) {
-      Vertex vertex = graph.getVertices(v);
-      spawnedFrom[v] =
-          spawnedFrom[v + 1]
-              + (vertex.getKind() == Vertex.Kind.SPAWN ? Math.max(1, vertex.getWidth()) : 0);
-    }
+    width = spawned;
     hasAny = any;
     isInTurn = any && graph.getVerticesList().getLast().getInTurn();
     hasFirst = first;
@@ -116,10 +112,6 @@ final class Branches implements Join.Listener {
   /** About what such a graph takes on the heap while it is open. */
   static long heapBytes(Graph graph) {
     return 2L * graph.getSerializedSize() + (long) VERTEX_BYTES * graph.getVerticesCount();
-  }
-
-  long spawnedAfter(int vertex) {
-    return spawnedFrom[vertex + 1];
   }
 
   int last() {

@@ -235,24 +235,10 @@ public final class Node {
         : parents.getFirst().from.graph().getVertices(parents.getFirst().vertex).getWidth();
   }
 
-  /**
-   * Its place among the tasks of a join, from the right. That does not depend on the join's cut.
-   */
-  public long position() {
-    if (parents.isEmpty()) {
-      return 0;
-    }
-    Edge edge = parents.getFirst();
-    return (edge.parent().width() > width() ? edge.parent().position() : 0)
-        + edge.from.spawnedAfter(edge.vertex);
-  }
-
   /** Of a range: how many tasks the graph stands for that its outermost range here is in. */
   public long joinWidth() {
     Branches from = parents.getFirst().from;
-    return from.node.width() > width() && !from.node.isRoot()
-        ? from.node.joinWidth()
-        : from.spawnedAfter(-1);
+    return from.node.width() > width() && !from.node.isRoot() ? from.node.joinWidth() : from.width;
   }
 
   /** Whether it is one of the tasks of a tile. */

@@ -1,9 +1,7 @@
 package quarry.core.placement;
 
-import org.jspecify.annotations.Nullable;
 import quarry.core.cores.Account;
 import quarry.core.identity.Identity;
-import quarry.core.identity.PeerId;
 
 /** One job's tasks that a thief may have. */
 public interface Offering {
@@ -16,11 +14,6 @@ public interface Offering {
 
   /** Those of both kinds that no peer has. */
   int unheld();
-
-  /** The peer that most likely has the data of the next task. */
-  default @Nullable PeerId preferredHolder() {
-    return null;
-  }
 
   /** Lends the best task that the thief may have, and says whether there was one. */
   boolean lend(Identity thief, boolean orBackup);

@@ -32,8 +32,6 @@ final class Shelf implements Offering {
   private static final int MAX_LENT_AHEAD = 8;
 
   private static final int MAX_TILE_HOLDERS = 256;
-  private static final int MAX_READERS = 4096;
-  private static final int LOOKAHEAD = 64;
 
   private final Account account;
   private final Search search;
@@ -45,11 +43,6 @@ final class Shelf implements Offering {
   private final List<Place> lentAhead = new ArrayList<>(0);
 
   private boolean isClosed;
-
-  /**
-   * Who last had each position of a join. In the next round it most likely reads the same inputs.
-   */
-  private final Map<Long, PeerId> readers = new Lru<>(MAX_READERS);
 
   /** The last tile that each peer was lent. One has tasks for all of a peer's cores. */
   private final Map<PeerId, Place> tiles = new Lru<>(MAX_TILE_HOLDERS);
@@ -124,7 +117,7 @@ final class Shelf implements Offering {
 
   @Override
   public boolean lend(Identity thief, boolean orBackup) {
-    return (!isClosed && (lendFrom(readBefore(thief.peer()), thief) || lendFrom(ready, thief)))
+    return (!isClosed && lendFrom(ready, thief))
         || lendFrom(orBackup ? overdue : urgent(), thief)
         || (orBackup && (lendFrom(late, thief) || lendFrom(speculativeOnOffer(), thief)));
   }
@@ -141,29 +134,6 @@ final class Shelf implements Offering {
     return lentAhead.size() < MAX_LENT_AHEAD ? speculative.descendingSet() : Set.of();
   }
 
-  @Override
-  public @Nullable PeerId preferredHolder() {
-    return readsInputs() && !ready.isEmpty() ? readers.get(ready.first().node.position()) : null;
-  }
-
-  private boolean readsInputs() {
-    return account.job().body().getInputsCount() > 0;
-  }
-
-  /** One of the next tasks whose place in its join the peer had last time, if there is one. */
-  private Set<Place> readBefore(PeerId peer) {
-    if (!readsInputs()) {
-      return Set.of();
-    }
-    return ready.stream()
-        .limit(LOOKAHEAD)
-        .filter(it -> it.node.task().getDepth() == ready.first().node.task().getDepth())
-        .filter(it -> peer.equals(readers.get(it.node.position())))
-        .findFirst()
-        .map(Set::of)
-        .orElse(Set.of());
-  }
-
   private boolean hasTile(PeerId peer) {
     Place last = tiles.get(peer);
     return last != null && last.isWholeAt(peer);
@@ -176,9 +146,6 @@ final class Shelf implements Offering {
         return false;
       } else if (place.mayLend(thief.peer())) {
         place.lend(thief.peer());
-        if (readsInputs()) {
-          readers.put(place.node.position(), thief.peer());
-        }
         if (isTile) {
           tiles.put(thief.peer(), place);
         }

@@ -3,7 +3,6 @@ package quarry.core.stealing;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
@@ -111,15 +110,13 @@ final class PledgedCores {
   }
 
   /** Lends up to so many tasks, and says how many it did. */
-  int push(int tasks, Supplier<Set<PeerId>> preferred, Lending lending) {
+  int push(int tasks, Lending lending) {
     if (tasks == 0 || cores() == 0) {
       return 0;
     }
     Set<Hand> refused = new HashSet<>();
     int lent = 0;
-    for (Hand hand = best(refused, preferred.get());
-        hand != null && lent < tasks;
-        hand = best(refused, preferred.get())) {
+    for (Hand hand = best(refused); hand != null && lent < tasks; hand = best(refused)) {
       Demand taken = lending.lend(hand.thief, hand.room, hand.job);
       if (taken != null) {
         hand.room = hand.room.after(taken);
@@ -133,15 +130,12 @@ final class PledgedCores {
     return lent;
   }
 
-  private @Nullable Hand best(Set<Hand> refused, Set<PeerId> preferred) {
+  private @Nullable Hand best(Set<Hand> refused) {
     Hand best = null;
     for (Hand hand : hands.values()) {
-      if (hand.cores == 0 || refused.contains(hand)) {
-        continue;
-      }
-      if (hand.job == null && preferred.contains(hand.thief.peer())) {
-        return hand;
-      } else if (best == null || hand.merit() > best.merit()) {
+      if (hand.cores > 0
+          && (best == null || hand.merit() > best.merit())
+          && !refused.contains(hand)) {
         best = hand;
       }
     }

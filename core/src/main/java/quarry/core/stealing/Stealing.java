@@ -257,9 +257,7 @@ public final class Stealing implements Finder {
     }
     lending = true;
     try {
-      return pledged.push(tasks, workload::preferredHolders, this::push) == 0
-          ? surplus
-          : workload.surplus();
+      return pledged.push(tasks, this::push) == 0 ? surplus : workload.surplus();
     } finally {
       lending = false;
     }

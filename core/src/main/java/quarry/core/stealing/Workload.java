@@ -1,7 +1,6 @@
 package quarry.core.stealing;
 
 import java.util.List;
-import java.util.Set;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
@@ -28,11 +27,6 @@ public interface Workload {
 
   /** How many cores have nothing to run, less the loans whose code is still on its way. */
   int idleSlots();
-
-  /** The peers that most likely have the data of the next tasks. */
-  default Set<PeerId> preferredHolders() {
-    return Set.of();
-  }
 
   /** How many busy cores would pause a short check of the job for a loan of it. */
   default int slotsYieldingTo(Hash job) {

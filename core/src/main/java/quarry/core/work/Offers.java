@@ -2,9 +2,6 @@ package quarry.core.work;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quarry.core.checks.Certifier;
 import quarry.core.cores.Account;
@@ -66,14 +63,6 @@ final class Offers implements Workload {
   @Override
   public int idleSlots() {
     return Math.max(0, services.scheduler().idleSlots() - holdings.unstarted());
-  }
-
-  @Override
-  public Set<PeerId> preferredHolders() {
-    return holdings.shares().stream()
-        .map(share -> share.placement.offering().preferredHolder())
-        .filter(Objects::nonNull)
-        .collect(Collectors.toSet());
   }
 
   @Override

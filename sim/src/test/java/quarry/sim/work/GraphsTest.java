@@ -2,12 +2,7 @@ package quarry.sim.work;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,12 +10,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
 import quarry.sim.grid.Order;
-import quarry.sim.jobs.JobFiles;
 import quarry.sim.jobs.JobSpec;
-import quarry.sim.jobs.Node;
 import quarry.sim.jobs.Shape;
 import quarry.sim.scenarios.Graphs;
-import quarry.sim.world.Machine;
 
 /** Graphs of slots and rounds, by the messages that they take and under faults. */
 final class GraphsTest {
@@ -56,32 +48,6 @@ final class GraphsTest {
     Order order = finish(submit(Graphs.rows(Shape.WIDE_ROUNDS, 32, 200, 5), 1));
     assertThat(grid.world().log().count("work_shortcuts")).isPositive();
     assertThat(order.books().totals().runsPerStep()).isBetween(2.0, 2.1);
-  }
-
-  @Test
-  void inAJobWithInputsATaskGoesToThePeerThatHadItsPlaceInTheLastRound() {
-    int without = tasksThatKeptTheirHolders(0);
-    int with = tasksThatKeptTheirHolders(1 << 20);
-    assertThat(with).isGreaterThan(without * 3 / 2);
-  }
-
-  private int tasksThatKeptTheirHolders(int inputBytes) {
-    Map<Integer, Machine> holders = new HashMap<>();
-    List<Boolean> stayed = new ArrayList<>();
-    grid.world()
-        .network()
-        .filter((_, to, message) -> {
-          Node task = Node.of(message.getWork().getLoan().getLend().getTask());
-          Machine last =
-              task == null || task.op() != Node.Op.LEAF ? null : holders.put((int) task.a(), to);
-          if (last != null) {
-            stayed.add(last.equals(to));
-          }
-          return true;
-        });
-    JobSpec rounds = Graphs.rows(Shape.WIDE_ROUNDS, 24, 30, 200).withTailUpToMs(220);
-    finish(grid.newResearcher(0).shipping(new JobFiles(50_000, inputBytes)).submit(rounds, 0));
-    return Collections.frequency(stayed, true);
   }
 
   @ParameterizedTest
