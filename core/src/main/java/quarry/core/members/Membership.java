@@ -2,6 +2,7 @@ package quarry.core.members;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
@@ -11,6 +12,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Network;
+import quarry.core.transport.LinkRules;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Incoming;
@@ -208,13 +210,28 @@ public final class Membership {
     offered = presence;
     Member.Presence told =
         new Member.Presence(presence.address(), presence.relays(), presence.steady() && !going);
-    if (running && !told.equals(gossip.self().member().presence())) {
+    if (running && isWorthTelling(gossip.self().member().presence(), told)) {
       withdrawIfWaking();
       gossip.announce(told, gossip.self().kind);
       if (told.steady()) {
         enlist();
       }
     }
+  }
+
+  /**
+   * A large grid is not told that a steady peer, which seldom needs a relay, has changed one of
+   * two.
+   */
+  private boolean isWorthTelling(Member.Presence before, Member.Presence now) {
+    boolean isMinor =
+        list.roster().live >= Enlistment.ENOUGH
+            && before.steady()
+            && now.steady()
+            && before.address().equals(now.address())
+            && now.relays().size() <= LinkRules.DRAWN_RELAYS
+            && !Collections.disjoint(before.relays(), now.relays());
+    return !isMinor && !now.equals(before);
   }
 
   private boolean isSpare(int othersListed) {
