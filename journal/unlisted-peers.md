@@ -44,6 +44,8 @@ At 1,000 peers under load (`--duration 3m --without code,inputs,drain`), goodput
 A first message then took a dial to a registrar and another to a relay. [The registrars are now the relays](relays-within-capacity.md), which spares one.
 
 The size of the grid is now an estimate. With 6,940 awake, 98% of peers put it between 6,260 and 7,590. In a cut, the smaller side's laptops find no registrar until it buries the other side's.
+With 6,000 idle peers and the largest campus cut off, that took 45 to 60 s, and 86 casual peers enlisted. The wait grows with the list. Fifteen seconds after the healing the
+watched list was whole and the estimate 46% too high, since peers were registered on both sides. After thirty it was right.
 
 ## What went wrong
 
