@@ -56,6 +56,9 @@ final class Download {
   /** A download with no more parts than this under way is falling behind its crowd. */
   private static final int HUNGRY_PARTS = 4;
 
+  /** More come from a long list, for which one round of asking at its end is enough. */
+  private static final int MAX_PROMPT_FETCHES = 256;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Transfers transfers;
@@ -115,7 +118,11 @@ final class Download {
     if (fetch.missing == 0) {
       end(fetch, End.STORED);
     }
-    proceed();
+    if (fetches.size() > MAX_PROMPT_FETCHES) {
+      wakeAt(clock.nowMs());
+    } else {
+      proceed();
+    }
   }
 
   void cancel(Fetch fetch) {

@@ -35,8 +35,6 @@ final class Packets implements Iterator<ByteBuffer> {
 
   static final int MAX_FRAME_BYTES = Network.MAX_MESSAGE_BYTES + 4096;
 
-  private static final int PACKETS_PER_WRITE = 4;
-
   private final ByteString bytes;
   private final Runnable release;
   private boolean started;
@@ -89,19 +87,10 @@ final class Packets implements Iterator<ByteBuffer> {
     return next(ByteBuffer::allocate);
   }
 
-  /**
-   * The next few packets of a large frame in one buffer, since each write costs a pass through the
-   * channel's handlers. The caller releases it.
-   */
+  /** For a part of a large frame, which waits in its link. The caller releases it. */
   ByteBuf nextOffHeap() {
-    int packets = Math.min(PACKETS_PER_WRITE, Math.ceilDiv(bytes.size() - sent, MAX_BODY_BYTES));
-    ByteBuf room = ByteBufAllocator.DEFAULT.directBuffer(packets * LinkRules.PACKET_BYTES);
-    ByteBuffer all = room.nioBuffer(0, room.capacity());
-    // The start goes by itself, so that each part fills one record of TLS.
-    for (int left = started ? packets : 1; left > 0; left--) {
-      all.position(all.position() + next(size -> all.slice(all.position(), size)).remaining());
-    }
-    return room.writerIndex(all.position());
+    ByteBuf room = ByteBufAllocator.DEFAULT.directBuffer(HEADER_BYTES + MAX_BODY_BYTES);
+    return room.writerIndex(next(size -> room.nioBuffer(0, size)).remaining());
   }
 
   private ByteBuffer next(IntFunction<ByteBuffer> room) {

@@ -80,6 +80,10 @@ public final class ChildJvm {
     String name = String.valueOf(agent.getFileName());
     ProcessBuilder builder = builder(Worker.class, options);
     builder.command().add(1, "-javaagent:" + name + (isBuild ? "" : "=" + name));
+    if (System.getProperty("os.name").equals("Linux")) {
+      // The heap grows and shrinks with large arrays, and would take a fault for each 4 KB of them.
+      builder.command().add(1, "-XX:+UseTransparentHugePages");
+    }
     return builder.directory(agent.resolveSibling("").toFile());
   }
 
