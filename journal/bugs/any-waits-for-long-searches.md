@@ -1,6 +1,6 @@
-# An `any` waits for long searches to the left of a true task (open)
+# An `any` waited for long searches to the left of a true task
 
-**How it showed.** On four real peers, `any(a search of 2^40 leaves, true)` had not ended after 25 s, as on 0.2.0. A ring of three such tasks waited in 3 tries of 6. A sequential run does those searches too, so no answer is wrong.
+**How it showed.** On four real peers, `any(a search of 2^40 leaves, true)` had not ended after 25 s, as on 0.2.0. A ring of three such tasks waited in 3 tries of 6. A sequential run does those searches too, so no answer was wrong.
 
 **Found by** a model that tested [searches in cycles](long-search-in-a-cycle-hides-siblings.md).
 
@@ -8,14 +8,20 @@
 
 **What failed.** Each holder gave one step, every 5 s, to its shallowest waiting task whose `true` would end the search.
 
-| Job | As it is | With those steps |
+| Job | Before | With those steps |
 |---|---|---|
 | Eight simulated searches, of which one is true at once: the slowest of 28 runs | no end in 300 s | 28 s |
 | The search and the true task | no end in 25 s | 7 s |
 | The ring: tries with no end in 20 s | 3 of 6 | 4 of 6 |
 | `any` of 100,000 tasks, of which the first hundred are quick and the 81st is true | 21 and 22 s | no end in 75 s, twice |
 
-The last row is the usual way to write a search, with the cheap cases first. Nothing tells a quick task from a long one before it has run, so the core that was working from the left went to a long one.
-That breaks a job which a sequential run ends soon, to help one which it does not, and so it was dropped. Steps that are given up after a moment would avoid that, but would find only a task that is true at once, and were not built.
+The last row is the usual way to write a search, with the cheap cases first. The core that was working from the left went to a long task, and stayed there.
 
-**Test.** `LongSearchesTest.andWhereverItStands` is expected to fail.
+Throwing such a step away unless it gives an outcome was written next, and dropped unrun. It finds only a true task that is leftmost in a waiting one, and a wide `any` is a tree of ranges.
+
+**Fix.** `Trials` keeps the step, but what it spawns takes the tried task's place in the run queue, and a call that it has begun is not carried on. So the core goes back to the left.
+A trial inside one long call is given up after 1.6 s. The gap grows by a second with each trial, so an hour brings some 85 to a holder, and the graph stays small.
+
+**Limits.** The n-th shallowest input waits about n²/2 seconds. Only inputs whose `true` ends the outermost search get trials. The real jobs of the table were not run again.
+
+**Tests.** `LongSearchesTest.andWhereverItStands`, which was expected to fail, and `aCoreStillWorksFromTheLeft`.

@@ -60,6 +60,11 @@ final class Place implements Turn.Errand {
   /** How often nobody served its payloads. */
   int losses;
 
+  /** The node whose place in the run queue it has: its own, unless {@link Trials} spawned it. */
+  Node queuedAs;
+
+  boolean hadTrial;
+
   private final Placement placement;
   private final Site site;
   private Clock.@Nullable Timer timer;
@@ -74,6 +79,7 @@ final class Place implements Turn.Errand {
     this.placement = placement;
     this.node = node;
     this.serial = serial;
+    queuedAs = node;
     site = placement.site;
     sinceMs = site.nowMs();
     loans = new Loans(placement, this);
@@ -123,19 +129,19 @@ final class Place implements Turn.Errand {
       placement.recovery.readSoon(this);
     } else if (movable && site.nowMs() < othersFirstUntilMs) {
       timer = site.env().clock().after(othersFirstUntilMs - site.nowMs(), this::makeReady);
-    } else if (!movable || !node.isSpeculative()) {
+    } else if (!movable || !node.isSpeculative() || placement.trials.has(this)) {
       if (keptInTileMs() > 0) {
         timer = site.env().clock().after(keptInTileMs(), this::makeReady);
       }
       boolean isJoin =
           node.kind() != Vertex.Kind.SPAWN && !node.task().getTile() && !node.isInTile();
-      boolean isOwed = placement.rota.owes(this);
-      boolean isUrgent = isJoin || !movable || isOwed;
+      boolean isOwed = placement.rota.owes(this) || placement.trials.has(this);
+      boolean isUrgent = ((isJoin || !movable) && queuedAs == node) || isOwed;
       turn =
           new Turn(
               site.account(),
               isUrgent ? Turn.Kind.URGENT : Turn.Kind.ORDINARY,
-              isOwed ? -1 : isUrgent ? 0 : Rota.orderOf(node),
+              isOwed ? -1 : isUrgent ? 0 : Rota.orderOf(this),
               split != null || (isJoin && !site.times().hasHeavyJoins()) ? 0 : Long.MAX_VALUE,
               node.task().getPayloadsList(),
               this);

@@ -47,6 +47,7 @@ public final class Placement implements Placer {
   final Tiler tiler;
   final RangeDealer dealer;
   final Rota rota = new Rota(this);
+  final Trials trials = new Trials();
   final Presence presence = new Presence();
   private final BiConsumer<Node, LoanMessage.GiveBack.Builder> giveUp;
   private final Map<Node, Place> places = new LinkedHashMap<>();
@@ -266,6 +267,7 @@ public final class Placement implements Placer {
 
   public void tick() {
     tiler.tick();
+    trials.tick(places.values(), site.nowMs());
     boolean newSuspects = site.suspects().tick();
     long nowMs = site.nowMs();
     for (Place place : List.copyOf(places.values())) {
@@ -411,6 +413,10 @@ public final class Placement implements Placer {
       graph.want(node);
     }
     graph.accept(node, own);
+    if (trials.has(place)) {
+      queueChildrenAs(place);
+      return;
+    }
     Node begun = report.hasBegun() ? node.child(report.getBegun()) : null;
     Place next = begun == null ? null : places.get(begun);
     if (next != null && next.turn != null && !rota.owesAny()) {
@@ -432,6 +438,16 @@ public final class Placement implements Placer {
             .filter(it -> it.state == Place.State.READY && it.node.kind() == Vertex.Kind.THEN)
             .toList()
             .forEach(Place::makeReady);
+      }
+    }
+  }
+
+  private void queueChildrenAs(Place trial) {
+    for (Node child : trial.node.subtree(node -> node == trial.node)) {
+      Place place = places.get(child);
+      if (place != null && place.state == Place.State.READY && child.parent() == trial.node) {
+        place.queuedAs = trial.queuedAs;
+        place.makeReady();
       }
     }
   }

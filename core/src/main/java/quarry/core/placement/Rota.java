@@ -26,8 +26,8 @@ final class Rota {
   }
 
   /** The order of a turn that is not urgent. */
-  static long orderOf(Node node) {
-    return -(node.root().round() << Integer.SIZE) - node.task().getDepth();
+  static long orderOf(Place place) {
+    return -(place.node.root().round() << Integer.SIZE) - place.queuedAs.task().getDepth();
   }
 
   boolean owes(Place place) {

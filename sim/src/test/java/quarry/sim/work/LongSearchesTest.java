@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.jobs.JobSpec;
@@ -21,24 +20,31 @@ class LongSearchesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "every core goes depth first, and none is kept for the other tasks",
-      withExceptions = AssertionError.class)
   void andWhereverItStands() {
     for (int search = 1; search < 8; search++) {
       assertEndsSoonIfTrueAtOnce(search);
     }
   }
 
+  /** One core needs 40 s for the leaves up to it. */
+  @Test
+  void aCoreStillWorksFromTheLeft() {
+    assertEndsSoonIfTrueAt(80);
+  }
+
   private static void assertEndsSoonIfTrueAtOnce(int search) {
+    assertEndsSoonIfTrueAt(search * LEAVES / 8);
+  }
+
+  private static void assertEndsSoonIfTrueAt(int leaf) {
     long salt =
         LongStream.iterate(0, it -> it + 1)
-            .filter(it -> Math.floorMod(Mix.of(it, -1), LEAVES) == search * LEAVES / 8)
+            .filter(it -> Math.floorMod(Mix.of(it, -1), LEAVES) == leaf)
             .findFirst()
             .orElseThrow();
     Grid grid = new Grid(1, Fleet.uniform(4)).start();
     grid.newResearcher(0).submit(JobSpec.of(Shape.SEARCH, LEAVES, 500).withSalt(salt), 1);
 
-    assertThat(grid.finish(60_000)).as("search %d", search).isTrue();
+    assertThat(grid.finish(60_000)).as("leaf %d", leaf).isTrue();
   }
 }
