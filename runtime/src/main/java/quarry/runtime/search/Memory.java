@@ -23,6 +23,13 @@ public final class Memory {
   /** Whether a probe of this job has failed or gone round in circles. */
   volatile boolean hasSetbacks;
 
+  /** One that shares its room with no other job, for a model of many workers in one process. */
+  public static Memory withOwnTables() {
+    Memory memory = new Memory();
+    memory.tables = Tables.empty();
+    return memory;
+  }
+
   /** Notes a step's stake, and gives the largest so far. */
   public long staked(long fuel) {
     return largestStake.accumulateAndGet(fuel, Math::max);

@@ -9,10 +9,14 @@ import java.lang.ref.WeakReference;
 public record Tables(Table large, Table small, Results results) {
   private static WeakReference<Tables> inUse = new WeakReference<>(null);
 
+  static Tables empty() {
+    return new Tables(new Table(true), new Table(false), new Results());
+  }
+
   static synchronized Tables get() {
     Tables tables = inUse.get();
     if (tables == null) {
-      tables = new Tables(new Table(true), new Table(false), new Results());
+      tables = empty();
       inUse = new WeakReference<>(tables);
     }
     return tables;
