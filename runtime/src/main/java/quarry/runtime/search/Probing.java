@@ -11,7 +11,6 @@ import quarry.model.Join;
 import quarry.model.Malformed;
 import quarry.runtime.search.Fixpoint.Verdict;
 import quarry.wire.Outcome;
-import quarry.wire.ProbeCut;
 import quarry.wire.SearchTask;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
@@ -49,12 +48,9 @@ final class Probing {
   private final Scores scores;
   private final Ply[] frames = new Ply[Visit.MAX_PLIES + 2];
   private final Answers answers;
-  private final Forecast forecast;
   private final CallStack trail = new CallStack();
 
-  private final ProbeCut given;
-
-  /** The moves of the given cut, or null if the clock is to choose one. */
+  /** The given cut, or null if the clock is to choose one. */
   private int @Nullable [] line;
 
   /** Once it has stopped: how many frames the cut has, or 0 if there is no result. */
@@ -81,8 +77,6 @@ final class Probing {
     timer = new Timer(step, order);
     scores = new Scores(step.memory.tables(), calls.print, step.name());
     answers = new Answers(step.memory);
-    forecast = new Forecast(step);
-    given = Remainder.parseCut(order.getCut(), MAX_CUT_PLIES);
   }
 
   static StepReport.Builder negate(Engine engine) {
@@ -107,7 +101,7 @@ final class Probing {
     Object start = step.start();
     StepReport.Builder report = null;
     if (order.hasMaxFuel() || !order.getCut().isEmpty()) {
-      line = Paths.of(given.getMovesList());
+      line = Paths.parse(order.getCut(), MAX_CUT_PLIES);
       report = attempt(start);
     }
     if (report == null && !order.hasMaxFuel()) {
@@ -146,7 +140,7 @@ final class Probing {
     List<Ply> cut = List.of(Arrays.copyOf(frames, bound == STOPPED ? cutPlies : 0));
     StepReport.Builder report =
         bound == STOPPED
-            ? Remainder.of(cut, line == null ? forecast.favourite() : given.getFavourite(), step)
+            ? Remainder.of(cut, step)
             : StepReport.newBuilder()
                 .setOutcome(
                     bound == FAILED
@@ -155,7 +149,6 @@ final class Probing {
     if (order.hasMaxFuel() || engine.isInlined()) {
       return report;
     }
-    forecast.save();
     Adviser adviser = new Adviser(visit, calls, scores, probe.getPly());
     if (bound == STOPPED) {
       adviser.beside(cut);
@@ -245,7 +238,6 @@ final class Probing {
       scores.height = height;
       scores.fuel = fuel + borrowedFuel - borrowedBefore;
       scores.put(high, low, ply, calls.visits - visitsBefore, fuel);
-      forecast.searched(ply, bound > above, calls.visits - visitsBefore);
     } else if (!onLine) {
       // Only below a given line can a probe be endless for want of plies: see circuit.
       answers.put(high, low, above, Objects.requireNonNull(failure), height, fuel);
@@ -288,13 +280,16 @@ final class Probing {
 
   /** Whether the table has one of the moves as good enough. It then holds that. */
   private boolean hasKnownRefutation(Ply frame, int ply) {
-    frame.refutation = scores.knownRefutation(frame.moves, frame.above, ply);
-    if (frame.refutation == Ply.NONE) {
-      return false;
+    for (int move = 0; move < frame.end; move++) {
+      scores.name(frame.moves[move]);
+      if (scores.find(ply + 1, true) && -scores.most > frame.above) {
+        height = scores.height + 1;
+        borrowedFuel += scores.fuel / 2;
+        frame.refutation = move;
+        return true;
+      }
     }
-    height = scores.height + 1;
-    borrowedFuel += scores.fuel / 2;
-    return true;
+    return false;
   }
 
   /** The order of moves bears on no result, so one that is said to refute the rest goes first. */

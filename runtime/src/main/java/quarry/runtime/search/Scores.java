@@ -38,7 +38,6 @@ final class Scores {
   private final Fingerprint print;
   private final Hash salt;
   private final int[] visits = new int[Visit.MAX_PLIES + 3];
-  private long[] prints = {};
 
   Scores(Tables tables, Fingerprint print, Hash salt) {
     small = tables.small().cursor();
@@ -56,26 +55,6 @@ final class Scores {
     print.takeNode(position, salt.a(), salt.b());
     high = print.high;
     low = print.low;
-  }
-
-  /** The first move that the table has as getting more than {@code above}. It then holds that. */
-  int knownRefutation(Object[] moves, int above, int ply) {
-    prints = prints.length < 2 * moves.length ? new long[2 * moves.length] : prints;
-    for (int move = 0; move < moves.length; move++) {
-      name(moves[move]);
-      prints[2 * move] = high;
-      prints[2 * move + 1] = low;
-    }
-    // In a loop of their own the reads lie close enough together for the processor to overlap.
-    for (int move = 0; move < moves.length; move++) {
-      large.fetch(prints[2 * move + 1]);
-    }
-    for (int move = 0; move < moves.length; move++) {
-      if (find(prints[2 * move], prints[2 * move + 1], ply + 1, true) && -most > above) {
-        return move;
-      }
-    }
-    return Ply.NONE;
   }
 
   /** Looks for the position that was named last, and if {@code far} in the large table too. */

@@ -60,17 +60,9 @@ public final class Table {
     private MemorySegment seen = words;
     private long evictions;
 
-    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
-    private long fetched;
-
     public boolean find(long high, long low) {
       long at = bucket(seen, low);
       return matches(at, high, low) || matches(at + ENTRY, high, low);
-    }
-
-    /** Begins to bring an entry into the cache. Nothing waits for it, so such misses overlap. */
-    void fetch(long low) {
-      fetched += seen.get(WORD, bucket(seen, low));
     }
 
     /** {@code work} is any count that grows with what it took to find the value. */
