@@ -90,7 +90,7 @@ final class GridModel {
       Worker next = Collections.min(busy, Comparator.comparingLong(it -> it.busyUntil));
       firstRuns += busy.size() * (next.busyUntil - now);
       now = next.busyUntil;
-      Objects.requireNonNull(next.running).stepped(next);
+      Objects.requireNonNull(next.running).stepped();
       next.running = null;
       busy.forEach(
           it -> it.running = it.running == null || it.running.isDropped ? null : it.running);
@@ -168,7 +168,7 @@ final class GridModel {
       this.vertex = vertex;
     }
 
-    void stepped(Worker worker) {
+    void stepped() {
       join = report.hasOutcome() ? null : new Join(report.getGraph(), this);
       passUp();
     }
