@@ -33,10 +33,11 @@ public final class JvmFlags {
         "-Xmx1g",
         // It would grow with the member list, and even an idle peer touches all of it in time.
         "-XX:MaxNewSize=4m",
-        // No job runs here, so each full collection may give back all that is free.
+        // No job runs here, so each full collection may give back what is spare at once.
         "-XX:-ShrinkHeapInSteps",
-        "-XX:MinHeapFreeRatio=0",
-        "-XX:MaxHeapFreeRatio=5",
+        // With none left free, a growing graph sets off one full collection after another.
+        "-XX:MinHeapFreeRatio=40",
+        "-XX:MaxHeapFreeRatio=45",
         "-XX:MarkSweepDeadRatio=0",
         "-Xss512k",
         "-XX:+UseCompactObjectHeaders",
