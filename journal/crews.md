@@ -42,7 +42,20 @@ An author can still wait for a day whose crew it likes. The price is that a rese
 
 The last two rows also have other changes of those hours, such as the swarm, and the first of them bundles several. They were not run apart.
 
-FINAL
+Larger runs, with liars and the usual small jobs, do worse. The first is from shortly before the last two changes.
+
+| | Target | 400 peers, 5 min | 1,000 peers, 4 min |
+|---|---|---|---|
+| Goodput while full | 0.47 | 0.467 | 0.451, and 0.43 in the last minute |
+| Median MiB a day | 1,000 | 8,000 | 12,000 |
+| Peers whose pace would reach a cap | none | 222 | 625 |
+| Repeated work | 3% | 5.5% | 6.7% |
+| Worst wait | 2 s | 1.5 s | 3.0 s |
+| A small job: median, slowest | | 5 s, 20 s | 10 s, 34 s |
+| Late answers to submissions | 0 | 0 | 62 |
+
+Both cancelled their open jobs, and neither had a wrong or lost one. They are measured from the third minute, which still feels the start: the first jobs find an idle grid and spread over all of it.
+The late answers and the slow small jobs were not traced. Nothing larger has run to its end.
 
 - **Small crews stall their hosts.** In the second row 5.5% of the cores were held back by late checks: draws fall alike on one slow core and on four quick ones. Refusing sooner mends that more cheaply than a larger crew.
 - **A checker gave one host an eighth of its time,** which five checkers cannot make into half of the host's. It now gives four times that for jobs in whose crew it is.
@@ -100,4 +113,6 @@ Busy checkers refused 15 to 17% of the requests, and are then left out for 30 s.
 - **A cut campus still runs jobs on both sides.** At 150 peers goodput fell to 0.35 to 0.41 until the cut healed. Stopping the smaller side would only idle the same cores, and a stranded job must still give its value.
   The two sides would have to do different subtrees.
 - **Homes and boards take no account of capacity.** With one steady peer in twenty, being a home costs each about 4,000 MiB a day for deposits and 2,000 for lookups, beside what it relays.
+- The boards' table of all researchers goes down twice a second, which at 200 researchers costs a steady peer 3,200 MiB a day. Sending it less often was not tried.
+- A grid of at most 64 peers has no crews, and neither have the sides of a cut that small. At 100 peers with a cut, the median was 28,000 to 56,000 MiB a day in three runs, all of which drained with nothing wrong or lost.
 - Nothing prefers a near checker: a campus's machines are likely to share their bugs.
