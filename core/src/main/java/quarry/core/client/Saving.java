@@ -53,7 +53,10 @@ final class Saving extends Errand<Submitted> {
   /** Each segment that is placed renews the limit, so a long upload outlives several gateways. */
   private long renewedAtBytes;
 
-  private boolean held;
+  /** How much longer than at the usual speed the requests that were answered took. */
+private long slownessMs;
+
+private boolean held;
   private boolean isUploading;
   private boolean hasLeftSlowGateway;
 
@@ -133,7 +136,9 @@ final class Saving extends Errand<Submitted> {
 
   private void resetDeadline(long pendingMs) {
     if (!isFinished()) {
-      long extraMs = Math.max(0, overtimeMs + pendingMs + stalls.leftMs());
+      // Lost uploads, stalls and copying each have an allowance, but they do not add up.
+long mostMs = Math.max(0, bytes - Chunks.CHUNK_BYTES) / Uplink.USUAL_BYTES_PER_MS + slownessMs;
+long extraMs = Math.clamp(overtimeMs + pendingMs + stalls.leftMs(), 0, mostMs);
       allow(Math.max(0, deadlineMs + extraMs - clock.nowMs()));
     }
   }
@@ -202,8 +207,7 @@ final class Saving extends Errand<Submitted> {
     private void read(ClientReply reply) {
       hasAnswered = true;
       if (isCurrent()) {
-        isUploading = false;
-        if (carried == 0) {
+        isUploading = false; long carryingMs = Math.min(clock.nowMs() - askedMs, carried / Uplink.SLOWEST_BYTES_PER_MS); slownessMs += Math.max(0, carryingMs - carried / Uplink.USUAL_BYTES_PER_MS); if (carried == 0) {
           stalls.end();
         }
         endUpload(reply.hasReceipts() ? Keepers.SAVE_ANSWER_MS : 0);
@@ -257,7 +261,7 @@ final class Saving extends Errand<Submitted> {
       chunks.placed(placing.placedBytes());
       if (placing.placedBytes() >= renewedAtBytes + InputIndex.SEGMENT_BYTES) {
         renewedAtBytes = placing.placedBytes();
-        deadlineMs = Math.max(deadlineMs, clock.nowMs() + LIMIT_MS - Math.max(0, overtimeMs));
+        overtimeMs = Math.max(overtimeMs, clock.nowMs() + LIMIT_MS - deadlineMs);
       }
     }
 

@@ -15,7 +15,7 @@ final class Uplink {
   static final long USUAL_BYTES_PER_MS = 256;
 
   /** A gateway that takes less is not waited for. */
-  private static final long SLOWEST_BYTES_PER_MS = 8;
+  static final long SLOWEST_BYTES_PER_MS = 8;
 
   private static final int MIN_PORTION_BYTES = 16 << 10;
 
