@@ -54,9 +54,9 @@ final class Saving extends Errand<Submitted> {
   private long renewedAtBytes;
 
   /** How much longer than at the usual speed the requests that were answered took. */
-private long slownessMs;
+  private long slownessMs;
 
-private boolean held;
+  private boolean held;
   private boolean isUploading;
   private boolean hasLeftSlowGateway;
 
@@ -137,8 +137,9 @@ private boolean held;
   private void resetDeadline(long pendingMs) {
     if (!isFinished()) {
       // Lost uploads, stalls and copying each have an allowance, but they do not add up.
-long mostMs = Math.max(0, bytes - Chunks.CHUNK_BYTES) / Uplink.USUAL_BYTES_PER_MS + slownessMs;
-long extraMs = Math.clamp(overtimeMs + pendingMs + stalls.leftMs(), 0, mostMs);
+      long mostMs =
+          Math.max(0, bytes - Chunks.CHUNK_BYTES) / Uplink.USUAL_BYTES_PER_MS + slownessMs;
+      long extraMs = Math.clamp(overtimeMs + pendingMs + stalls.leftMs(), 0, mostMs);
       allow(Math.max(0, deadlineMs + extraMs - clock.nowMs()));
     }
   }
@@ -207,7 +208,10 @@ long extraMs = Math.clamp(overtimeMs + pendingMs + stalls.leftMs(), 0, mostMs);
     private void read(ClientReply reply) {
       hasAnswered = true;
       if (isCurrent()) {
-        isUploading = false; long carryingMs = Math.min(clock.nowMs() - askedMs, carried / Uplink.SLOWEST_BYTES_PER_MS); slownessMs += Math.max(0, carryingMs - carried / Uplink.USUAL_BYTES_PER_MS); if (carried == 0) {
+        isUploading = false;
+        long carryingMs = Math.min(clock.nowMs() - askedMs, carried / Uplink.SLOWEST_BYTES_PER_MS);
+        slownessMs += Math.max(0, carryingMs - carried / Uplink.USUAL_BYTES_PER_MS);
+        if (carried == 0) {
           stalls.end();
         }
         endUpload(reply.hasReceipts() ? Keepers.SAVE_ANSWER_MS : 0);

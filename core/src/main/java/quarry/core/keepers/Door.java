@@ -132,6 +132,17 @@ final class Door {
     }
   }
 
+  /** Answers "busy" unless this peer can be the gateway of such inputs. */
+  boolean admitsUpload(OwnerId researcher, long inputBytes, Call call) {
+    boolean admits = inputs.affordsToPassOn(researcher, inputBytes);
+    if (!admits) {
+      call.busy(
+          Busy.Cause.DISK_FULL,
+          "the job's inputs would use up the traffic_mb_per_day of the peer that was asked");
+    }
+    return admits;
+  }
+
   /** Whether to take over or copy a job that other peers have saved. */
   boolean admitsSaved(OwnerId researcher) {
     return !leaving

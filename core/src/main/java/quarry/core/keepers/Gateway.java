@@ -169,6 +169,9 @@ final class Gateway {
               .formatted(request.getCollusion(), signers));
       return;
     }
+    if (!door.admitsUpload(client.owner(), request.getInputBytes(), call)) {
+      return;
+    }
     String shortage = shortageOfRuntime(request);
     if (!shortage.isEmpty()) {
       call.busy(Busy.Cause.TOO_FEW_PEERS, shortage);
@@ -251,7 +254,8 @@ final class Gateway {
     Entry entry = store.find(chain.id());
     if (chain.job().inputBytes() == 0 || chain.rank() > 1 || (entry != null && entry.rank > 1)) {
       askKeepers(chain, call);
-    } else {
+    } else if (inputs.has(chain.id())
+        || door.admitsUpload(chain.job().owner(), chain.job().inputBytes(), call)) {
       inputs.save(
           chain,
           request.getInputChunksList(),

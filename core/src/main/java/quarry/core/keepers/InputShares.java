@@ -140,6 +140,13 @@ final class InputShares {
     return null;
   }
 
+  /** Whether an upload leaves this peer half of its traffic. Its owner's may use most of it. */
+  boolean affordsToPassOn(OwnerId researcher, long inputBytes) {
+    boolean isOwn = researcher.equals(context.env().self().owner());
+    return inputBytes
+        <= Math.max(InputIndex.SEGMENT_BYTES, spareTrafficBytes / 4 * (isOwn ? 3 : 1));
+  }
+
   /** Whether this peer can take over a share of a saved job. */
   boolean canInherit(Chain chain) {
     return jobs.containsKey(chain.id())

@@ -106,6 +106,10 @@ final class InputUploads {
     written.accept(PayloadDisk.Written.STORED);
   }
 
+  boolean has(Hash job) {
+    return uploads.containsKey(job);
+  }
+
   void receive(PeerId from, SegmentMessage message) {
     Open open = uploads.get(Hash.from(message.getJobId()));
     if (open != null) {

@@ -196,6 +196,8 @@ class InputSharesTest {
   void keepersWithoutRoomOrTrafficSayBusyBeforeAnythingIsSent() {
     Bench bench = new Bench(10, 9).start();
     bench.stations.forEach(it -> it.keepers.setSpareTrafficBytes(300 * MB));
+    assertBusy(bench, "of the peer that was asked");
+    bench.stations.forEach(it -> it.keepers.setSpareTrafficBytes(450 * MB));
     assertBusy(bench, "traffic for today");
     bench.stations.forEach(it -> it.keepers.setSpareTrafficBytes(Long.MAX_VALUE));
     bench.stations.forEach(it -> it.machine.disk().payloads().setRoomBytes(90 * MB));
