@@ -53,6 +53,8 @@ such nodes field by field made that 13 s. Half of what is left is the example's 
 
 ## Games: still a miss
 
+[A later entry](games.md) splits the surplus into speculation, cold tables and checks.
+
 One thread, `Score 6 6 3`, CPU time with start-up on a busy machine. The two batches ran minutes apart.
 
 | Table | Visits | First batch | Second batch |

@@ -22,6 +22,8 @@ Throwing such a step away unless it gives an outcome was written next, and dropp
 **Fix.** `Trials` keeps the step, but what it spawns takes the tried task's place in the run queue, and a call that it has begun is not carried on. So the core goes back to the left.
 A trial inside one long call is given up after 1.6 s. The gap grows by a second with each trial, so an hour brings some 85 to a holder, and the graph stays small.
 
-**Limits.** The n-th shallowest input waits about n²/2 seconds. Only inputs whose `true` ends the outermost search get trials. The real jobs of the table were not run again.
+**Limits.** The n-th shallowest input waits about n²/2 seconds. Only inputs whose `true` ends the outermost search get trials.
+
+On four real peers of a busy machine, in single runs, the true task among eight endless searches ended the job in 16 s. The job of 100,000 tasks, written anew, took 19 s. The ring was not run again.
 
 **Tests.** `LongSearchesTest.andWhereverItStands`, which was expected to fail, and `aCoreStillWorksFromTheLeft`.
