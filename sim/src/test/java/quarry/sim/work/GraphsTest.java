@@ -3,16 +3,25 @@ package quarry.sim.work;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Comparator;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.core.job.Job;
+import quarry.core.kernel.ForwardingWorkers;
+import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
 import quarry.sim.grid.Order;
 import quarry.sim.jobs.JobSpec;
+import quarry.sim.jobs.Node;
 import quarry.sim.jobs.Shape;
 import quarry.sim.scenarios.Graphs;
+import quarry.wire.StepOrder;
+import quarry.wire.StepReport;
 
 /** Graphs of slots and rounds, by the messages that they take and under faults. */
 final class GraphsTest {
@@ -64,6 +73,32 @@ final class GraphsTest {
         .isEqualTo(ofItsHolder ? 1 : 0);
     victim.destroy(true);
     assertThat(finish(order).books().totals().runsPerStep()).isBetween(2.0, 2.3);
+  }
+
+  @Test
+  void aGraphStartsAgainPlainIfOneOfItsTilesCannotEnd() {
+    Grid troubled = new Grid(1, Fleet.uniform(8));
+    BooleanSupplier isUntiled = () -> troubled.world().log().count("work_graphs_untiled") > 0;
+    troubled.forEveryHost(host ->
+        host.machine()
+            .wrap(env ->
+                env.withWorkers(
+                    new ForwardingWorkers(env.workers()) {
+                      @Override
+                      public Step run(Job job, StepOrder order, Consumer<StepReport> done) {
+                        boolean dies =
+                            Objects.requireNonNull(Node.of(order.getTask())).a() == 300
+                                && !isUntiled.getAsBoolean();
+                        StepReport death =
+                            StepReport.newBuilder().setTrouble("the worker died").build();
+                        return env.workers()
+                            .run(job, order, report -> done.accept(dies ? death : report));
+                      }
+                    })));
+    troubled.start().newResearcher(0).submit(Graphs.rows(Shape.STENCIL, 128, 4, 2), 1);
+    assertThat(troubled.finish(3_600_000)).isTrue();
+    assertThat(isUntiled.getAsBoolean()).isTrue();
+    assertThat(troubled.report("untiled").violations()).isEmpty();
   }
 
   private Order submit(JobSpec spec, int collusion) {
