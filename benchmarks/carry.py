@@ -3,7 +3,6 @@ Each task runs once, and nothing is hashed, encrypted or written to a disk."""
 
 import argparse
 import json
-import math
 import os
 import sys
 import time

@@ -36,7 +36,9 @@ def grid(peers: int) -> Iterator[tuple[quarry.Client, list[int]]]:
             pids = [peer["pid"] for peer in json.loads(Path(folder, "peers.json").read_text())]
             yield quarry.Client(Path(folder, "researcher")), pids
         finally:
-            subprocess.run([QUARRY, "grid", "down", "--dir", folder], check=False, capture_output=True)
+            subprocess.run(
+                [QUARRY, "grid", "down", "--dir", folder], check=False, capture_output=True
+            )
 
 
 def time_queens(client: quarry.Client, size: int, due: float) -> float:

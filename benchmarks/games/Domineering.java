@@ -5,9 +5,7 @@ import quarry.api.Minimax;
 import quarry.api.Step;
 import quarry.api.Task;
 
-/**
- * One player lays dominoes upright, the other flat. It is 1 if the first wins, and else -1.
- */
+/** One player lays dominoes upright, the other flat. It is 1 if the first wins, and else -1. */
 public record Domineering(int width, int height) implements Task<Integer> {
   @Override
   public Step<Integer> run() {
