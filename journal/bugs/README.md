@@ -311,3 +311,5 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [Tests that passed only on some seeds](tests-that-passed-by-their-seed.md)
 - [The worker's tests hung or timed out on a busy machine](worker-tests-hang.md)
 - [A search's test passed or failed by the garbage collector](budget-depended-on-the-collector.md)
+- [The first machine to see a credential paid for it](first-to-see-a-credential.md)
+- [A liar's loan overflowed the oracle's stack](oracle-stack-overflow.md)
