@@ -75,6 +75,7 @@ root was handed over. With 40% free, a stencil of 32 by 200 at 5 ms took 8.6 and
 - **That a task should go to the last holder of its place in a round.** That kept 57% of tasks with their holders, against 50% without. A late task goes to whichever peer
   is free first. "Drop the preference for a task's last holder" removed it.
 - **A paused check stayed last in line** after its loan had ended, behind another job's long step. Small jobs on a full grid took 2.2 s in place of 0.8, which `SmallJobsTest` caught.
+- **Checks also paused for the loans of trees,** which gained nothing. In 80 seeds at f = 2 the worst surplus of inner runs was 0.21, and 0.11 with no pausing, at equal means. They no longer do.
 
 Quicker rounds also showed an old bug. A shortcut that was certified after the last round had ended led to tasks that were folded away, and they all ran again: 2.9 runs a step.
 

@@ -16,6 +16,10 @@ public final class Account {
   int users;
   int fetching;
   long longestStepMs;
+
+  /** Whether a step here has been cut into more work. A loan of such a job may last for long. */
+  boolean hasGrown;
+
   LongSupplier graphBytes = () -> 0;
   long crampedUntilMs = Long.MIN_VALUE;
   private final long sinceMs;

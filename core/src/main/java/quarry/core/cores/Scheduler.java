@@ -354,6 +354,7 @@ public final class Scheduler {
   private void stepped(Turn turn, StepOrder order, StepReport report) {
     turn.account.leads().stepped(order, report);
     if (turn.kind != Turn.Kind.CHECK) {
+      turn.account.hasGrown |= report.hasGraph() && !order.getTask().getTile();
       turn.account.longestStepMs =
           Math.max(turn.account.longestStepMs, report.getCpuMicros() / 1000);
     }
