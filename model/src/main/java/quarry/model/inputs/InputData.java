@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import quarry.model.PayloadHash;
 import quarry.model.PayloadReader;
 import quarry.wire.InputTree;
 import quarry.wire.LocalInputs;
@@ -75,10 +76,23 @@ public final class InputData implements PayloadReader {
   @Override
   public ByteString read(Payload payload) {
     ByteString bytes = readLocal(payload.getHash());
-    return bytes != null ? bytes : grid.read(payload);
+    if (bytes == null) {
+      return grid.read(payload);
+    }
+    List<String> paths =
+        requireNonNull(recipes.get(payload.getHash())).getSlicesList().stream()
+            .map(LocalInputs.Slice::getPath)
+            .filter(path -> !path.isEmpty())
+            .toList();
+    if (!paths.isEmpty() && !PayloadHash.of(bytes.asReadOnlyByteBuffer()).equals(payload)) {
+      String input = paths.getFirst() + (paths.size() > 1 ? ", or one soon after it," : "");
+      throw new UncheckedIOException(
+          new IOException("the input " + input + " has changed since it was first read"));
+    }
+    return bytes;
   }
 
-  /** Null if only the grid has it. */
+  /** Null if only the grid has it. Whoever gets the bytes checks their hash. */
   public @Nullable ByteString readLocal(ByteString hash) {
     LocalInputs.Recipe recipe = recipes.get(hash);
     return recipe == null ? null : join(recipe.getSlicesList());

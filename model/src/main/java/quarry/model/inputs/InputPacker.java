@@ -6,7 +6,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemLoopException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,7 +71,7 @@ public final class InputPacker {
     if (!Files.isDirectory(path)) {
       Malformed.unless(
           Files.isRegularFile(path), "the input " + path + " is not a file or a folder");
-      return add(path.getFileName().toString(), path, 0, Files.size(path));
+      return add(path.getFileName().toString(), path, 0, sizeOf(path));
     }
     SortedMap<String, Path> found = new TreeMap<>();
     try (Stream<Path> walk =
@@ -79,12 +81,15 @@ public final class InputPacker {
           .forEach(file ->
               found.put(path.relativize(file).toString().replace(File.separatorChar, '/'), file));
     } catch (UncheckedIOException e) {
+      if (e.getCause() instanceof FileSystemLoopException loop) {
+        throw new Malformed("the input " + loop.getFile() + " links to a folder that holds it");
+      }
       throw e.getCause();
     }
     for (Map.Entry<String, Path> file : found.entrySet()) {
       Malformed.unless(
           Files.isRegularFile(file.getValue()), "the input " + file.getValue() + " is not a file");
-      add(file.getKey(), file.getValue(), 0, Files.size(file.getValue()));
+      add(file.getKey(), file.getValue(), 0, sizeOf(file.getValue()));
     }
     return this;
   }
@@ -150,6 +155,18 @@ public final class InputPacker {
     return new InputData(
         local.build(),
         chunk -> pieces.containsKey(chunk) ? pieces.get(chunk).bytes() : InputData.absent(chunk));
+  }
+
+  /** Files such as those in /proc have bytes and a size of 0. */
+  private static long sizeOf(Path file) throws IOException {
+    long size = Files.size(file);
+    if (size == 0) {
+      try (InputStream in = Files.newInputStream(file)) {
+        Malformed.unless(
+            in.read() < 0, "the input " + file + " does not say its size; give a copy of it");
+      }
+    }
+    return size;
   }
 
   private void list(String name, long size, boolean isResult) {

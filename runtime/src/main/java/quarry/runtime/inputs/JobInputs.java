@@ -2,6 +2,7 @@ package quarry.runtime.inputs;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,8 +63,19 @@ public final class JobInputs implements Inputs.Source {
     reader = new TreeReader(tree, source, cache);
   }
 
+  /** A chunk that cannot be read is no outcome: it stops the step, as the stop's cause. */
   public static JobInputs of(InputData data) {
-    return new JobInputs(data.tree(), data::read, new InputCache());
+    ChunkSource source =
+        chunk -> {
+          try {
+            return data.read(chunk);
+          } catch (UncheckedIOException e) {
+            StepStopped stop = new StepStopped(StepStopped.Reason.CANCELLED, "an input is lost");
+            stop.initCause(e);
+            throw uncatchable(stop);
+          }
+        };
+    return new JobInputs(data.tree(), source, new InputCache());
   }
 
   /** For code that runs as plain Java. */
@@ -74,8 +86,7 @@ public final class JobInputs implements Inputs.Source {
   /** Makes a stop that arose in a read one that job code cannot catch. */
   public static StepStopped uncatchable(StepStopped stop) {
     if (Thread.currentThread() instanceof StepThread thread && thread.meter != null) {
-      thread.meter.cancel();
-      thread.meter.charge(1);
+      thread.meter.cancelWith(stop);
     }
     return stop;
   }

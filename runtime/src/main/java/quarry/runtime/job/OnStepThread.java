@@ -1,10 +1,12 @@
 package quarry.runtime.job;
 
+import java.io.UncheckedIOException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import quarry.runtime.sandbox.Rewritten;
 import quarry.runtime.sandbox.classes.Refusal;
 import quarry.runtime.sandbox.support.MachineErrors;
+import quarry.runtime.sandbox.support.StepStopped;
 import quarry.runtime.sandbox.support.StepThread;
 
 /** Runs job code for a caller on an ordinary thread, and waits for it. */
@@ -27,6 +29,8 @@ final class OnStepThread {
     } catch (ExecutionException e) {
       switch (e.getCause()) {
         case StackOverflowError error -> throw new RefusedJob(MachineErrors.describe(error));
+        case StepStopped stop when stop.getCause() instanceof UncheckedIOException lostInput ->
+            throw lostInput;
         case Error error -> throw error;
         case RuntimeException bug -> throw bug;
         case null -> throw new IllegalStateException(e);

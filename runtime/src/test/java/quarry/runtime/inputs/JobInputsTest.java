@@ -6,6 +6,7 @@ import static quarry.model.PayloadHash.CHUNK_BYTES;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,7 +21,11 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.model.Hash;
 import quarry.model.PayloadHash;
 import quarry.model.PayloadReader;
@@ -192,6 +197,42 @@ class JobInputsTest {
     assertThatThrownBy(() -> full.add("b", noise(1, 1))).hasMessageContaining("8 GiB");
     IntStream.range(1, 100_000).forEach(i -> full.add("f" + i, ByteString.EMPTY));
     assertThatThrownBy(() -> full.add("b", ByteString.EMPTY)).hasMessageContaining("100,000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileThatChangesOrGoesEndsALocalRunWhateverTheJobCatches(boolean goes) throws Exception {
+    Path file = Files.writeString(folder.resolve("a.txt"), "before");
+    JobPackage job =
+        job(
+            "try { return Step.done(Inputs.text(\"a.txt\")); } catch (RuntimeException e) { return Step.done(0); }",
+            "",
+            new InputPacker().add(file));
+    Files.writeString(file, "behind");
+    if (goes) {
+      Files.delete(file);
+    }
+    assertThatThrownBy(() -> TestJobs.answerOf(job))
+        .isInstanceOf(UncheckedIOException.class)
+        .hasMessageContaining("a.txt");
+  }
+
+  @Test
+  void aChunkIsCheckedEachTimeThatItIsReadFromItsFile() throws Exception {
+    Path file = Files.write(folder.resolve("a"), noise(1, 30 << 20).toByteArray());
+    JobInputs inputs = JobInputs.unmetered(pack(new InputPacker().add(file)));
+    assertThat(inputs.bytes("a", 0, 30 << 20).remaining()).isEqualTo(30 << 20);
+    Files.write(file, noise(2, 30 << 20).toByteArray());
+    assertThatThrownBy(() -> inputs.bytes("a", 0, 8)).hasMessageContaining("has changed");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aLoopOfLinksAndAFileThatHidesItsSizeAreRefusedWithTheReason() throws Exception {
+    Files.createSymbolicLink(folder.resolve("self"), folder);
+    assertThatThrownBy(() -> new InputPacker().add(folder)).hasMessageContaining("links to");
+    assertThatThrownBy(() -> new InputPacker().add(Path.of("/proc/version")))
+        .hasMessageContaining("does not say its size");
   }
 
   @Test

@@ -189,6 +189,13 @@ public final class Meter {
     tank = EMPTY_TANK;
   }
 
+  /** As {@link #cancel}, on the step's own thread, with the stop that it is about to throw. */
+  public void cancelWith(StepStopped stop) {
+    cancelled = true;
+    throwIfStopped();
+    remember(stop);
+  }
+
   /** For rewritten code: pays for instructions. */
   public void tick(int fuel) {
     if ((tank -= fuel) < 0) {
