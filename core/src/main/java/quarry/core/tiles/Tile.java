@@ -24,10 +24,10 @@ import quarry.wire.Vertex;
 public final class Tile {
   static final int MAX_EDGES = 4096;
 
-  /** Its edges may carry so many bytes of constants, and {@link #COPIES} times its own size. */
+  /** Its graph may carry so many bytes of constants, and {@link #COPIES} times its own size. */
   private static final long FREE_BYTES = 256 << 10;
 
-  private static final int COPIES = 8;
+  private static final int COPIES = 9;
 
   private Tile() {}
 
@@ -111,6 +111,8 @@ public final class Tile {
   private static long copiedBytes(Graph graph) {
     long bytes = 0;
     for (Vertex vertex : graph.getVerticesList()) {
+      // A tuple holds equal elements once, but the graph is hashed and sent with each of them.
+      bytes += vertex.getOutcome().getSerializedSize();
       for (int input : vertex.getInputsList()) {
         Outcome constant = graph.getVertices(input).getOutcome();
         bytes += constant.hasValue() ? constant.getSerializedSize() : 0;

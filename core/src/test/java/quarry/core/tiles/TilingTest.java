@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -28,6 +29,17 @@ final class TilingTest {
   private final Random random = new Random(1);
   private final Graph.Builder graph = Graph.newBuilder();
   private int tasksPerFailure = Integer.MAX_VALUE;
+
+  @Test
+  void aFalseTileCannotRepeatOneInputIntoAHugeGraph() {
+    Outcome large = Outcome.newBuilder().setValue(ByteString.copyFrom(new byte[400_000])).build();
+    IntStream.range(0, 4000).forEach(_ -> add(Kind.DONE, List.of()));
+    add(Kind.TUPLE, List.of(0));
+    ByteString input = Tuples.of(Collections.nCopies(4000, large)).getValue();
+    StepReport opened = Tile.step(Tile.of(graph.build()).toBuilder().setInput(input).build());
+    assertThat(opened.getSerializedSize()).isLessThan(10 * input.size());
+    assertThat(opened.getTrouble()).isNotEmpty();
+  }
 
   @Test
   void aTiledGraphHasThePlainOnesValueOrFailureInEveryOrderOfArrival() {
