@@ -111,16 +111,30 @@ class EndlessChecksTest {
     assertThat(grid.finish(900_000)).as("32 s for each peer").isTrue();
   }
 
+  /** A checker that has run the step as a backup knows its length, and is not evicted. */
   @Test
   void anHonestCheckThatHasToGiveUpItsMemoryEndsAllTheSame() {
     Grid grid = grid(8, 4);
+    for (Host host : grid.hosts().subList(1, 8)) {
+      host.peer().work().setSlots(0);
+      grid.world().after(900_000, () -> host.peer().work().setSlots(4));
+    }
+
+    assertThat(longStepEndsBesideAHungryJob(grid)).isTrue();
+    assertThat(grid.world().log().count("checks_evicted")).isPositive();
+  }
+
+  @Test
+  void anHonestCheckThatWaitsForTheMemoryOfBackupsEndsToo() {
+    assertThat(longStepEndsBesideAHungryJob(grid(8, 4))).isTrue();
+  }
+
+  private static boolean longStepEndsBesideAHungryJob(Grid grid) {
     Order order =
         grid.newResearcher(0).needing(1500).submit(JobSpec.of(Shape.BINARY, 1, 900_000), 1);
     grid.world().runFor(1_000_000);
     grid.newResearcher(1).needing(1500).submit(JobSpec.of(Shape.BINARY, 1 << 20, 20_000), 1);
-
-    assertThat(grid.world().runUntil(order::isClosed, 7_200_000)).isTrue();
-    assertThat(grid.world().log().count("checks_evicted")).isPositive();
+    return grid.world().runUntil(order::isClosed, 7_200_000);
   }
 
   /** The job takes 125 s alone. In a grid this small the ration is four fifths. */
