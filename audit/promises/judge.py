@@ -8,6 +8,7 @@ from typing import Any
 Event = dict[str, Any]
 
 ANSWER_S = 11.0  # The promised ten seconds, and one for this script's own delays.
+CARRY_MIB_S = 4  # Only a scenario's own large inputs get time for carrying, at this rate.
 IDLE_S = 2.0
 SETBACK_S = 15.0  # The project's own aim for the work that a blackout costs.
 
@@ -61,6 +62,7 @@ def judge(record: list[Event]) -> list[tuple[str, str]]:
     found: list[tuple[str, str]] = []
     expected = {e["name"]: e["expected"] for e in select(record, "job")}
     shapes = {e["name"]: e.get("shape") for e in select(record, "job")}
+    carried = {e["name"]: e.get("carried_mib", 0) for e in select(record, "job")}
     acks = acknowledged(record)
     asked = {e["name"] for e in select(record, "cancel")}
     ends: dict[str, set[str]] = collections.defaultdict(set)
@@ -92,6 +94,7 @@ def judge(record: list[Event]) -> list[tuple[str, str]]:
             ids[e["name"]].add(e["body"]["id"])
         # The Python client repeats an unanswered request for ten seconds of its own.
         limit_s = ANSWER_S + (10 if e["by"].startswith("python") else 0)
+        limit_s += carried[e["name"]] / CARRY_MIB_S
         if e["t1"] - e["t0"] > limit_s and not e["excused"]:
             load = load_during(record, e["t0"], e["t1"])
             found.append(("late", f"{e['t1'] - e['t0']:.1f} s ({load}) for {what}"))

@@ -21,6 +21,8 @@ from audit.command import QUARRY
 from audit.promises.answers import (
     DATA,
     FILES,
+    FLOWS,
+    INPUTS,
     JOINS,
     SEARCHES,
     SIZES,
@@ -28,7 +30,7 @@ from audit.promises.answers import (
     TRICKY,
     answer,
     end_of,
-    input_of,
+    files_of,
     not_final_of,
 )
 from audit.promises.judge import Event, select
@@ -41,7 +43,7 @@ CLI_REPLIES = {0: "ok", 1: "ok", 2: "refused", 3: "running", 69: "unknown", 75: 
 CLI_REPLIES |= {-1: "silence"}
 BUGS = "peer_bugs|peer_stop_failed|keepers_unfit_outcomes|checks_unrepeatable"
 MIXES = dict(all=list(SIZES), joins=list(JOINS), data=list(DATA), searches=list(SEARCHES))
-MIXES |= dict(tricky=list(TRICKY))
+MIXES |= dict(tricky=list(TRICKY), flows=list(FLOWS))
 LARGE_GRID = 24
 
 
@@ -268,7 +270,8 @@ class Run:
         expected = answer(kind, job.seed, job.size) if job.size else "refused"
         shape = [kind, job.seed, job.size, job.ms, job.collusion]
         about = dict(expected=expected, long=job.long, resumes=job.resumes, member=job.member)
-        self.write("job", name=job.name, shape=shape, **about)
+        carried_mib = job.size if kind in INPUTS and job.long else 0
+        self.write("job", name=job.name, shape=shape, carried_mib=carried_mib, **about)
         self.jobs.append(job)
         return job
 
@@ -359,13 +362,37 @@ class Run:
         memory = dict(memory=job.memory) if job.memory else {}
         return dict(name=job.name, collusion=job.collusion, args=args, **memory)
 
+    def by_upload(self, job: Job, request: Event) -> str:
+        """Sends all files ahead as one upload, whose ranges the job then names."""
+        host, files = job.host, files_of(job.kind, job.seed, job.size)
+        t0, was_up, disturbances = self.now(), host.up, host.disturbances
+        status, body = host.upload(job.name, b"".join(files.values()))
+        if status != 200:
+            excused = not was_up or disturbances != host.disturbances
+            reply = "silence" if excused else HTTP_REPLIES.get(status, "undocumented")
+            if reply == "busy" and job.saved:  # That is about the upload, and not the job.
+                return "saved"
+            fields = dict(status=status, reply=reply, body=body, excused=excused)
+            return self.answered("submit", job, t0, f"http {host.name}", **fields)
+        offsets = itertools.accumulate(map(len, files.values()), initial=0)
+        request["inputs"] = {
+            name: dict(upload=job.name, offset=offset, size=len(data))
+            for (name, data), offset in zip(files.items(), offsets, strict=False)
+        }
+        request["sources"] = {FILES[job.kind]: SOURCES[FILES[job.kind]]}
+        return self.by_http("submit", job, host, "/v1/jobs", request, job.name)
+
     def attempt(self, job: Job) -> str:
         request = self.request(job)
-        has_input = job.kind in ("input", "upload") and not job.resumes
-        path = self.folder / "inputs" / job.name / "data.bin"
+        has_input = job.kind in ("input", "upload", *INPUTS) and not job.resumes
+        if has_input and job.kind in INPUTS and job.client == "http":
+            return self.by_upload(job, request)
+        folder = self.folder / "inputs" / job.name
+        path = folder if job.kind == "folder" else folder / "data.bin"
         if has_input and not path.exists():
-            path.parent.mkdir(parents=True)
-            path.write_bytes(input_of(job.kind, job.seed, job.size))
+            for name, data in files_of(job.kind, job.seed, job.size).items():
+                (folder / name).parent.mkdir(parents=True, exist_ok=True)
+                (folder / name).write_bytes(data)
         if job.client == "python":
             return self.by_python(job, request | dict(key=job.name, inputs=[str(path)] * has_input))
         if job.client == "http":

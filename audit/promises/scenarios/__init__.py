@@ -39,6 +39,14 @@ from audit.promises.scenarios.disks import (
     rot,
 )
 from audit.promises.scenarios.finding import calm, long_idle, needle, wake
+from audit.promises.scenarios.inputs import (
+    broken_uploads,
+    failing_holders,
+    full_shares,
+    input_heirs,
+    input_strike,
+    lying_holders,
+)
 from audit.promises.scenarios.keepers import (
     crowded,
     desertion,
@@ -91,6 +99,7 @@ Scenarios = list[Callable[[Run], None]]
 
 DEFAULT: Scenarios = [calm, manners, strike, sleepers, workers, old_disks, split, torn, one_way]
 DEFAULT += [three_way, lossy, roam, full_disks, damage, farewell, blackout, attrition]
+DEFAULT += [input_strike, broken_uploads, failing_holders, full_shares]
 EXTRA: Scenarios = [long_idle, needle, wake, lids, flapping, bridge, star, sieve, stale_address]
 EXTRA += [clocks, wrong_date, full_restart, large, setback, stranded, flood, night, late_night]
 EXTRA += [curfew, rot, cramped, no_room, shutdown, amnesia, queued_retry, stubborn]
@@ -108,4 +117,5 @@ EXTRA += [unwritable, unwritable_at_work, hung_gateway, failed_reads, stranded_a
 EXTRA += [revoke, revoke_busy, revoke_researcher, renewal, new_contacts]
 EXTRA += [snoop, overflow, glutton, comb, rivals, heavy]
 EXTRA += [deepest, widest, graphs, bulk, slow_links, long_shared, true_bounds]
+EXTRA += [lying_holders, input_heirs]
 SCENARIOS = {scenario.__name__: scenario for scenario in DEFAULT + EXTRA}
