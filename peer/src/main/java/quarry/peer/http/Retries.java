@@ -207,7 +207,7 @@ public final class Retries {
       if (isUpgraded && Names.showsAll(body.getTitle())) {
         body.setRoot(draft.body().getRoot());
       }
-      Ticket ticket = new Ticket(record, draft.chunks());
+      Ticket ticket = new Ticket(record, draft.chunks(), draft.inputs());
       if (body.build().equals(draft.body())) {
         return ticket;
       }

@@ -25,6 +25,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -137,6 +138,21 @@ class ApiTest {
     assertThat(api.await(api.save(job)).get("value").asString()).isEqualTo("twoone");
     assertThat(api.send("DELETE", path, "").statusCode()).isEqualTo(200);
     assertThat(api.send("POST", "/v1/jobs", Json.write(job)).body()).contains("too few for a");
+  }
+
+  @Test
+  void aRetryWithAKeyStillHasTheInputsThatItsFirstTryDidNotSend() throws Exception {
+    Path file = Files.writeString(folder.resolve("Fib.java"), SmallGrid.example("Fib"));
+    Path input = Files.writeString(folder.resolve("unsent.txt"), "unsent".repeat(100_000));
+    JobPackage job = JobPackage.prepare(file, List.of("4"), List.of(input), grid.cache);
+    Draft draft = Draft.of(job, "", 1);
+    Daemon daemon = grid.daemons.getFirst();
+    try (GridClient client = GridClient.inside(daemon.profile(), daemon);
+        Retries.Claim claim = new Retries(folder.resolve("unsent")).claim("k")) {
+      Ticket first = client.sign(draft);
+      claim.keep(first, new JobOptions(null, null, null, null, null));
+      assertThat(client.retry(Objects.requireNonNull(claim.earlier(draft)))).isEqualTo(first.id());
+    }
   }
 
   @Test
