@@ -3,9 +3,11 @@ package quarry.core.keepers;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,9 @@ final class InputShare {
 
   /** A demand goes on past a segment that nobody serves, but not through a whole job of them. */
   private static final int MAX_FAILURES = SEGMENTS_AT_ONCE;
+
+  /** A fetch that has gained no chunk in this time also asks the upload's gateway. */
+  private static final long STALL_MS = 2_000;
 
   /** Says which segments are wanted, once it is known how many there are. */
   interface Selection {
@@ -71,6 +76,11 @@ final class InputShare {
   private final BitSet kept = new BitSet();
 
   private final BitSet coming = new BitSet();
+
+  /** First sources of fetches that have stalled, which are not relied on alone again. */
+  private final Set<PeerId> stalled = new HashSet<>();
+
+  private List<PeerId> fallback = List.of();
   private @Nullable InputIndex index;
   private boolean isIndexComing;
   private boolean closed;
@@ -89,6 +99,11 @@ final class InputShare {
       Consumer<Blobs.Result> done) {
     demands.add(new Demand(selection, indexSources, sources, done));
     context.env().clock().after(0, this::advance);
+  }
+
+  /** The gateway has a segment until enough keepers do, so it can replace one that withholds. */
+  void fallBackOn(PeerId gateway) {
+    fallback = List.of(gateway);
   }
 
   boolean isIdle() {
@@ -249,6 +264,24 @@ final class InputShare {
         };
     hold[0] = context.payloads().fetchFiles(job.id(), payloads, sources, fetched);
     fetches.put(hold[0], payloads);
+    if (!sources.isEmpty()) {
+      watch(hold[0], sources.getFirst(), -1);
+    }
+  }
+
+  private void watch(Payloads.Hold fetch, PeerId source, long hereBefore) {
+    List<Payload> payloads = fetches.get(fetch);
+    if (payloads == null || closed) {
+      return;
+    }
+    long here = payloads.stream().filter(context.payloads()::isHere).count();
+    if (here == hereBefore) {
+      stalled.add(source);
+    }
+    if (stalled.contains(source)) {
+      context.payloads().addSources(payloads, fallback);
+    }
+    context.env().clock().after(STALL_MS, () -> watch(fetch, source, here));
   }
 
   private void pinned(boolean pinned, Consumer<Blobs.Result> failed, Runnable then) {

@@ -238,6 +238,7 @@ final class InputShares {
     if (isNew) {
       kept.leasedUntilMs = context.nowMs() + UPLOAD_LEASE_MS;
     }
+    kept.share.fallBackOn(gateway);
     if (kept.offers.put(segment, gateway) == null) {
       SegmentMessage named = offer.toBuilder().clearOffer().build();
       InputShare.Selection own = sharesOf(chain, ownSeat(chain), new BitSet());

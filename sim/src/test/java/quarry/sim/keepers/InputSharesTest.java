@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.client.Client;
 import quarry.core.client.JobData;
 import quarry.core.client.Submitted;
@@ -31,6 +32,7 @@ import quarry.wire.Payload;
 /** Saving a job's inputs: what a receipt stands for, and what an upload costs. */
 class InputSharesTest {
   private static final int MB = 1 << 20;
+  private static final int NOBODY = -1;
   private static final long LIMIT_MS = 600_000;
   private static final InputData DATA = pack(100 * MB);
 
@@ -159,6 +161,39 @@ class InputSharesTest {
     keepers.get(1).machine.powerOff();
     saved(bench, attempt);
     assertThat(fewestCopies(bench.up())).isGreaterThanOrEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"21", "22", "23"})
+  void aKeeperThatPassesNothingOnCostsAnUploadOnlySeconds(long seed) {
+    assertThat(uploadMs(seed, 2) - uploadMs(seed, NOBODY)).isLessThan(10_000);
+  }
+
+  @Test
+  @ExpectedToFail("a client cannot tell such a gateway from one with a slow link for 45 s")
+  void aGatewayThatPassesNothingOnCostsAnUploadOnlySeconds() {
+    assertThat(uploadMs(24, 0) - uploadMs(24, NOBODY)).isLessThan(10_000);
+  }
+
+  /** Station 0 is the first gateway, and the one of the given number serves no payloads. */
+  private long uploadMs(long seed, int withholder) {
+    Bench bench = new Bench(seed, 8);
+    if (withholder != NOBODY) {
+      bench
+          .stations
+          .get(withholder)
+          .machine
+          .wrap(env ->
+              env.withNetwork((to, message) -> {
+                if (message.getPayloads().getAnswer().getData().isEmpty()) {
+                  env.network().send(to, message);
+                }
+              }));
+    }
+    bench.start();
+    long beganMs = bench.world.nowMs();
+    saved(bench, begin(bench, bench.laptop.client(bench.stations.subList(0, 2))));
+    return bench.world.nowMs() - beganMs;
   }
 
   @Test
