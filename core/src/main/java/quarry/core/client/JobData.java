@@ -10,6 +10,11 @@ public interface JobData {
   /** Null for a part of the inputs that is not at hand, which the grid may have. */
   @Nullable ByteString chunk(Hash hash);
 
+  /** Why a chunk that was here when the job was signed is not at hand, once one has been missed. */
+  default @Nullable String loss() {
+    return null;
+  }
+
   /** Jobs whose keepers may have some of the inputs already, by their IDs. */
   default List<ByteString> relatedJobs() {
     return List.of();

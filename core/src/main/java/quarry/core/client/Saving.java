@@ -248,8 +248,19 @@ final class Saving extends Errand<Submitted> {
       if (next.hasPiece() || next.getChunksCount() + next.getInputChunksCount() > 0) {
         send(next);
       } else {
-        shortfall = isHeldUp ? shortfall : Upload.NOT_AT_HAND;
+        if (!isHeldUp) {
+          noteNotAtHand();
+        }
         clock.after(Math.max(0, askedMs + POLL_MS - clock.nowMs()), () -> send(next));
+      }
+    }
+
+    /** A file that has changed or gone will not come back, so the wait for it counts. */
+    private void noteNotAtHand() {
+      String loss = chunks.loss();
+      shortfall = loss != null ? loss : Upload.NOT_AT_HAND;
+      if (loss != null) {
+        copyingMsLeft = 0;
       }
     }
 

@@ -76,26 +76,27 @@ public final class InputData implements PayloadReader {
   @Override
   public ByteString read(Payload payload) {
     ByteString bytes = readLocal(payload.getHash());
-    if (bytes == null) {
-      return grid.read(payload);
+    return bytes != null ? bytes : grid.read(payload);
+  }
+
+  /** Null if only the grid has it. Throws as {@link #read} does. */
+  public @Nullable ByteString readLocal(ByteString hash) {
+    LocalInputs.Recipe recipe = recipes.get(hash);
+    if (recipe == null) {
+      return null;
     }
+    ByteString bytes = join(recipe.getSlicesList());
     List<String> paths =
-        requireNonNull(recipes.get(payload.getHash())).getSlicesList().stream()
+        recipe.getSlicesList().stream()
             .map(LocalInputs.Slice::getPath)
             .filter(path -> !path.isEmpty())
             .toList();
-    if (!paths.isEmpty() && !PayloadHash.of(bytes.asReadOnlyByteBuffer()).equals(payload)) {
+    if (!paths.isEmpty() && !PayloadHash.of(bytes.asReadOnlyByteBuffer()).getHash().equals(hash)) {
       String input = paths.getFirst() + (paths.size() > 1 ? ", or one soon after it," : "");
       throw new UncheckedIOException(
           new IOException("the input " + input + " has changed since it was first read"));
     }
     return bytes;
-  }
-
-  /** Null if only the grid has it. Whoever gets the bytes checks their hash. */
-  public @Nullable ByteString readLocal(ByteString hash) {
-    LocalInputs.Recipe recipe = recipes.get(hash);
-    return recipe == null ? null : join(recipe.getSlicesList());
   }
 
   static ByteString absent(Payload payload) {

@@ -1,7 +1,10 @@
 package quarry.peer.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.core.client.JobData;
@@ -9,16 +12,40 @@ import quarry.model.Hash;
 import quarry.model.inputs.InputPacker;
 
 /** Gives a ticket's bytes to the protocol that sends them. */
-record TicketData(Ticket ticket, List<ByteString> relatedJobs, InputPacker.Progress progress)
-    implements JobData {
+final class TicketData implements JobData {
+  private final Ticket ticket;
+  private final List<ByteString> relatedJobs;
+  private final InputPacker.Progress progress;
+  private @Nullable String loss;
+
+  TicketData(Ticket ticket, List<ByteString> relatedJobs, InputPacker.Progress progress) {
+    this.ticket = ticket;
+    this.relatedJobs = relatedJobs;
+    this.progress = progress;
+  }
+
   @Override
   public @Nullable ByteString chunk(Hash hash) {
     ByteString code = ticket.chunks().get(hash);
     try {
       return code != null ? code : ticket.inputs().readLocal(hash.bytes());
-    } catch (UncheckedIOException fileIsGone) {
+    } catch (UncheckedIOException e) {
+      loss =
+          e.getCause() instanceof FileSystemException unreadable
+              ? "the input " + unreadable.getFile() + " can no longer be read"
+              : requireNonNull(e.getCause()).getMessage();
       return null;
     }
+  }
+
+  @Override
+  public @Nullable String loss() {
+    return loss;
+  }
+
+  @Override
+  public List<ByteString> relatedJobs() {
+    return relatedJobs;
   }
 
   @Override

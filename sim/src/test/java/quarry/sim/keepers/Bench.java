@@ -58,7 +58,7 @@ final class Bench {
   /** Every job that any keeper has ever had run. */
   final Set<Hash> ran = new HashSet<>();
 
-  private final Map<Hash, ByteString> chunks = new HashMap<>();
+  final Map<Hash, ByteString> chunks = new HashMap<>();
   private int drafts;
 
   Bench(long seed, int peers) {

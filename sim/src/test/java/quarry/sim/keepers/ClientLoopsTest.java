@@ -3,14 +3,49 @@ package quarry.sim.keepers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import quarry.core.client.JobData;
 import quarry.core.client.Submitted;
 import quarry.core.keepers.Chain;
+import quarry.model.Hash;
 import quarry.sim.world.Machine;
 
 /** A client's tries must neither go on for ever nor multiply. */
 class ClientLoopsTest {
+  @Test
+  void anUploadWhoseFileHasChangedEndsSoonAndSaysWhy() {
+    Bench bench = new Bench(1, 8).start();
+    byte[] bytes = new byte[60 << 20];
+    new SplittableRandom(1).nextBytes(bytes);
+    ByteString input = ByteString.copyFrom(bytes);
+    Hash changed = Hash.from(Bench.lastChunk(input).getHash());
+    boolean[] missed = {false};
+    JobData data =
+        new JobData() {
+          @Override
+          public ByteString chunk(Hash hash) {
+            missed[0] |= hash.equals(changed);
+            return hash.equals(changed) ? null : bench.chunks.get(hash);
+          }
+
+          @Override
+          public String loss() {
+            return missed[0] ? "the file has changed" : null;
+          }
+        };
+    List<Submitted> replies = new ArrayList<>();
+    var draft = bench.draft().setInputTree(bench.inputs(input));
+    bench.client().submit(draft.build(), data, _ -> {}, replies::add);
+    assertThat(bench.world.runUntil(() -> missed[0], 60_000)).isTrue();
+    assertThat(bench.world.runUntil(() -> !replies.isEmpty(), 20_000)).isTrue();
+    assertThat(replies.getFirst())
+        .isInstanceOfSatisfying(
+            Submitted.Unknown.class, it -> assertThat(it.reason()).contains("has changed"));
+  }
+
   @Test
   void aSubmissionIsAnsweredWhenNoGatewayHasRoomForItsInput() {
     Bench bench = new Bench(1, 8).start();

@@ -1,6 +1,7 @@
 package quarry.sim.keepers;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.model.PayloadHash.CHUNK_BYTES;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -304,6 +305,18 @@ class SlowLinksTest {
         .filter(station -> !station.machine.equals(machine))
         .mapToLong(station -> station.machine.monitor().value("members_verdicts"))
         .sum();
+  }
+
+  @Test
+  void aClientFetchesAnInputOnce() {
+    ByteString input = bytes(1 << 20);
+    Chain job = bench.save(draft(input.size()));
+    bench.slowLink.narrow(bench.laptop.machine, 600);
+    for (int end = CHUNK_BYTES; end <= input.size(); end += CHUNK_BYTES) {
+      assertThat(bench.fetchInput(job, Bench.lastChunk(input.substring(0, end)), 15_000))
+          .isEqualTo(input.substring(end - CHUNK_BYTES, end));
+    }
+    assertThat(bench.slowLink.offeredBytes).isLessThan(2 * MB);
   }
 
   @Test
