@@ -9,7 +9,7 @@ import unittest
 from concurrent.futures import Future
 from decimal import Decimal
 
-from quarry import _upload
+from quarry import Refused, _inputs, _upload
 
 
 def sent(*args):
@@ -17,6 +17,11 @@ def sent(*args):
 
 
 class ArgumentsTest(unittest.TestCase):
+    @unittest.skipUnless(pathlib.Path("/proc/version").exists(), "it needs Linux's /proc")
+    def test_an_input_that_hides_its_size_is_not_taken_for_empty(self):
+        with self.assertRaisesRegex(Refused, "does not say its size"):
+            _inputs._sorted_out("/proc/version")
+
     def test_numbers_text_and_paths_arrive_whole(self):
         self.assertEqual(
             sent(Decimal("2.50"), "é字*", pathlib.PurePosixPath("a/b.txt"), [1, 2.5], True),

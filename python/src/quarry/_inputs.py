@@ -136,6 +136,10 @@ def _file(name: str, content: bytes | os.PathLike[str]) -> _File:
     status = os.stat(content)
     if not S_ISREG(status.st_mode):
         raise Refused(f"the input {content} is not a file")
+    if status.st_size == 0:
+        with open(content, "rb") as file:
+            if file.read(1):
+                raise Refused(f"the input {content} does not say its size; give a copy of it")
     return _File(name, Path(content), status.st_size, _stamp(status))
 
 
