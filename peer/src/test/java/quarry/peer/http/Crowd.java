@@ -38,6 +38,7 @@ final class Crowd {
             (_, method, args) ->
                 switch (method.getName()) {
                   case "all" -> all;
+                  case "size" -> all.size();
                   case "campuses" -> List.copyOf(sizes.keySet());
                   case "sizeOf" -> sizes.get((String) args[0]);
                   case "find" -> all.get(Math.floorMod(args[0].hashCode(), all.size()));
