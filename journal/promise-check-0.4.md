@@ -120,3 +120,47 @@ I read each test, scenario and judge that lost a line since 546e2d86.
 No run had `long_idle` and the rest of its line (waits for work, clocks, setbacks), two liars, `stubborn`, `flood`, `widest`, `deepest`, `slow_links`, `crowded`, `new_contacts`, `second_leave`, or the grids of 18 and 70 peers.
 P54 (a shared bug in a large job), P55 and P56 were not checked from outside, and neither were members with different runtimes. No run had a liar in a job at f = 0, so the wait for audits was exercised only by honest peers.
 The last product commit, b49dc366, changes two lines of 25e5e390, and had only the two runs that name it.
+
+## The second check: large inputs, crews and tiles
+
+**The problem.** After those runs the release gained one byte store, a swarm, inputs that are divided among keepers, crews, unlisted peers, ends that wait for disputes, and graphs in tiles.
+The inputs that the check's clients drew were at most 1.3 MB. That is one segment, which every keeper has, so no fault could have lost it.
+
+**What the check gained.** Again a model that had written none of the product listed the new promises, P58 to P67. No old rule or scenario changed.
+
+- The clients draw six more kinds of job: ranges, rounds over an input, short reads, a folder, a failure after reading, and a graph in which each task feeds two. Those have up to 9 MiB, and get no extra time.
+- Six scenarios use inputs of 40 and 104 MiB, and four of them joined the default line. Their submissions get one more second for each 4 MiB. Without faults such a submission mostly takes 1 to 4 s.
+- The root pauses before the first read, since a reader's cache would otherwise hide a lost segment.
+
+| Commit | Options | Saved | Calls | Violations |
+|---|---|---|---|---|
+| 79fcaede | `--seed 1`, the old default line | 887 | 16,427 | **One answer took 11.1 s.** Every job ended right. Other tests and a build shared the cores |
+| eab96300 | `--seed 936687347 --peers 13 --liars 1 input_strike broken_uploads failing_holders full_shares lying_holders input_heirs` | 682 | | **One crash of the Python client, four answers of 19 to 40 s, and a command with none in 100 s.** No value was wrong. I updated its checkout during the last scenario, by mistake, and stopped it. So that scenario's job and the closing checks have no verdict |
+| da8f9f79 | `--seed 400407911 --no-load input_heirs` | 14 | 165 | None. 104 MiB outlived all eight first keepers and a blackout |
+
+### A retry with a key dropped the inputs (fixed)
+
+A peer was killed in mid-upload, and the Python client died on a progress of `NaN`. My first guess was a harmless division by zero.
+But the total was zero because the HTTP API made the retry's ticket again with no inputs. So no broken upload by HTTP or Python could go on: each retry said that the data was neither on the machine nor on the grid.
+The simulator's tests of retries do not pass through that code. `ApiTest` now has the case, and it failed before the fix.
+
+### One peer that passes nothing on held uploads up (half fixed)
+
+The gateway gives a segment to one keeper, and names only that keeper to the others. If it then lied or died, they waited for their fetch's 35 s before they were told of the gateway.
+Now a keeper that has gained no chunk in 2 s asks the gateway too, and does so at once when that source is named again.
+Naming the gateway from the start would be simpler, but its link would then carry each byte several times with no fault at all. A very slow honest keeper now causes some of that, which I did not measure.
+
+| Delay to a simulated upload of 100 MiB, which takes 25 to 29 s | Before | After |
+|---|---|---|
+| One keeper withholds (three seeds) | 42, 61 and 64 s | 4, 3 and 2 s |
+| The gateway withholds (one seed) | 119 s | 77 s |
+
+The second is open. The client gives a gateway 45 s, as it may have a slow link, and then sends everything again. I had guessed that the fix would bring it under a minute, and a test of that failed.
+I kept only the stricter test, of 10 s, which is marked as expected to fail. Two of the late answers, of 19 and 32 s, went through the liar with 3 and 9 MiB. The second came during a cut, and was not traced.
+
+The tester wrote both fixes, so nobody independent has read them.
+
+### HTTP does not count compiling (open)
+
+The answer of 11.1 s was to an HTTP submission sent 0.4 s after a blackout, with a cold compiler. The command deducts its start from the grid's ten seconds, and the HTTP API deducts nothing.
+A refusal, which needs only the compiler, took 5.0 s after the blackout before. This would also explain the answers of 19 and 20 s above. It is read from the code, and has no test.
