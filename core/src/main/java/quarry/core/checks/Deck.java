@@ -112,6 +112,9 @@ final class Deck {
         narrowsFromMs = env.clock().nowMs() + Timings.WIDENED_MS;
       }
       widen();
+      if (crew.times(reach).isWholeGrid()) {
+        members.sampleFurther();
+      }
     }
     return drawn;
   }

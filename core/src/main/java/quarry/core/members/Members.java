@@ -82,6 +82,9 @@ public interface Members {
     return sampleWith(runtime, count, it -> arc.contains(it.owner()) && wanted.test(it));
   }
 
+  /** A draw from the whole grid has found nobody, so later ones should see other unlisted peers. */
+  default void sampleFurther() {}
+
   /** As {@link #sample}, among the listed. Liars may crowd the list, so it is not for checks. */
   default List<Member> sampleListed(int count, Predicate<Member> wanted) {
     return sample(count, wanted);

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.Timings;
 
 /**
  * Keeps the segments from which this peer draws unlisted peers. Of the whole grid it holds a few,
@@ -30,6 +31,9 @@ final class Samples {
 
   /** At most one segment is renewed in this time, however many arcs are in use. */
   private static final long RENEWAL_GAP_MS = 45_000;
+
+  /** A search pauses for this part of its age, from a tick up to the gap between renewals. */
+  private static final int AGE_PER_SEARCH_GAP = 16;
 
   private static final long FRESH_MS = 120_000;
   private static final long OUTDATED_MS = 3_600_000;
@@ -54,6 +58,8 @@ final class Samples {
   private int awaited;
   private long fetchesPaidMs = Long.MIN_VALUE;
   private long renewalDueMs = Long.MIN_VALUE;
+  private long searchSinceMs;
+  private long searchDueMs = Long.MIN_VALUE;
 
   Samples(Env env, MemberList list, Headcount headcount, SegmentQueries queries) {
     this.env = env;
@@ -107,13 +113,36 @@ final class Samples {
         renew(ofGrid, ofGrid::remove);
       }
       while (ofGrid.size() < OF_GRID) {
-        ofGrid.add(
-            fetch(new Segment(Registrars.segment(list.roster(), env.random().nextInt(segments)))));
+        ofGrid.add(fetch(randomSegment()));
       }
     }
     return isMostlyIn(ofGrid)
         ? sample(arc, ofGrid, (double) segments / count(ofGrid, Segment.State.KNOWN))
         : null;
+  }
+
+  /** Replaces all the segments of the whole grid, since nobody in them or in the list will do. */
+  void search() {
+    long nowMs = env.clock().nowMs();
+    if (nowMs >= searchDueMs) {
+      searchSinceMs = searchDueMs < nowMs - RENEWAL_GAP_MS ? nowMs : searchSinceMs;
+      long gapMs = (nowMs - searchSinceMs) / AGE_PER_SEARCH_GAP;
+      searchDueMs = nowMs + Math.clamp(gapMs, Timings.TICK_MS, RENEWAL_GAP_MS);
+      replace(OF_GRID);
+    }
+  }
+
+  /** One after another, so that draws can go on meanwhile. */
+  private void replace(int segments) {
+    if (segments > 0 && isNeeded() && count(ofGrid, Segment.State.KNOWN) == OF_GRID) {
+      ofGrid.removeFirst();
+      ofGrid.add(fetch(randomSegment(), () -> replace(segments - 1)));
+    }
+  }
+
+  private Segment randomSegment() {
+    Roster roster = list.roster();
+    return new Segment(Registrars.segment(roster, env.random().nextInt(Registrars.count(roster))));
   }
 
   private @Nullable Sample ofArc(Arc arc, int owners) {
@@ -192,10 +221,19 @@ final class Samples {
   }
 
   private Segment fetch(Segment segment) {
+    return fetch(segment, () -> {});
+  }
+
+  private Segment fetch(Segment segment, Runnable done) {
     segment.askedAmong = headcount.unlisted();
     awaited++;
     env.monitor().count("members_segments_fetched", 1);
-    queries.fetch(segment, () -> awaited--);
+    queries.fetch(
+        segment,
+        () -> {
+          awaited--;
+          done.run();
+        });
     return segment;
   }
 

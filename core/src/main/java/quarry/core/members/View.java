@@ -119,6 +119,11 @@ record View(
     return drawn;
   }
 
+  @Override
+  public void sampleFurther() {
+    samples.search();
+  }
+
   private boolean isAbsent(PeerId peer) {
     Listing listing = list.standing(peer);
     if (listing != null) {
