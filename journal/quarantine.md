@@ -57,18 +57,16 @@ Unrelated changes shifted the draws, and the test of the split failed. On 40 see
   A peer with the convict's answer now passes only if its panel convicts the other side.
 - **A proof got out, and its specimen did not,** since the finder was cut off between the two bulletins. The proof closed the dispute, and there was nothing to call the roll on. A keeper now makes the specimen from the notice's item.
 
-In about one such split in fifteen, the four faulty machines make a panel of their own and convict an honest peer. That is the known limit of a panel of four.
+In about one such split in fifteen, the four faulty machines make a panel of their own and convict an honest peer. I took that for the known limit of a panel of four. It gave wrong values too, and was [cured later](small-sides.md).
 
 ## What a liar can make of it
 
 - A dispute that never ends holds a job for eight of its steps and 3.6 s. It takes a signed vote that differs from another member's, in that job. A liar who shows that vote only to the keepers, without the item, is not convicted.
-- The list of voters is unsigned. A member who pads it, in a small job that has a conviction, can have that job done again, once.
+- The list of voters is unsigned. A member who pads it, in a small job that has a conviction, could have that job done again, once. [An alarm now needs a confirmed voter](small-sides.md).
 - Two plotters can sign alarms in any job that has a conviction, and neither is shunned. So alarms lapse when the job is 12 hours old.
 
 ## Still open
 
 - A job of over ten CPU hours is wrong if every other faulty machine stays away from the conviction until the end.
 - A faulty run that a backup overtakes before its check is never compared, and leaves no sign. That was the third seed of the test with tasks of 150 s.
-- **Four faulty machines that are cut off together at the dissent, and come back, can still win.** With `alsoIfTheyAreCutOffSoLongAfterTheFirstDissent(0, 60000)` on fresh seeds, the second (7002) shunned an honest peer and gave a wrong value.
-  I did not trace it. Most likely their own panel proved the truth a lie, so that the specimen passes the faulty. With the split 4.5 or 6 s after the dissent, none of 24 jobs was wrong.
 - A keeper that restarts forgets its disputes. The others remember them.

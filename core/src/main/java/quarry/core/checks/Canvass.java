@@ -35,13 +35,15 @@ final class Canvass {
   record Bid(Deck.Card card, long waitMs, boolean isOffer) {}
 
   private final Env env;
+  private final Turnout turnout;
 
   private final Map<PeerId, Deck.Card> asked = new LinkedHashMap<>();
   private final List<Bid> bids = new ArrayList<>();
   private Deck deck;
   private long dueMs;
 
-  Canvass(Env env, Deck deck) {
+  Canvass(Env env, Deck deck, Turnout turnout) {
+    this.turnout = turnout;
     this.env = env;
     this.deck = deck;
   }
@@ -83,6 +85,7 @@ final class Canvass {
       }
     }
     if (ask != null && bids.size() < needed) {
+      asked.keySet().forEach(turnout::contacted);
       asked.keySet().forEach(peer -> WorkMessages.send(env, peer, ask));
     }
     dueMs = env.clock().nowMs() + Timings.BID_MS;

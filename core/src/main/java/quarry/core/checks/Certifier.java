@@ -48,6 +48,7 @@ public final class Certifier {
   final Scrutiny scrutiny;
   final Payloads payloads;
   final Decks decks;
+  final GridSize gridSize;
   final Discords discords;
   final ItemTimes itemTimes;
   final Dissents dissents;
@@ -79,6 +80,7 @@ public final class Certifier {
             env,
             standing.members(),
             basis -> inquiries.values().stream().anyMatch(it -> it.asksAbout(basis)));
+    gridSize = new GridSize(env.clock(), standing.members());
     decks = new Decks(env, standing.members());
     discords = new Discords(env, standing.members());
   }
@@ -86,6 +88,10 @@ public final class Certifier {
   /** The listener hears of each lie that is proven here. */
   public void onProof(Consumer<Specimen> listener) {
     onProof = listener;
+  }
+
+  public void tick() {
+    gridSize.tick();
   }
 
   /** Says who checks each job. */
@@ -212,9 +218,8 @@ public final class Certifier {
                 job, withdrawn.item, withdrawn.own, other.mask(), other.vote(), true, () -> {}));
   }
 
-  void carried(Job job, Question question, Hash answer, List<Vote> votes) {
-    List<Question.Ballot> outvoted = question.against(answer);
-    for (Question.Ballot lie : outvoted) {
+  void convict(Job job, Question question, Hash answer, List<Vote> votes) {
+    for (Question.Ballot lie : question.against(answer)) {
       LieProof proof =
           lies.expose(
               Facts.basis(job, question.item),
@@ -232,10 +237,13 @@ public final class Certifier {
                 .build());
       }
     }
+  }
+
+  void carried(Job job, Question question, Hash answer, List<Vote> votes) {
     Fact fact =
         question.answer(answer).toBuilder()
             .addAllVotes(votes)
-            .setContested(!outvoted.isEmpty())
+            .setContested(!question.against(answer).isEmpty())
             .build();
     question.settle(Certified.verify(job, fact, env.trust().signatures()));
   }

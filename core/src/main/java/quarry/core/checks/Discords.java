@@ -11,6 +11,7 @@ import quarry.core.members.Member;
 import quarry.core.members.Members;
 import quarry.model.Hash;
 import quarry.model.Hasher;
+import quarry.wire.CheckItem;
 import quarry.wire.Discord;
 import quarry.wire.Fact;
 import quarry.wire.Failure;
@@ -37,16 +38,17 @@ final class Discords {
   }
 
   /** This peer has run the task, and those whom it drew itself could not agree on it. */
-  void report(Job job, Question question, List<Discord.Side> sides) {
+  void report(Job job, CheckItem item, List<Discord.Side> sides) {
     long nowMs = env.clock().nowMs();
     if (quietUntilMs.getOrDefault(job.id(), nowMs) > nowMs) {
       return;
     }
     quietUntilMs.put(job.id(), nowMs + Timings.TICK_MS);
-    env.monitor().event("checks_unrepeatable", "task " + question.taskId + " of job " + job.id());
+    env.monitor()
+        .event("checks_unrepeatable", "task " + job.taskId(item.getTask()) + " of job " + job.id());
     Discord.Builder discord = signed(job, env);
     if (!sides.isEmpty()) {
-      discord.setTask(question.item.getTask()).addAllSides(sides);
+      discord.setTask(item.getTask()).addAllSides(sides);
     }
     for (Member keeper : likelyKeepers(members, job)) {
       WorkMessages.send(env, keeper.peer(), discord);

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cores.Account;
+import quarry.core.facts.Conviction;
 import quarry.core.facts.Facts;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
@@ -106,8 +107,8 @@ final class Inquiry {
     micros = micros(questions);
     count = new Count(job, env.trust(), certifier.standing, certifier.scrutiny);
     deck = certifier.decks.of(job);
-    canvass = new Canvass(env, deck);
     turnout = new Turnout(env.clock());
+    canvass = new Canvass(env, deck, turnout);
     witnessed =
         purpose != Purpose.DISPUTE
             && questions.stream().noneMatch(question -> question.own.getOutcome().hasFailure())
@@ -117,7 +118,11 @@ final class Inquiry {
   /** This peer signs first, and only then learns who will check it. */
   void start(List<Identity> parties) {
     this.parties = parties;
-    parties.forEach(party -> turnout.heard(party.person()));
+    for (Identity party : parties) {
+      turnout.heard(party.person());
+      turnout.contacted(party.peer());
+      turnout.replied(party.peer());
+    }
     PeerId self = env.self().peer();
     List<Facts.Claim> claims =
         questions.stream()
@@ -148,6 +153,7 @@ final class Inquiry {
   }
 
   void receive(Identity from, CheckMessage message) {
+    turnout.replied(from.peer());
     switch (message.getKindCase()) {
       case WAIT_MS -> waits(from.peer(), Integer.toUnsignedLong(message.getWaitMs()));
       case OUTBID -> outbid(from);
@@ -273,6 +279,7 @@ final class Inquiry {
     question.record(from, mask, entry.getVote());
     question.addAnswer(answer, fact);
     if (!answer.equals(question.ownAnswer)) {
+      turnout.dissented(peer -> engaged.containsKey(peer) || question.hasVoteOf(peer));
       Vote own = question.ballotOf(env.self()).vote();
       certifier.differed(job, question.item, question.own, own, mask, entry.getVote());
     }
@@ -342,12 +349,20 @@ final class Inquiry {
         continue;
       }
       switch (verdictOn(question, nobodyLeft)) {
-        case Count.Carried(Hash answer, List<Vote> votes) ->
+        case Count.Carried(Hash answer, List<Vote> votes) -> {
+          if (mayConvict(votes.size(), question.against(answer).size(), nobodyLeft)) {
+            certifier.convict(job, question, answer, votes);
             certifier.carried(job, question, answer, votes);
+          } else if (nobodyLeft || isMoot) {
+            certifier.carried(job, question, answer, votes);
+          } else {
+            missing = Math.max(missing, 1);
+          }
+        }
         case Count.Lacking(int votes) when !isMoot && !(nobodyLeft && purpose == Purpose.DISPUTE) ->
             missing = Math.max(missing, votes);
         case Count.Split(List<Discord.Side> sides) when !question.isSpecimen -> {
-          certifier.discords.report(job, question, sides);
+          certifier.discords.report(job, question.item, sides);
           question.settle(null);
         }
         default -> {
@@ -357,6 +372,19 @@ final class Inquiry {
       }
     }
     return missing;
+  }
+
+  /**
+   * Machines with one bug may be cut off together, and then a panel is no random draw. So it needs
+   * one more reply for each peer that is silent, or else twice the votes. See
+   * journal/small-sides.md.
+   */
+  private boolean mayConvict(int votes, int outvoted, boolean nobodyLeft) {
+    int panel = Conviction.panelSize(job.collusion(), env.trust());
+    return outvoted == 0
+        || votes >= Math.min(Facts.MAX_VOTES, 2 * panel)
+        || (!certifier.gridSize.hasHalved()
+            && turnout.replyMargin() >= (nobodyLeft ? 1 : panel + outvoted));
   }
 
   /**
@@ -437,6 +465,7 @@ final class Inquiry {
 
   private void engage(Canvass.Bid bid, List<Question> open) {
     PeerId checker = bid.card().member().peer();
+    turnout.contacted(checker);
     long waitMs = bid.waitMs();
     var request =
         CheckMessage.Request.newBuilder()

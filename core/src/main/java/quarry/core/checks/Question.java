@@ -15,6 +15,7 @@ import quarry.core.facts.Certified;
 import quarry.core.facts.Facts;
 import quarry.core.facts.Own;
 import quarry.core.identity.Identity;
+import quarry.core.identity.PeerId;
 import quarry.core.identity.Person;
 import quarry.core.job.Job;
 import quarry.core.kernel.Reasons;
@@ -149,6 +150,10 @@ public final class Question {
     if (!facts.containsKey(answer) && support(answer, _ -> true).size() > Math.max(1, collusion)) {
       facts.put(answer, fact.toBuilder().clearVotes().clearSources().clearVotersBelow().build());
     }
+  }
+
+  boolean hasVoteOf(PeerId peer) {
+    return ballots.values().stream().anyMatch(ballot -> ballot.voter().peer().equals(peer));
   }
 
   Ballot ballotOf(Identity voter) {

@@ -9,11 +9,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import quarry.core.cache.Lru;
 import quarry.core.checks.Specimens.Case;
 import quarry.core.facts.Conviction;
 import quarry.core.facts.Facts;
+import quarry.core.facts.KnownVoters;
 import quarry.core.identity.Identity;
+import quarry.core.identity.Person;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
@@ -22,6 +25,7 @@ import quarry.core.members.Bulletins;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.wire.CheckItem;
+import quarry.wire.Discord;
 import quarry.wire.Fact;
 import quarry.wire.LieProof;
 import quarry.wire.Specimen;
@@ -69,22 +73,23 @@ public final class Screening {
   /**
    * A lie that may be a shared bug.
    *
-   * @param basis names its specimen
+   * @param name of its specimen
    * @param foundMs when it was proven, in Unix time
    * @param testMs how long a peer needs from then to have run the specimen
    * @param longestMs a run that takes longer is of an item that a liar made up
    */
-  public record Suspicion(Hash basis, long foundMs, long testMs, long longestMs) {}
+  public record Suspicion(Hash name, Person convict, long foundMs, long testMs, long longestMs) {}
 
   private record Tried(Result result, long atMs, long tookMs) {}
 
   private final Env env;
   private final Certifier certifier;
+  private final KnownVoters knownVoters;
   private final Specimens specimens;
   private final LargeItems largeItems;
   private final Runnable onOutbreak;
 
-  /** By the item's basis. */
+  /** By the specimen's name. */
   private final Lru<Hash, Tried> tried = new Lru<>(REMEMBERED);
 
   private final Map<Hash, Trial> running = new HashMap<>();
@@ -101,7 +106,9 @@ public final class Screening {
   private boolean polling;
 
   /** {@code onOutbreak} runs when some job's facts may have lost their worth. */
-  public Screening(Bulletins bulletins, Certifier certifier, Runnable onOutbreak) {
+  public Screening(
+      Bulletins bulletins, Certifier certifier, KnownVoters knownVoters, Runnable onOutbreak) {
+    this.knownVoters = knownVoters;
     this.certifier = certifier;
     this.onOutbreak = onOutbreak;
     env = certifier.env;
@@ -129,13 +136,18 @@ public final class Screening {
   }
 
   private void answerRollCall(Identity from, SpecimenMessage message) {
-    Hash basis = Hash.from(message.getBasis());
-    Tried done = tried.get(basis);
-    Trial trial = running.get(basis);
+    Hash name = Hash.from(message.getBasis());
+    Tried done = tried.get(name);
+    Trial trial = running.get(name);
     if ((done != null && (done.result() == Result.PASSED || done.result() == Result.DIFFERED))
         || (trial != null && trial.ranMs() > message.getRollCall().getLongestMs())) {
       ByteString jobId = Hash.from(message.getRollCall().getJobId()).bytes();
-      WorkMessages.send(env, from.peer(), message.toBuilder().setPassed(jobId));
+      var passed = SpecimenMessage.Passed.newBuilder().setJobId(jobId);
+      specimens.all().stream()
+          .filter(it -> it.name().equals(name))
+          .findFirst()
+          .ifPresent(it -> passed.addAllVoters(knownVoters.in(it.job(), it.convict())));
+      WorkMessages.send(env, from.peer(), message.toBuilder().setPassed(passed));
     }
   }
 
@@ -150,9 +162,9 @@ public final class Screening {
     Case outbreak = specimens.outbreakIn(job);
     if (outbreak == null) {
       // A machine with the convict's bug may come back to the job after days.
-      latestIn(job).filter(it -> !tried.containsKey(it.basis())).ifPresent(this::tryIfAffordable);
+      latestIn(job).filter(it -> !tried.containsKey(it.name())).ifPresent(this::tryIfAffordable);
     }
-    Tried before = outbreak == null ? null : tried.get(outbreak.basis());
+    Tried before = outbreak == null ? null : tried.get(outbreak.name());
     if (outbreak == null || (before != null && before.result() == Result.PASSED)) {
       return true;
     }
@@ -178,7 +190,8 @@ public final class Screening {
     return latestIn(job)
         .map(it ->
             new Suspicion(
-                it.basis(),
+                it.name(),
+                it.convict(),
                 it.foundMs(),
                 2 * Timings.BULLETIN_MS + RUNS_PER_QUARANTINE * lengthMs(it, mostMs),
                 2 * mostMs));
@@ -215,14 +228,16 @@ public final class Screening {
     if (latestIn(job).isPresent() || hasOutbreak(job)) {
       return;
     }
-    Hash taskId = job.taskId(item.getTask());
     var specimen = Specimen.newBuilder().setSubmission(job.submission()).setItem(item);
-    certifier.lies.convictions().stream()
+    proofsOn(job, item).findFirst().ifPresent(proof -> publish(specimen.setProof(proof).build()));
+  }
+
+  private Stream<LieProof> proofsOn(Job job, CheckItem item) {
+    Hash taskId = job.taskId(item.getTask());
+    return certifier.lies.convictions().stream()
         .filter(conviction -> conviction.taskId().equals(taskId))
         .map(conviction -> Conviction.parse(conviction.proof()))
-        .filter(proof -> proof.getBasis().equals(Facts.basis(job, item)))
-        .findFirst()
-        .ifPresent(proof -> publish(specimen.setProof(proof).build()));
+        .filter(proof -> proof.getBasis().equals(Facts.basis(job, item)));
   }
 
   /** Declares an outbreak of the job's latest lie, on enough of the keepers' {@link Alarms}. */
@@ -250,7 +265,7 @@ public final class Screening {
   private void review() {
     List<Case> untried =
         specimens.all().stream()
-            .filter(it -> it.staleMs() > env.clock().wallMs() && !tried.containsKey(it.basis()))
+            .filter(it -> it.staleMs() > env.clock().wallMs() && !tried.containsKey(it.name()))
             .toList();
     for (Case next : untried) {
       if ((isSmall(next) && isSampled(next)) || certifier.library.has(next.job())) {
@@ -273,7 +288,7 @@ public final class Screening {
     if (!mayRun(given)) {
       return;
     } else if (isRationed(given)) {
-      tried.put(given.basis(), new Tried(Result.SKIPPED, env.clock().nowMs(), 0));
+      tried.put(given.name(), new Tried(Result.SKIPPED, env.clock().nowMs(), 0));
     } else {
       start(given, false);
     }
@@ -320,7 +335,7 @@ public final class Screening {
         item -> {
           Trial.Listener listener =
               (fact, micros) -> {
-                running.remove(given.basis());
+                running.remove(given.name());
                 charge(Math.max(0, micros / 1000 - claimedMs));
                 if (fact == null) {
                   unanswered.run();
@@ -329,7 +344,7 @@ public final class Screening {
                 }
               };
           Trial trial = new Trial(certifier, job, given.proof(), item, dueMs, maxMs, listener);
-          running.put(given.basis(), trial);
+          running.put(given.name(), trial);
           trial.start(rival);
         };
     if (given.isLarge()) {
@@ -358,7 +373,44 @@ public final class Screening {
 
     Hash mask = Facts.mask(answer, Facts.signerOf(rival).peer());
     certifier.dispute(
-        given.job(), item, fact, mask, rival, true, () -> judged(given, rival, agrees, tookMs));
+        given.job(),
+        item,
+        fact,
+        mask,
+        rival,
+        true,
+        () -> {
+          reportOpposedProof(given, item);
+          judged(given, rival, agrees, tookMs);
+        });
+  }
+
+  /** If another panel has proven the opposite, passing the specimen may mean having the bug. */
+  private void reportOpposedProof(Case given, CheckItem item) {
+    proofsOn(given.job(), item)
+        .filter(other -> areOpposed(given.proof(), other))
+        .findFirst()
+        .ifPresent(other -> {
+          List<Discord.Side> sides = List.of(sideOf(given.proof()), sideOf(other));
+          certifier.discords.report(given.job(), item, sides);
+        });
+  }
+
+  /** The keepers refuse two sides that share a member. */
+  private static boolean areOpposed(LieProof one, LieProof other) {
+    return !one.getAnswer().equals(other.getAnswer())
+        && Stream.concat(one.getPanelList().stream(), other.getPanelList().stream())
+                .map(vote -> Facts.signerOf(vote).person())
+                .distinct()
+                .count()
+            == one.getPanelCount() + other.getPanelCount();
+  }
+
+  private static Discord.Side sideOf(LieProof proof) {
+    return Discord.Side.newBuilder()
+        .setAnswer(proof.getAnswer())
+        .addAllVotes(proof.getPanelList())
+        .build();
   }
 
   /**
@@ -376,7 +428,7 @@ public final class Screening {
   }
 
   private void record(Case given, Result result, long tookMs) {
-    tried.put(given.basis(), new Tried(result, env.clock().nowMs(), tookMs));
+    tried.put(given.name(), new Tried(result, env.clock().nowMs(), tookMs));
     busy.remove(given.job().scope());
     if (busy.isEmpty()) {
       outvoted.clear();
@@ -391,7 +443,7 @@ public final class Screening {
 
   /** What fetching and running it takes. Its own claim counts for no more than a run here shows. */
   private long lengthMs(Case given, long maxMs) {
-    Tried here = tried.get(given.basis());
+    Tried here = tried.get(given.name());
     long mostMs = here == null || here.tookMs() == 0 ? maxMs : Math.min(maxMs, 2 * here.tookMs());
     return Math.min(given.item().getCpuMicros() / 1000, mostMs)
         + Math.min(payloadBytes(given) / BYTES_PER_MS, Timings.LONGEST_STEP_MS);

@@ -11,6 +11,7 @@ import quarry.core.facts.Conviction;
 import quarry.core.facts.Facts;
 import quarry.core.facts.LieProofs;
 import quarry.core.identity.Identity;
+import quarry.core.identity.Person;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
@@ -58,6 +59,11 @@ final class Specimens {
       return specimen.getProof();
     }
 
+    /** Names the item with its panel's answer, since two panels may differ on one item. */
+    Hash name() {
+      return Hasher.of("specimen name 1").add(basis).add(proof().getAnswer()).hash();
+    }
+
     boolean isOutbreak() {
       return specimen.hasSecondVote() || specimen.getAlarmsCount() > 0;
     }
@@ -68,7 +74,11 @@ final class Specimens {
     }
 
     boolean isAgainst(Identity who) {
-      return Facts.signerOf(proof().getLie()).person().equals(who.person());
+      return convict().equals(who.person());
+    }
+
+    Person convict() {
+      return Facts.signerOf(proof().getLie()).person();
     }
 
     /** Whether the convict gave this answer. */

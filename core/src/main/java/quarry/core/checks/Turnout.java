@@ -1,7 +1,11 @@
 package quarry.core.checks;
 
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import quarry.core.identity.PeerId;
 import quarry.core.identity.Person;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Timings;
@@ -23,6 +27,10 @@ final class Turnout {
   /** People who were engaged, refused or stayed silent in this round. */
   private final Set<Person> tried = new HashSet<>();
 
+  /** Whether each peer that was sent anything has said anything since, if only to refuse. */
+  private final Map<PeerId, Boolean> hasReplied = new HashMap<>();
+
+  private boolean isContested;
   private long ranOutMs = Long.MAX_VALUE;
   private long nextRoundMs = Long.MAX_VALUE;
   private long pausedUntilMs = Long.MIN_VALUE;
@@ -38,6 +46,27 @@ final class Turnout {
 
   void tried(Person person) {
     tried.add(person);
+  }
+
+  void contacted(PeerId peer) {
+    hasReplied.putIfAbsent(peer, false);
+  }
+
+  void replied(PeerId peer) {
+    hasReplied.replace(peer, true);
+  }
+
+  /** Bids from before the first dissent say nothing of who is in reach of the panel. */
+  void dissented(Predicate<PeerId> isVoter) {
+    if (!isContested) {
+      isContested = true;
+      hasReplied.keySet().removeIf(isVoter.negate());
+    }
+  }
+
+  /** How many more peers have replied than have not. */
+  int replyMargin() {
+    return hasReplied.values().stream().mapToInt(it -> it ? 1 : -1).sum();
   }
 
   boolean hasHeard(Person person) {

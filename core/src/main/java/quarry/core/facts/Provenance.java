@@ -18,12 +18,17 @@ public final class Provenance {
   private final LieProofs lies;
   private final Standing standing;
   private final boolean redo;
+  private final KnownVoters knownVoters = new KnownVoters();
   private Predicate<Job> hasOutbreak = _ -> false;
 
   public Provenance(Standing standing, LieProofs lies, Defences defences) {
     redo = defences.redo();
     this.standing = standing;
     this.lies = lies;
+  }
+
+  public KnownVoters knownVoters() {
+    return knownVoters;
   }
 
   /** In the jobs that pass the test, only screened facts count. */
@@ -46,6 +51,8 @@ public final class Provenance {
       notes.addAllSources(Sources.uncheckedHosts(job, parts));
     } else {
       notes.addAllVotersBelow(Sources.voters(parts));
+      knownVoters.add(job, fact);
+      builtOn.forEach(part -> knownVoters.add(job, part));
     }
     return fact.annotated(notes.build());
   }

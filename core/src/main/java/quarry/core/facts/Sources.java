@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.job.Job;
 import quarry.model.Hash;
@@ -31,16 +32,19 @@ public final class Sources {
             .flatMap(fact -> fact.getVotesList().stream())
             .filter(vote -> !Facts.isWitness(vote))
             .map(Facts::signerOf)
-            .map(it ->
-                Fact.Voter.newBuilder()
-                    .setMember(shortName(it.owner()))
-                    .setMachine(it.peer().bytes())
-                    .build());
+            .map(Sources::entryOf);
     return Stream.concat(signers, facts.stream().flatMap(it -> it.getVotersBelowList().stream()))
         .filter(it -> it.getMachine().size() == Hash.BYTES)
         .distinct()
         .limit(MAX_VOTERS)
         .toList();
+  }
+
+  static Fact.Voter entryOf(Identity voter) {
+    return Fact.Voter.newBuilder()
+        .setMember(shortName(voter.owner()))
+        .setMachine(voter.peer().bytes())
+        .build();
   }
 
   /** The list is unsigned, so a liar can leave itself out of it, but not out of its votes. */

@@ -72,7 +72,10 @@ final class OpenDisputes {
     }
     dropSettled();
     Hash basis = Facts.hash(votes.getBasis());
-    long told = byBasis.values().stream().filter(it -> it.parties.getLast().equals(from)).count();
+    long told =
+        byBasis.values().stream()
+            .filter(it -> it.parties.getLast().person().equals(from.person()))
+            .count();
     if (byBasis.size() < MAX_OPEN && told < MAX_PER_MEMBER && !byBasis.containsKey(basis)) {
       Dispute opened = new Dispute(parties, votes);
       if (notice.hasItem() && notice.getItem().getSerializedSize() <= Dissents.MAX_ITEM_BYTES) {

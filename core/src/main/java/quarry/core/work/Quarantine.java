@@ -3,19 +3,23 @@ package quarry.core.work;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.checks.Alarms;
 import quarry.core.checks.Screening;
 import quarry.core.checks.Screening.Suspicion;
+import quarry.core.facts.KnownVoters;
 import quarry.core.facts.Sources;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
+import quarry.core.identity.Person;
 import quarry.core.job.Job;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Env;
@@ -78,11 +82,19 @@ final class Quarantine {
   private record Disputed(Held held, long leastUntilMs, long mostUntilMs) implements State {}
 
   /**
+   * @param confirmed the voters whose votes a peer that has passed has seen
    * @param dueMs when the voters who are there will have been tested
    * @param untilMs when the wait for the others ends
    */
   private record RollCall(
-      Held held, int called, List<Fact.Voter> untested, long sinceMs, long dueMs, long untilMs)
+      Held held,
+      Person convict,
+      int called,
+      List<Fact.Voter> untested,
+      Set<Fact.Voter> confirmed,
+      long sinceMs,
+      long dueMs,
+      long untilMs)
       implements State {}
 
   private record Alarmed(Held held, long untilMs) implements State {}
@@ -155,7 +167,7 @@ final class Quarantine {
     return switch (message.getKindCase()) {
       case DISPUTE -> message.getDispute().getJobId();
       case DROPPED -> message.getDropped();
-      case PASSED -> message.getPassed();
+      case PASSED -> message.getPassed().getJobId();
       case ALARM -> message.getAlarm().getJobId();
       default -> null;
     };
@@ -165,16 +177,23 @@ final class Quarantine {
     switch (message.getKindCase()) {
       case DISPUTE -> disputes.hear(from, message.getDispute());
       case DROPPED -> disputes.dropped(from.peer(), Hash.from(message.getBasis()));
-      case PASSED -> passed(from.peer());
+      case PASSED -> passed(from, message);
       default -> alarmed(from.peer(), message.getAlarm().getVote());
     }
   }
 
-  private void passed(PeerId machine) {
+  private void passed(Identity from, SpecimenMessage message) {
     if (state instanceof RollCall call
-        && call.untested().removeIf(it -> it.getMachine().equals(machine.bytes()))
-        && isComplete(call)) {
-      release();
+        && call.untested().removeIf(it -> it.getMachine().equals(from.peer().bytes()))) {
+      if (job.reliesOn(from, env.trust()) && !from.person().equals(call.convict())) {
+        Set<Long> known = new HashSet<>(message.getPassed().getVotersList());
+        call.untested().stream()
+            .filter(it -> known.contains(KnownVoters.digest(it)))
+            .forEach(call.confirmed()::add);
+      }
+      if (isComplete(call)) {
+        release();
+      }
     }
   }
 
@@ -228,7 +247,16 @@ final class Quarantine {
         mayRedo(held)
             ? nowMs + 2 * lie.testMs() + held.rollCallMs()
             : dueMs + lie.testMs() + Math.min(held.ageMs() / AGE_PER_GRACE, MAX_GRACE_MS);
-    state = new RollCall(held, voters.size(), new ArrayList<>(voters), nowMs, dueMs, untilMs);
+    state =
+        new RollCall(
+            held,
+            lie.convict(),
+            voters.size(),
+            new ArrayList<>(voters),
+            new HashSet<>(),
+            nowMs,
+            dueMs,
+            untilMs);
     review();
   }
 
@@ -246,13 +274,13 @@ final class Quarantine {
     if (lie == null || isComplete(call)) {
       release();
     } else if (nowMs < call.untilMs()) {
-      var message = SpecimenMessage.newBuilder().setBasis(lie.basis().bytes());
+      var message = SpecimenMessage.newBuilder().setBasis(lie.name().bytes());
       message.getRollCallBuilder().setJobId(job.id().bytes()).setLongestMs(lie.longestMs());
       call.untested().forEach(it -> WorkMessages.send(env, PeerId.from(it.getMachine()), message));
       long leftMs = (nowMs < call.dueMs() ? call.dueMs() : call.untilMs()) - nowMs;
       long gapMs = Math.max(Timings.TICK_MS, (nowMs - call.sinceMs()) / WAIT_PER_CALL);
       reviewAfter(Math.min(leftMs, gapMs));
-    } else if (mayRedo(held)) {
+    } else if (mayRedo(held) && call.untested().stream().anyMatch(call.confirmed()::contains)) {
       env.monitor().event("checks_alarms", "job " + job.id());
       // The other keepers got the outcome a little sooner or later.
       long waitMs = lie.testMs() + held.rollCallMs();

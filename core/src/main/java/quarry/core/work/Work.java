@@ -104,7 +104,7 @@ public final class Work {
             new Salvage(env, members)::offer,
             this::stopIfEnded);
     witness = new Witness(env, members, library, checker);
-    screening = new Screening(bulletins, certifier, this::doubt);
+    screening = new Screening(bulletins, certifier, provenance.knownVoters(), this::doubt);
     provenance.screenBy(screening::hasOutbreak);
     if (defences.specimens()) {
       certifier.onProof(screening::publish);
@@ -356,6 +356,7 @@ public final class Work {
   }
 
   private void tick() {
+    certifier.tick();
     askAfterEnds();
     noticeSleep();
     ticking = false;

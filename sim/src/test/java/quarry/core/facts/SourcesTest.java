@@ -1,13 +1,16 @@
 package quarry.core.facts;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.Script;
 import quarry.core.job.Job;
+import quarry.model.Malformed;
 import quarry.wire.Fact;
 
 class SourcesTest {
@@ -53,6 +56,16 @@ class SourcesTest {
     assertThat(Sources.liarsBehind(audited, top, are(3))).isNotEmpty();
     assertThat(Sources.liarsBehind(audited, top, are(5))).isNotEmpty();
     assertThat(Sources.liarsInvolved(script.job, top, are(3, 5))).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "the list of voters is unsigned", withExceptions = AssertionError.class)
+  void aHostCannotHideTheVotersBelowIt() {
+    Fact stripped = above(fact(3, 4)).toBuilder().clearVotersBelow().build();
+
+    assertThatThrownBy(
+            () -> Certified.verify(script.job, stripped, script.env.trust().signatures()))
+        .isInstanceOf(Malformed.class);
   }
 
   private Fact fact(int... voters) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -18,9 +19,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.facts.Facts;
+import quarry.core.identity.PeerId;
 import quarry.core.kernel.Timings;
 import quarry.core.members.Bulletins;
 import quarry.model.Hash;
+import quarry.model.Hasher;
 import quarry.model.Malformed;
 import quarry.sim.faults.Faults;
 import quarry.sim.faults.Misconduct;
@@ -38,6 +41,7 @@ import quarry.sim.world.SimNetwork;
 import quarry.wire.CheckMessage;
 import quarry.wire.Fact;
 import quarry.wire.MembersMessage.Bulletin;
+import quarry.wire.Message;
 import quarry.wire.Specimen;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
@@ -143,7 +147,7 @@ class OutbreakTest {
       assertThat(grid.finish(200L * leafMs)).as("seed %d", seed).isTrue();
       if (differed.getAsBoolean()) {
         shown++;
-        assertNoWrongValue(order, seed, _ -> false);
+        assertNoWrongValue(order, seed);
         assertThat(order.workOverSequential()).as("seed %d", seed).isLessThan(6.5);
       }
     }
@@ -156,6 +160,7 @@ class OutbreakTest {
     "1500, 600000",
     "3500, 600000",
     "5000, 600000",
+    "0, 60000",
     "4500, 60000",
     "6000, 60000"
   })
@@ -176,16 +181,14 @@ class OutbreakTest {
       BooleanSupplier differed = watchForADissent(order);
       meetOne(others);
       if (grid.world().runUntil(differed, 60_000)) {
-        shown++;
         grid.world().runFor(delayMs);
+        // Without a quorum, no end can be decided until the split heals.
+        long limitMs =
+            hasAQuorumOfSoundKeepers(order) ? 600_000 : Math.max(600_000, splitMs + 60_000);
+        shown += limitMs == 600_000 ? 1 : 0;
         faults.split(it -> others.stream().map(Host::machine).anyMatch(it::equals), splitMs);
-        assertThat(grid.finish(600_000)).as("seed %d", seed).isTrue();
-        // Four who agree are a panel, whose proof against a sound peer spreads once the split
-        // heals.
-        assertNoWrongValue(
-            order,
-            seed,
-            it -> splitMs < 600_000 && it.kind() == Violation.Kind.HONEST_PEERS_SHUNNED);
+        assertThat(grid.finish(limitMs)).as("seed %d", seed).isTrue();
+        assertNoWrongValue(order, seed);
       }
     }
   }
@@ -213,7 +216,7 @@ class OutbreakTest {
 
     assertThat(grid.finish(400_000)).isTrue();
     assertThat(lost).isNotEmpty();
-    assertNoWrongValue(order, FIRST_SEED, _ -> false);
+    assertNoWrongValue(order, FIRST_SEED);
   }
 
   @Test
@@ -310,6 +313,73 @@ class OutbreakTest {
   }
 
   @Test
+  void aLoneLiarWhoPadsItsListsOfVotersGetsNothingDoneAgain() {
+    Set<PeerId> madeUp = new HashSet<>();
+    Set<PeerId> called = new HashSet<>();
+    for (Host host : grid.hosts()) {
+      changeMessages(
+          host,
+          (to, message) -> {
+            if (message.getWork().getSpecimen().hasRollCall()) {
+              called.add(to);
+            }
+            if (host == pair.getFirst() && message.getWork().getLoan().getResult().hasCertified()) {
+              var fact =
+                  message
+                      .getWorkBuilder()
+                      .getLoanBuilder()
+                      .getResultBuilder()
+                      .getCertifiedBuilder();
+              for (int i = 0; i < 20; i++) {
+                ByteString machine = Hasher.of("made up").add(i).hash().bytes();
+                madeUp.add(PeerId.from(machine));
+                fact.addVotersBelowBuilder().setMember(i).setMachine(machine);
+              }
+            }
+          });
+    }
+    infect(pair.getFirst(), 2000);
+    runUntilDone(submit(2000), 0.6);
+    meetOne(pair);
+
+    assertThat(grid.finish(400_000)).isTrue();
+    assertThat(called).containsAnyElementsOf(madeUp);
+    assertThat(grid.report("padded").violations()).isEmpty();
+    assertThat(grid.world().log().count("checks_outbreaks")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, PEERS})
+  void alsoIfSoManyKeepersRestartDuringTheRollCall(int restarts) {
+    Order order = withAFalseCertificate(2000, 0.93);
+    Faults faults = new Faults(grid);
+    pair.forEach(host -> faults.destroy(host, false));
+    runUntilDone(order, 0.93);
+    showTheBugToASoundChecker();
+    assertThat(grid.world().runUntil(() -> grid.world().log().count("lies_proven") > 0, 100_000))
+        .isTrue();
+    faults.split(it -> others.stream().map(Host::machine).anyMatch(it::equals), 600_000);
+    Set<Machine> callers = new HashSet<>();
+    grid.world()
+        .network()
+        .filter((from, _, message) -> {
+          if (message.getWork().getSpecimen().hasRollCall()) {
+            callers.add(from);
+          }
+          return true;
+        });
+    assertThat(grid.world().runUntil(() -> !callers.isEmpty(), 100_000)).isTrue();
+    grid.world().runFor(3000);
+    grid.hosts().stream()
+        .filter(host -> callers.contains(host.machine()))
+        .limit(restarts)
+        .forEach(host -> faults.crash(host, false, 2000));
+
+    assertThat(grid.finish(900_000)).isTrue();
+    assertThat(grid.report("restarts").violations()).isEmpty();
+  }
+
+  @Test
   void aDisputeThatNeverEndsDelaysAJobByEightStepsAndAFewSeconds() {
     Order plain = submit(2000);
     assertThat(grid.finish(120_000)).isTrue();
@@ -374,16 +444,36 @@ class OutbreakTest {
     assertThat(grid.world().log().count("checks_outbreaks")).isPositive();
   }
 
+  private static void changeMessages(Host host, BiConsumer<PeerId, Message.Builder> change) {
+    host.machine()
+        .wrap(env ->
+            env.withNetwork((to, truth) -> {
+              Message.Builder told = truth.toBuilder();
+              change.accept(to, told);
+              env.network().send(to, told.build());
+            }));
+  }
+
   private void publish(Specimen.Builder specimen) {
     var board = grid.hosts().getFirst().peer().membership().bulletins();
     board.publish("specimens", specimen.build().toByteString());
   }
 
   /** With 30% of the peers faulty, a panel often splits. That failure claims no value. */
-  private void assertNoWrongValue(Order order, long seed, Predicate<Violation> isAllowed) {
-    if (!order.chain().outcome().getFailure().getKind().equals("unrepeatable")) {
-      assertThat(grid.report("outbreak").violations()).as("seed %d", seed).allMatch(isAllowed);
-    }
+  private void assertNoWrongValue(Order order, long seed) {
+    boolean claimsNone = order.chain().outcome().getFailure().getKind().equals("unrepeatable");
+    assertThat(grid.report("outbreak").violations())
+        .as("seed %d", seed)
+        .allMatch(it -> claimsNone && it.kind() == Violation.Kind.WRONG);
+  }
+
+  private boolean hasAQuorumOfSoundKeepers(Order order) {
+    var committee = order.chain().committee();
+    return grid.hosts().stream()
+            .filter(host -> !pair.contains(host) && !others.contains(host))
+            .filter(host -> committee.peers().contains(host.machine().id()))
+            .count()
+        >= committee.shape().quorum();
   }
 
   private BooleanSupplier watchForADissent(Order order) {
@@ -452,7 +542,25 @@ class OutbreakTest {
             !message.getWork().hasCheck()
                 || !(isFaulty.test(from) && isFaulty.test(to))
                 || grid.world().log().count("lies_proven") > 0);
+    keepFaultyRunsFromBeingWithdrawn();
     meetOne(others);
+  }
+
+  /** Or a backup could overtake the faulty run while its check is still queued. */
+  private void keepFaultyRunsFromBeingWithdrawn() {
+    Set<Long> inquiries = new HashSet<>();
+    grid.world()
+        .network()
+        .filter((_, _, message) -> {
+          CheckMessage check = message.getWork().getCheck();
+          if (check.getRequest().getEntriesList().stream()
+              .anyMatch(it -> faultyTasks.contains(it.getItem().getTask().getBody()))) {
+            inquiries.add(check.getInquiry());
+          }
+          return !check.hasWithdraw()
+              || !inquiries.contains(check.getInquiry())
+              || grid.world().log().count("lies_proven") > 0;
+        });
   }
 
   /** For a while the pair can be checked only by each other, as chance has it for some task. */
