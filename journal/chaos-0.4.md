@@ -3,7 +3,7 @@
 Crews, unlisted peers, inputs on demand and tiles came in together. A model that wrote none of them ran `chaos-all` on fresh seeds.
 
 Of 321 seeds that are listed here, 314 ended and broke no promise, after 10,022 faults. Seven had not ended when their sweep was stopped, and **two of those look stuck**.
-The machine was busy, a seed took 4 to 70 s, and each sweep was stopped by the clock. A seed that was under way beyond the last one listed is not counted.
+The machine was busy, a seed took 0 to 113 s, and each sweep was stopped by the clock. A seed that was under way beyond the last one listed is not counted.
 
 | Commit | Peers | Seeds | Ended, all clean | Not ended |
 |---|---|---|---|---|
