@@ -137,6 +137,7 @@ The inputs that the check's clients drew were at most 1.3 MB. That is one segmen
 | 79fcaede | `--seed 1`, the old default line | 887 | 16,427 | **One answer took 11.1 s.** Every job ended right. Other tests and a build shared the cores |
 | eab96300 | `--seed 936687347 --peers 13 --liars 1 input_strike broken_uploads failing_holders full_shares lying_holders input_heirs` | 682 | | **One crash of the Python client, four answers of 19 to 40 s, and a command with none in 100 s.** No value was wrong. I updated its checkout during the last scenario, by mistake, and stopped it. So that scenario's job and the closing checks have no verdict |
 | da8f9f79 | `--seed 400407911 --no-load input_heirs` | 14 | 165 | None. 104 MiB outlived all eight first keepers and a blackout |
+| e73bfab2 | `--seed 497654258`, the new default line, with both fixes below | 1,021 | 15,376 | None |
 
 ### A retry with a key dropped the inputs (fixed)
 
@@ -158,7 +159,7 @@ Naming the gateway from the start would be simpler, but its link would then carr
 The second is open. The client gives a gateway 45 s, as it may have a slow link, and then sends everything again. I had guessed that the fix would bring it under a minute, and a test of that failed.
 I kept only the stricter test, of 10 s, which is marked as expected to fail. Two of the late answers, of 19 and 32 s, went through the liar with 3 and 9 MiB. The second came during a cut, and was not traced.
 
-The tester wrote both fixes, so nobody independent has read them.
+The tester wrote both fixes, so nobody independent has read them. The line with a liar was not run again on real peers, and would still fail whenever the liar is the gateway of a large upload and serves no true bytes.
 
 ### HTTP does not count compiling (open)
 
