@@ -20,7 +20,7 @@ No sweep ran on a later commit.
 
 A sweep that is stopped by the clock hides its worst seeds, since a stuck job costs the most to simulate. These two showed only as gaps, which ten or more later seeds had passed.
 The other five had been passed by five at most, and were not run again. Each of the two was run alone, for three minutes at dc442cd7 and for one at 434a8127.
-No such run reached the scenario's limit of 1,200 s after the healing, so **neither has a verdict**. Their causes are not known, nor whether 0.3.0 has them, and they have no test yet.
+No such run reached the scenario's limit of 1,200 s after the healing, so they gave no verdict. Their causes are not known, nor whether 0.3.0 has them, and they have no test yet.
 
 | Command | At dc442cd7 | At 434a8127 |
 |---|---|---|
@@ -28,6 +28,9 @@ No such run reached the scenario's limit of 1,200 s after the healing, so **neit
 | `quarry lab sim chaos-all --peers 16 --seed 7200022` | Two disks were lost, and workers died on four machines. `work_payloads_lost` recurred up to 98 s, and a simulated second took about two real ones | The same, up to 62 s |
 
 Of six stack samples of the second, four were in reading or storing ledgers. A guess is that tasks whose payloads are lost are done again and again.
+
+**Run to its limit at e0dfb67b, seed 7300030 reports `lost` 1:** a job of checked tasks had no result 1,200 s after the healing. Nothing was wrong or changed. Its liar told 177,000 lies, and by the seed's draws
+gives false hints and makes needless loans, which nothing bounds yet. That is a lead, and not a trace. The liar of seed 7200022 spoils checks and asks for false merges.
 
 ## Other findings
 
