@@ -30,7 +30,7 @@ No such run reached the scenario's limit of 1,200 s after the healing, so they g
 Of six stack samples of the second, four were in reading or storing ledgers. A guess is that tasks whose payloads are lost are done again and again.
 
 **Run to its limit at e0dfb67b, seed 7300030 reports `lost` 1:** a job of checked tasks had no result 1,200 s after the healing. Nothing was wrong or changed. Its liar told 177,000 lies, and by the seed's draws
-gives false hints and makes needless loans, which nothing bounds yet. That is a lead, and not a trace. The liar of seed 7200022 spoils checks and asks for false merges.
+gives false hints and makes needless loans, which nothing bounds yet. That is a lead, and not a trace. Seed 7200022 ends clean there, 196 s after the healing, with 4.1 runs a step. Its liar spoils checks and asks for false merges.
 
 ## Other findings
 
