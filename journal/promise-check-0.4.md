@@ -138,6 +138,7 @@ The inputs that the check's clients drew were at most 1.3 MB. That is one segmen
 | eab96300 | `--seed 936687347 --peers 13 --liars 1 input_strike broken_uploads failing_holders full_shares lying_holders input_heirs` | 682 | | **One crash of the Python client, four answers of 19 to 40 s, and a command with none in 100 s.** No value was wrong. I updated its checkout during the last scenario, by mistake, and stopped it. So that scenario's job and the closing checks have no verdict |
 | da8f9f79 | `--seed 400407911 --no-load input_heirs` | 14 | 165 | None. 104 MiB outlived all eight first keepers and a blackout |
 | e73bfab2 | `--seed 497654258`, the new default line, with both fixes below | 1,021 | 15,376 | None |
+| e0dfb67b | `--seed 1013339726`, the same line after the last fix | 1,002 | 15,551 | None. The slowest answer, to a broken upload, took 34 s |
 
 ### A retry with a key dropped the inputs (fixed)
 
@@ -165,3 +166,8 @@ The tester wrote both fixes, so nobody independent has read them. The line with 
 
 The answer of 11.1 s was to an HTTP submission sent 0.4 s after a blackout, with a cold compiler. The command deducts its start from the grid's ten seconds, and the HTTP API deducts nothing.
 A refusal, which needs only the compiler, took 5.0 s after the blackout before. This would also explain the answers of 19 and 20 s above. It is read from the code, and has no test.
+
+### Not checked the second time
+
+The default line has no liar, and the only run with one came before the last changes to convictions. No run had laptops, over 13 peers or over 104 MiB of input.
+So crews, unlisted peers and the new relays (P65, P66) were never exercised, nor was a result as an input. I did not confirm that any graph was large enough to be lent in tiles. No other line of the audit's list was run.
