@@ -10,7 +10,10 @@ public final class Form {
   public enum Gate {
     ALL,
     ANY,
-    FIRST
+    FIRST,
+
+    /** Has one input, whose outcome it makes an {@link Attempt}. */
+    ATTEMPT
   }
 
   /** What a search is for. */

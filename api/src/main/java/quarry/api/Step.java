@@ -39,6 +39,15 @@ public abstract sealed class Step<T>
     return new Form.Spawn<>(task);
   }
 
+  /**
+   * The task's value or its failure, which may be that of a task below it. Both are the same on
+   * every machine. Nobody sees what a failed task has changed. Only the limit on the depth of tasks
+   * still passes on.
+   */
+  public static <T> Step<Attempt<T>> attempt(Task<T> task) {
+    return new Form.Fork<>(Form.Gate.ATTEMPT, new Object[] {task});
+  }
+
   /** The tasks' values in the order of the tasks, or the leftmost failure. */
   public static <A> Step<List<A>> all(List<? extends Task<A>> tasks) {
     return new Form.Fork<>(Form.Gate.ALL, tasks.toArray());

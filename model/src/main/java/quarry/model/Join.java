@@ -45,7 +45,7 @@ public final class Join {
    * wherever it is entered.
    */
   public static final Outcome ENDLESS =
-      failure("limit", "tasks are nested more than 100,000 deep: does a shared task need itself?");
+      failure("limit", Attempts.TOO_DEEP + ": does a shared task need itself?");
 
   private final Graph graph;
   private final Listener listener;
@@ -159,7 +159,7 @@ public final class Join {
     boolean fits =
         switch (graph.getVertices(v).getKind()) {
           case DONE, SPAWN -> inputs.isEmpty();
-          case THEN, CHECK, PICK -> inputs.size() == 1;
+          case THEN, CHECK, PICK, ATTEMPT -> inputs.size() == 1;
           case ALL, ANY, FIRST, CONCAT, TUPLE -> true;
           case UNRECOGNIZED -> false;
         };
@@ -299,6 +299,7 @@ public final class Join {
       case ANY -> is(input, Values.TRUE);
       case FIRST -> !is(input, Values.EMPTY_OPTIONAL);
       case TUPLE -> false;
+      case ATTEMPT -> input.hasFailure() && !Attempts.catches(input.getFailure());
       default -> input.hasFailure();
     };
   }
@@ -307,6 +308,8 @@ public final class Join {
     if (gate.getKind() == Vertex.Kind.TUPLE) {
       return Tuples.of(
           IntStream.range(0, gate.getInputsCount()).mapToObj(i -> input(gate, i)).toList());
+    } else if (gate.getKind() == Vertex.Kind.ATTEMPT) {
+      return Attempts.of(input(gate, 0));
     }
     List<Rope> values = new ArrayList<>();
     Set<Payload> payloads = new LinkedHashSet<>();

@@ -14,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import quarry.api.Attempt;
 import quarry.api.CheckedTask;
 import quarry.api.SharedTask;
 import quarry.api.Witnessed;
@@ -324,6 +325,12 @@ class Decoder extends Reader {
   @SuppressWarnings("NullAway") // A job's values may be null.
   Object witnessed(@Nullable Object value, @Nullable Object witness) {
     return new Witnessed<>(value, witness);
+  }
+
+  @Override
+  @SuppressWarnings("NullAway") // A job's values may be null.
+  Object attempt(@Nullable Object value, @Nullable String error) {
+    return new Attempt<>(value, error);
   }
 
   @Override

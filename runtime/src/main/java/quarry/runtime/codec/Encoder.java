@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
+import quarry.api.Attempt;
 import quarry.api.Witnessed;
 import quarry.runtime.codec.Arrivals.Arrival;
 import quarry.runtime.sandbox.support.GuardedViews;
@@ -263,6 +264,11 @@ final class Encoder {
           optionalNumber(Tag.LONG, some.isPresent() ? some.getAsLong() : null);
       case OptionalDouble some ->
           optionalNumber(Tag.DOUBLE, some.isPresent() ? some.getAsDouble() : null);
+      case Attempt<?> attempt -> {
+        out.tag(Tag.ATTEMPT, 0);
+        write(attempt.value(), Object.class);
+        write(attempt.error(), Object.class);
+      }
       case Witnessed<?, ?> pair -> {
         out.tag(Tag.WITNESSED, 0);
         write(pair.value(), Object.class);

@@ -250,6 +250,14 @@ public final class PlainValues extends Reader {
   }
 
   @Override
+  Object attempt(@Nullable Object value, @Nullable String error) {
+    Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+    fields.put("value", value);
+    fields.put("error", error);
+    return fields;
+  }
+
+  @Override
   Object namedEnum(String className, int ordinal, String name) {
     return name;
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import quarry.api.Attempt;
 import quarry.api.Form;
 import quarry.api.Slot;
 import quarry.api.Witnessed;
@@ -37,6 +38,7 @@ final class Reachable {
       case Object[] elements -> Collections.addAll(open, elements);
       case Optional<?> optional -> open.add(optional.orElse(null));
       case Witnessed<?, ?> pair -> Collections.addAll(open, pair.value(), pair.witness());
+      case Attempt<?> attempt -> Collections.addAll(open, attempt.value(), attempt.error());
       case Form.Done<?> done -> open.add(done.value);
       case Form.Spawn<?> spawn -> open.add(spawn.task);
       case Form.Fork<?> fork -> open.add(fork.tasks);

@@ -60,6 +60,8 @@ abstract class Reader {
 
   abstract Object witnessed(@Nullable Object value, @Nullable Object witness);
 
+  abstract Object attempt(@Nullable Object value, @Nullable String error);
+
   abstract Object namedEnum(String className, int ordinal, String name);
 
   /** Reads the components itself, with {@link #read}. */
@@ -248,6 +250,12 @@ abstract class Reader {
       case Tag.TABLE -> table();
       case Tag.ROW -> primitives(row());
       case Tag.WITNESSED -> witnessed(read(), read());
+      case Tag.ATTEMPT -> {
+        Object value = read();
+        Object error = read();
+        Malformed.unless(error == null || error instanceof String, Tag.NOT_CANONICAL);
+        yield attempt(value, (String) error);
+      }
       case Tag.NAMED_ENUM -> namedEnum(text(), in.getChar(), text());
       case Tag.NAMED_RECORD -> namedRecord(text());
       case Tag.COMPACT_ENUM -> compactEnum(in.getChar(), in.getChar());

@@ -7,6 +7,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import quarry.api.Attempt;
 import quarry.api.BestMove;
 import quarry.api.CheckedTask;
 import quarry.api.SharedTask;
@@ -35,7 +36,8 @@ final class Schema {
           CheckedTask.class,
           Witnessed.class,
           Solution.class,
-          BestMove.class);
+          BestMove.class,
+          Attempt.class);
 
   /** Whether the job can tell two equal objects apart though neither can change. */
   final boolean comparesObjects;

@@ -1,6 +1,7 @@
 package quarry.runtime.codec;
 
 import java.util.List;
+import quarry.model.Attempts;
 import quarry.model.Values;
 
 /**
@@ -15,7 +16,7 @@ final class Tag {
   /** The list of a join's values, or any list in the style {@link Style#CONTENTS}. */
   static final byte LIST = Values.LIST_TAG;
 
-  static final byte NULL = Values.FIRST_RUNTIME_TAG;
+  static final byte NULL = Attempts.NULL_TAG;
   static final byte BYTE = 6;
   static final byte SHORT = 7;
   static final byte CHAR = 8;
@@ -23,7 +24,7 @@ final class Tag {
   static final byte LONG = 10;
   static final byte FLOAT = 11;
   static final byte DOUBLE = 12;
-  static final byte STRING = 13;
+  static final byte STRING = Attempts.STRING_TAG;
 
   /** The length, negated for a negative number, then the shortest two's complement. */
   static final byte BIG_INTEGER = 14;
@@ -114,6 +115,9 @@ final class Tag {
   /** The same for the value of a shared task, the number of whose class follows. */
   static final byte ENDS_SHARED = 45;
 
+  /** The value, then the error. */
+  static final byte ATTEMPT = Attempts.TAG;
+
   // Only the results of releases up to 0.3.0 hold these marks, and only PlainValues reads them.
   static final byte STORED_TIED = 32;
   static final byte STORED_KEPT = 41;
@@ -153,6 +157,7 @@ final class Tag {
     return tag == LIST
         || tag == TABLE
         || tag == ROW
+        || tag == ATTEMPT
         || (tag >= STRING && tag <= PARTS && tag != NAMED_ENUM && tag != COMPACT_ENUM);
   }
 

@@ -8,6 +8,7 @@ import quarry.api.Continuation;
 import quarry.api.Measured;
 import quarry.api.Task;
 import quarry.api.Witnessed;
+import quarry.model.Attempts;
 import quarry.model.Malformed;
 import quarry.model.Packing;
 import quarry.model.Rope;
@@ -83,7 +84,7 @@ final class Caller {
     workDone = 0;
     try {
       if (isTooDeep(use, depth + base)) {
-        throw TaskFailure.limit("tasks are nested more than 100,000 deep");
+        throw TaskFailure.limit(Attempts.TOO_DEEP);
       }
       Object result;
       if (call instanceof Range || use == Body.CHECKED || use > Body.CHECK) {

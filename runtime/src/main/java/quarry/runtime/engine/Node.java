@@ -5,7 +5,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import quarry.model.Attempts;
 import quarry.model.Join;
+import quarry.model.Rope;
 import quarry.model.Values;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Parcel;
@@ -144,6 +146,8 @@ final class Node {
       value = held;
       next = 1;
       return false;
+    } else if (kind == Vertex.Kind.ATTEMPT) {
+      return attempted(held, size, codec);
     }
     if (decides(held, failed)) {
       return resolve(held, size);
@@ -155,6 +159,18 @@ final class Node {
     bytes += size;
     // A join that is too large is left open, so that Join gives its failure.
     return next == inputs.length && bytes <= Values.MAX_JOIN_BYTES && allPassed(codec);
+  }
+
+  private boolean attempted(@Nullable Object held, long size, Codec codec) {
+    Rope attempt;
+    if (!(held instanceof Held.Failed failed)) {
+      attempt = Attempts.ofValue(Held.rope(held, codec));
+    } else if (Attempts.catches(failed.outcome.getFailure())) {
+      attempt = Attempts.ofFailure(failed.outcome.getFailure());
+    } else {
+      return resolve(held, size);
+    }
+    return resolve(Parcel.of(attempt), attempt.size());
   }
 
   private boolean decides(@Nullable Object held, boolean failed) {

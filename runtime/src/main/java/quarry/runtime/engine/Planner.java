@@ -358,9 +358,12 @@ final class Planner {
   }
 
   private static Vertex.Kind kind(Form.Gate gate) {
-    return gate == Form.Gate.ALL
-        ? Vertex.Kind.ALL
-        : gate == Form.Gate.ANY ? Vertex.Kind.ANY : Vertex.Kind.FIRST;
+    if (gate == Form.Gate.ALL) {
+      return Vertex.Kind.ALL;
+    } else if (gate == Form.Gate.ANY) {
+      return Vertex.Kind.ANY;
+    }
+    return gate == Form.Gate.FIRST ? Vertex.Kind.FIRST : Vertex.Kind.ATTEMPT;
   }
 
   private Object[] holdTasks(Object[] tasks) {

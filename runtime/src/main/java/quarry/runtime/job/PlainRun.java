@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import quarry.api.Attempt;
 import quarry.api.CheckedTask;
 import quarry.api.Continuation;
 import quarry.api.Form;
@@ -19,8 +20,8 @@ import quarry.runtime.inputs.JobInputs;
 
 /**
  * A job as plain recursive Java, with no sandbox, meter, copies or limits: the yardstick for what
- * the runtime costs. Use it only on code that you trust. A task's exception ends the whole run, and
- * {@code @PerTask} has no effect.
+ * the runtime costs. Use it only on code that you trust. An exception outside an attempt ends the
+ * whole run, and {@code @PerTask} has no effect.
  */
 public final class PlainRun {
   /** Is set back at each fork, so that it ends at the time that unlimited cores would need. */
@@ -135,6 +136,9 @@ public final class PlainRun {
 
   private static @Nullable Object join(
       Form.Gate gate, int count, Clock clock, IntFunction<@Nullable Object> input) {
+    if (gate == Form.Gate.ATTEMPT) {
+      return attempt(input);
+    }
     long start = clock.read();
     long end = start;
     List<@Nullable Object> values = new ArrayList<>(gate == Form.Gate.ALL ? count : 0);
@@ -154,6 +158,15 @@ public final class PlainRun {
     }
     clock.set(end);
     return gate == Form.Gate.ALL ? values : nothing;
+  }
+
+  @SuppressWarnings("NullAway") // A job's values may be null.
+  private static Attempt<Object> attempt(IntFunction<@Nullable Object> input) {
+    try {
+      return new Attempt<>(input.apply(0), null);
+    } catch (RuntimeException | AssertionError e) {
+      return new Attempt<>(null, e.toString());
+    }
   }
 
   private static Class<?> load(byte[] jar) throws IOException {

@@ -23,6 +23,7 @@ import java.util.jar.JarInputStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import org.jspecify.annotations.Nullable;
+import quarry.api.Attempt;
 import quarry.api.CheckedTask;
 import quarry.api.Continuation;
 import quarry.api.Form;
@@ -179,6 +180,13 @@ final class Oracle {
   }
 
   private static Object join(Form.Gate gate, int count, IntFunction<Object> input) {
+    if (gate == Form.Gate.ATTEMPT) {
+      try {
+        return new Attempt<>(input.apply(0), null);
+      } catch (RuntimeException e) {
+        return new Attempt<>(null, e.toString());
+      }
+    }
     List<Object> values = new ArrayList<>();
     List<RuntimeException> failures = new ArrayList<>();
     Object nothing = gate == Form.Gate.ANY ? false : Optional.empty();

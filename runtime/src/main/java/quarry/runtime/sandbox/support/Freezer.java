@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collector;
 import org.jspecify.annotations.Nullable;
+import quarry.api.Attempt;
 import quarry.api.BestMove;
 import quarry.api.Solution;
 import quarry.api.Witnessed;
@@ -130,6 +131,7 @@ final class Freezer {
       case Optional<?> optional -> optional.stream().toArray();
       case Solution<?> solution -> new Object[] {solution.path()};
       case BestMove<?> best -> new Object[] {best.move()};
+      case Attempt<?> attempt -> new Object[] {attempt.value(), attempt.error()};
       case Witnessed<?, ?> both -> new Object[] {both.value(), both.witness()};
       default ->
           COMPOSITES.matcher(object.getClass().getName()).matches() ? fieldsOf(object) : null;

@@ -16,6 +16,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import quarry.api.Attempt;
 import quarry.api.BestMove;
 import quarry.api.Solution;
 import quarry.api.Witnessed;
@@ -78,6 +79,7 @@ public final class Hashes {
       case Optional<?> optional -> hashOrZero(optional.orElse(null));
       case Solution<?> s -> 31 * Double.hashCode(s.cost()) + hashOrZero(s.path());
       case BestMove<?> best -> 31 * best.score() + hashOrZero(best.move());
+      case Attempt<?> a -> 31 * hashOrZero(a.value()) + hashOrZero(a.error());
       case Witnessed<?, ?> w -> 31 * hashOrZero(w.value()) + hashOrZero(w.witness());
       case Enum<?> constant when EnumHashes.isSettled(constant) -> constant.hashCode();
       case Identity.Plain _, Buffer _, BitSet _, MathContext _ -> object.hashCode();

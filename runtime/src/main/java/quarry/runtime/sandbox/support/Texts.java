@@ -36,6 +36,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import quarry.api.Attempt;
 import quarry.api.BestMove;
 import quarry.api.Solution;
 import quarry.api.Witnessed;
@@ -119,6 +120,7 @@ public final class Texts {
           valueOf(entry.getKey()) + "=" + valueOf(entry.getValue());
       case Solution<?> s -> "Solution[cost=" + s.cost() + ", path=" + valueOf(s.path()) + "]";
       case BestMove<?> b -> "BestMove[score=" + b.score() + ", move=" + valueOf(b.move()) + "]";
+      case Attempt<?> a -> "Attempt[value=" + valueOf(a.value()) + ", error=" + a.error() + "]";
       case Witnessed<?, ?> w ->
           "Witnessed[value=" + valueOf(w.value()) + ", witness=" + valueOf(w.witness()) + "]";
       case Optional<?> o -> o.isEmpty() ? "Optional.empty" : "Optional[" + valueOf(o.get()) + "]";

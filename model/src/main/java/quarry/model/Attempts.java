@@ -1,0 +1,68 @@
+package quarry.model;
+
+import com.google.protobuf.ByteString;
+import quarry.wire.Failure;
+import quarry.wire.Outcome;
+
+/**
+ * The value of an ATTEMPT vertex in the canonical encoding: a tag, the value or a null, and a null
+ * or the error's text. A join makes it without reading the value, so it costs no step.
+ */
+public final class Attempts {
+  public static final byte TAG = 60;
+  public static final byte NULL_TAG = Values.FIRST_RUNTIME_TAG;
+  public static final byte STRING_TAG = 13;
+
+  /** The message of the limit on depth begins with this. */
+  public static final String TOO_DEEP = "tasks are nested more than 100,000 deep";
+
+  private static final ByteString START = ByteString.copyFrom(new byte[] {TAG});
+  private static final ByteString NO_ERROR = ByteString.copyFrom(new byte[] {NULL_TAG});
+
+  private Attempts() {}
+
+  /**
+   * Whether an attempt makes a value of it. The limit on depth is not a task's own failure: whether
+   * a shared task meets it depends on who called it, and its value may not.
+   */
+  public static boolean catches(Failure failure) {
+    return !(failure.getKind().equals("limit") && failure.getMessage().startsWith(TOO_DEEP));
+  }
+
+  public static Rope ofValue(Rope value) {
+    return new Rope.Builder().add(START).add(value).add(NO_ERROR).build();
+  }
+
+  public static Rope ofFailure(Failure failure) {
+    ByteString.Output out = ByteString.newOutput();
+    out.write(TAG);
+    out.write(NULL_TAG);
+    out.write(STRING_TAG);
+    String message = failure.getMessage();
+    (failure.getKind() + (message.isEmpty() ? "" : ": " + message))
+        .chars()
+        .forEach(c -> writeModifiedUtf8(c, out));
+    out.write(0);
+    return Rope.of(out.toByteString());
+  }
+
+  static Outcome of(Outcome input) {
+    if (input.hasFailure()) {
+      return Outcome.newBuilder().setValue(ofFailure(input.getFailure()).wire()).build();
+    }
+    return input.toBuilder().setValue(ofValue(Rope.parse(input.getValue())).wire()).build();
+  }
+
+  private static void writeModifiedUtf8(int c, ByteString.Output out) {
+    if (c > 0 && c < 0x80) {
+      out.write(c);
+      return;
+    } else if (c < 0x800) {
+      out.write(0xC0 | (c >> 6));
+    } else {
+      out.write(0xE0 | (c >> 12));
+      out.write(0x80 | ((c >> 6) & 0x3F));
+    }
+    out.write(0x80 | (c & 0x3F));
+  }
+}
