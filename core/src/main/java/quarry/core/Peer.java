@@ -15,6 +15,8 @@ import quarry.core.kernel.Env;
 import quarry.core.members.Member;
 import quarry.core.members.Membership;
 import quarry.core.members.Rosters;
+import quarry.core.operator.Publications;
+import quarry.core.operator.UsageSurvey;
 import quarry.core.payloads.PayloadStore;
 import quarry.core.payloads.Payloads;
 import quarry.core.stealing.Stealing;
@@ -34,6 +36,8 @@ public final class Peer {
   private final Work work;
   private final Stealing stealing;
   private final Keepers keepers;
+  private final Publications publications;
+  private final UsageSurvey usage;
 
   /** The machine is about to shut down or to sleep. */
   private boolean isStopping;
@@ -54,6 +58,8 @@ public final class Peer {
     stealing = new Stealing(joined, membership.members(), work.workload());
     keepers = new Keepers(joined, membership.members(), blobs, payloads, work.roots(), limits);
     work.fetchInputsBy(keepers.inputFetcher());
+    publications = new Publications(joined, membership.members(), membership.bulletins(), payloads);
+    usage = new UsageSurvey(joined, membership.members());
   }
 
   /** Joins the grid through the contacts, and through any peers that the disk remembers. */
@@ -81,6 +87,7 @@ public final class Peer {
         case WORK -> work.receive(from, message.getWork());
         case KEEPERS -> keepers.receive(from, message.getKeepers());
         case PAYLOADS -> payloads.receive(from, message.getPayloads());
+        case USAGE -> usage.receive(from, message.getUsage());
         case CONCERN_NOT_SET -> env.monitor().count("peer_messages_unknown", 1);
       }
     } catch (Malformed e) {
@@ -103,6 +110,10 @@ public final class Peer {
       ClientReply.Lies.Builder lies = ClientReply.Lies.newBuilder();
       work.lies().convictions().forEach(conviction -> lies.addProofs(conviction.proof()));
       reply.accept(ClientReply.newBuilder().setLies(lies).build());
+    } else if (request.hasPublish() && env.trust().admits(client)) {
+      publications.serve(request.getPublish(), reply);
+    } else if (request.hasGetUsage() && env.trust().admits(client)) {
+      usage.take(figures -> reply.accept(ClientReply.newBuilder().setUsage(figures).build()));
     } else {
       keepers.serve(client, request, answer -> reply.accept(withConvicted(answer)));
     }
@@ -182,6 +193,14 @@ public final class Peer {
 
   public Payloads payloads() {
     return payloads;
+  }
+
+  public Publications publications() {
+    return publications;
+  }
+
+  public UsageSurvey usage() {
+    return usage;
   }
 
   public Work work() {

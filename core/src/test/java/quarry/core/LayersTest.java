@@ -25,6 +25,7 @@ class LayersTest {
           "transfer",
           "payloads",
           "blobs",
+          "operator",
           "stealing",
           "facts",
           "tiles",

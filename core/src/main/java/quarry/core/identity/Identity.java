@@ -4,6 +4,9 @@ import quarry.wire.Credential;
 
 /** A machine whose credential has been verified. */
 public record Identity(PeerId peer, OwnerId owner, Credential credential) {
+  public static final int USUAL_MACHINES = 64;
+  public static final int MAX_MACHINES = 1024;
+
   /** Checks nothing: {@link Signatures#identify} does. */
   public static Identity of(Credential credential) {
     return new Identity(
@@ -27,6 +30,11 @@ public record Identity(PeerId peer, OwnerId owner, Credential credential) {
 
   public String campus() {
     return credential.getMember().getBody().getCampus();
+  }
+
+  /** How many machines its member may have in the list. They share one vote. */
+  public int maxMachines() {
+    return Math.clamp(credential.getMember().getBody().getMachines(), USUAL_MACHINES, MAX_MACHINES);
   }
 
   public boolean maySubmit() {

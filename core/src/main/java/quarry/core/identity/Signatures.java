@@ -102,6 +102,11 @@ public final class Signatures {
     return body;
   }
 
+  /** Whether a key that needs no credential has signed the digest. */
+  public boolean holds(Hash key, Hash digest, ByteString signature) {
+    return verifier.verify(key, digest, signature);
+  }
+
   private Hash lastKey(List<Succession> chain) {
     Malformed.unless(chain.size() <= Successions.MAX, "a chain of root keys is too long");
     Hash key = rootKey;
@@ -116,6 +121,6 @@ public final class Signatures {
   }
 
   private void require(Hash key, Hash digest, ByteString signature) {
-    Malformed.unless(verifier.verify(key, digest, signature), "a signature is not valid");
+    Malformed.unless(holds(key, digest, signature), "a signature is not valid");
   }
 }

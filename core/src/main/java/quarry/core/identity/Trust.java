@@ -21,6 +21,7 @@ public final class Trust {
   /** For each proven liar, the researchers in whose jobs it was caught. */
   private final Map<OwnerId, Set<Person>> caught = new HashMap<>();
 
+  private final Map<Long, Integer> shares = new HashMap<>(0);
   private Charter charter = Charter.getDefaultInstance();
 
   public Trust(Signatures signatures, Charter charter, LongSupplier wallMs) {
@@ -55,6 +56,9 @@ public final class Trust {
       }
       rivals.add(charter);
       charter = offered;
+      shares.clear();
+      body.getSharesList()
+          .forEach(it -> shares.put(Hash.from(it.getOwnerKey()).a(), Math.max(1, it.getCount())));
       rivals.removeIf(it -> !isRival(it.getBody()));
     }
     if (hasPresentKey(body)
@@ -74,6 +78,11 @@ public final class Trust {
   /** The charters that have the revocations in force which the newest one lacks. */
   public List<Charter> rivals() {
     return List.copyOf(rivals);
+  }
+
+  /** How many shares of the grid a researcher has, by the first eight bytes of their key. */
+  public int sharesOf(long researcher) {
+    return shares.isEmpty() ? 1 : shares.getOrDefault(researcher, 1);
   }
 
   public int revokedKeys() {

@@ -113,7 +113,7 @@ final class Gateway {
           returnedEnds.take(request.getHandBack());
           call.answer(ClientReply.newBuilder());
         }
-        case LIST_LIES, KIND_NOT_SET ->
+        case LIST_LIES, PUBLISH, GET_USAGE, KIND_NOT_SET ->
             throw new Malformed("this peer does not know that kind of request");
       }
     } catch (Malformed e) {
@@ -389,6 +389,7 @@ final class Gateway {
               .setSteady(member.presence().steady())
               .setProtocol(member.abilities().protocol())
               .addAllRuntimes(member.abilities().runtimes())
+              .setRelease(member.abilities().release())
               .setAlwaysOn(member.isAlwaysOn())
               .setShunned(context.env().trust().shuns(member.owner(), client.person())));
     }

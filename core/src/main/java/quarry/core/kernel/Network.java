@@ -22,6 +22,11 @@ public interface Network {
     return 0;
   }
 
+  /** This peer's version and platform. Empty where there are no releases. */
+  default String release() {
+    return "";
+  }
+
   /** The highest protocol that this peer and that one both speak, or 0 if that is not known. */
   default int protocolWith(PeerId peer) {
     return 0;

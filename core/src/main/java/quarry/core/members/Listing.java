@@ -140,6 +140,7 @@ final class Listing {
             .setCertificate(certificateOf(signer.identity()))
             .setProtocol(abilities.protocol())
             .addAllRuntimes(abilities.runtimes())
+            .setRelease(abilities.release())
             .build();
     Signature signature = signer.sign(digest(announcement));
     Entry entry = Entry.newBuilder().setAnnouncement(announcement).setSignature(signature).build();

@@ -79,6 +79,11 @@ final class Lookups implements Network {
   }
 
   @Override
+  public String release() {
+    return env.network().release();
+  }
+
+  @Override
   public int newestProtocol() {
     return env.network().newestProtocol();
   }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.model.Hash;
@@ -15,7 +16,7 @@ import quarry.wire.MembersMessage.ShortEntry;
 
 /** This peer's own view of the grid. */
 final class MemberList {
-  static final int MAX_MACHINES_PER_OWNER = 64;
+  static final int MAX_MACHINES_PER_OWNER = Identity.USUAL_MACHINES;
 
   /** Up to here a grid is small: its peers may drop each other without a full verdict. */
   private static final int SMALL_GRID = 128;
@@ -131,7 +132,8 @@ final class MemberList {
       return false;
     }
     List<Listing> machines = roster.machinesAt(listing.position);
-    if (machines.size() < MAX_MACHINES_PER_OWNER || listing.peer().equals(env.self().peer())) {
+    if (machines.size() < listing.member().identity().maxMachines()
+        || listing.peer().equals(env.self().peer())) {
       return true;
     }
     Listing oldest =

@@ -449,7 +449,8 @@ final class Board implements Uplink.Source {
 
   @Override
   public Usage usage() {
-    return Census.sum(children.values().stream().map(child -> child.usage).toList());
+    return Census.sum(
+        children.values().stream().map(child -> child.usage).toList(), env.trust()::sharesOf);
   }
 
   @Override

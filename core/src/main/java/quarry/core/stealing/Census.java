@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongToIntFunction;
 import quarry.model.Malformed;
 import quarry.wire.StealingMessage.Usage;
 
@@ -48,7 +49,7 @@ final class Census {
   }
 
   /** Adds tables up. If there are too many rows, it leaves out those that use least. */
-  static Usage sum(List<Usage> parts) {
+  static Usage sum(List<Usage> parts, LongToIntFunction sharesOf) {
     NavigableMap<Row, Long> sums = new TreeMap<>();
     for (Usage part : parts) {
       for (int i = 0; i < part.getResearchersCount(); i++) {
@@ -68,7 +69,7 @@ final class Census {
     }
     long total = sums.values().stream().mapToLong(Long::longValue).sum();
     return table(sums)
-        .setLevel(level(sums))
+        .setLevel(level(sums, sharesOf))
         .setTotal(Math.clamp(total, 0, Integer.MAX_VALUE))
         .build();
   }
@@ -131,14 +132,16 @@ final class Census {
     return cores;
   }
 
-  private static int level(NavigableMap<Row, Long> centicores) {
+  private static int level(NavigableMap<Row, Long> centicores, LongToIntFunction sharesOf) {
     Map<Long, Long> byResearcher = new HashMap<>();
     centicores.forEach((row, used) -> byResearcher.merge(row.researcher(), used, Long::sum));
     double total = 0;
     double logs = 0;
-    for (long used : byResearcher.values()) {
+    for (Map.Entry<Long, Long> researcher : byResearcher.entrySet()) {
+      long used = researcher.getValue();
       total += (double) used;
-      logs += (double) used * StrictMath.log((double) used);
+      logs +=
+          (double) used * StrictMath.log((double) used / sharesOf.applyAsInt(researcher.getKey()));
     }
     return total == 0 ? 0 : (int) StrictMath.exp(logs / total);
   }

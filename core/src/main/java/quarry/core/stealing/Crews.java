@@ -107,7 +107,8 @@ final class Crews {
   }
 
   private double fraction(OwnerId researcher, int collusion, boolean isLight) {
-    double cores = Math.max(shares.level(), shares.allCores(researcher) / NOISE);
+    double cores =
+        shares.sharesOf(researcher) * Math.max(shares.level(), shares.allCores(researcher) / NOISE);
     // Every peer has a core. A light job spreads over the idle ones before any census tells.
     double gridCores = Math.max(members.size(), shares.total());
     double idleCores = isLight ? gridCores - shares.total() : 0;

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongToIntFunction;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.OwnerId;
@@ -17,7 +18,8 @@ import quarry.wire.StealingMessage.Usage;
 
 /**
  * How many cores each researcher with tasks here uses, here and in the whole grid, and in which
- * order they are served here.
+ * order they are served here. Cores in the grid, and the level, are counted for each share that the
+ * charter gives.
  */
 final class Shares {
   static final int MAX_RESEARCHERS = 256;
@@ -84,13 +86,15 @@ final class Shares {
   }
 
   private final Clock clock;
+  private final LongToIntFunction sharesOf;
   private final Map<OwnerId, Account> accounts = new LinkedHashMap<>(4);
   private final @Nullable Told[] levels = new Told[Post.TREES];
   private long arrivals;
   private long countedMs;
   private long smoothedMs;
 
-  Shares(Clock clock) {
+  Shares(Clock clock, LongToIntFunction sharesOf) {
+    this.sharesOf = sharesOf;
     this.clock = clock;
     countedMs = clock.nowMs();
     smoothedMs = countedMs;
@@ -165,6 +169,10 @@ final class Shares {
     return believed(levels, told -> told.table().getTotal() / 100.0);
   }
 
+  int sharesOf(OwnerId researcher) {
+    return sharesOf.applyAsInt(researcher.key().a());
+  }
+
   boolean isRich(OwnerId researcher) {
     double level = level();
     return level > 0 && allCores(researcher) > RICH_ABOVE * level;
@@ -214,7 +222,7 @@ final class Shares {
     }
     double counted =
         believed(account.told, told -> Census.coresUpTo(told.table(), told.firstRow(), turn));
-    return Math.max(counted, coresHere(account, turn));
+    return Math.max(counted, coresHere(account, turn)) / sharesOf(researcher);
   }
 
   /**
@@ -227,7 +235,10 @@ final class Shares {
       return Long.MAX_VALUE;
     }
     double gridLevel = level();
-    return account.rank + (gridLevel > 0 && account.running > gridLevel ? Long.MAX_VALUE / 2 : 0);
+    return account.rank
+        + (gridLevel > 0 && account.running > gridLevel * sharesOf(researcher)
+            ? Long.MAX_VALUE / 2
+            : 0);
   }
 
   /** Puts the researcher first. */

@@ -79,7 +79,7 @@ public final class Stealing implements Finder {
     this.env = env;
     this.members = members;
     this.workload = workload;
-    shares = new Shares(env.clock());
+    shares = new Shares(env.clock(), env.trust()::sharesOf);
     crews = new Crews(env, members, shares);
     lifelines = new Lifelines(env, members);
     thief = new Thief(env, members, workload, lifelines, crews);

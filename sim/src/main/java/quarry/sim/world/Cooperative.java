@@ -50,6 +50,10 @@ public final class Cooperative {
     return signatures;
   }
 
+  public SigningKey rootKey() {
+    return root;
+  }
+
   public Charter charter() {
     return charter;
   }

@@ -67,7 +67,8 @@ class SignedBodiesTest {
             """
             Basis: 1 2 3 4 5 6 7
             Blob: 1 2 3
-            Charter.Body: 1 2 3 4 5 6 7 8 9 10 11 12 13 100
+            Charter.Body: 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 100
+            Charter.Shares: 1 2
             CheckItem: 1 2 3 4 5 6 7 20
             CheckItem.Step: 1 2 3
             CheckItem.Witness: 1 2 3
@@ -80,8 +81,8 @@ class SignedBodiesTest {
             InputTree: 1 2
             JobCard.Body: 1 2 3 4 100
             MemberCertificate: 1 2
-            MemberCertificate.Body: 1 2 3 4 5 6 7 100
-            MembersMessage.Announcement: 1 2 3 4 5 6 7 8 9 100
+            MemberCertificate.Body: 1 2 3 4 5 6 7 8 100
+            MembersMessage.Announcement: 1 2 3 4 5 6 7 8 9 20 100
             Outcome: 1 2 3
             Payload: 1 2 3
             Seat: 1 2 3

@@ -47,7 +47,7 @@ class SharesTest {
     }
     for (int ageMs = 0; ageMs < 3_000; ageMs += 10) {
       var clock = new RunningClock();
-      var shares = new Shares(clock);
+      var shares = new Shares(clock, _ -> 1);
       shares.changed(jobs.subList(0, RESEARCHERS).reversed(), List.of());
       shares.heard(0, Census.table(cores).build());
       clock.nowMs += ageMs;

@@ -1,0 +1,62 @@
+package quarry.core.operator;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quarry.core.blobs.Chunks;
+import quarry.core.identity.OwnerId;
+import quarry.core.identity.PeerId;
+import quarry.core.identity.Trust;
+import quarry.model.Hash;
+import quarry.model.Hasher;
+import quarry.model.Incoming;
+import quarry.model.Malformed;
+import quarry.wire.Payload;
+import quarry.wire.Publication;
+
+/** A publication that this key has signed. */
+public record Edition(Topic topic, ByteString key, Hash id, Publication.Body body) {
+  /** Null unless today's key has signed it. That may be no forgery, since charters lag. */
+  static @Nullable Edition verify(Publication publication, Trust trust) {
+    Topic topic = Topic.of(publication);
+    ByteString key = topic.keyIn(trust.charter().getBody());
+    Hash id = topic.digest(publication.getBody());
+    if (key.isEmpty()
+        || !trust.signatures().holds(Hash.from(key), id, publication.getSignature())) {
+      return null;
+    }
+    return new Edition(topic, key, id, parse(Publication.Body.parser(), publication.getBody()));
+  }
+
+  static <T extends Message> T parse(Parser<T> parser, ByteString bytes) {
+    try {
+      return Incoming.parse(parser, bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new Malformed("a publication cannot be read");
+    }
+  }
+
+  /** Which of so many shards has the member's certificate. */
+  public static int shardOf(OwnerId member, int shards) {
+    return Math.floorMod(member.key().a(), shards);
+  }
+
+  /**
+   * When it is the peer's turn, in Unix time, if all are to have had theirs by {@code latestMs}.
+   * The share of peers grows with the cube of the time, so a bad release first shows on few, and
+   * each stage is served by those before it.
+   */
+  public long turnMs(PeerId peer, long latestMs) {
+    long draw = Hasher.of("turn 1").add(id).add(peer.key()).hash().a();
+    long spreadMs = Math.max(0, Math.min(body.getSpreadMs(), latestMs - body.getPublishedMs()));
+    return body.getPublishedMs()
+        + (long) ((double) spreadMs * StrictMath.cbrt((double) (draw >>> 1) * 0x1p-63));
+  }
+
+  List<Payload> chunks() {
+    return Chunks.payloads(body.getFilesList());
+  }
+}
