@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import quarry.core.kernel.Env;
+import quarry.peer.net.LocalNetwork;
 import quarry.peer.workers.WorkerCommand;
 import quarry.runtime.job.JobPackage;
 import quarry.wire.ClientReply;
@@ -22,6 +23,19 @@ public interface Hooks {
   default void serve(
       ClientRequest request, Consumer<ClientReply> reply, Consumer<Consumer<ClientReply>> peer) {
     peer.accept(reply);
+  }
+
+  default LocalNetwork localNetwork() {
+    return LocalNetwork.REAL;
+  }
+
+  /** Whether it has others dial back, and keeps relays, even if it listens on one interface. */
+  default boolean findsOwnAddress() {
+    return false;
+  }
+
+  default boolean mayBeSteady() {
+    return true;
   }
 
   /** Whether traffic inside this machine counts towards the daily limit. */

@@ -69,6 +69,7 @@ final class Hosted implements Receiver, Suspends.Sleeper {
     hooks = options.hooks();
     charter = host.trust().charter();
     network = new TlsNetwork(host, profile.tlsKey(), this);
+    network.placeIn(hooks.localNetwork());
     network.trafficCap().setCeilingBytes(offer.trafficCeilingBytes());
     if (hooks.countsOwnMachine()) {
       network.trafficCap().countOwnMachine();
@@ -91,11 +92,18 @@ final class Hosted implements Receiver, Suspends.Sleeper {
     contacts = new FirstContacts(host, network, profile, peer.membership()::introduce);
     address = network.bind(options.listen());
     reachability = reachableAt(address, options.advertise());
-    presence = reachability.presence(offer.mostlyAwake());
+    presence = currentPresence();
+  }
+
+  private Member.Presence currentPresence() {
+    return reachability.presence(offer.mostlyAwake() && hooks.mayBeSteady());
   }
 
   private Reachability reachableAt(Address bound, @Nullable Address advertised) {
-    boolean useBound = advertised == null && !bound.resolve().getAddress().isAnyLocalAddress();
+    boolean useBound =
+        advertised == null
+            && !hooks.findsOwnAddress()
+            && !bound.resolve().getAddress().isAnyLocalAddress();
     return new Reachability(
         network, members::sampleListed, bound.port(), useBound ? bound : advertised);
   }
@@ -193,11 +201,11 @@ final class Hosted implements Receiver, Suspends.Sleeper {
     contacts.tick(alone);
     reachability.prefer(peer.membership().registrars());
     reachability.tick();
-    Member.Presence next = reachability.presence(offer.mostlyAwake());
+    Member.Presence next = currentPresence();
     network.balance(
         offer.trafficBytesPerDay(),
         next.address(),
-        reachability.campusAddress(),
+        hooks.localNetwork().campusAddress(address, reachability.campusAddress()),
         members::sample,
         random);
     if (!next.equals(presence)) {

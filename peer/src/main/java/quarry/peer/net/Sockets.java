@@ -42,6 +42,7 @@ final class Sockets {
   private final SslContext clientTls;
   private final TrafficCap cap = new TrafficCap();
   private volatile @Nullable Channel listener;
+  private volatile LocalNetwork network = LocalNetwork.REAL;
 
   Sockets(TlsKey key, Loop loop, Monitor monitor, Outbox.Room room) throws SSLException {
     this.loop = loop;
@@ -90,6 +91,10 @@ final class Sockets {
         address.host(), ((InetSocketAddress) bound.channel().localAddress()).getPort());
   }
 
+  void placeIn(LocalNetwork network) {
+    this.network = network;
+  }
+
   TrafficCap cap() {
     return cap;
   }
@@ -106,7 +111,7 @@ final class Sockets {
     }
     Runnable resolve =
         () -> {
-          InetSocketAddress socket = address.resolve();
+          InetSocketAddress socket = network.route(address);
           loop.execute(() -> connect(socket, connected, failed));
         };
     if (NetUtil.isValidIpV4Address(address.host())) {
@@ -117,7 +122,13 @@ final class Sockets {
   }
 
   private void connect(
-      InetSocketAddress socket, Consumer<Wire> connected, Consumer<IOException> failed) {
+      @Nullable InetSocketAddress socket, Consumer<Wire> connected, Consumer<IOException> failed) {
+    if (socket == null) {
+      loop.after(
+          LinkRules.CONNECT_TIMEOUT_MS,
+          () -> failed.accept(new IOException("connection timed out")));
+      return;
+    }
     if (socket.isUnresolved()) {
       failed.accept(new UnknownHostException("no address is known for " + socket.getHostString()));
       return;
@@ -144,6 +155,7 @@ final class Sockets {
     SslHandler tls = context.newHandler(channel.alloc());
     // Handshake has the one timeout for TLS and hellos together.
     tls.setHandshakeTimeoutMillis(0);
+    network.attach(channel);
     cap.applyTo(channel);
     return new Wire(channel, tls, loop, monitor, room);
   }

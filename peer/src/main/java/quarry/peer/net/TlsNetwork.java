@@ -63,6 +63,11 @@ public final class TlsNetwork implements Network {
     dialBack = new DialBack(host, links);
   }
 
+  /** Call it before {@link #bind}. */
+  public void placeIn(LocalNetwork network) {
+    sockets.placeIn(network);
+  }
+
   /** Takes the port, and says which it got. Not for the loop's thread. */
   public Address bind(Address address) throws IOException {
     return sockets.bind(address, links::accept);

@@ -106,7 +106,7 @@ public final class Books {
     }
   }
 
-  private static long key(Node node) {
+  static long key(Node node) {
     return Mix.of(Mix.of(Mix.of(node.depth(), node.op().name().hashCode()), node.a()), node.b());
   }
 }

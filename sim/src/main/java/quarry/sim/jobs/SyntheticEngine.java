@@ -23,6 +23,9 @@ public final class SyntheticEngine implements Engine {
     void finished(Machine machine, Job job, Task task);
   }
 
+  /** A run of a task that takes so long on a machine of speed 1. The key names it in its job. */
+  public record Leaf(long key, long costUs) {}
+
   private final Map<Hash, Books> books = new LinkedHashMap<>();
   private final List<Listener> listeners = new ArrayList<>();
 
@@ -65,6 +68,15 @@ public final class SyntheticEngine implements Engine {
     if (node != null) {
       books(job.id()).discredit(node, nowUs);
     }
+  }
+
+  /** What {@link Books} would enter for the step, for those who keep books across processes. */
+  public static List<Leaf> leavesOf(Step step) {
+    return step.ran().stream()
+        .map(Node.class::cast)
+        .filter(Tasks::takesTime)
+        .map(node -> new Leaf(Books.key(node), Tasks.costUs(node)))
+        .toList();
   }
 
   /** {@link Books#discreditedUs} over all jobs. */

@@ -18,7 +18,7 @@ public record Costs(long messageUs, long signUs, long verifyUs, long loadUs, lon
   /** Those of a real peer at work: see journal/simulating-the-fleet.md. */
   public static final Costs MEASURED = new Costs(450, 115, 220, 250_000, 26_000);
 
-  long loadingUs(Job job) {
+  public long loadingUs(Job job) {
     return loadUs + job.body().getCode().getSize() * loadUsPerCodeMb / 1_000_000;
   }
 }

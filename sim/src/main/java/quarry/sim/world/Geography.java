@@ -7,9 +7,7 @@ public interface Geography {
       new Geography() {
         @Override
         public long delayUs(Machine from, Machine to) {
-          int low = Math.min(from.campus(), to.campus());
-          int high = Math.max(from.campus(), to.campus());
-          return low == high ? 1000 : 5000 + Math.floorMod(Mix.of(low, high), 35_000L);
+          return campusDelayUs(from.campus(), to.campus());
         }
 
         @Override
@@ -17,6 +15,13 @@ public interface Geography {
           return delayUs / 5 + 500;
         }
       };
+
+  /** That of {@link #CAMPUSES}, by the campuses' numbers. */
+  static long campusDelayUs(int from, int to) {
+    int low = Math.min(from, to);
+    int high = Math.max(from, to);
+    return low == high ? 1000 : 5000 + Math.floorMod(Mix.of(low, high), 35_000L);
+  }
 
   /** One way, without jitter. */
   long delayUs(Machine from, Machine to);

@@ -101,19 +101,19 @@ public final class Line {
   }
 
   /** When the last byte has left. */
-  long sendSmall(long readyUs, int bytes) {
+  public long sendSmall(long readyUs, int bytes) {
     bulkFreeUs = Math.max(bulkFreeUs, readyUs) + takesUs(bytes);
     smallFreeUs = Math.max(smallFreeUs, readyUs) + takesUs(bytes);
     return smallFreeUs;
   }
 
-  long sendBulk(long readyUs, int bytes) {
+  public long sendBulk(long readyUs, int bytes) {
     bulkFreeUs = Math.max(bulkFreeUs, readyUs) + takesUs(bytes);
     return bulkFreeUs;
   }
 
   /** When the last byte can have come in, if the first is due now. */
-  long receive(long nowUs, int bytes) {
+  public long receive(long nowUs, int bytes) {
     downFreeUs = Math.max(downFreeUs, nowUs) + takesUs(bytes);
     return downFreeUs;
   }

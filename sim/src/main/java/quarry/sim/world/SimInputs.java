@@ -1,6 +1,9 @@
 package quarry.sim.world;
 
+import com.google.protobuf.ByteString;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.model.inputs.BlockTree;
@@ -14,22 +17,25 @@ import quarry.wire.Payload;
  * Walks a job's inputs on a machine's disk as a worker does, to the first payload that is not
  * there.
  */
-final class SimInputs {
-  private final SimPayloads disk;
+public final class SimInputs {
+  private final Predicate<Payload> stored;
+  private final Function<Payload, ByteString> reader;
   private final Lru<InputTree, InputIndex> indexes = new Lru<>(8);
 
-  SimInputs(SimPayloads disk) {
-    this.disk = disk;
+  public SimInputs(Predicate<Payload> stored, Function<Payload, ByteString> reader) {
+    this.stored = stored;
+    this.reader = reader;
   }
 
   /** {@code given} are the ranges that the step has been given. */
-  @Nullable InputRange firstMissing(InputTree tree, Engine.Read read, Set<InputRange> given) {
-    if (!disk.has(tree.getRoot())) {
+  public @Nullable InputRange firstMissing(
+      InputTree tree, Engine.Read read, Set<InputRange> given) {
+    if (!stored.test(tree.getRoot())) {
       return whole(tree.getRoot());
     }
     InputIndex index =
-        indexes.computeIfAbsent(tree, _ -> new InputIndex(tree, disk.bytesOf(tree.getRoot())));
-    if (!disk.has(index.namePages().getFirst())) {
+        indexes.computeIfAbsent(tree, _ -> new InputIndex(tree, reader.apply(tree.getRoot())));
+    if (!stored.test(index.namePages().getFirst())) {
       return whole(index.namePages().getFirst());
     }
     long length = Math.min(read.length(), index.streamBytes());
@@ -37,14 +43,14 @@ final class SimInputs {
     long end = start + length;
     for (int segment = index.segmentAt(start); index.startOf(segment) < end; segment++) {
       Payload page = index.pageOf(segment);
-      if (!disk.has(page)) {
+      if (!stored.test(page)) {
         return whole(page);
       }
       long at = index.startOf(segment);
-      ChunkPage listed = index.chunkPage(segment, disk.bytesOf(page));
+      ChunkPage listed = index.chunkPage(segment, reader.apply(page));
       for (int i = 0; i < listed.getChunksCount(); i++) {
         Payload chunk = listed.getChunks(i);
-        if (at < end && at + chunk.getSize() > start && !disk.has(chunk)) {
+        if (at < end && at + chunk.getSize() > start && !stored.test(chunk)) {
           InputRange range =
               BlockTree.rangeFor(
                   chunk, listed.getBlockRoots(i), Math.max(0, start - at), end - at, length);

@@ -47,7 +47,8 @@ final class SimWorkers implements Workers {
   SimWorkers(SimProcess process) {
     this.process = process;
     this.machine = process.machine;
-    inputs = new SimInputs(machine.disk().payloads());
+    SimPayloads payloads = machine.disk().payloads();
+    inputs = new SimInputs(payloads::has, payloads::bytesOf);
   }
 
   @Override
