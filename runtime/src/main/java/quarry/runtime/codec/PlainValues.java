@@ -57,6 +57,13 @@ public final class PlainValues extends Reader {
     }
   }
 
+  /** Reads the next of several values, none of which refers to another. */
+  @Nullable Object readElement() {
+    built.clear();
+    repeatedBytes = 0;
+    return read();
+  }
+
   @Override
   @Nullable Object read(byte tag) {
     long start = position() + repeatedBytes;
