@@ -117,7 +117,7 @@ public final class Results {
   }
 
   private static boolean hasOwnRuntime(Job job) {
-    return job.runtime().equals(JobPackage.RUNTIME);
+    return JobPackage.runtimes().contains(job.runtime());
   }
 
   static Failures.Code download(Job job, GridClient client) throws IOException {

@@ -27,7 +27,7 @@ public record Draft(Submission.Body body, Map<Hash, ByteString> chunks, InputDat
     Submission.Body.Builder body =
         Submission.Body.newBuilder()
             .setName(name)
-            .setRuntime(JobPackage.RUNTIME)
+            .setRuntime(job.runtime())
             .setCode(split("code", job.jar(), chunks))
             .setRoot(job.root())
             .setCollusion(collusion)

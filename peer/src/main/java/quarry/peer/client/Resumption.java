@@ -21,7 +21,7 @@ final class Resumption {
         chain.hasEnded() || ancestor.isStranded(),
         "that job is still running, and its keepers answer; cancel it first to resume it");
     require(
-        body.getRuntime().equals(JobPackage.RUNTIME),
+        JobPackage.runtimes().contains(body.getRuntime()),
         "that job ran under another release or JDK, whose work this one cannot use; submit it anew");
     return Draft.unsigned(body)
         .setResumes(chain.id().bytes())

@@ -7,7 +7,7 @@ import quarry.runtime.sandbox.support.StepStopped;
 public final class TaskFailure extends RuntimeException {
   private final String kind;
 
-  private TaskFailure(String kind, String message) {
+  public TaskFailure(String kind, String message) {
     super(message);
     this.kind = kind;
   }

@@ -16,14 +16,17 @@ import quarry.wire.Task;
 
 /** A job's loaded code and its inputs. Any number of steps may share it. */
 public record Program(JobCode code, Codec codec, JobInputs inputs, Memory memory) {
-  /** Changes whenever the encoding, the fuel or the limits do. */
+  /** Changes whenever the encoding, the fuel or the limits do, for Java or any {@link Language}. */
   public static final int REVISION = 4;
 
   /**
-   * What a job pins: {@code java-25.4} is revision 4 on JDK 25. Another feature release may sort
-   * with other comparisons, or know other characters.
+   * {@code 25.4} is revision 4 on JDK 25. Another feature release may sort with other comparisons,
+   * or know other characters.
    */
-  public static final String RUNTIME = "java-" + Runtime.version().feature() + "." + REVISION;
+  public static final String VERSION = Runtime.version().feature() + "." + REVISION;
+
+  /** What a Java job pins. */
+  public static final String RUNTIME = "java-" + VERSION;
 
   private static final long SETUP_FUEL = 10_000 * Meter.FUEL_PER_MILLI;
 
@@ -35,8 +38,11 @@ public record Program(JobCode code, Codec codec, JobInputs inputs, Memory memory
   /** The same, with a checkpoint as for {@link JobCode#load(byte[], Runnable)}. */
   public static Program load(byte[] jar, JobInputs inputs, Runnable checkpoint) throws Refusal {
 
+    Language language = Language.of(jar).orElse(null);
     JobCode code =
-        ScopedValue.where(Inputs.SOURCE, inputs).call(() -> JobCode.load(jar, checkpoint));
+        ScopedValue.where(Inputs.SOURCE, inputs)
+            .call(() ->
+                language == null ? JobCode.load(jar, checkpoint) : language.load(jar, checkpoint));
     setupMeter(code);
     return new Program(code, new Codec(code), inputs, new Memory());
   }

@@ -40,6 +40,8 @@ import java.util.zip.ZipOutputStream;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Hash;
 import quarry.model.Hasher;
+import quarry.runtime.engine.Language;
+import quarry.runtime.sandbox.classes.Refusal;
 
 /** Makes the one jar that a job travels as. Its bytes depend only on its {@link Contents}. */
 final class JobJar {
@@ -90,6 +92,15 @@ final class JobJar {
 
   /** {@code name} is the file's or the folder's as its user has it, and picks the root task. */
   static byte[] build(Path job, String name, JarCache cache) throws RefusedJob, IOException {
+    for (Language language : Language.ALL) {
+      if (Files.exists(job) && language.builds(job)) {
+        try {
+          return language.build(job);
+        } catch (Refusal e) {
+          throw new RefusedJob(String.valueOf(e.getMessage()));
+        }
+      }
+    }
     if (Files.isDirectory(job)) {
       List<Path> files = filesIn(job);
       return fromSources(name, endingIn(".java", files), endingIn(".jar", files), cache);

@@ -2,16 +2,20 @@ package quarry.runtime.job;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import quarry.api.Measured;
 import quarry.model.Malformed;
 import quarry.model.inputs.InputData;
 import quarry.model.inputs.InputPacker;
 import quarry.runtime.codec.Names;
+import quarry.runtime.engine.Language;
 import quarry.runtime.engine.LargeRoot;
 import quarry.runtime.engine.Program;
 import quarry.runtime.inputs.JobInputs;
 import quarry.runtime.sandbox.classes.Refusal;
+import quarry.runtime.sandbox.support.ForeignCode;
 import quarry.runtime.sandbox.support.MachineErrors;
 import quarry.wire.Task;
 
@@ -27,11 +31,22 @@ import quarry.wire.Task;
 public record JobPackage(byte[] jar, InputData inputs, Task root, String title, double workTotal) {
   public static final String RUNTIME = Program.RUNTIME;
 
+  /** Java's runtime, and that of each other {@link Language}. One worker has them all. */
+  public static List<String> runtimes() {
+    return Stream.concat(Stream.of(RUNTIME), Language.ALL.stream().map(Language::runtime)).toList();
+  }
+
+  /** The one of those that this job needs. */
+  public String runtime() {
+    return Language.of(jar).map(Language::runtime).orElse(RUNTIME);
+  }
+
   /**
    * Prepares a job.
    *
    * @param job a {@code .java} file; a folder of them, with any library jars; or a jar with a
-   *     {@code Main-Class}, and any libraries in its {@code Class-Path}
+   *     {@code Main-Class}, and any libraries in its {@code Class-Path}; or what another {@link
+   *     Language} builds
    * @param args one for each parameter of a public constructor of the root task
    * @param inputs files, and folders of files
    * @param cacheDir keeps compiled jars; made if it is missing
@@ -104,11 +119,24 @@ public record JobPackage(byte[] jar, InputData inputs, Task root, String title, 
     }
   }
 
+  private static Object foreignRoot(Class<?> bridge, List<String> args) {
+    try {
+      return bridge.getConstructor(List.class).newInstance(new ArrayList<>(args));
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
   static JobPackage withRoot(Program program, byte[] jar, InputData inputs, List<String> args)
       throws RefusedJob {
     Class<?> main = program.code().mainClass();
     try {
       return program.setUp(() -> {
+        ForeignCode foreign = program.code().foreign();
+        if (foreign != null) {
+          return new JobPackage(
+              jar, inputs, program.root(foreignRoot(main, args)), foreign.title(args), 0);
+        }
         Object root = Arguments.construct(main, jar, args);
         double work = root instanceof Measured measured ? measured.work() : 0;
         double total = Double.isFinite(work) && work > 0 ? work : 0;

@@ -2,7 +2,9 @@ package quarry.runtime.sandbox;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.classes.Refusal;
+import quarry.runtime.sandbox.support.ForeignCode;
 import quarry.runtime.sandbox.support.Meter;
 import quarry.runtime.sandbox.support.StepThread;
 
@@ -11,6 +13,7 @@ public final class JobCode {
   private final Handover handover;
   private final Class<?> mainClass;
   private final List<Class<?>> classes;
+  private @Nullable ForeignCode foreign;
 
   JobCode(Class<?> mainClass, List<Class<?>> classes, Handover handover) {
     this.handover = handover;
@@ -41,7 +44,21 @@ public final class JobCode {
    * @param printed receives what the job writes to {@code System.out} and {@code System.err}
    */
   public Meter installMeter(Meter.Hook hook, Consumer<String> printed) {
-    return Meter.install(handover.frozen, null, hook, printed);
+    Meter meter = Meter.install(handover.frozen, null, hook, printed);
+    meter.foreign = foreign;
+    return meter;
+  }
+
+  /** The same classes, as the bridge to that code. */
+  public JobCode bridgeTo(ForeignCode code) {
+    JobCode bridge = new JobCode(mainClass, classes, handover);
+    bridge.foreign = code;
+    return bridge;
+  }
+
+  /** Null for a Java job. */
+  public @Nullable ForeignCode foreign() {
+    return foreign;
   }
 
   /** All of the job's classes that its main class can reach, lambdas included, in name order. */

@@ -1,14 +1,23 @@
 package quarry.runtime.worker;
 
 import com.google.protobuf.ByteString;
+import java.io.ByteArrayOutputStream;
 import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.jar.Attributes;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import quarry.api.Task;
 import quarry.model.Join;
+import quarry.runtime.engine.Language;
 
 /** Finds this program's own classes, whether they are in one jar, in several, or in folders. */
 public final class ClassPath {
@@ -25,8 +34,30 @@ public final class ClassPath {
     return Path.of(URI.create(root.replaceFirst("^jar:(.*)!/$", "$1")));
   }
 
+  /** One of this program's own tasks, with the classes nested in it, as a job. */
+  public static byte[] jarOf(Class<?> main) {
+    Manifest manifest = new Manifest();
+    manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+    manifest.getMainAttributes().put(Attributes.Name.MAIN_CLASS, main.getName());
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (JarOutputStream jar = new JarOutputStream(bytes, manifest)) {
+      for (Class<?> type : main.getNestMembers()) {
+        String file = type.getName().replace('.', '/') + ".class";
+        try (InputStream in = Objects.requireNonNull(type.getResourceAsStream("/" + file))) {
+          jar.putNextEntry(new JarEntry(file));
+          in.transferTo(jar);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
   public static String ofWorker() {
-    return Stream.of(Worker.class, Task.class, Join.class, ByteString.class)
+    return Stream.<Class<?>>concat(
+            Stream.of(Worker.class, Task.class, Join.class, ByteString.class),
+            Language.ALL.stream().map(Object::getClass))
         .map(type -> of(type).toString())
         .distinct()
         .collect(Collectors.joining(File.pathSeparator));

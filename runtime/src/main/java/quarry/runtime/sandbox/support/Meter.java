@@ -65,6 +65,9 @@ public final class Meter {
   /** Only the meter that loads the job has them. */
   final @Nullable Initialisers initialisers;
 
+  /** What the job's classes are a bridge to, if they are one. */
+  public @Nullable ForeignCode foreign;
+
   @Nullable PerTaskState perTask;
 
   /** The numbers in the texts of the arrays that this task has shown. */
@@ -301,7 +304,8 @@ public final class Meter {
     return (++hashesGiven * 0x9E3779B9) >>> 1 | 1;
   }
 
-  PrintStream out() {
+  /** Where the job prints. */
+  public PrintStream out() {
     if (out == null) {
       out = Texts.printingTo(printed);
     }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The classes outside a job that it may name: those of {@code java.base}, and the job API. */
 public final class Platform {
   private static final String API_PACKAGE = "quarry.api";
+  private static final String FOREIGN_CODE = ForeignCode.class.getName().replace('.', '/');
 
   /** Public and protected methods, inherited ones too, by name. */
   private static final ClassValue<Map<String, List<Method>>> METHODS =
@@ -39,7 +40,7 @@ public final class Platform {
   private Platform() {}
 
   public static @Nullable Class<?> find(String internalName) {
-    boolean inApi = internalName.startsWith("quarry/api/");
+    boolean inApi = internalName.startsWith("quarry/api/") || internalName.equals(FOREIGN_CODE);
     if ((!inApi && !internalName.startsWith("java/")) || internalName.contains(".")) {
       return null;
     }
@@ -57,7 +58,7 @@ public final class Platform {
   }
 
   public static boolean isApi(Class<?> type) {
-    return type.getPackageName().equals(API_PACKAGE);
+    return type.getPackageName().equals(API_PACKAGE) || type == ForeignCode.class;
   }
 
   /** The class, its superclasses, their interfaces, and {@code Object} last. */

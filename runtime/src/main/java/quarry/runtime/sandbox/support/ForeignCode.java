@@ -1,0 +1,29 @@
+package quarry.runtime.sandbox.support;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job's code in another language, loaded and initialised. Its tasks are those of a small Java
+ * job, the bridge, which passes each call on to it. So both have the same joins, cuts and values.
+ * Any number of threads may share it.
+ */
+public interface ForeignCode {
+  /** For the bridge. A Java job can name it too, and then fails alike on every peer. */
+  static Object[] callCurrent(String function, Object state, @Nullable Object input) {
+    ForeignCode code = Meter.current().foreign;
+    if (code == null) {
+      throw Meter.current().stop(StepStopped.Reason.FORBIDDEN, "this job has only Java code");
+    }
+    return code.call(function, state, input);
+  }
+
+  /**
+   * Runs a task, or with an input a continuation, on the thread's {@link Meter}. It changes neither
+   * argument, and says what is to follow in the bridge's own terms.
+   */
+  Object[] call(String function, Object state, @Nullable Object input);
+
+  /** The job with these arguments, as text. */
+  String title(List<String> args);
+}
