@@ -245,6 +245,7 @@ public final class Scheduler {
       boolean hasCore =
           free
               || (turn.errand.isAwaited() && slots.checksYieldingTo(account) > 0)
+              || (turn.errand.overtakes() && slots.yieldsToOvertaker(account))
               || (slots.fitsExpress(turn.expectedMicros) && turn.errand.mayRunBeside())
               || ((hasSlot
                       || (turn.kind == Turn.Kind.CHECK && slots.yieldsToCheck(turn.expectedMicros)))

@@ -213,6 +213,11 @@ public final class Slots {
     return yields(step -> step.ranMs(clock.nowMs()) > longMs);
   }
 
+  boolean yieldsToOvertaker(Account account) {
+    return yields(
+        step -> step.account == account && step.ranMs(clock.nowMs()) >= Timings.OVERLONG_MS);
+  }
+
   /** Whether a running step is of a lower priority than the account's job, and its researcher's. */
   boolean outranksAny(Account account) {
     return steps.stream()

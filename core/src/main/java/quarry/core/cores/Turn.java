@@ -40,6 +40,11 @@ public final class Turn {
       return false;
     }
 
+    /** Whether an overlong step of its own job shares a core with it. */
+    default boolean overtakes() {
+      return false;
+    }
+
     /** Whether it may start in place of a running step, which then shares its core. */
     default boolean mayDisplace() {
       return true;

@@ -136,6 +136,16 @@ final class Branches implements Join.Listener {
     return present;
   }
 
+  /** The leftmost edge whose child has given no outcome yet. */
+  @Nullable Edge firstUntold() {
+    for (Edge edge : edges) {
+      if (edge != null && edge.told == null) {
+        return edge;
+      }
+    }
+    return null;
+  }
+
   /** The next task that has become ready and has no edge yet. */
   Map.@Nullable Entry<Integer, Task> takeReadied() {
     return readied.pollFirstEntry();

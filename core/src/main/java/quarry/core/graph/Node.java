@@ -212,6 +212,15 @@ public final class Node {
     return edge == null ? null : edge.child;
   }
 
+  /** The task at or below this one that a sequential run would be at. */
+  public Node firstUnfinished() {
+    Node node = this;
+    for (Edge edge; node.branches != null && (edge = node.branches.firstUntold()) != null; ) {
+      node = edge.child;
+    }
+    return node;
+  }
+
   /** Whether an elder sibling may yet make it needless. */
   public boolean isSpeculative() {
     boolean speculative = !isRoot();

@@ -166,6 +166,9 @@ public final class Timings {
   /** A step that has run this long is no usual one, which would have been cut by now. */
   public static final long LONG_STEP_MS = 450;
 
+  /** A step that has run this much longer than its job's others may be a needless, endless one. */
+  public static final long OVERLONG_MS = 3_000;
+
   /** A paused step gets turns again once it has waited this much longer than it has run. */
   public static final long PAUSE_PATIENCE_MS = 1_000;
 

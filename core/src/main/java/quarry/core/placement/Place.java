@@ -65,6 +65,9 @@ final class Place implements Turn.Errand {
 
   boolean hadTrial;
 
+  /** See {@link Overtaking}. */
+  boolean overtakes;
+
   private final Placement placement;
   private final Site site;
   private Clock.@Nullable Timer timer;
@@ -135,7 +138,7 @@ final class Place implements Turn.Errand {
       }
       boolean isJoin =
           node.kind() != Vertex.Kind.SPAWN && !node.task().getTile() && !node.isInTile();
-      boolean isOwed = placement.rota.owes(this) || placement.trials.has(this);
+      boolean isOwed = overtakes || placement.rota.owes(this) || placement.trials.has(this);
       boolean isUrgent = ((isJoin || !movable) && queuedAs == node) || isOwed;
       turn =
           new Turn(
@@ -178,6 +181,11 @@ final class Place implements Turn.Errand {
   @Override
   public boolean isAwaited() {
     return node.isRoot() || keptInTileMs() > 0;
+  }
+
+  @Override
+  public boolean overtakes() {
+    return overtakes;
   }
 
   @Override

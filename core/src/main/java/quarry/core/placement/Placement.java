@@ -49,6 +49,7 @@ public final class Placement implements Placer {
   final Rota rota = new Rota(this);
   final Trials trials = new Trials();
   final Presence presence = new Presence();
+  private final Overtaking overtaking = new Overtaking(this);
   private final BiConsumer<Node, LoanMessage.GiveBack.Builder> giveUp;
   private final Map<Node, Place> places = new LinkedHashMap<>();
   private final Set<Place> running = new LinkedHashSet<>();
@@ -245,6 +246,7 @@ public final class Placement implements Placer {
   /** Ends an event, before cores are filled. */
   public void settle() {
     recovery.settle();
+    overtaking.settle();
     if (!widening
         && shelf.ready() < WINDOW
         && !isBehind()
@@ -287,11 +289,13 @@ public final class Placement implements Placer {
     }
   }
 
-  /** {@code nodes} are the root's. */
-  public void reviewTurns(Root root, List<Node> nodes) {
+  /** {@code nodes} are the root's, and {@code ageMs} counts its earlier holders' time too. */
+  public void reviewTurns(Root root, List<Node> nodes, long ageMs) {
     rota.review(root, nodes);
+    overtaking.review(root, running);
+    long inheritedMs = ageMs - (site.nowMs() - root.sinceMs());
     nodes.stream()
-        .filter(tiler::isStuck)
+        .filter(node -> tiler.isStuck(node, inheritedMs))
         .findFirst()
         .ifPresent(tile -> site.env().clock().after(0, () -> tiler.untile(tile)));
   }

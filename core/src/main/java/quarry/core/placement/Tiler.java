@@ -4,6 +4,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import quarry.core.facts.Own;
 import quarry.core.graph.Node;
+import quarry.core.kernel.Timings;
+import quarry.core.loans.Loan;
 import quarry.core.tiles.CostModel;
 import quarry.core.tiles.Tiling;
 import quarry.model.Join;
@@ -20,8 +22,11 @@ final class Tiler {
   /** A tile's holder lends none of its tasks for this long, by when most tiles have ended. */
   static final long WHOLE_TILE_MS = 250;
 
-  /** A tile that takes this long, and four times its graph's age, may wait for a needless task. */
-  private static final long STUCK_TILE_MS = 600_000;
+  /** A stuck tile is given up once it has taken so many times as long as all before it. */
+  private static final int PATIENCE = 2;
+
+  /** The least patience with a tile that is stuck for another reason, such as a dying worker. */
+  private static final long BACKSTOP_MS = 600_000;
 
   private static final int MIN_TASKS = 100;
 
@@ -135,12 +140,37 @@ final class Tiler {
     }
   }
 
-  boolean isStuck(Node node) {
+  /**
+   * Whether it is a tile with an overlong step, and has taken so long that starting again costs
+   * less. Both times outlast hand-overs, which come far more often than that.
+   *
+   * @param inheritedMs how long earlier holders had the root
+   */
+  boolean isStuck(Node node, long inheritedMs) {
     Node parent = node.parent();
-    return parent != null
-        && node.task().getTile()
-        && node.outcome() == null
-        && site.nowMs() - node.bornMs() > STUCK_TILE_MS + 4 * (node.bornMs() - parent.bornMs());
+    if (parent == null || !node.task().getTile() || node.outcome() != null) {
+      return false;
+    }
+    long tookMs = node.subtree(_ -> true).stream().mapToLong(this::stuckMs).max().orElse(0);
+    long beforeMs = site.nowMs() - parent.bornMs() + inheritedMs - tookMs;
+    return tookMs > Timings.OVERLONG_MS + PATIENCE * Math.max(0, beforeMs)
+        || site.nowMs() - node.bornMs()
+            > BACKSTOP_MS + PATIENCE * (node.bornMs() - parent.bornMs());
+  }
+
+  /** How long a task has run here, or been lent if its holder's steps have long been running. */
+  private long stuckMs(Node node) {
+    Place place = placement.placeOf(node);
+    if (place == null) {
+      return 0;
+    } else if (place.turn != null) {
+      return place.turn.ranMs(site.nowMs());
+    }
+    boolean isOverlong =
+        place.loans.all().stream()
+            .map(Loan::progress)
+            .anyMatch(it -> it.getRunning() > 0 && it.getMsSinceProgress() > Timings.OVERLONG_MS);
+    return isOverlong ? site.nowMs() - place.loans.lending().sinceMs() : 0;
   }
 
   private void review(Node node, Candidate candidate) {

@@ -252,7 +252,7 @@ final class Holding {
   private void tend() {
     List<Node> nodes = root.nodes();
     share.placement.reviewHints(nodes);
-    share.placement.reviewTurns(root, nodes);
+    share.placement.reviewTurns(root, nodes, depositor.ageMs());
     standstill.tick(nodes, depositor.ageMs());
     share.batcher.review(nodes);
     long doneMicros = progress().getCpuMicros();

@@ -4,14 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quarry.core.job.Job;
 import quarry.core.kernel.ForwardingWorkers;
 import quarry.core.kernel.Workers;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
+import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Node;
 import quarry.sim.jobs.Shape;
 import quarry.sim.scenarios.Graphs;
@@ -20,33 +22,38 @@ import quarry.wire.Outcome;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 
-/** One cell of a stencil throws. The next never ends, and a sequential run never starts it. */
+/** A graph's leftmost cell throws. Others never end, and a sequential run never starts them. */
 final class NeedlessTasksTest {
-  private static final int FAILING_CELL = 256;
-
   private final Grid grid = new Grid(1, Fleet.uniform(8));
-
-  @BeforeEach
-  void submit() {
-    grid.forEveryHost(host -> host.machine().wrap(env -> env.withWorkers(buggy(env.workers()))));
-    grid.start().newResearcher(0).submit(Graphs.rows(Shape.STENCIL, 128, 4, 2), 1);
-  }
 
   @Test
   void aTiledGraphEndsThoughANeedlessTaskDoesNot() {
-    assertThat(grid.finish(3_600_000)).isTrue();
+    submit(Graphs.rows(Shape.STENCIL, 128, 4, 2), 256, cell -> cell == 257);
+
+    assertThat(grid.finish(60_000)).isTrue();
     assertThat(grid.world().log().count("work_graphs_tiled")).isPositive();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a tile runs all of its tasks, and is given up only after ten minutes",
-      withExceptions = AssertionError.class)
-  void itEndsWithinAMinute() {
+  @ParameterizedTest
+  @CsvSource({"COLUMNS, 64, 20, 2", "STENCIL, 128, 6, 2", "COLUMNS, 16, 6, 50"})
+  void aGraphEndsThoughNeedlessTasksHoldEveryCore(Shape shape, int width, int rows, int ms) {
+    int failing = width * (rows - 1);
+    int firstNeedless = shape == Shape.COLUMNS ? width * (rows / 2) : failing;
+    submit(
+        Graphs.rows(shape, width, rows, ms),
+        failing,
+        cell -> cell > firstNeedless && cell % width > 0);
+
     assertThat(grid.finish(60_000)).isTrue();
   }
 
-  private static Workers buggy(Workers workers) {
+  private void submit(JobSpec spec, long failing, LongPredicate isEndless) {
+    grid.forEveryHost(host ->
+        host.machine().wrap(env -> env.withWorkers(buggy(env.workers(), failing, isEndless))));
+    grid.start().newResearcher(0).submit(spec, 1);
+  }
+
+  private static Workers buggy(Workers workers, long failing, LongPredicate isEndless) {
     return new ForwardingWorkers(workers) {
       @Override
       public Step run(Job job, StepOrder order, Consumer<StepReport> done) {
@@ -57,9 +64,9 @@ final class NeedlessTasksTest {
             job,
             order,
             report -> {
-              if (cell == FAILING_CELL) {
+              if (cell == failing) {
                 done.accept(report.toBuilder().setOutcome(thrown).build());
-              } else if (cell != FAILING_CELL + 1) {
+              } else if (!isEndless.test(cell)) {
                 done.accept(report);
               }
             });
