@@ -3,7 +3,9 @@
 A model that wrote none of this code used it on grids of 8 to 12 real peers, on a busy machine. Each trial ran once, and each answer was
 compared with that of `quarry run` or of the release that stored it. None gave a wrong value or lost a saved job.
 
-## Still open: needless tasks hold up a graph's failure
+## Needless tasks held up a graph's failure
+
+This has been [mended since](bugs/needless-tasks-hold-every-core.md).
 
 A graph has 64 chains of 20 short tasks. The leftmost throws in its 11th row, and from that row on one in eight of the others loops for ever.
 A sequential run never starts those. On 8 real peers 0.3.0 gave the failure in 8 and 7 s. This release had not after 12 minutes, and held all the cores.

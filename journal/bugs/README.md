@@ -313,5 +313,6 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A search's test passed or failed by the garbage collector](budget-depended-on-the-collector.md)
 - [The first machine to see a credential paid for it](first-to-see-a-credential.md)
 - [A liar's loan overflowed the oracle's stack](oracle-stack-overflow.md)
+- [Needless tasks held every core, and a failed graph never ended](needless-tasks-hold-every-core.md)
 - [A host did not find the few unlisted peers that gave cores](few-volunteers.md)
 - [Steps of ten minutes take twice as long as they need (open)](very-long-steps.md)
