@@ -11,6 +11,7 @@
     <module>api</module>
     <module>model</module>
     <module>runtime</module>
+    <module>wasm</module>
     <module>core</module>
     <module>sim</module>
     <module>peer</module>
@@ -56,6 +57,11 @@
       <dependency>
         <groupId>org.quarrycommons</groupId>
         <artifactId>quarry-runtime</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.quarrycommons</groupId>
+        <artifactId>quarry-wasm</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -24,6 +24,11 @@
       <artifactId>quarry-runtime</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.quarrycommons</groupId>
+      <artifactId>quarry-wasm</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
     </dependency>

@@ -3,6 +3,7 @@ package quarry.peer;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import quarry.core.kernel.Env;
 import quarry.peer.net.LocalNetwork;
 import quarry.peer.workers.WorkerCommand;
@@ -45,7 +46,8 @@ public interface Hooks {
 
   /** The runtimes that the peer has, by name. */
   default Map<String, WorkerCommand> runtimes() {
-    return Map.of(JobPackage.RUNTIME, WorkerCommand.BUILT_IN);
+    return JobPackage.runtimes().stream()
+        .collect(Collectors.toMap(name -> name, _ -> WorkerCommand.BUILT_IN));
   }
 
   /** Further options for the workers' JVMs. */

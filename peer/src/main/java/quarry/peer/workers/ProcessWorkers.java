@@ -3,6 +3,7 @@ package quarry.peer.workers;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,7 +22,7 @@ import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 
 /**
- * Runs a peer's steps in one {@link SharedWorker} for each runtime. Those divide one heap's worth
+ * Runs a peer's steps in one {@link SharedWorker} for each command. Those divide one heap's worth
  * of memory between them, and all runtimes take turns in one annex, so more runtimes take no more
  * heap.
  *
@@ -69,7 +70,10 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   /** While a report's callback runs, the step that the worker has begun. */
   private @Nullable RunningStep begun;
 
-  /** {@code commands} are by the names of their runtimes. */
+  /**
+   * {@code commands} are by the names of their runtimes. Runtimes with the same one share a
+   * process.
+   */
   public ProcessWorkers(
       Executor peerThread,
       PayloadFiles payloads,
@@ -81,11 +85,13 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     this.commands = Map.copyOf(commands);
     appetites = new Appetites(options.heapMiB());
     annex = new Annex(appetites, runtime -> launch(runtime, Annex.options(options)));
-    sharedHeapMiB = options.heapMiB() / commands.size();
+    sharedHeapMiB = options.heapMiB() / Set.copyOf(commands.values()).size();
     Options share = new Options(sharedHeapMiB, options.jvmFlags(), options.yields());
-    for (String runtime : commands.keySet()) {
-      shared.put(runtime, new SharedWorker(() -> launch(runtime, share)));
-    }
+    Map<WorkerCommand, SharedWorker> workers = new HashMap<>();
+    commands.forEach((runtime, command) ->
+        shared.put(
+            runtime,
+            workers.computeIfAbsent(command, _ -> new SharedWorker(() -> launch(runtime, share)))));
   }
 
   /** Starts the runtime's worker now, so that the first step does not wait for a JVM. */
@@ -100,7 +106,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   public void tick() {
     peerThread.execute(() -> {
       annex.tick();
-      shared.values().forEach(SharedWorker::tick);
+      shared.values().stream().distinct().forEach(SharedWorker::tick);
     });
   }
 

@@ -1,0 +1,157 @@
+// All that a job in C or C++ needs of Quarry Commons. docs/c-and-rust.md is its manual.
+//
+// A task is a function and a copy of one struct. It starts from the memory that the program's
+// constructors left, so the struct may point to constants, but not to what another task allocated.
+#ifndef QUARRY_H
+#define QUARRY_H
+
+#include <stdbool.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+#define QUARRY_IMPORT(name) __attribute__((import_module("quarry"), import_name(#name)))
+#define QUARRY_EXPORT(name) __attribute__((weak, export_name(#name)))
+
+// Both are handles, which hold only within the task that got them. Neither needs freeing.
+typedef struct quarry_value_ *quarry_value;
+typedef struct quarry_step_ *quarry_step;
+
+// You write this, the root task. argv[1] is the first argument after `--`.
+quarry_step quarry_main(int argc, char **argv);
+
+// ---- Making values. Each copies what it is given, and prints as JSON.
+
+QUARRY_IMPORT(none) quarry_value quarry_none(void);
+QUARRY_IMPORT(bool) quarry_value quarry_bool(bool truth);
+QUARRY_IMPORT(int) quarry_value quarry_int(int64_t number);
+QUARRY_IMPORT(real) quarry_value quarry_real(double number);
+QUARRY_IMPORT(text) quarry_value quarry_utf8(const char *text, size_t size);
+QUARRY_IMPORT(bytes) quarry_value quarry_bytes(const void *bytes, size_t size);
+QUARRY_IMPORT(ints) quarry_value quarry_ints(const int64_t *numbers, size_t count);
+QUARRY_IMPORT(reals) quarry_value quarry_reals(const double *numbers, size_t count);
+QUARRY_IMPORT(list) quarry_value quarry_list(const quarry_value *values, size_t count);
+// `pairs` holds a text and a value for each field.
+QUARRY_IMPORT(object) quarry_value quarry_object(const quarry_value *pairs, size_t fields);
+
+static inline quarry_value quarry_text(const char *text) { return quarry_utf8(text, strlen(text)); }
+
+// ---- Reading values. One of another kind fails the task.
+
+QUARRY_IMPORT(is_none) bool quarry_is_none(quarry_value value);
+QUARRY_IMPORT(as_bool) bool quarry_as_bool(quarry_value value);
+QUARRY_IMPORT(as_int) int64_t quarry_as_int(quarry_value value);
+QUARRY_IMPORT(as_real) double quarry_as_real(quarry_value value);
+// These two take a list or an array.
+QUARRY_IMPORT(length) size_t quarry_length(quarry_value list);
+QUARRY_IMPORT(at) quarry_value quarry_at(quarry_value list, size_t index);
+// Gives the size in bytes of a text or an array, and copies it if it fits in `room`.
+QUARRY_IMPORT(copy) size_t quarry_copy(quarry_value value, void *to, size_t room);
+
+// None if the object lacks the field.
+QUARRY_IMPORT(field) quarry_value quarry_field_(quarry_value object, quarry_value name);
+#define quarry_field(object, name) quarry_field_(object, quarry_text(name))
+
+// ---- Steps. A task returns one.
+
+QUARRY_IMPORT(done) quarry_step quarry_done(quarry_value value);
+
+// Ends the task at once, from any function.
+QUARRY_IMPORT(fail) __attribute__((noreturn)) void quarry_fail_(quarry_value message);
+#define quarry_fail(message) quarry_fail_(quarry_text(message))
+
+// quarry_spawn(task, &state) adds `quarry_step task(const State *)` to the next of these joins.
+#define quarry_spawn(task, ...) quarry_spawn_(QUARRY_CALL_(task, (__VA_ARGS__), __VA_ARGS__))
+// The list of the tasks' values, or the leftmost failure.
+QUARRY_IMPORT(all) quarry_step quarry_all(void);
+// True as soon as one task gives true. Otherwise the leftmost failure, or else false.
+QUARRY_IMPORT(any) quarry_step quarry_any(void);
+// The leftmost outcome other than none, or else none.
+QUARRY_IMPORT(first) quarry_step quarry_first(void);
+
+// quarry_forward(task, &state) is the value of that one task.
+#define quarry_forward(task, ...) quarry_forward_(QUARRY_CALL_(task, (__VA_ARGS__), __VA_ARGS__))
+
+// Runs `quarry_step next(quarry_value)`, as a task of its own, once the step has its value.
+#define quarry_then(step, next) \
+  quarry_then_(step, QUARRY_CHECKED_(next, ((quarry_value)0)), quarry_none())
+// The same for `quarry_step next(quarry_value, const State *)`.
+#define quarry_then_with(step, next, ...) \
+  quarry_then_(step, QUARRY_CALL_(next, ((quarry_value)0, __VA_ARGS__), __VA_ARGS__))
+
+// What those macros call. For a state of any size, give one of them quarry_bytes(state, size).
+typedef void (*quarry_function)(void);
+QUARRY_IMPORT(spawn) void quarry_spawn_(quarry_function task, quarry_value state);
+QUARRY_IMPORT(forward) quarry_step quarry_forward_(quarry_function task, quarry_value state);
+QUARRY_IMPORT(then) quarry_step quarry_then_(quarry_step, quarry_function next, quarry_value state);
+
+// ---- The files that were given with --input.
+
+QUARRY_IMPORT(input_names) quarry_value quarry_input_names(void);
+QUARRY_IMPORT(input_size) int64_t quarry_input_size_(quarry_value name);
+QUARRY_IMPORT(input_read) void quarry_input_read_(quarry_value, int64_t, void *, size_t);
+#define quarry_input_size(name) quarry_input_size_(quarry_text(name))
+#define quarry_input_read(name, offset, to, size) \
+  quarry_input_read_(quarry_text(name), offset, to, size)
+
+// The contents of a text or an array, in memory from malloc, with a zero byte after them.
+static inline void *quarry_contents(quarry_value value) {
+  size_t size = quarry_copy(value, NULL, 0);
+  char *contents = (char *)malloc(size + 1);
+  if (!contents) quarry_fail("a task has at most 1 GiB of memory");
+  contents[quarry_copy(value, contents, size)] = 0;
+  return contents;
+}
+
+// ---- The rest is how a worker enters the program.
+
+#ifdef __cplusplus
+#define QUARRY_SIZE_(state) quarry_size_<__typeof__(state)>()
+extern "C++" template <typename State> size_t quarry_size_() {
+  static_assert(__is_trivially_copyable(State), "a task's state is copied byte by byte");
+  return sizeof(State);
+}
+#else
+#define QUARRY_SIZE_(state) sizeof(state)
+#endif
+
+#define QUARRY_CHECKED_(function, args) \
+  ((void)sizeof((function)args == (quarry_step)0), (quarry_function)(function))
+#define QUARRY_CALL_(function, args, ...) \
+  QUARRY_CHECKED_(function, args), quarry_bytes(__VA_ARGS__, QUARRY_SIZE_(*(__VA_ARGS__)))
+
+// Without this, each task would grow its memory for its first malloc.
+__attribute__((weak, constructor)) void quarry_make_heap_(void) {
+  void *volatile block = malloc(1 << 15);
+  free(block);
+}
+
+QUARRY_EXPORT(quarry_start) quarry_step quarry_start(quarry_value args) {
+  int argc = 1 + (int)quarry_length(args);
+  char **argv = (char **)calloc(argc + 1, sizeof *argv);
+  argv[0] = (char *)"job";
+  for (int i = 1; i < argc; i++) argv[i] = (char *)quarry_contents(quarry_at(args, i - 1));
+  quarry_step step = quarry_main(argc, argv);
+  fflush(NULL);
+  return step;
+}
+
+QUARRY_EXPORT(quarry_run)
+quarry_step quarry_run(quarry_function function, quarry_value state, quarry_value input) {
+  void *own = quarry_is_none(state) ? NULL : quarry_contents(state);
+  quarry_step step = !input ? ((quarry_step(*)(void *))function)(own)
+                     : own  ? ((quarry_step(*)(quarry_value, void *))function)(input, own)
+                            : ((quarry_step(*)(quarry_value))function)(input);
+  fflush(NULL);
+  return step;
+}
+
+#ifdef __cplusplus
+}
+#endif
+#endif

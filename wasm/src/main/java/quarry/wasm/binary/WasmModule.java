@@ -1,0 +1,77 @@
+package quarry.wasm.binary;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** A module's sections. Nothing changes them once they are read. */
+public final class WasmModule {
+  public static final int MAX_BYTES = 60 << 20;
+  public static final int PAGE_BYTES = 1 << 16;
+
+  /** Of parameters, and of results. */
+  public static final int MAX_ARITY = 100;
+
+  /** 1 GiB. */
+  static final int MAX_PAGES = 1 << 14;
+
+  private static final byte[] MAGIC = {0, 'a', 's', 'm'};
+
+  /** A function of the host's. */
+  public record Import(String module, String name, Signature signature) {}
+
+  /** {@code bits} are its first value, with those of 32 bits sign-extended. */
+  public record Global(Type type, boolean isMutable, long bits) {}
+
+  /** Bytes that the memory starts with. They lie within it. */
+  public record Data(int address, ByteString bytes) {}
+
+  public final List<Signature> types = new ArrayList<>();
+  public final List<Import> imports = new ArrayList<>();
+
+  /** Of the imports, and then of the bodies. */
+  public final List<Signature> functions = new ArrayList<>();
+
+  public final List<Cursor> bodies = new ArrayList<>();
+  public final List<Global> globals = new ArrayList<>();
+  public final List<Data> data = new ArrayList<>();
+
+  /** The exported functions. */
+  public final Map<String, Integer> exports = new HashMap<>();
+
+  /** The function that each pointer stands for. No instruction changes the table. */
+  public final SortedMap<Integer, Integer> table = new TreeMap<>();
+
+  final Map<Integer, String> functionNames = new HashMap<>();
+
+  public String name = "job";
+  public OptionalInt start = OptionalInt.empty();
+  public boolean hasTable;
+  public boolean hasMemory;
+  public int pages;
+  public int maxPages;
+
+  WasmModule() {}
+
+  public static boolean hasMagic(byte[] code) {
+    return Arrays.equals(code, 0, Math.min(code.length, MAGIC.length), MAGIC, 0, MAGIC.length);
+  }
+
+  /** Throws {@link BadModule}. */
+  public static WasmModule read(byte[] code) {
+    BadModule.unless(hasMagic(code), "it is no WebAssembly module");
+    BadModule.supports(code.length <= MAX_BYTES, "a module of more than 60 MiB");
+    return new Sections().read(new Cursor(code, MAGIC.length, code.length));
+  }
+
+  /** As the source has it, unless the module was stripped. */
+  public String nameOf(int function) {
+    return functionNames.getOrDefault(function, "function " + function);
+  }
+}

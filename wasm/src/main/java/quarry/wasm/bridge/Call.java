@@ -1,0 +1,66 @@
+package quarry.wasm.bridge;
+
+import java.util.ArrayList;
+import java.util.List;
+import quarry.api.Continuation;
+import quarry.api.Step;
+import quarry.api.Task;
+import quarry.runtime.sandbox.support.ForeignCode;
+
+/**
+ * The Java job that every WebAssembly job is to the engine. It is loaded in the sandbox, and so
+ * shares no class with the host: a step comes to it as an array, of a kind and that kind's parts.
+ */
+public record Call(String function, Object state) implements Task<Object> {
+  /** The root's function, whose state is the job's arguments. */
+  public static final String MAIN = "main";
+
+  /** The value. */
+  public static final int DONE = 0;
+
+  /** The function and the state of each task. */
+  public static final int ALL = 1;
+
+  public static final int ANY = 2;
+  public static final int FIRST = 3;
+  public static final int FORWARD = 4;
+
+  /** The function and the state of a continuation, and the step that it waits for. */
+  public static final int THEN = 5;
+
+  private record Then(String function, Object state) implements Continuation<Object, Object> {
+    @Override
+    public Step<Object> resume(Object input) {
+      return stepOf(ForeignCode.callCurrent(function, state, input));
+    }
+  }
+
+  public Call(List<String> args) {
+    this(MAIN, args);
+  }
+
+  @Override
+  public Step<Object> run() {
+    return stepOf(ForeignCode.callCurrent(function, state, null));
+  }
+
+  @SuppressWarnings({"unchecked", "rawtypes"}) // A module's values have no static types.
+  private static Step<Object> stepOf(Object[] parts) {
+    int kind = (Integer) parts[0];
+    if (kind == DONE) {
+      return Step.done(parts[1]);
+    } else if (kind == THEN) {
+      return stepOf((Object[]) parts[3]).then(new Then((String) parts[1], parts[2]));
+    }
+    List tasks = new ArrayList();
+    for (int i = 1; i < parts.length; i += 2) {
+      tasks.add(new Call((String) parts[i], parts[i + 1]));
+    }
+    return switch (kind) {
+      case ALL -> (Step) Step.all(tasks);
+      case ANY -> (Step) Step.any(tasks);
+      case FIRST -> (Step) Step.first(tasks);
+      default -> Step.forward((Call) tasks.getFirst());
+    };
+  }
+}

@@ -1,0 +1,174 @@
+package quarry.wasm.job;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quarry.runtime.codec.TaskFailure;
+import quarry.runtime.sandbox.support.Meter;
+import quarry.wasm.binary.WasmModule;
+import quarry.wasm.bridge.Call;
+import quarry.wasm.machine.Instance;
+import quarry.wasm.machine.Trap;
+import quarry.wasm.translate.Translation;
+
+/** One run of a task, a continuation or the initialisers, on the thread's meter. */
+final class TaskRun extends Instance {
+  static final int FUEL_PER_IMPORT = 200;
+
+  private interface Entry {
+    int enter() throws Throwable;
+  }
+
+  /** As {@link Call} takes it. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Step(Object... parts) {}
+
+  final Handles handles = new Handles(this);
+
+  private final LinkedModule linked;
+  private final Meter meter = Meter.current();
+
+  /** The function and the state of each task that is to be in the next join. */
+  private final List<Object> spawned = new ArrayList<>();
+
+  TaskRun(LinkedModule linked, State state) {
+    super(state);
+    this.linked = linked;
+  }
+
+  void initialise() {
+    enter(() -> {
+      for (MethodHandle initialiser : linked.initialisers) {
+        initialiser.invokeExact((Instance) this);
+      }
+      return 0;
+    });
+  }
+
+  Object[] run(String function, Object state, @Nullable Object input) {
+    charge(memory.length);
+    int own = handles.add(state);
+    int given = input == null ? 0 : handles.add(input);
+    int step =
+        enter(() ->
+            function.equals(Call.MAIN)
+                ? (int) linked.start.invokeExact(own, (Instance) this)
+                : (int)
+                    linked.run.invokeExact(
+                        linked.pointerOf(function), own, given, (Instance) this));
+    if (!spawned.isEmpty()) {
+      throw TaskFailure.mistake(
+          function + " spawned tasks, and did not join them by all, any or first");
+    }
+    return stepAt(step);
+  }
+
+  private int enter(Entry entry) {
+    try {
+      int result = entry.enter();
+      refuel(fuel);
+      return result;
+    } catch (RuntimeException e) {
+      meter.throwIfStopped();
+      refuel(fuel);
+      throw failureOf(e);
+    } catch (Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new IllegalStateException("translated code throws no checked exception", e);
+    }
+  }
+
+  /** Its stack trace is that of the module's functions, which {@code replay} shows as a job's. */
+  private TaskFailure failureOf(RuntimeException thrown) {
+    WasmModule module = linked.module;
+    List<String> functions =
+        Translation.functionsIn(thrown).stream()
+            .filter(function -> function >= module.imports.size())
+            .map(module::nameOf)
+            .toList();
+    // The innermost functions are often the C library's, such as abort.
+    String place = String.join(", from ", functions.stream().distinct().limit(4).toList());
+    TaskFailure failure =
+        thrown instanceof TaskFailure worded
+            ? worded
+            : new TaskFailure("trap", Trap.of(thrown).getMessage() + ": in " + place);
+    failure.setStackTrace(
+        functions.stream()
+            .map(name ->
+                new StackTraceElement("job", null, null, module.name, name, "WebAssembly", -1))
+            .toArray(StackTraceElement[]::new));
+    return failure;
+  }
+
+  @Override
+  protected void burn(long used) {
+    meter.charge(used);
+  }
+
+  @Override
+  public long callHost(int function, long[] args) {
+    spend(FUEL_PER_IMPORT);
+    return linked.imports.get(function).call(this, new Imports.Args(args));
+  }
+
+  /** A part of the memory, paid for. It traps if that lies outside. */
+  ByteBuffer range(int address, long bytes) {
+    ByteBuffer range =
+        ByteBuffer.wrap(memory).slice(address, (int) Math.clamp(bytes, -1, Integer.MAX_VALUE));
+    charge(bytes);
+    return range.order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  String text(int address, int bytes) {
+    handles.reserve(2L * bytes);
+    return UTF_8.decode(range(address, bytes)).toString();
+  }
+
+  void print(int address, int bytes) {
+    meter.out().write(memory, range(address, bytes).arrayOffset(), bytes);
+  }
+
+  int spawn(int function, int state) {
+    handles.reserve(Handles.BYTES_EACH);
+    spawned.add(linked.nameOf(function));
+    spawned.add(handles.value(state));
+    return 0;
+  }
+
+  int join(int kind) {
+    spawned.addFirst(kind);
+    Step join = new Step(spawned.toArray());
+    spawned.clear();
+    return handles.add(join);
+  }
+
+  int done(int value) {
+    return handles.add(new Step(Call.DONE, handles.value(value)));
+  }
+
+  int forward(int function, int state) {
+    return handles.add(new Step(Call.FORWARD, linked.nameOf(function), handles.value(state)));
+  }
+
+  int then(int step, int function, int state) {
+    return handles.add(
+        new Step(Call.THEN, linked.nameOf(function), handles.value(state), stepAt(step)));
+  }
+
+  static boolean isStep(Object object) {
+    return object instanceof Step;
+  }
+
+  private Object[] stepAt(int handle) {
+    if (handles.get(handle) instanceof Step step) {
+      return step.parts;
+    }
+    throw TaskFailure.mistake("a value was given in place of a step");
+  }
+}

@@ -1,0 +1,269 @@
+package quarry.wasm.translate;
+
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Opcode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import quarry.wasm.binary.BadModule;
+import quarry.wasm.binary.Cursor;
+import quarry.wasm.binary.Signature;
+import quarry.wasm.binary.Type;
+import quarry.wasm.binary.WasmModule;
+import quarry.wasm.machine.Instance;
+import quarry.wasm.translate.Op.Simple;
+import quarry.wasm.translate.Op.Variable;
+
+/** Validates one function's body, and turns it into {@link Ops}. */
+final class FunctionTranslator {
+  private static final int MAX_LOCALS = 50_000;
+
+  /** A frame also holds what the JIT inlines, and an indirect call has one of its own. */
+  private static final int LEAST_FRAME_BYTES = 512;
+
+  /** A function of this size that calls none leaves the test of its fuel to its caller. */
+  private static final int SMALL_OPS = 400;
+
+  private final WasmModule module;
+  private final Callees callees;
+  private final Cursor in;
+  private final Ops ops;
+  private final Operands stack;
+  private final Blocks blocks;
+  private final List<Variable> locals;
+  private int calls;
+
+  FunctionTranslator(WasmModule module, Callees callees, int function) {
+    this.module = module;
+    this.callees = callees;
+    in = module.bodies.get(function - module.imports.size()).copy();
+    ops = new Ops(module.functions.get(function));
+    stack = new Operands(ops);
+    blocks = new Blocks(ops, stack);
+    locals = new ArrayList<>(ops.params);
+  }
+
+  Ops translate() {
+    int size = in.remaining();
+    declareLocals();
+    while (blocks.depth() > 0) {
+      blocks.count();
+      instruction(in.u8());
+    }
+    BadModule.unless(in.remaining() == 0, "code follows its end");
+    leave();
+    ops.prepend(() -> enter(LEAST_FRAME_BYTES + 8 * ops.slots + 16 * calls + size / 8));
+    return ops;
+  }
+
+  private void declareLocals() {
+    for (int groups = in.count(MAX_LOCALS, "local variables"); groups > 0; groups--) {
+      long count = in.u32();
+      Type type = in.type();
+      BadModule.supports(locals.size() + count <= MAX_LOCALS, "more than 50,000 local variables");
+      for (; count > 0; count--) {
+        blocks.count();
+        locals.add(ops.variable(type));
+        ops.push(type, 0);
+        ops.store(locals.getLast());
+      }
+    }
+  }
+
+  private void enter(int frameBytes) {
+    ops.add(Simple.RESTORE);
+    if (calls > 0) {
+      ops.load(ops.stackRoom);
+      ops.push(frameBytes);
+      ops.add(1, CodeBuilder::isub);
+      ops.store(ops.stackRoom);
+      ops.trapIfNegative(ops.stackRoom, "tooDeep");
+    }
+    if (calls > 0 || ops.written > SMALL_OPS) {
+      ops.add(Simple.REFUEL_IF_EMPTY);
+    }
+  }
+
+  private void leave() {
+    blocks.pay();
+    ops.add(Simple.SAVE);
+    List<Type> results = ops.signature.results();
+    for (int i = results.size() - 1; i >= 0 && results.size() > 1; i--) {
+      ops.storeIn("results", i, stack.popToVariable(results.get(i)));
+    }
+    ops.leave();
+  }
+
+  private void instruction(int opcode) {
+    switch (opcode) {
+      case 0x00 -> {
+        ops.trap("unreachable");
+        stack.jumped();
+      }
+      case 0x01 -> {}
+      case 0x02, 0x03, 0x04, 0x0B -> edgeOfBlock(opcode);
+      case 0x05 -> blocks.otherwise();
+      case 0x0C -> blocks.jump(label());
+      case 0x0D -> blocks.jumpIf(label());
+      case 0x0E -> blocks.jumpByTable(in.vector(65_520, "cases", this::label), label());
+      case 0x0F -> blocks.jump(blocks.depth() - 1);
+      case 0x10 -> {
+        int function = in.index(module.functions.size(), "function");
+        call(module.functions.get(function), callees.direct(function));
+      }
+      case 0x11 -> {
+        Signature signature = in.oneOf(module.types, "type");
+        in.index(module.hasTable ? 1 : 0, "table");
+        call(Callees.withPointer(signature), callees.indirect(signature));
+      }
+      case 0x1A -> ops.pop(Objects.requireNonNullElse(stack.pop(), Type.I32));
+      case 0x1B -> select(null);
+      case 0x1C -> {
+        BadModule.unless(in.u32() == 1, "a select must have one type");
+        select(in.type());
+      }
+      case 0x20 -> getLocal(in.oneOf(locals, "local"));
+      case 0x21 -> setLocal();
+      case 0x22 -> getLocal(setLocal());
+      case 0x23 -> getGlobal(in.index(module.globals.size(), "global"));
+      case 0x24 -> setGlobal(in.index(module.globals.size(), "global"));
+      case 0x3F -> onMemory("size", ">I", 1);
+      case 0x40 -> onMemory("grow", "I>I", 1);
+      case 0x41, 0x42, 0x43, 0x44 -> {
+        Type type = Type.ofConstant(opcode);
+        ops.push(type, in.constant(type));
+        stack.push(type);
+      }
+      case 0x45 -> {
+        stack.push(stack.pop(Type.I32));
+        ops.add(new Op.Test(Ops.opposite(ops.takeCondition())));
+      }
+      case 0xFC -> extended(in.u32());
+      case 0x06, 0x07, 0x08, 0x09, 0x0A, 0x18, 0x19, 0x1F ->
+          throw BadModule.unsupported("exceptions: compile with -fno-exceptions");
+      case 0x12, 0x13 -> throw BadModule.unsupported("tail calls");
+      case 0x25, 0x26, 0xD0, 0xD1, 0xD2 -> throw BadModule.unsupported("reference types");
+      case 0xFD -> throw BadModule.unsupported("SIMD");
+      case 0xFE -> throw BadModule.unsupported("threads");
+      default -> tabulated(opcode);
+    }
+  }
+
+  private void tabulated(int opcode) {
+    if (opcode >= MemoryAccess.FIRST_OPCODE && opcode <= MemoryAccess.LAST_OPCODE) {
+      BadModule.unless(module.hasMemory, "there is no memory");
+      MemoryAccess.translate(opcode, in, stack, ops);
+    } else if (opcode >= Arithmetic.FIRST_OPCODE && opcode <= Arithmetic.LAST_OPCODE) {
+      Arithmetic.of(opcode).translate(stack, ops);
+    } else {
+      throw new BadModule("instruction " + opcode + " is unknown");
+    }
+  }
+
+  private void extended(long number) {
+    if (number < Arithmetic.SATURATING_COUNT) {
+      Arithmetic.saturating((int) number).translate(stack, ops);
+    } else if (number == 10) {
+      onMemory("copy", "III>", 2);
+    } else if (number == 11) {
+      onMemory("fill", "III>", 1);
+    } else {
+      throw BadModule.unsupported("passive segments, or instructions that change a table");
+    }
+  }
+
+  private void edgeOfBlock(int opcode) {
+    switch (opcode) {
+      case 0x02 -> blocks.block(blockType());
+      case 0x03 -> blocks.loop(blockType());
+      case 0x04 -> blocks.ifTrue(blockType());
+      default -> blocks.end();
+    }
+    stack.reload();
+  }
+
+  private Signature blockType() {
+    if (in.peek() == 0x40) {
+      in.u8();
+      return Signature.EMPTY;
+    } else if (in.peek() > 0x40 && in.peek() < 0x80) {
+      return new Signature(List.of(), List.of(in.type()));
+    }
+    long index = in.signed(33);
+    BadModule.unless(index >= 0 && index < module.types.size(), "a block's type is unknown");
+    return module.types.get((int) index);
+  }
+
+  private int label() {
+    return in.index(blocks.depth(), "label");
+  }
+
+  private void call(Signature signature, Op invocation) {
+    calls++;
+    stack.canonicalise(signature.params().size());
+    ops.load(ops.stackRoom);
+    invoke(signature, invocation);
+    List<Type> results = signature.results();
+    for (int i = 0; i < results.size() && results.size() > 1; i++) {
+      ops.loadFrom("results", i, results.get(i));
+    }
+  }
+
+  /** Calls that method of {@link Instance}. The instruction names so many memories. */
+  private void onMemory(String method, String letters, int memories) {
+    for (int i = 0; i < memories; i++) {
+      BadModule.unless(in.u8() == 0 && module.hasMemory, "there is no such memory");
+    }
+    Signature signature = Signature.of(letters);
+    invoke(
+        signature,
+        Ops.call(Instance.class, method, Callees.onInstance(signature).descriptorString()));
+  }
+
+  private void invoke(Signature signature, Op invocation) {
+    stack.popAll(signature.params());
+    blocks.pay();
+    ops.add(Simple.SAVE);
+    ops.add(Simple.PUSH_INSTANCE);
+    ops.add(invocation);
+    ops.add(Simple.RESTORE);
+    stack.pushAll(signature.results());
+  }
+
+  private void select(@Nullable Type declared) {
+    Opcode branch = ops.takeCondition();
+    stack.pop(Type.I32);
+    stack.select(declared, branch);
+  }
+
+  private void getLocal(Variable local) {
+    ops.load(local);
+    stack.push(local.type());
+  }
+
+  private Variable setLocal() {
+    Variable local = in.oneOf(locals, "local");
+    stack.canonicalise(1);
+    stack.pop(local.type());
+    ops.store(local);
+    return local;
+  }
+
+  private void getGlobal(int index) {
+    WasmModule.Global global = module.globals.get(index);
+    if (global.isMutable()) {
+      ops.loadFrom("globals", index, global.type());
+    } else {
+      ops.push(global.type(), global.bits());
+    }
+    stack.push(global.type());
+  }
+
+  private void setGlobal(int index) {
+    WasmModule.Global global = module.globals.get(index);
+    BadModule.unless(global.isMutable(), "a constant global is set");
+    stack.canonicalise(1);
+    ops.storeIn("globals", index, stack.popToVariable(global.type()));
+  }
+}
