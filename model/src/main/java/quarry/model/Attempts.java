@@ -5,8 +5,8 @@ import quarry.wire.Failure;
 import quarry.wire.Outcome;
 
 /**
- * The value of an ATTEMPT vertex in the canonical encoding: a tag, the value or a null, and a null
- * or the error's text. A join makes it without reading the value, so it costs no step.
+ * The value of an ATTEMPT vertex in the canonical encoding: a tag, a null or the error's text, and
+ * the value or a null. A join makes it without reading the value, so it costs no step.
  */
 public final class Attempts {
   public static final byte TAG = 60;
@@ -30,19 +30,19 @@ public final class Attempts {
   }
 
   public static Rope ofValue(Rope value) {
-    return new Rope.Builder().add(START).add(value).add(NO_ERROR).build();
+    return new Rope.Builder().add(START).add(NO_ERROR).add(value).build();
   }
 
   public static Rope ofFailure(Failure failure) {
     ByteString.Output out = ByteString.newOutput();
     out.write(TAG);
-    out.write(NULL_TAG);
     out.write(STRING_TAG);
     String message = failure.getMessage();
     (failure.getKind() + (message.isEmpty() ? "" : ": " + message))
         .chars()
         .forEach(c -> writeModifiedUtf8(c, out));
     out.write(0);
+    out.write(NULL_TAG);
     return Rope.of(out.toByteString());
   }
 

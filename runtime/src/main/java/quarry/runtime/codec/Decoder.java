@@ -2,25 +2,25 @@ package quarry.runtime.codec;
 
 import com.google.protobuf.UnsafeByteOperations;
 import java.lang.reflect.Array;
+import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Attempt;
 import quarry.api.CheckedTask;
 import quarry.api.SharedTask;
 import quarry.api.Witnessed;
 import quarry.model.Malformed;
-import quarry.runtime.sandbox.support.Meter;
-import quarry.runtime.sandbox.support.PerTaskState;
+import quarry.runtime.sandbox.support.JobFields;
+import quarry.runtime.sandbox.support.JobInstance;
 
 /** Builds a job's own objects. The only job code that it runs hashes keys. */
 class Decoder extends Reader {
@@ -48,6 +48,16 @@ class Decoder extends Reader {
 
   /** The label of the next object in the value after a {@link SlotMark}, while one is read. */
   private long slotLabel = Labels.NONE;
+
+  /** Where each object of a plain class was reached. */
+  private final List<Place> places = new ArrayList<>();
+
+  private record Place(@Nullable JobType holder, int component) {}
+
+  /** What has to wait while any object lacks its fields: first the tables, then the rest. */
+  private record Postponed(List<Rehashing> tables, List<Runnable> others) {}
+
+  private @Nullable Postponed postponed;
 
   Decoder(Schema schema, Style style, Parcel parcel, int depth, RunState run) {
     super(parcel, depth);
@@ -77,9 +87,73 @@ class Decoder extends Reader {
     Malformed.unless(!isUntrusted || Labels.isLent(label), Tag.NOT_CANONICAL);
     Object first = firstCopy(label, Objects.requireNonNull(copy));
     if (first == null && !run.labels.isReleased(label)) {
-      run.watch(copy, placeOf(copy), holder, component);
+      watch(copy, holder, component);
     }
     return first != null ? first : copy;
+  }
+
+  private void watch(Object object, @Nullable JobType in, int at) {
+    Table.Place source = placeOf(object);
+    whenFilled(() -> run.watch(object, source, in, at));
+  }
+
+  /** Runs the action once all objects so far have their fields, and all tables their keys. */
+  final void whenFilled(Runnable action) {
+    if (postponed == null) {
+      action.run();
+    } else {
+      postponed.others.add(action);
+    }
+  }
+
+  @Override
+  Object namedObject(String descriptor, int hashCode) {
+    Class<?> type = classOf(descriptor);
+    Object object = blank(type, hashCode);
+    Malformed.unless(
+        style == Style.VALUE && PlainObjects.layoutOf(type).descriptor().equals(descriptor),
+        WRONG_TYPE);
+    return object;
+  }
+
+  @Override
+  Object compactObject(int classIndex, int hashCode) {
+    Malformed.unless(style == Style.TASK, WRONG_TYPE);
+    return blank(schema.classAt(classIndex), hashCode);
+  }
+
+  private Object blank(Class<?> type, int hashCode) {
+    Malformed.unless(JobFields.canMake(type) && hashCode > 0, WRONG_TYPE);
+    JobInstance object = typeChecked(() -> JobFields.blank(elementType(type.getName())));
+    object.quarry$word(hashCode);
+    fieldsFollow(
+        PlainObjects.layoutOf(type).names().size(),
+        fields ->
+            typeChecked(() -> {
+              PlainObjects.fill(object, fieldsFor(object, type, fields));
+              return object;
+            }));
+    places.add(new Place(holder, component));
+    postponed = postponed == null ? new Postponed(new ArrayList<>(), new ArrayList<>()) : postponed;
+    return object;
+  }
+
+  @Override
+  void fieldsBegin(int object) {
+    holder = places.get(object).holder;
+    component = places.get(object).component;
+  }
+
+  @Override
+  void filled() {
+    Postponed due = postponed;
+    postponed = null;
+    places.clear();
+    holder = null;
+    if (due != null) {
+      Rehashing.fillAll(due.tables);
+      due.others.forEach(Runnable::run);
+    }
   }
 
   /** The copy with that label that came before the one just read, if any, takes its place. */
@@ -87,7 +161,8 @@ class Decoder extends Reader {
     Object lent = run.lentAs(label);
     Object first = lent != null ? lent : run.labels.earlierCopy(label, copy);
     if (first != null) {
-      run.mustBeAlike(first, copy, holder, component);
+      Place place = new Place(holder, component);
+      whenFilled(() -> run.mustBeAlike(first, copy, place.holder, place.component));
       run.subLists.forget(copy);
       built.set(built.size() - 1, first);
     }
@@ -99,7 +174,7 @@ class Decoder extends Reader {
     Malformed.unless(style == Style.VALUE, WRONG_TYPE);
     long outer = slotLabel;
     slotLabel = label;
-    Object value = read();
+    Object value = readValue();
     slotLabel = outer;
     return value;
   }
@@ -116,7 +191,7 @@ class Decoder extends Reader {
     }
     Object first = firstCopy(label, value);
     if (first == null && !run.labels.isReleased(label)) {
-      run.watch(value, placeOf(value), null, 0);
+      watch(value, null, 0);
     }
     return first != null ? first : value;
   }
@@ -204,15 +279,29 @@ class Decoder extends Reader {
     if (faceDepth == depth()) {
       return parts;
     }
+    if (isUntrusted) {
+      mustBeInOrder(kind, parts, Tag.NOT_CANONICAL);
+    }
+    Object whole =
+        kind.isHashed() ? hashTable(kind, parts) : typeChecked(() -> Parts.build(kind, parts));
+    if (kind == Kind.VIEW && run.problem == null) {
+      run.subLists.arrived(whole, String.valueOf(parts.getFirst()));
+    }
+    return whole;
+  }
+
+  final void mustBeInOrder(Kind kind, List<@Nullable Object> parts, String complaint) {
+    whenFilled(
+        () -> Malformed.unless(typeChecked(() -> Presorted.isInOrder(kind, parts)), complaint));
+  }
+
+  /** The JDK throws these when it is given parts of other types than it needs. */
+  private static <T> T typeChecked(Supplier<T> building) {
     try {
-      Malformed.unless(!isUntrusted || Presorted.isInOrder(kind, parts), Tag.NOT_CANONICAL);
-      Object whole = kind.isHashed() ? hashTable(kind, parts) : Parts.build(kind, parts);
-      if (kind == Kind.VIEW && run.problem == null) {
-        run.subLists.arrived(whole, String.valueOf(parts.getFirst()));
-      }
-      return whole;
+      return building.get();
     } catch (ArrayStoreException
         | ClassCastException
+        | DateTimeException
         | IllegalArgumentException
         | IndexOutOfBoundsException
         | NoSuchElementException
@@ -221,33 +310,23 @@ class Decoder extends Reader {
     }
   }
 
-  /** Hashing is the only code of the job's that runs here, and must give the table that left. */
   private Object hashTable(Kind kind, List<@Nullable Object> parts) {
-    int each = kind.partsPerElement();
     boolean runsJobCode = false;
-    for (int i = 0; i < parts.size() && !runsJobCode; i += each) {
+    for (int i = 0; i < parts.size() && !runsJobCode; i += kind.partsPerElement()) {
       runsJobCode = mayHoldJobCode(parts.get(i));
     }
-    if (runsJobCode) {
-      Meter.current().forgetPerTask();
+    if (!runsJobCode) {
+      return typeChecked(() -> Parts.build(kind, parts));
     }
-    Object table;
-    try {
-      table = Parts.build(kind, parts);
-    } catch (Throwable e) {
-      if (!runsJobCode || isUntrusted || !TaskFailure.isTheJobs(e)) {
-        throw e;
-      }
-      throw cannotHash(PerTaskState.isUsed() ? Hints.KEYS_USE_PER_TASK : Hints.KEYS_THROW);
+    Place place = new Place(holder, component);
+    var table =
+        new Rehashing(Parts.build(kind, new ArrayList<>()), parts, hint -> cannotHash(place, hint));
+    if (postponed == null) {
+      table.fill();
+    } else {
+      postponed.tables.add(table);
     }
-    int size = table instanceof Map<?, ?> map ? map.size() : ((Set<?>) table).size();
-    if (runsJobCode && PerTaskState.isUsed()) {
-      throw cannotHash(Hints.KEYS_USE_PER_TASK);
-    } else if (size * each != parts.size()) {
-      Malformed.unless(!isUntrusted, Tag.NOT_CANONICAL);
-      throw cannotHash(Hints.KEYS_HAVE_MERGED);
-    }
-    return table;
+    return table.table();
   }
 
   private static boolean mayHoldJobCode(@Nullable Object key) {
@@ -259,10 +338,11 @@ class Decoder extends Reader {
             || Kinds.of(key) != null);
   }
 
-  private TaskFailure cannotHash(String hint) {
-    return Hints.cannotTravel(
+  private RuntimeException cannotHash(Place place, String hint) {
+    Malformed.unless(!isUntrusted, Tag.NOT_CANONICAL);
+    throw Hints.cannotTravel(
         "a hash set or map",
-        holder == null ? run.place() : Names.ofComponent(holder, component),
+        place.holder == null ? run.place() : Names.ofComponent(place.holder, place.component),
         hint);
   }
 
@@ -344,9 +424,7 @@ class Decoder extends Reader {
 
   @Override
   Object namedRecord(String descriptor) {
-    int end = descriptor.indexOf(';');
-    JobType type =
-        schema.record(schema.classNamed(end < 0 ? descriptor : descriptor.substring(0, end)));
+    JobType type = schema.record(classOf(descriptor));
     Malformed.unless(style == Style.VALUE && type.descriptor.equals(descriptor), WRONG_TYPE);
     return build(type);
   }
@@ -368,6 +446,11 @@ class Decoder extends Reader {
     return build(schema.record(type));
   }
 
+  private Class<?> classOf(String descriptor) {
+    int end = descriptor.indexOf(';');
+    return schema.classNamed(end < 0 ? descriptor : descriptor.substring(0, end));
+  }
+
   private Object build(JobType type) {
     @Nullable Object[] fields = new Object[type.components.size()];
     JobType outerHolder = holder;
@@ -382,10 +465,14 @@ class Decoder extends Reader {
     return construct(type, fields);
   }
 
-  // Every use of the job's classes passes through these three, which a Translation overrides.
+  // Every use of the job's classes passes through these four, which a Translation overrides.
 
   Class<?> elementType(String name) {
     return schema.classNamed(name);
+  }
+
+  List<@Nullable Object> fieldsFor(Object blank, Class<?> written, List<@Nullable Object> fields) {
+    return fields;
   }
 
   Object constant(Enum<?> constant) {

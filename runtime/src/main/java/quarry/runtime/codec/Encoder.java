@@ -29,6 +29,7 @@ import quarry.api.Witnessed;
 import quarry.runtime.codec.Arrivals.Arrival;
 import quarry.runtime.sandbox.support.GuardedViews;
 import quarry.runtime.sandbox.support.HashTables;
+import quarry.runtime.sandbox.support.JobInstance;
 import quarry.runtime.sandbox.support.JobRecord;
 
 /** Writes one value. Whatever it accepts, the {@link Decoder} can build again. */
@@ -78,6 +79,17 @@ final class Encoder {
   /** An entry of a map or set, as positions in the output. */
   private record Entry(int start, int keyEnd, int end) {}
 
+  /** An object of a plain class whose fields are yet to be written, and where it was reached. */
+  private record Blank(Object object, boolean inLent, @Nullable JobType holder, int component) {}
+
+  private final List<Blank> blanks = new ArrayList<>();
+  private @Nullable PlainObjects plainObjects;
+
+  /** The object whose fields are being written, and the name of the latest. */
+  private @Nullable Object owner;
+
+  private String field = "";
+
   Encoder(Style style, RunState run, Holders.@Nullable Draft draft) {
     this.draft = draft;
     schema = run.schema;
@@ -96,9 +108,44 @@ final class Encoder {
     root = value;
     run.bulks.repeatedBytes = 0;
     write(value, Object.class);
+    writeFields();
     Parcel parcel = out.toParcel(value == null ? null : value.getClass());
     parcel.objects = changeable;
     return parcel;
+  }
+
+  /** See {@link Tag#NAMED_OBJECT}. They are one span, so tasks with one large graph share it. */
+  private void writeFields() {
+    int from = out.size();
+    long wholeFrom = out.wholeSize();
+    depth++;
+    for (int next = 0; next < blanks.size(); next++) {
+      Blank blank = blanks.get(next);
+      owner = blank.object;
+      inLent = blank.inLent;
+      holder = blank.holder;
+      component = blank.component;
+      List<String> names = PlainObjects.layoutOf(blank.object.getClass()).names();
+      List<@Nullable Object> fields = PlainObjects.fieldsOf(blank.object);
+      for (int i = 0; i < fields.size(); i++) {
+        field = names.get(i);
+        write(fields.get(i), Object.class);
+      }
+    }
+    depth--;
+    out.ended(from, wholeFrom);
+  }
+
+  private void blank(Object object) {
+    if (style == Style.TASK) {
+      out.tag(Tag.COMPACT_OBJECT, 2).putChar((char) schema.indexOf(object.getClass()));
+    } else {
+      out.tag(Tag.NAMED_OBJECT, 0);
+      out.text(PlainObjects.layoutOf(object.getClass()).descriptor());
+    }
+    plainObjects = plainObjects == null ? new PlainObjects() : plainObjects;
+    out.room(4).putInt(numbersConstants ? plainObjects.hashCodeOf((JobInstance) object) : 1);
+    blanks.add(new Blank(object, inLent, holder, component));
   }
 
   private void write(@Nullable Object value, Class<?> declared) {
@@ -148,15 +195,16 @@ final class Encoder {
       return;
     }
     Arrival arrival = run.labels.arrivalOf(value);
-    int earlier = constant >= 0 ? -1 : numberOf(value, arrival);
+    int earlier = constant >= 0 && !(value instanceof JobInstance) ? -1 : numberOf(value, arrival);
+    if (constant >= 0) {
+      out.tag(Tag.NAMED_CONSTANT, 4).putInt(constant);
+    }
     if (earlier >= 0) {
       out.tag(Tag.EARLIER, 4).putInt(written.size() - 1 - earlier);
       return;
     }
     int lentBefore = lentCount();
-    if (constant >= 0) {
-      out.tag(Tag.NAMED_CONSTANT, 4).putInt(constant);
-    } else if (!inCrate) {
+    if (constant < 0 && !inCrate) {
       mark(value, run.labels.labelOf(arrival));
     }
     boolean wasInLent = inLent;
@@ -219,7 +267,11 @@ final class Encoder {
       }
     } else if (isWritable || draft.use != Holders.Use.UNLABELLED) {
       // What a run hands out is itself never a value, and cannot be asked what it is.
-      boolean isCode = depth == 1 && style == Style.TASK && !schema.comparesObjects;
+      boolean isCode =
+          depth == 1
+              && style == Style.TASK
+              && !schema.comparesObjects
+              && !(value instanceof JobInstance);
       if (isLabelled) {
         put(draft.mark(label));
       } else if (!isCode && schema.needsIdentity(value)) {
@@ -266,8 +318,8 @@ final class Encoder {
           optionalNumber(Tag.DOUBLE, some.isPresent() ? some.getAsDouble() : null);
       case Attempt<?> attempt -> {
         out.tag(Tag.ATTEMPT, 0);
-        write(attempt.value(), Object.class);
         write(attempt.error(), Object.class);
+        write(attempt.value(), Object.class);
       }
       case Witnessed<?, ?> pair -> {
         out.tag(Tag.WITNESSED, 0);
@@ -297,13 +349,17 @@ final class Encoder {
       return;
     } else if (kind == null || (kind == Kind.VIEW && !canBeMadeAgain(value))) {
       throw cannotTravel(stableName(value), Hints.insteadOf(value));
-    } else if (style == Style.VALUE && needsFace(value)) {
+    } else if (style == Style.VALUE && needsFace(value) && !(kind.isOwn() && owner != null)) {
       out.tag(Tag.FACED, 0);
       boolean copies = !inCopy && kind == Kind.OWN_COLLECTION;
       inCopy |= copies;
       face(copies ? copyOf(value) : value);
       inCopy &= !copies;
       written.skip();
+    }
+    if (kind.isOwn()) {
+      blank(value);
+      return;
     }
     Object parent = kind == Kind.VIEW ? parentOf(value) : null;
     List<@Nullable Object> parts =
@@ -573,7 +629,8 @@ final class Encoder {
   }
 
   private TaskFailure cannotTravel(String name, String hint) {
-    return Hints.cannotTravel(Hints.objectOf(name), place(), hint);
+    String within = owner == null ? "" : " in " + owner.getClass().getName() + "." + field;
+    return Hints.cannotTravel(Hints.objectOf(name) + within, place(), hint);
   }
 
   private String stableName(Object value) {

@@ -128,6 +128,7 @@ record Equivalence(boolean byIdentity) {
   private static boolean isAtom(Object object) {
     return Traits.boxBytes(object) > 0
         || object instanceof String
+        || Times.includes(object.getClass())
         || object.getClass() == BigInteger.class
         || object.getClass() == BigDecimal.class
         || object instanceof OptionalInt

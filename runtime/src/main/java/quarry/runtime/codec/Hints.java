@@ -12,7 +12,7 @@ import quarry.runtime.sandbox.support.JobClassLoader;
 /** Tells an author what to write in place of an object that cannot travel. */
 final class Hints {
   static final String WHAT_TRAVELS =
-      "use records, lambdas, enums, arrays, the JDK's collections, optionals, strings and numbers";
+      "use records, plain classes, lambdas, enums, arrays, the JDK's collections, optionals, strings and numbers";
 
   static final String FLATTEN =
       ": keep the parts in a list, and let them refer to each other by index";
@@ -30,6 +30,9 @@ final class Hints {
       "the hashCode or equals of one of its keys now throws: take a key out before you change it";
   static final String KEYS_HAVE_MERGED =
       "two of its keys have become equal since they were added: take a key out before you change it";
+
+  static final String KEYS_HASH_THEIR_TABLE =
+      "the hashCode of its keys depends on the table itself: hash only fields that never change";
 
   private Hints() {}
 
@@ -72,7 +75,7 @@ final class Hints {
     } else if (object instanceof BaseStream) {
       return "pass on its toList() or toArray()";
     } else if (JobClassLoader.defined(object.getClass())) {
-      return "make its class a record, or write a lambda in place of an anonymous class";
+      return "it extends a class of the JDK's that has fields, so pass on its data in a record";
     }
     return WHAT_TRAVELS;
   }

@@ -47,10 +47,9 @@ enum Kind {
   COMPARATOR(Layout.FIELDS, 0, false),
 
   /**
-   * A class of the job's, as for {@code new Comparator<>() {...}}: the class, a list's count of
-   * changes, then its fields.
+   * An object of a plain class. Its parts are its fields, and go as {@link Tag#NAMED_OBJECT} says.
    */
-  OWN_COMPARATOR(Layout.FIELDS, 0, true),
+  OWN_OBJECT(Layout.FIELDS, 0, true),
   ATOMIC_BOOLEAN(Layout.FIELDS, 0, true),
   SOLUTION(Layout.FIELDS, 0, false),
   BEST_MOVE(Layout.FIELDS, 0, false),
@@ -61,7 +60,7 @@ enum Kind {
   /** See {@link Wrappers}. */
   WRAPPER(Layout.FIELDS, 0, false),
 
-  /** A collection or map of a class of the job's, which goes like {@link #OWN_COMPARATOR}. */
+  /** A collection or map of a class of the job's, which goes like {@link #OWN_OBJECT}. */
   OWN_COLLECTION(Layout.FIELDS, 0, true),
 
   /** The call that makes one of the {@link Views}, and what it shows. */
@@ -98,7 +97,9 @@ enum Kind {
   SNAPSHOT_ENTRY(Layout.FIELDS, 0, false),
 
   /** What {@code Collectors.partitioningBy} makes. */
-  PARTITION(Layout.PAIRS, 0, false);
+  PARTITION(Layout.PAIRS, 0, false),
+  /** One of the {@link Times}: its class and its text. */
+  TIME(Layout.FIELDS, 1, false);
 
   /** What follows the header. */
   enum Layout {
@@ -130,7 +131,7 @@ enum Kind {
 
   /** Whether its parts are the fields of one of the job's classes. */
   boolean isOwn() {
-    return this == OWN_COMPARATOR || this == OWN_COLLECTION;
+    return this == OWN_OBJECT || this == OWN_COLLECTION;
   }
 
   /** Whether a write to it would go to another object. */

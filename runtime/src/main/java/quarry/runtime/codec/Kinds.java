@@ -130,9 +130,11 @@ final class Kinds {
     if (EXACTLY.containsKey(type)) {
       return EXACTLY.get(type);
     } else if (type.getClassLoader() != null) {
-      return !(holdsElements || compares) || type.isRecord() || !JobFields.canMake(type)
+      return !JobFields.canMake(type)
           ? null
-          : holdsElements ? Kind.OWN_COLLECTION : Kind.OWN_COMPARATOR;
+          : holdsElements ? Kind.OWN_COLLECTION : Kind.OWN_OBJECT;
+    } else if (Times.includes(type)) {
+      return Kind.TIME;
     } else if (EnumSet.class.isAssignableFrom(type)) {
       return Kind.ENUM_SET;
     } else if (holdsElements) {

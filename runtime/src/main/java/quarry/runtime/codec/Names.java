@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import quarry.runtime.sandbox.support.JobInstance;
 import quarry.runtime.sandbox.support.JobRecord;
 import quarry.runtime.sandbox.support.Shape;
 
@@ -115,6 +116,9 @@ public final class Names {
     Class<?> type = value.getClass();
     if (type.isArray()) {
       return "[" + Array.getLength(value) + " elements]";
+    }
+    if (value instanceof JobInstance) {
+      return ofClass(type) + "[...]";
     }
     boolean small =
         Traits.boxBytes(value) > 0

@@ -4,7 +4,6 @@ import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Array;
 import java.math.MathContext;
 import java.math.RoundingMode;
-import java.util.AbstractList;
 import java.util.AbstractMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -38,7 +37,6 @@ import quarry.api.BestMove;
 import quarry.api.Solution;
 import quarry.runtime.sandbox.support.HashTables;
 import quarry.runtime.sandbox.support.JdkFields;
-import quarry.runtime.sandbox.support.JobFields;
 import quarry.runtime.sandbox.support.Ordered;
 
 /** Takes an object of each {@link Kind} apart, and builds one of the same class from the parts. */
@@ -50,12 +48,6 @@ import quarry.runtime.sandbox.support.Ordered;
   "NullAway" // A job's values may be null.
 })
 final class Parts {
-  /** Among the parts of an object of the job's own class. */
-  static final int FIRST_FIELD = 2;
-
-  static final MethodHandle CHANGES = JdkFields.getter(AbstractList.class, "modCount");
-  private static final MethodHandle SET_CHANGES = JdkFields.setter(AbstractList.class, "modCount");
-
   /** The public way to make such an entry would hash its key. */
   private static final Class<?> SNAPSHOT =
       new LinkedHashMap<>(Map.of(0, 0)).firstEntry().getClass();
@@ -121,12 +113,8 @@ final class Parts {
 
   private static List<Object> fields(Kind kind, Object object) {
     return switch (kind) {
-      case OWN_COMPARATOR, OWN_COLLECTION -> {
-        List<Object> parts = new ArrayList<>(JobFields.fieldValues(object));
-        parts.addFirst(object instanceof AbstractList ? JdkFields.read(CHANGES, object) : 0);
-        parts.addFirst(tokenOf(object.getClass()));
-        yield parts;
-      }
+      case OWN_OBJECT, OWN_COLLECTION -> PlainObjects.fieldsOf(object);
+      case TIME -> List.of(tokenOf(object.getClass()), new String(object.toString()));
       case WRAPPER -> Wrappers.parts(object);
       case VIEW -> Arrays.asList(Views.callOf(object), Views.shownBy(object));
       case ARRAY_VIEW -> Collections.singletonList(Views.shownBy(object));
@@ -218,13 +206,7 @@ final class Parts {
   private static Object other(Kind kind, List<Object> parts) {
     Object first = parts.getFirst();
     return switch (kind) {
-      case OWN_COMPARATOR, OWN_COLLECTION -> {
-        Object own = JobFields.objectOf(classOf(first), parts.subList(FIRST_FIELD, parts.size()));
-        if (own instanceof AbstractList) {
-          JdkFields.write(SET_CHANGES, own, (Integer) parts.get(1));
-        }
-        yield own;
-      }
+      case TIME -> Times.parse(classOf(first), (String) parts.get(1));
       case WRAPPER -> Wrappers.build(parts);
       case VIEW -> Views.make((String) first, parts.get(1));
       case ARRAY_VIEW -> Ordered.asList((Object[]) first);

@@ -3,7 +3,6 @@ package quarry.runtime.codec;
 import com.google.protobuf.ByteString;
 import java.lang.reflect.Array;
 import java.lang.reflect.RecordComponent;
-import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -21,6 +20,9 @@ public final class PlainValues extends Reader {
   /** An object, and how much it is once it is written out. */
   private record Built(@Nullable Object value, long bytes, int height) {}
 
+  static final String TOO_MANY_REPEATS = "it repeats more than 256 MiB of its parts";
+
+  private boolean hasPlainObjects;
   private final List<Built> built = new ArrayList<>();
 
   /** Plain values have no identities, so an object is written out each time that it is reached. */
@@ -32,7 +34,7 @@ public final class PlainValues extends Reader {
   /** It is reading what lies behind a face, which is not written out. */
   private boolean isHidden;
 
-  private PlainValues(Parcel value) {
+  PlainValues(Parcel value) {
     super(value, 0);
   }
 
@@ -42,13 +44,13 @@ public final class PlainValues extends Reader {
    * quarry.model.Named#readInto read in}. Throws {@link Malformed}.
    */
   public static @Nullable Object decode(ByteString value) {
-    return new PlainValues(Parcel.of(value)).readWhole();
+    return new PlainValues(Parcel.of(value)).readTree();
   }
 
   /** Throws {@link TaskFailure} unless {@link #decode} can read it, as it must a job's value. */
   public static void proofread(Parcel value) {
     try {
-      new PlainValues(value).readWhole();
+      new PlainValues(value).readTree();
     } catch (Malformed e) {
       throw TaskFailure.limit(
           "the job's value cannot be written out, since "
@@ -61,7 +63,15 @@ public final class PlainValues extends Reader {
   @Nullable Object readElement() {
     built.clear();
     repeatedBytes = 0;
-    return read();
+    return unfolded(readValue());
+  }
+
+  private @Nullable Object readTree() {
+    return unfolded(readWhole());
+  }
+
+  private @Nullable Object unfolded(@Nullable Object value) {
+    return hasPlainObjects ? Unfolding.of(value) : value;
   }
 
   @Override
@@ -108,9 +118,7 @@ public final class PlainValues extends Reader {
     Built earlier = built.get(built.size() - 1 - distance);
     height = earlier.height - 1;
     repeatedBytes += earlier.bytes + 1;
-    Malformed.unless(
-        repeatedBytes <= Values.MAX_REPEATED_BYTES || isHidden,
-        "it repeats more than 256 MiB of its parts");
+    Malformed.unless(repeatedBytes <= Values.MAX_REPEATED_BYTES || isHidden, TOO_MANY_REPEATS);
     return earlier.value;
   }
 
@@ -229,18 +237,7 @@ public final class PlainValues extends Reader {
           case double[] values -> i -> values[i];
           default -> i -> ((boolean[]) array)[i];
         };
-    int length = Array.getLength(array);
-    return new AbstractList<>() {
-      @Override
-      public Object get(int index) {
-        return element.apply(index);
-      }
-
-      @Override
-      public int size() {
-        return length;
-      }
-    };
+    return new Unfolding.Flat(element, Array.getLength(array));
   }
 
   @Override
@@ -277,6 +274,30 @@ public final class PlainValues extends Reader {
       fields.put(names[i], read());
     }
     return fields;
+  }
+
+  /** An inner class's link to its outer object is not shown. */
+  @Override
+  Object namedObject(String descriptor, int hashCode) {
+    String[] names = descriptor.split(";", -1);
+    var fields = new Unfolding.Fields();
+    fieldsFollow(
+        names.length - 1,
+        values -> {
+          for (int i = 1; i < names.length; i++) {
+            if (!names[i].startsWith("this$")) {
+              fields.put(
+                  fields.containsKey(names[i]) ? names[i] + "#" + i : names[i], values.get(i - 1));
+            }
+          }
+        });
+    hasPlainObjects = true;
+    return fields;
+  }
+
+  @Override
+  Object compactObject(int classIndex, int hashCode) {
+    return compactRecord(classIndex);
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
@@ -36,6 +37,12 @@ abstract class Reader {
 
   private List<Object> rows = List.of();
   private int taken;
+
+  /** An object of a plain class whose fields are yet to be read. */
+  private record Blank(int fields, Consumer<List<@Nullable Object>> fill) {}
+
+  private final List<Blank> blanks = new ArrayList<>();
+  private int blanksFilled;
 
   Reader(Parcel parcel, int depth) {
     in = ByteBuffer.wrap(parcel.frame().bytes().toByteArray());
@@ -71,6 +78,17 @@ abstract class Reader {
 
   /** Reads the components itself, with {@link #read}. */
   abstract Object compactRecord(int classIndex);
+
+  /** A blank object, which asks for its fields with {@link #fieldsFollow}. */
+  abstract Object namedObject(String descriptor, int hashCode);
+
+  abstract Object compactObject(int classIndex, int hashCode);
+
+  /** The fields of that object, counting from 0, are about to be read. */
+  void fieldsBegin(int object) {}
+
+  /** All objects so far have their fields. */
+  void filled() {}
 
   abstract @Nullable Object parts(Kind kind, List<@Nullable Object> parts);
 
@@ -141,12 +159,34 @@ abstract class Reader {
 
   final @Nullable Object readWhole() {
     try {
-      Object value = read();
+      Object value = readValue();
       Malformed.unless(!in.hasRemaining() && gapsPassed == gaps.size(), "bytes follow a value");
       return value;
     } catch (BufferUnderflowException e) {
       throw new Malformed("a value is cut short");
     }
+  }
+
+  /** Reads a value and the fields that follow it. See {@link Tag#NAMED_OBJECT}. */
+  final @Nullable Object readValue() {
+    Object value = read();
+    if (blanksFilled < blanks.size()) {
+      depth++;
+      while (blanksFilled < blanks.size()) {
+        fieldsBegin(blanksFilled);
+        Blank blank = blanks.get(blanksFilled++);
+        blank.fill.accept(readMany(blank.fields, false));
+      }
+      depth--;
+      blanks.clear();
+      blanksFilled = 0;
+      filled();
+    }
+    return value;
+  }
+
+  final void fieldsFollow(int fields, Consumer<List<@Nullable Object>> fill) {
+    blanks.add(new Blank(count(fields, 1), fill));
   }
 
   final @Nullable Object read() {
@@ -193,7 +233,7 @@ abstract class Reader {
   }
 
   final @Nullable Object readParts() {
-    Malformed.unless(nextTag() == Tag.PARTS, Tag.NOT_CANONICAL);
+    Malformed.unless(nextTag() == Tag.PARTS || nextTag() == Tag.NAMED_OBJECT, Tag.NOT_CANONICAL);
     return read(in.get());
   }
 
@@ -239,7 +279,7 @@ abstract class Reader {
         Malformed.unless(nextTag() == kind || nextTag() == Tag.NULL, Tag.NOT_CANONICAL);
         yield optionalNumber(kind, read());
       }
-      case Tag.LIST -> elements();
+      case Tag.LIST -> readMany(count(in.getInt(), 1), true);
       case Tag.SET -> set(sorted(false));
       case Tag.MAP -> map(sorted(true));
       case Tag.PRIMITIVE_ARRAY -> primitives(primitiveArray());
@@ -251,13 +291,14 @@ abstract class Reader {
       case Tag.ROW -> primitives(row());
       case Tag.WITNESSED -> witnessed(read(), read());
       case Tag.ATTEMPT -> {
-        Object value = read();
         Object error = read();
         Malformed.unless(error == null || error instanceof String, Tag.NOT_CANONICAL);
-        yield attempt(value, (String) error);
+        yield attempt(read(), (String) error);
       }
       case Tag.NAMED_ENUM -> namedEnum(text(), in.getChar(), text());
       case Tag.NAMED_RECORD -> namedRecord(text());
+      case Tag.NAMED_OBJECT -> namedObject(text(), in.getInt());
+      case Tag.COMPACT_OBJECT -> compactObject(in.getChar(), in.getInt());
       case Tag.COMPACT_ENUM -> compactEnum(in.getChar(), in.getChar());
       case Tag.COMPACT_RECORD -> compactRecord(in.getChar());
       case Tag.PARTS -> {
@@ -289,7 +330,9 @@ abstract class Reader {
       case Tag.COMPACT_CONSTANT -> compactConstant(in.getInt());
       case Tag.NAMED_CONSTANT -> {
         int number = in.getInt();
-        Malformed.unless(Tag.rank(nextTag()) == Tag.rank(Tag.PARTS), Tag.NOT_CANONICAL);
+        Malformed.unless(
+            Tag.rank(nextTag()) == Tag.rank(Tag.PARTS) || nextTag() == Tag.EARLIER,
+            Tag.NOT_CANONICAL);
         yield namedConstant(number, read(in.get()));
       }
       default -> other(tag);
@@ -337,10 +380,13 @@ abstract class Reader {
   }
 
   private List<@Nullable Object> elements() {
-    int count = count(in.getInt(), 1);
+    return readMany(count(in.getInt(), 1), false);
+  }
+
+  private List<@Nullable Object> readMany(int count, boolean areWhole) {
     List<@Nullable Object> elements = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
-      elements.add(read());
+      elements.add(areWhole ? readValue() : read());
     }
     return elements;
   }

@@ -75,8 +75,10 @@ final class RunState {
     if (problem != null) {
       return " (in a node of the search at " + schema.record(problem.value.getClass()).line + ")";
     }
-    JobType code = running == null ? valueOf : schema.holderOf(running);
-    return code == null ? "" : " (from the task at " + code.line + ")";
+    Class<?> code = running == null && valueOf != null ? valueOf.type : running;
+    return code == null || !schema.owns(code)
+        ? ""
+        : " (from the task at " + schema.handover.lineOf(code) + ")";
   }
 
   boolean mayWrite(Object object) {

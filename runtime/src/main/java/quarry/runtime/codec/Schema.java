@@ -2,6 +2,9 @@ package quarry.runtime.codec;
 
 import java.lang.reflect.Modifier;
 import java.math.RoundingMode;
+import java.time.DayOfWeek;
+import java.time.Month;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -27,10 +30,13 @@ final class Schema {
   private static final int MAX_ARRAY_DIMENSIONS = 32;
   private static final int MAX_CLASSES = 1 << 16;
 
-  /** The API's classes that may be the element type of an array, and the JDK's enum. */
+  /** The API's classes that may be the element type of an array, and the JDK's enums. */
   private static final List<Class<?>> LIBRARY =
       List.of(
           RoundingMode.class,
+          DayOfWeek.class,
+          Month.class,
+          ChronoUnit.class,
           Task.class,
           SharedTask.class,
           CheckedTask.class,

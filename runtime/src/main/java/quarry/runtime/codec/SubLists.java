@@ -64,6 +64,6 @@ final class SubLists {
   }
 
   private static int changesOf(Object list) {
-    return (int) JdkFields.read(Parts.CHANGES, list);
+    return (int) JdkFields.read(PlainObjects.MOD_COUNT, list);
   }
 }

@@ -115,8 +115,19 @@ final class Tag {
   /** The same for the value of a shared task, the number of whose class follows. */
   static final byte ENDS_SHARED = 45;
 
-  /** The value, then the error. */
+  /** The error, then the value. */
   static final byte ATTEMPT = Attempts.TAG;
+
+  /**
+   * An object of a plain class, without its fields: the string "class;field;field", and its
+   * identity hash code. The fields of all such objects follow the whole value, in the order of the
+   * objects, and may bring more. So they can form cycles and chains of any length. Each element of
+   * a {@link #LIST} is a whole value.
+   */
+  static final byte NAMED_OBJECT = 46;
+
+  /** The same, with two bytes of the class's index in place of the string. */
+  static final byte COMPACT_OBJECT = 47;
 
   // Only the results of releases up to 0.3.0 hold these marks, and only PlainValues reads them.
   static final byte STORED_TIED = 32;
@@ -158,6 +169,8 @@ final class Tag {
         || tag == TABLE
         || tag == ROW
         || tag == ATTEMPT
+        || tag == NAMED_OBJECT
+        || tag == COMPACT_OBJECT
         || (tag >= STRING && tag <= PARTS && tag != NAMED_ENUM && tag != COMPACT_ENUM);
   }
 

@@ -119,7 +119,7 @@ public final class TaskCodec implements JobRecord.Copier {
 
   /** Ends a run. Throws {@link TaskFailure} if another task would miss what it has written. */
   public void end() {
-    run.watch.failIfChanged();
+    run.watch.failIfChanged(run::place);
     if (run.subLists.hasOneFallenBehind()) {
       throw TaskFailure.mistake("a task" + place() + Hints.OUTER_SUB_LIST);
     }

@@ -4,9 +4,7 @@ import com.google.protobuf.ByteString;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -14,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
 import quarry.runtime.sandbox.support.HashTables;
 import quarry.runtime.sandbox.support.Identity;
-import quarry.runtime.sandbox.support.JobFields;
+import quarry.runtime.sandbox.support.JobInstance;
 
 /**
  * Carries a task or a value over to an edited version of its job. The bytes number classes, fields
@@ -117,8 +115,6 @@ public record Translation(Version from, Version to) {
 
     private List<Object> problemsObjects = List.of();
 
-    private final Map<Class<?>, Class<?>> oldTypes = new HashMap<>();
-
     Translator(ByteString bytes, Style style, RunState run) {
       super(from.codec.schema, style, Parcel.of(bytes), 0, run);
       this.run = run;
@@ -131,30 +127,24 @@ public record Translation(Version from, Version to) {
 
     @Override
     Object parts(Kind kind, List<@Nullable Object> parts) {
-      if (kind.isOwn()) {
-        return super.parts(kind, withFieldsByName(parts));
-      }
-      Malformed.unless(
-          Presorted.isInOrder(kind, parts),
-          "the task holds a sorted set, map or queue, whose order has changed");
+      mustBeInOrder(
+          kind, parts, "the task holds a sorted set, map or queue, whose order has changed");
       return super.parts(kind, parts);
     }
 
-    /** See {@link Kind#OWN_COMPARATOR}. */
-    private List<@Nullable Object> withFieldsByName(List<@Nullable Object> parts) {
-      Class<?> type = Objects.requireNonNull(parts.getFirst()).getClass().getComponentType();
-      List<String> names = JobFields.fieldNames(type);
-      List<String> oldNames = JobFields.fieldNames(Objects.requireNonNull(oldTypes.get(type)));
+    @Override
+    List<@Nullable Object> fieldsFor(
+        Object blank, Class<?> written, List<@Nullable Object> fields) {
+      String type = blank.getClass().getName();
+      List<String> names = PlainObjects.layoutOf(blank.getClass()).names();
+      List<String> oldNames = PlainObjects.layoutOf(written).names();
       if (names.equals(oldNames)) {
-        return parts;
+        return fields;
       }
       Malformed.unless(
           Stream.of(names, oldNames).allMatch(it -> Set.copyOf(it).size() == it.size()),
-          "the fields of " + type.getName() + " have changed, and one hides another");
-      List<@Nullable Object> matched =
-          byName(type.getName(), names, oldNames, parts.subList(Parts.FIRST_FIELD, parts.size()));
-      matched.addAll(0, parts.subList(0, Parts.FIRST_FIELD));
-      return matched;
+          "the fields of " + type + " have changed, and one hides another");
+      return byName(type, names, oldNames, fields);
     }
 
     @Override
@@ -183,7 +173,14 @@ public record Translation(Version from, Version to) {
           "the task holds a static "
               + Names.ofClass(old.getClass())
               + ", which cannot be compared with the mended job's");
-      List<Object> alike = constantsLike(contents, to.codec);
+      // The contents may still lack their fields.
+      boolean isBlank =
+          Reachable.from(contents, to.codec.schema.constants).stream()
+              .anyMatch(JobInstance.class::isInstance);
+      List<Object> alike =
+          isBlank
+              ? constantsLike(contents, Encoder.unnumbered(old, from.codec.schema), to.codec)
+              : constantsLike(contents, to.codec);
       List<Object> rivals = constantsLike(old, from.codec);
       String field = from.codec.schema.handover.fieldOf(old);
       List<Object> before = inField(field, rivals, from.codec);
@@ -212,7 +209,10 @@ public record Translation(Version from, Version to) {
     }
 
     private static List<Object> constantsLike(Object object, Codec codec) {
-      ByteString wanted = Encoder.unnumbered(object, codec.schema);
+      return constantsLike(object, Encoder.unnumbered(object, codec.schema), codec);
+    }
+
+    private static List<Object> constantsLike(Object object, ByteString wanted, Codec codec) {
       return codec.schema.constants.stream()
           .filter(it -> HashTables.getClass(it) == HashTables.getClass(object))
           .filter(it -> hasBytes(it, wanted, codec))
@@ -229,10 +229,7 @@ public record Translation(Version from, Version to) {
 
     @Override
     Class<?> elementType(String name) {
-      Class<?> old = super.elementType(name);
-      Class<?> type = counterpart(old);
-      oldTypes.put(type, old);
-      return type;
+      return counterpart(super.elementType(name));
     }
 
     @Override

@@ -2,8 +2,10 @@ package quarry.runtime.codec;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,14 +35,17 @@ final class Watch {
     }
   }
 
-  void failIfChanged() {
+  /** {@code running} says where the code is, for an object that arrived in no record. */
+  void failIfChanged(Supplier<String> running) {
     for (int i = 0; i < given.size(); i++) {
       Given one = given.get(i);
       if (!matches(one.state, one.object, equivalence)) {
         throw TaskFailure.mistake(
             "a task changes "
                 + nameOf(one.object)
-                + Names.ofComponent(one.holder, one.component)
+                + (one.holder == null
+                    ? running.get()
+                    : Names.ofComponent(one.holder, one.component))
                 + " that another task holds too, and that task would not see the change: change a"
                 + " copy of it, and return the data as the task's value. A view holds its whole"
                 + " collection, a lambda all that it captures, and a waiter all of a slot's value");
@@ -50,7 +55,10 @@ final class Watch {
 
   private static String nameOf(Object object) {
     return switch (Kinds.of(object)) {
-      case OWN_COMPARATOR -> "a comparator";
+      case OWN_OBJECT ->
+          object instanceof Comparator
+              ? "a comparator"
+              : Hints.objectOf(object.getClass().getName());
       case ATOMIC_BOOLEAN, ATOMIC_INT, ATOMIC_LONG, ATOMIC_REFERENCE -> "an atomic variable";
       case TEXT -> "a StringBuilder";
       case ENTRY -> "an entry";
@@ -66,7 +74,7 @@ final class Watch {
             second,
             new Equivalence(false))) {
       throw TaskFailure.mistake(
-          "an array or collection"
+          nameOf(first)
               + Names.ofComponent(holder, component)
               + " was changed after one task was made with it, and has come back from two: give"
               + " each task a copy");
@@ -81,9 +89,6 @@ final class Watch {
     Kind kind = Kinds.of(object);
     if (kind == null) {
       return Bulk.copyOf(object);
-    } else if (kind.isOwn()) {
-      // The first part only names its class.
-      return Parts.of(kind, object).stream().skip(1).toList();
     }
     List<@Nullable Object> parts = Parts.of(kind, object);
     return kind == Kind.BITS || kind == Kind.TEXT

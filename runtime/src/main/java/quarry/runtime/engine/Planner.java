@@ -375,7 +375,11 @@ final class Planner {
   }
 
   Object holdTask(@Nullable Object task) {
-    if (codec.hasSharedTasks
+    if (!(task instanceof Record) && (task instanceof SharedTask || task instanceof CheckedTask)) {
+      throw TaskFailure.mistake(
+          "a shared or checked task%s must be a record, and %s is a plain class"
+              .formatted(taskCodec.place(), task.getClass().getName()));
+    } else if (codec.hasSharedTasks
         && task instanceof SharedTask
         && task instanceof JobRecord record
         && codec.mayGiveBack(record)) {
@@ -390,15 +394,8 @@ final class Planner {
   }
 
   private Object hold(@Nullable Object code, byte use) {
-    if (!(code instanceof Record)) {
-      throw TaskFailure.mistake(
-          code == null
-              ? "a task or a continuation is null"
-              : "a task or a continuation"
-                  + taskCodec.place()
-                  + " cannot travel unless it is a record or a lambda, and "
-                  + code.getClass().getName()
-                  + " is a plain class");
+    if (code == null) {
+      throw TaskFailure.mistake("a task or a continuation is null");
     }
     boolean isShared = codec.hasSharedTasks && code instanceof SharedTask;
     int size = codec.comparesObjects && !isShared ? -1 : codec.smallBytes(code, Style.TASK);

@@ -72,7 +72,9 @@ class TutorialTest {
           map.entrySet().stream()
               .map(entry -> json(entry.getKey()) + ":" + json(entry.getValue()))
               .collect(Collectors.joining(",", "{", "}"));
-      default -> value.toString().replace(" ", "");
+      case List<?> list ->
+          list.stream().map(TutorialTest::json).collect(Collectors.joining(",", "[", "]"));
+      default -> value.toString();
     };
   }
 }

@@ -57,7 +57,8 @@ class CorpusTest {
 
   @TestFactory
   Stream<DynamicTest> objectsThatTravel() {
-    return Stream.of("travel", "sharing", "lending", "arrivals").flatMap(this::testsIn);
+    return Stream.of("travel", "sharing", "lending", "arrivals", "plain-classes")
+        .flatMap(this::testsIn);
   }
 
   private Stream<DynamicTest> testsIn(String file, String... otherPackages) {

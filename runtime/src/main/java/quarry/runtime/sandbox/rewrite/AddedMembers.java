@@ -24,8 +24,6 @@ import java.util.AbstractMap;
 import java.util.AbstractQueue;
 import java.util.AbstractSequentialList;
 import java.util.AbstractSet;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -147,9 +145,6 @@ final class AddedMembers {
     if (needsHashAndText()) {
       writeHashAndText(out);
     }
-    if (travels()) {
-      writeBlankConstructor(out);
-    }
   }
 
   private void writeWord(ClassBuilder out) {
@@ -188,42 +183,6 @@ final class AddedMembers {
     }
   }
 
-  /** It runs none of the author's code. */
-  private void writeBlankConstructor(ClassBuilder out) {
-    MethodTypeDesc blank = MethodTypeDesc.of(CD_void, Platform.describe(Shape.class));
-    out.withMethodBody(
-        INIT_NAME,
-        blank,
-        ClassFile.ACC_PROTECTED | ClassFile.ACC_SYNTHETIC,
-        code -> {
-          if (isRoot) {
-            code.aload(0).invokespecial(Platform.describe(platformSuperclass), INIT_NAME, MTD_void);
-          } else {
-            code.aload(0)
-                .aload(1)
-                .invokespecial(ClassDesc.ofInternalName(type.superName), INIT_NAME, blank);
-          }
-          code.return_();
-        });
-  }
-
-  /**
-   * Whether it is a comparator or a collection whose state is all in the job's fields. A subclass
-   * is only if it is the author's, since a library's hierarchy may hold much that cannot travel.
-   */
-  private boolean travels() {
-    JobClass parent = classes.find(type.superName);
-    if (parent != null) {
-      return classes.isAuthors(type.name) && new AddedMembers(parent, classes).travels();
-    }
-    return inheritsNoState()
-        && classes.ancestry(type).platform().stream()
-            .anyMatch(it ->
-                it == Comparator.class
-                    || Collection.class.isAssignableFrom(it)
-                    || Map.class.isAssignableFrom(it));
-  }
-
   private boolean inheritsNoState() {
     return isRoot && STATELESS.contains(platformSuperclass);
   }
@@ -250,9 +209,6 @@ final class AddedMembers {
       SupportCalls.call(code, Hashes.class, "collectionBegins");
       SupportCalls.call(code.aload(0), Hashes.class, "inheritedHash").swap();
       SupportCalls.call(code, Hashes.class, "collectionEnds");
-    } else if (travels()) {
-      // Each copy must have the code of its original.
-      SupportCalls.call(code.aload(0), Hashes.class, "ofClass");
     } else {
       loadWord(code)
           .ifThen(

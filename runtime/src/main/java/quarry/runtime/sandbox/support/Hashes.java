@@ -32,11 +32,6 @@ public final class Hashes {
     return Meter.current().nextHash();
   }
 
-  /** For rewritten code: the identity hash code of an object that can travel. */
-  public static int ofClass(Object object) {
-    return object.getClass().getName().hashCode() & Integer.MAX_VALUE;
-  }
-
   /**
    * The number in an array's text. Within a task each array has its own, as in plain Java, so a key
    * that is made of such texts stands for one array. Its hash code cannot be that number: a table

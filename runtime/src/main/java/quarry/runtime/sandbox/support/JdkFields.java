@@ -38,16 +38,21 @@ public final class JdkFields {
 
   /** An object of another class that shares the fields which the two inherit from the JDK. */
   static Object copyAs(Class<?> type, Object original) {
+    Object copy = allocate(type);
+    for (Slot slot : SLOTS.get(type)) {
+      write(slot.setter(), copy, read(slot.getter(), original));
+    }
+    return copy;
+  }
+
+  /** An object for which no constructor has run. */
+  static Object allocate(Class<?> type) {
     try {
-      Object copy = (Object) ALLOCATOR.invokeExact(type);
-      for (Slot slot : SLOTS.get(type)) {
-        write(slot.setter(), copy, read(slot.getter(), original));
-      }
-      return copy;
+      return (Object) ALLOCATOR.invokeExact(type);
     } catch (Error e) {
       throw e;
     } catch (Throwable e) {
-      throw new InternalError("an object of the JDK's cannot be copied", e);
+      throw new InternalError("a blank object cannot be made", e);
     }
   }
 

@@ -1,6 +1,5 @@
 package quarry.runtime.sandbox.support;
 
-import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -40,31 +39,32 @@ public final class JobFields {
     return INSTANCE_FIELDS.get(type).stream().map(Field::getName).toList();
   }
 
-  /** Whether {@link #objectOf} can make objects of this class. */
+  /** Whether it is a plain class, all of whose state is in the job's fields. */
   public static boolean canMake(Class<?> type) {
-    return JobClassLoader.defined(type)
-        && Arrays.stream(type.getDeclaredConstructors())
-            .anyMatch(it -> Arrays.equals(it.getParameterTypes(), new Class<?>[] {Shape.class}));
+    return JobObject.class.isAssignableFrom(type);
   }
 
   /**
-   * An object of a job's comparator or collection class with these fields, made without its
-   * author's code.
+   * An object of such a class, made without its author's code.
    *
-   * @throws IllegalArgumentException if it is no such class, or they do not fit
+   * @throws IllegalArgumentException if it is no such class
    */
-  public static Object objectOf(Class<?> type, List<@Nullable Object> values) {
+  public static JobInstance blank(Class<?> type) {
+    if (!canMake(type) || Modifier.isAbstract(type.getModifiers())) {
+      throw new IllegalArgumentException(type.getName() + " cannot be made from its fields");
+    }
+    return (JobInstance) JdkFields.allocate(type);
+  }
+
+  /** Throws {@link IllegalArgumentException} if the values do not fit the fields. */
+  public static void fill(Object blank, List<@Nullable Object> values) {
+    List<Field> fields = INSTANCE_FIELDS.get(blank.getClass());
     try {
-      Constructor<?> blank = type.getDeclaredConstructor(Shape.class);
-      blank.setAccessible(true);
-      Object object = blank.newInstance((Object) null);
-      List<Field> fields = INSTANCE_FIELDS.get(object.getClass());
       for (int i = 0; i < fields.size(); i++) {
-        fields.get(i).set(object, values.get(i));
+        fields.get(i).set(blank, values.get(i));
       }
-      return object;
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalArgumentException(type.getName() + " cannot be made from its fields", e);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("cannot fill " + blank.getClass(), e);
     }
   }
 
