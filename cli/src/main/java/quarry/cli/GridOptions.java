@@ -24,7 +24,7 @@ public final class GridOptions {
 
   public Profile profile(Output output) throws IOException {
     if (profile == null) {
-      profile = profileOption.open(output);
+      profile = profileOption.openRenewed(via, output);
     }
     return profile;
   }

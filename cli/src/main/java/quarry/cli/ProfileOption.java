@@ -5,7 +5,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import quarry.peer.keys.Contact;
 import quarry.peer.keys.Profile;
+import quarry.peer.update.Renewal;
 
 /** Which membership a command acts under. */
 public final class ProfileOption {
@@ -33,7 +35,15 @@ public final class ProfileOption {
   }
 
   public Profile open(Output output) throws IOException {
-    Profile profile = Profile.open(existingFolder());
+    return warn(Profile.open(existingFolder()), output);
+  }
+
+  /** As {@link #open}, but a membership near its end first asks the grid for its renewal. */
+  Profile openRenewed(@Nullable Contact via, Output output) throws IOException {
+    return warn(Renewal.fetchIfDue(Profile.open(existingFolder()), via), output);
+  }
+
+  private static Profile warn(Profile profile, Output output) {
     profile.expiryWarning(Instant.now()).ifPresent(output::note);
     return profile;
   }

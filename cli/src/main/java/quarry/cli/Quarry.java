@@ -24,8 +24,12 @@ import quarry.cli.coop.LiesCommand;
 import quarry.cli.coop.LiftCommand;
 import quarry.cli.coop.MembersCommand;
 import quarry.cli.coop.PeersCommand;
+import quarry.cli.coop.ReleaseCommand;
+import quarry.cli.coop.RenewCommand;
 import quarry.cli.coop.RevokeCommand;
 import quarry.cli.coop.RotateCommand;
+import quarry.cli.coop.SharesCommand;
+import quarry.cli.coop.UsageCommand;
 import quarry.cli.grid.DemoCommand;
 import quarry.cli.grid.GridCommand;
 import quarry.cli.grid.PageCommand;
@@ -48,6 +52,7 @@ import quarry.cli.volunteer.ServiceCommand;
 import quarry.cli.volunteer.VolunteerCommand;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
+import quarry.peer.keys.Version;
 import quarry.peer.volunteer.Platform;
 import quarry.runtime.job.RewriteCache;
 
@@ -56,7 +61,7 @@ import quarry.runtime.job.RewriteCache;
     name = "quarry",
     description = "Runs recursive jobs on a grid of volunteers' machines, with no server.",
     mixinStandardHelpOptions = true,
-    version = "Quarry Commons 0.4.0",
+    versionProvider = Quarry.Release.class,
     scope = ScopeType.INHERIT,
     sortOptions = false,
     sortSynopsis = false,
@@ -153,11 +158,15 @@ public final class Quarry {
     commands.put("service", ServiceCommand::new);
     commands.put("leave", LeaveCommand::new);
     commands.put("peers", PeersCommand::new);
+    commands.put("usage", UsageCommand::new);
     commands.put("init", InitCommand::new);
     commands.put("invite", InviteCommand::new);
     commands.put("members", MembersCommand::new);
+    commands.put("renew", RenewCommand::new);
+    commands.put("shares", SharesCommand::new);
     commands.put("revoke", RevokeCommand::new);
     commands.put("rotate", RotateCommand::new);
+    commands.put("release", ReleaseCommand::new);
     commands.put("lies", LiesCommand::new);
     commands.put("lift", LiftCommand::new);
     commands.put("grid", GridCommand::new);
@@ -174,6 +183,13 @@ public final class Quarry {
         throw new TypeConversionException(e.getMessage());
       }
     };
+  }
+
+  static final class Release implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"Quarry Commons " + Version.CURRENT};
+    }
   }
 
   @Command(description = "Print completions for bash or zsh: source <(quarry completion)")

@@ -106,6 +106,9 @@ public final class Daemon implements AutoCloseable {
     Workers metered = volunteer.ledger().metering(workers);
     hosted = new Hosted(host, profile, options, disk, payloadDisk, metered, offer);
     peer = loop.call(hosted::start);
+    loop.execute(() ->
+        peer.usage()
+            .reportFrom(() -> volunteer.status().getTotals().getCpuMicrosByResearcherMap()));
     if (options.alwaysWilling() && offer.slots() > 0 && hosted.workers().equals(metered)) {
       workers.warm(JobPackage.RUNTIME);
     }

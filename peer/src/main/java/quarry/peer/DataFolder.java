@@ -27,6 +27,7 @@ import quarry.peer.http.WebServer;
 import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
 import quarry.peer.keys.Profile;
+import quarry.peer.update.Releases;
 import quarry.peer.volunteer.Controls;
 import quarry.peer.volunteer.Preferences;
 import quarry.peer.volunteer.Volunteer;
@@ -130,6 +131,7 @@ public final class DataFolder {
    * or the like.
    */
   public static List<String> erase(Path folder) throws IOException {
+    new Releases(folder).erase();
     List<String> names = new ArrayList<>(PEER_FILE_NAMES);
     SetAside.files(folder).forEach(file -> names.add(String.valueOf(file.getFileName())));
     names.addAll(Profile.FILE_NAMES);

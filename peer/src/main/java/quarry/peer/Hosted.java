@@ -28,6 +28,7 @@ import quarry.peer.volunteer.Volunteer;
 import quarry.wire.Charter;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
+import quarry.wire.MemberCertificate;
 import quarry.wire.Message;
 import quarry.wire.VolunteerStatus;
 
@@ -255,6 +256,14 @@ final class Hosted implements Receiver, Suspends.Sleeper {
   @Override
   public @Nullable Member find(PeerId other) {
     return members.find(other);
+  }
+
+  @Override
+  public void findRenewal(Identity member, Consumer<MemberCertificate> done) {
+    peer.publications()
+        .findRenewal(
+            member.owner(),
+            it -> done.accept(it == null ? MemberCertificate.getDefaultInstance() : it));
   }
 
   @Override

@@ -30,6 +30,7 @@ import quarry.wire.PeerListing;
 /** Changes the grid's charter. The operator's folder may be a copy that has missed some changes. */
 record Amendments(Cooperative cooperative, GridOptions grid, Output output) {
   static final String TOLD = "A peer has the new charter, and gossip spreads it.";
+  static final String UNTOLD = "the charter is changed, but run `quarry peers` to tell the grid";
 
   private static final int PEERS_ASKED = 64;
   private static final int ASKED_AT_ONCE = 64;

@@ -15,9 +15,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import quarry.cli.Problem;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Invitation;
@@ -109,14 +107,7 @@ final class Enrolment {
         faults.put(entry.line(), file + " exists, and is not this member's invitation");
       }
     }
-    if (!faults.isEmpty()) {
-      String lines =
-          faults.entrySet().stream()
-              .map(fault -> "\n  line " + fault.getKey() + ": " + fault.getValue())
-              .collect(Collectors.joining());
-      throw Problem.usage("nobody was invited, as the roster has bad rows:" + lines)
-          .with("bad_lines", List.copyOf(faults.keySet()));
-    }
+    Roster.requireNone(faults, "invited");
   }
 
   private boolean isInvitationOf(String name, Path file) {

@@ -12,7 +12,8 @@ record GivenTerms(
     @Nullable String campus,
     @Nullable Boolean researcher,
     @Nullable Boolean alwaysOn,
-    @Nullable Duration valid) {
+    @Nullable Duration valid,
+    @Nullable Integer machines) {
   private static final Duration USUAL_VALIDITY = Duration.ofDays(400);
 
   GivenTerms orElse(GivenTerms others) {
@@ -20,7 +21,8 @@ record GivenTerms(
         campus != null ? campus : others.campus,
         researcher != null ? researcher : others.researcher,
         alwaysOn != null ? alwaysOn : others.alwaysOn,
-        valid != null ? valid : others.valid);
+        valid != null ? valid : others.valid,
+        machines != null ? machines : others.machines);
   }
 
   /** A member keeps the earlier terms that are not given again. The time starts anew. */
@@ -32,6 +34,7 @@ record GivenTerms(
         requireNonNullElse(campus, base.campus()),
         requireNonNullElse(researcher, base.maySubmit()),
         requireNonNullElse(alwaysOn, base.alwaysOn()),
-        expires);
+        expires,
+        requireNonNullElse(machines, base.machines()));
   }
 }

@@ -18,6 +18,7 @@ import picocli.CommandLine.Parameters;
 import quarry.cli.Exit;
 import quarry.cli.Output;
 import quarry.cli.Problem;
+import quarry.core.identity.Identity;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Presence;
@@ -41,7 +42,7 @@ public final class InviteCommand implements Callable<Integer> {
       names = "--from",
       paramLabel = "ROSTER.csv",
       description =
-          "Invite everyone in a table with the column name, and any of campus, researcher, always_on and valid. The options stand for empty cells.")
+          "Invite everyone in a table with the column name, and any of campus, researcher, always_on, machines and valid. The options stand for empty cells.")
   private @Nullable Path roster;
 
   @Option(
@@ -67,6 +68,12 @@ public final class InviteCommand implements Callable<Integer> {
       description = "You know that they run a machine that stays on. Such machines keep the jobs.")
   private @Nullable Boolean alwaysOn;
 
+  @Option(
+      names = "--machines",
+      paramLabel = "N",
+      description = "For a department: how many machines share its one vote (default: 64).")
+  private @Nullable Integer machines;
+
   @Option(names = "--valid", paramLabel = "TIME", description = "For how long (default: 400d).")
   private @Nullable Duration valid;
 
@@ -91,8 +98,11 @@ public final class InviteCommand implements Callable<Integer> {
     if ((name == null) == (roster == null)) {
       throw Problem.usage("give either one member's NAME, or --from ROSTER.csv");
     }
+    if (machines != null) {
+      Problem.requireRange("--machines", machines, Identity.USUAL_MACHINES, Identity.MAX_MACHINES);
+    }
     Cooperative cooperative = Cooperative.open(folder.dir);
-    GivenTerms given = new GivenTerms(campus, researcher, alwaysOn, valid);
+    GivenTerms given = new GivenTerms(campus, researcher, alwaysOn, valid, machines);
     if (name != null) {
       inviteOne(cooperative, name.strip(), given);
     } else if (roster != null) {

@@ -5,8 +5,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import quarry.cli.Exit;
 import quarry.cli.GridOptions;
 import quarry.cli.Output;
@@ -20,6 +22,9 @@ import quarry.wire.PeerListing;
 /** {@code quarry peers}. */
 @Command(description = "List the live peers, as one of them sees the grid.")
 public final class PeersCommand implements Callable<Integer> {
+  @Option(names = "--campus", paramLabel = "CAMPUS", description = "Only this campus's.")
+  private @Nullable String campus;
+
   @Mixin private GridOptions grid;
   @Mixin private Output output;
 
@@ -28,18 +33,21 @@ public final class PeersCommand implements Callable<Integer> {
     try (GridClient client = grid.connect(output)) {
       List<PeerListing> peers =
           client.peers().stream()
+              .filter(it -> campus == null || it.getCampus().equalsIgnoreCase(campus))
               .sorted(
                   Comparator.comparing(PeerListing::getCampus)
                       .thenComparing(PeerListing::getOwnerName))
               .toList();
       Table table =
-          new Table().row("PEER", "OWNER", "CAMPUS", "ADDRESS", "PROTOCOL", "RUNTIMES", "");
+          new Table()
+              .row("PEER", "OWNER", "CAMPUS", "ADDRESS", "RELEASE", "PROTOCOL", "RUNTIMES", "");
       for (PeerListing peer : peers) {
         table.row(
             Hash.from(peer.getPeerKey()),
             peer.getOwnerName(),
             peer.getCampus(),
             peer.getAddress().isEmpty() ? "dials out only" : peer.getAddress(),
+            peer.getRelease(),
             peer.getProtocol(),
             String.join(",", peer.getRuntimesList()),
             standing(peer));

@@ -14,11 +14,13 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.TypeConversionException;
 import quarry.cli.Problem;
 import quarry.cli.Spreadsheet;
 import quarry.cli.Units;
+import quarry.core.identity.Identity;
 import quarry.peer.keys.MemberNames;
 
 /**
@@ -29,7 +31,7 @@ import quarry.peer.keys.MemberNames;
  */
 record Roster(List<Entry> entries, SortedMap<Long, String> faults, List<String> ignored) {
   private static final List<String> COLUMNS =
-      List.of("name", "campus", "researcher", "always_on", "valid");
+      List.of("name", "campus", "researcher", "always_on", "machines", "valid");
   private static final int MAX_ROWS = 200_000;
   private static final int MAX_FILE_NAME_BYTES = 255;
 
@@ -82,7 +84,30 @@ record Roster(List<Entry> entries, SortedMap<Long, String> faults, List<String> 
             campus.isEmpty() ? null : MemberNames.plain(campus, "campus"),
             yesOrNo("researcher", cell.apply("researcher")),
             yesOrNo("always_on", cell.apply("always_on")),
-            valid.isEmpty() ? null : Units.parseDuration(valid)));
+            valid.isEmpty() ? null : Units.parseDuration(valid),
+            machinesIn(cell.apply("machines"))));
+  }
+
+  /** Throws if there are faults, which are by line. {@code done} is what then happens to nobody. */
+  static void requireNone(SortedMap<Long, String> faults, String done) {
+    if (!faults.isEmpty()) {
+      String lines =
+          faults.entrySet().stream()
+              .map(fault -> "\n  line " + fault.getKey() + ": " + fault.getValue())
+              .collect(Collectors.joining());
+      throw Problem.usage("nobody was " + done + ", as the roster has bad rows:" + lines)
+          .with("bad_lines", List.copyOf(faults.keySet()));
+    }
+  }
+
+  private static @Nullable Integer machinesIn(String cell) throws IOException {
+    int count = cell.matches("\\d{1,9}") ? Integer.parseInt(cell) : 0;
+    if (!cell.isEmpty() && (count < Identity.USUAL_MACHINES || count > Identity.MAX_MACHINES)) {
+      throw new IOException(
+          "machines must be from %d to %d"
+              .formatted(Identity.USUAL_MACHINES, Identity.MAX_MACHINES));
+    }
+    return cell.isEmpty() ? null : count;
   }
 
   private static @Nullable Boolean yesOrNo(String column, String cell) throws IOException {

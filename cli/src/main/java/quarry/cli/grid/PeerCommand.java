@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -12,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 import quarry.cli.Errors;
 import quarry.cli.Exit;
 import quarry.cli.Output;
@@ -28,6 +31,10 @@ import quarry.peer.disk.UnreadableDisk;
 import quarry.peer.http.WebServer;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Profile;
+import quarry.peer.update.KeptWorkers;
+import quarry.peer.update.Launcher;
+import quarry.peer.update.Releases;
+import quarry.peer.update.Updater;
 import quarry.runtime.worker.HeapTrimmer;
 
 /** {@code quarry peer}. */
@@ -87,6 +94,8 @@ public final class PeerCommand implements Callable<Integer> {
 
   @Mixin private Output output;
 
+  @Spec private CommandSpec command;
+
   private long pauseS;
   private int failedStarts;
 
@@ -109,19 +118,35 @@ public final class PeerCommand implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     try {
       DaemonOptions options = options();
       Path folder = profile.open(output).folder();
       HeapTrimmer.start();
-      for (boolean again = run(folder, options, true); again; again = rerun(folder, options)) {
-        output.note("It cannot use its database, so it starts again and checks it.");
+      if (Launcher.isChild()) {
+        Launcher.followParent();
+      }
+      for (boolean first = true, again = true; again; first = false) {
+        OptionalInt status = runNewerRelease(new Releases(folder));
+        if (status.isPresent()) {
+          return status.getAsInt();
+        }
+        again = first ? run(folder, options, true) : rerun(folder, options);
       }
     } catch (IOException | RuntimeException | Error e) {
       DataFolder.recordStartFailure(profile.folder(), Errors.reason(e));
       throw e;
     }
     return Exit.OK;
+  }
+
+  /** Its exit status, or empty if this release is the one to run. */
+  private OptionalInt runNewerRelease(Releases releases) throws IOException, InterruptedException {
+    if (Launcher.isChild()) {
+      return releases.next().isPresent() ? OptionalInt.of(Launcher.UPDATED) : OptionalInt.empty();
+    }
+    return new Launcher(releases, command.root().commandLine().getParseResult().originalArgs())
+        .runNewest();
   }
 
   private DaemonOptions options() {
@@ -154,7 +179,9 @@ public final class PeerCommand implements Callable<Integer> {
 
   /** Returns whether to run again. */
   private boolean run(Path folder, DaemonOptions options, boolean first) throws IOException {
-    try (Daemon daemon = Daemon.start(folder, options);
+    KeptWorkers workers = new KeptWorkers(Profile.open(folder));
+    try (Daemon daemon = Daemon.start(folder, options.with(workers));
+        Updater updater = Updater.start(daemon, workers);
         WebServer web = noHttp ? null : serve(daemon)) {
       DataFolder.clearStartFailure(folder);
       if (first) {
@@ -166,7 +193,11 @@ public final class PeerCommand implements Callable<Integer> {
         Runtime.getRuntime().addShutdownHook(new Thread(web::close));
         output.note("It serves HTTP on " + web.access().url() + "; `quarry page` gives the link.");
       }
-      return daemon.runUntilStopped();
+      boolean reopens = daemon.runUntilStopped();
+      if (reopens) {
+        output.note("It cannot use its database, so it starts again and checks it.");
+      }
+      return reopens || updater.hasStoppedPeer();
     }
   }
 

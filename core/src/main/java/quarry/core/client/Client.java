@@ -22,6 +22,7 @@ import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
+import quarry.wire.GridUsage;
 import quarry.wire.JobCard;
 import quarry.wire.JobListing;
 import quarry.wire.JobRecord;
@@ -282,6 +283,19 @@ public final class Client {
         reply -> {
           Errand.expect(reply, reply.hasArrears());
           return reply.getArrears();
+        },
+        done);
+  }
+
+  /** What peers say that they have done, as one gateway adds it up. */
+  public void usage(Consumer<Answer<GridUsage>> done) {
+    ask(
+        ClientRequest.newBuilder().setGetUsage(ClientRequest.GetUsage.getDefaultInstance()).build(),
+        Errand.LIMIT_MS,
+        Errand.PATIENCE_MS,
+        reply -> {
+          Errand.expect(reply, reply.hasUsage());
+          return reply.getUsage();
         },
         done);
   }

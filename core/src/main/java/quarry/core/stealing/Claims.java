@@ -201,6 +201,12 @@ final class Claims {
     double chance =
         Math.max(TURN_CHANCE, crews.divideTheGrid() ? CREW_TURN_CORES / (1 + shares.level()) : 0)
             + (running.size() - 1) / (4 * (1 + cores));
+    if (env.trust().charter().getBody().getSharesCount() > 0) {
+      // The many peers of a large share would together give a small one far more than it lacks.
+      gain =
+          Math.min(1, gain)
+              / running.stream().mapToInt(it -> shares.sharesOf(it.researcher())).max().orElse(1);
+    }
     if (gain > 0 && env.random().nextDouble() < gain * chance) {
       shares.favour(poorest.researcher());
     }

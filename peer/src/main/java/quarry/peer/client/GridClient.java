@@ -39,6 +39,7 @@ import quarry.peer.keys.Contact;
 import quarry.peer.keys.Profile;
 import quarry.wire.Blob;
 import quarry.wire.ClientReply;
+import quarry.wire.GridUsage;
 import quarry.wire.JobListing;
 import quarry.wire.JobRecord;
 import quarry.wire.Payload;
@@ -321,6 +322,10 @@ public final class GridClient implements AutoCloseable {
 
   public List<PeerListing> peers() throws IOException {
     return answer(client::peers);
+  }
+
+  public GridUsage usage() throws IOException {
+    return answer(client::usage);
   }
 
   /** What that peer has yet to make up for after a revocation. */

@@ -185,6 +185,7 @@ public final class JobJson {
     object.put("steady", peer.getSteady());
     object.put("always_on", peer.getAlwaysOn());
     object.put("shunned", peer.getShunned());
+    object.put("release", peer.getRelease());
     object.put("protocol", peer.getProtocol());
     object.put("runtimes", List.copyOf(peer.getRuntimesList()));
     return object;

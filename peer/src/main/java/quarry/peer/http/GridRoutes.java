@@ -10,7 +10,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -23,16 +26,20 @@ import quarry.core.members.Member;
 import quarry.core.members.Members;
 import quarry.model.Hash;
 import quarry.peer.Daemon;
+import quarry.peer.client.UsageJson;
+import quarry.wire.GridUsage;
 
 /** The grid as this peer sees it. The peer's thread only copies; all else happens off it. */
 record GridRoutes(
     Daemon daemon, Function<Peer, Members> members, Campuses campuses, LivePeers livePeers) {
+  private static final int USAGE_SECONDS = 8;
   private static final int MAX_LIARS_LISTED = 50;
   private static final Duration LOOK_EVERY = Duration.ofSeconds(15);
 
   List<Route> routes() {
     return List.of(
         Route.get("/v1/grid", _ -> grid()),
+        Route.get("/v1/usage", _ -> usage()),
         Route.get("/v1/peers", this::peers, "campus", "search", "offset", "limit"));
   }
 
@@ -88,6 +95,18 @@ record GridRoutes(
     return Reply.json(object);
   }
 
+  private Reply usage() {
+    CompletableFuture<Optional<GridUsage>> coming = new CompletableFuture<>();
+    daemon.execute(peer -> peer.usage().take(it -> coming.complete(Optional.of(it))));
+    return Reply.json(
+        UsageJson.of(
+            coming
+                .completeOnTimeout(Optional.empty(), USAGE_SECONDS, TimeUnit.SECONDS)
+                .join()
+                .orElseThrow(
+                    () -> new Problem(Problem.Kind.NO_ANSWER, "the peer did not answer"))));
+  }
+
   private Reply peers(Request request) throws IOException {
     String campus = request.text("campus");
     String search = request.text("search").strip().toLowerCase(Locale.ROOT);
@@ -107,6 +126,7 @@ record GridRoutes(
       object.put("steady", member.presence().steady());
       object.put("always_on", member.isAlwaysOn());
       object.put("shunned", shunned.contains(member.owner()));
+      object.put("release", member.abilities().release());
       object.put("protocol", member.abilities().protocol());
       object.put("runtimes", member.abilities().runtimes());
       page.add(object);
@@ -125,6 +145,7 @@ record GridRoutes(
 
   private static boolean matches(Member member, String search) {
     return member.identity().ownerName().toLowerCase(Locale.ROOT).contains(search)
+        || member.identity().campus().toLowerCase(Locale.ROOT).equals(search)
         || member.presence().address().contains(search);
   }
 

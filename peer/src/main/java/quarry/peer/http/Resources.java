@@ -32,6 +32,7 @@ final class Resources {
             "dom.js",
             "screen.js",
             "campuses.js",
+            "usage.js",
             "jobs.js",
             "list.js",
             "job.js",

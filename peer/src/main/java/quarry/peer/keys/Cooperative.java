@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import quarry.core.identity.Certificates;
+import quarry.core.identity.SigningKey;
 import quarry.core.identity.Successions;
 import quarry.model.Hash;
 import quarry.model.Hasher;
@@ -87,6 +88,19 @@ public final class Cooperative {
     return state.getMembersList().stream().map(MemberCertificate::getBody).toList();
   }
 
+  /** The latest certificates of those who are neither revoked nor expired. */
+  public List<MemberCertificate> certificatesInForce() {
+    return state.getMembersList().stream()
+        .filter(it ->
+            !isRevoked(it.getBody().getOwnerKey())
+                && it.getBody().getExpiresMs() > System.currentTimeMillis())
+        .toList();
+  }
+
+  public SigningKey rootKey() {
+    return root;
+  }
+
   /** The first contacts that new invitations name. */
   public List<Contact> contacts() {
     return state.getContactsList().stream().map(Contact::parse).toList();
@@ -145,6 +159,7 @@ public final class Cooperative {
             .setCampus(plain(terms.campus(), "campus"))
             .setMaySubmit(terms.maySubmit())
             .setAlwaysOn(terms.alwaysOn())
+            .setMachines(terms.machines())
             .setExpiresMs(terms.expires().toEpochMilli())
             .addAllSuccessions(charter().getBody().getSuccessionsList())
             .build());
@@ -210,6 +225,7 @@ public final class Cooperative {
           || own.getSuccessionsCount() < other.getSuccessionsCount()) {
         throw new IOException("the grid's charter has another root key than " + file);
       }
+      Charter.Body newer = other.getSerial() > own.getSerial() ? other : own;
       return signed(
           own.toBuilder()
               .setSerial(Math.max(own.getSerial(), other.getSerial()) + 1)
@@ -218,7 +234,10 @@ public final class Cooperative {
               .addAllRetiredRuntimes(
                   without(other.getRetiredRuntimesList(), own.getRetiredRuntimesList()))
               .setOldestProtocol(Math.max(own.getOldestProtocol(), other.getOldestProtocol()))
-              .setAdditions((other.getSerial() > own.getSerial() ? other : own).getAdditions()));
+              .setReleaseKey(newer.getReleaseKey())
+              .clearShares()
+              .addAllShares(newer.getSharesList())
+              .setAdditions(newer.getAdditions()));
     });
   }
 

@@ -15,7 +15,9 @@ import quarry.core.identity.Trust;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.Charter;
+import quarry.wire.Credential;
 import quarry.wire.MachineFile;
+import quarry.wire.MemberCertificate;
 
 /** The folder with one machine's key, charter and first contacts, for its peer and its clients. */
 public final class Profile {
@@ -139,6 +141,24 @@ public final class Profile {
     }
   }
 
+  /** Saves the certificate if it is a sound one of this member that lasts longer. */
+  public Profile renew(MemberCertificate offered) throws IOException {
+    if (!offered.getBody().getOwnerKey().equals(identity().owner().bytes())
+        || offered.getBody().getExpiresMs() <= identity().expiresMs()) {
+      return this;
+    }
+    Credential credential = machine.getCredential().toBuilder().setMember(offered).build();
+    try {
+      trust().signatures().identify(credential);
+    } catch (Malformed forged) {
+      return this;
+    }
+    MachineFile renewed = machine.toBuilder().setCredential(credential).build();
+    requirePresent();
+    MACHINE.write(keyFile(folder), renewed);
+    return new Profile(folder, renewed, charter);
+  }
+
   /** Read afresh each time, since the user may edit the file. */
   public List<Contact> contacts() throws IOException {
     return SettingLines.read(folder.resolve(CONTACTS_NAME), Contact::parse);
@@ -159,7 +179,7 @@ public final class Profile {
       return Optional.empty();
     }
     return Optional.of(
-        "Your membership %s on %s. Ask the operator for a new invitation, and run `quarry join FILE`."
+        "Your membership %s on %s. Ask the operator to renew it, or for a new invitation for `quarry join FILE`."
             .formatted(
                 expires.isBefore(now) ? "expired" : "expires",
                 expires.atOffset(ZoneOffset.UTC).toLocalDate()));

@@ -7,24 +7,37 @@ import quarry.wire.MemberCertificate;
  * What a membership allows.
  *
  * @param alwaysOn the member's steady machines are the first to keep jobs
+ * @param machines how many the member may have, or 0 for the usual number
  */
 public record Terms(
-    String name, String campus, boolean maySubmit, boolean alwaysOn, Instant expires) {
+    String name,
+    String campus,
+    boolean maySubmit,
+    boolean alwaysOn,
+    Instant expires,
+    int machines) {
+  public Terms(String name, String campus, boolean maySubmit, boolean alwaysOn, Instant expires) {
+    this(name, campus, maySubmit, alwaysOn, expires, 0);
+  }
+
   public static Terms of(MemberCertificate.Body member) {
     return new Terms(
         member.getName(),
         member.getCampus(),
         member.getMaySubmit(),
         member.getAlwaysOn(),
-        Instant.ofEpochMilli(member.getExpiresMs()));
+        Instant.ofEpochMilli(member.getExpiresMs()),
+        member.getMachines());
   }
 
   public Terms until(Instant other) {
-    return new Terms(name, campus, maySubmit, alwaysOn, other);
+    return new Terms(name, campus, maySubmit, alwaysOn, other, machines);
   }
 
   /** Whether the earlier terms gave a right that these lack. */
   public boolean withdrawsFrom(Terms earlier) {
-    return (earlier.maySubmit && !maySubmit) || (earlier.alwaysOn && !alwaysOn);
+    return (earlier.maySubmit && !maySubmit)
+        || (earlier.alwaysOn && !alwaysOn)
+        || earlier.machines > machines;
   }
 }

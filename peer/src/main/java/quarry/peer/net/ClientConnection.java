@@ -36,6 +36,7 @@ import quarry.wire.Charter;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
 import quarry.wire.Frame;
+import quarry.wire.MemberCertificate;
 
 /**
  * A client's connection to one peer, for any number of threads. It uses the JDK's TLS, which starts
@@ -54,7 +55,12 @@ public final class ClientConnection implements AutoCloseable {
   private final Map<Long, CompletableFuture<ClientReply>> calls = new ConcurrentHashMap<>();
 
   /** With {@code asksCharter}, it claims to have none, and so is sent the peer's. */
-  private ClientConnection(Profile profile, Contact contact, Socket tcp, boolean asksCharter)
+  private ClientConnection(
+      Profile profile,
+      Contact contact,
+      Socket tcp,
+      Frame.Hello.Purpose purpose,
+      boolean asksCharter)
       throws IOException {
     this.profile = profile;
     this.tcp = tcp;
@@ -64,7 +70,7 @@ public final class ClientConnection implements AutoCloseable {
     out = tls.getOutputStream();
     Greeter greeter =
         new Greeter(profile.identity(), key, profile.trust(), Protocols.OF_THIS_RELEASE);
-    Frame.Builder hello = greeter.hello(Frame.Hello.Purpose.CLIENT, contact.key()).toBuilder();
+    Frame.Builder hello = greeter.hello(purpose, contact.key()).toBuilder();
     if (asksCharter) {
       hello.getHelloBuilder().clearCharterSerial();
     }
@@ -87,7 +93,8 @@ public final class ClientConnection implements AutoCloseable {
     Socket tcp = new Socket();
     try {
       connect(tcp, contact, timeout);
-      ClientConnection connection = new ClientConnection(profile, contact, tcp, false);
+      ClientConnection connection =
+          new ClientConnection(profile, contact, tcp, Frame.Hello.Purpose.CLIENT, false);
       tcp.setSoTimeout(0);
       Thread.ofPlatform().daemon().name("quarry-client").start(connection::readAnswers);
       return connection;
@@ -105,7 +112,8 @@ public final class ClientConnection implements AutoCloseable {
       throws IOException {
     try (Socket tcp = new Socket()) {
       connect(tcp, contact, timeout);
-      ClientConnection connection = new ClientConnection(profile, contact, tcp, true);
+      ClientConnection connection =
+          new ClientConnection(profile, contact, tcp, Frame.Hello.Purpose.CLIENT, true);
       List<Charter> charters = new ArrayList<>(List.of(connection.read().getCharter()));
       var request =
           ClientRequest.newBuilder().setListRivals(ClientRequest.ListRivals.getDefaultInstance());
@@ -116,6 +124,17 @@ public final class ClientConnection implements AutoCloseable {
       return charters;
     } catch (Malformed e) {
       throw new IOException("the peer sent no sound charter: " + e.getMessage(), e);
+    }
+  }
+
+  /** What the peer says is this member's latest certificate. It is not verified. */
+  public static MemberCertificate renewalAt(Profile profile, Contact contact, Duration timeout)
+      throws IOException {
+    try (Socket tcp = new Socket()) {
+      connect(tcp, contact, timeout);
+      return new ClientConnection(profile, contact, tcp, Frame.Hello.Purpose.RENEWAL, true)
+          .read()
+          .getRenewal();
     }
   }
 

@@ -54,13 +54,25 @@ final class Greeter {
 
   /** Judges the first frame from the other side, which must be {@code wanted} if that is given. */
   Identity admit(Frame first, SSLSession session, @Nullable PeerId wanted) throws Refused {
+    return admit(first, session, wanted, false);
+  }
+
+  /** The same for a side that has dialled this one. It may have expired, if it comes to renew. */
+  Identity admitDialler(Frame first, SSLSession session) throws Refused {
+    return admit(first, session, null, true);
+  }
+
+  private Identity admit(
+      Frame first, SSLSession session, @Nullable PeerId wanted, boolean wasDialled) throws Refused {
     if (first.hasRefusal()) {
       throw Refused.from(first.getRefusal());
     }
     Hello hello = first.getHello();
     requireSharedProtocol(hello);
     Identity other = identify(hello, session);
-    requireAdmitted(other);
+    if (hello.getPurpose() != Hello.Purpose.RENEWAL || !wasDialled || trust.isRevoked(other)) {
+      requireAdmitted(other);
+    }
     boolean wantsAnother =
         !hello.getWanted().isEmpty() && !hello.getWanted().equals(self.peer().bytes());
     if (wantsAnother || (wanted != null && !wanted.equals(other.peer()))) {
@@ -77,7 +89,7 @@ final class Greeter {
       long expiresMs = other.credential().getMember().getBody().getExpiresMs();
       throw new Refused(
           Code.EXPIRED,
-          "The membership of %s expired at %s. Ask the operator for a new invitation, and run `quarry join FILE`."
+          "The membership of %s expired at %s. Ask the operator to renew it, or for a new invitation for `quarry join FILE`."
               .formatted(other.ownerName(), Instant.ofEpochMilli(expiresMs)));
     }
   }

@@ -57,7 +57,10 @@ final class Handshake implements Wire.Reader {
       return;
     }
     try {
-      Identity other = greeter.admit(frame, wire.session(), wanted);
+      Identity other =
+          dialledFor == null
+              ? greeter.admitDialler(frame, wire.session())
+              : greeter.admit(frame, wire.session(), wanted);
       Hello hello = frame.getHello();
       Hello.Purpose purpose = dialledFor == null ? hello.getPurpose() : dialledFor;
       if (dialledFor == null) {

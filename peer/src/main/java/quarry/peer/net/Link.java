@@ -1,6 +1,7 @@
 package quarry.peer.net;
 
 import java.io.IOException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
@@ -13,6 +14,7 @@ import quarry.peer.keys.Address;
 import quarry.wire.Frame;
 import quarry.wire.Frame.Hello;
 import quarry.wire.Frame.Signal;
+import quarry.wire.MemberCertificate;
 
 /**
  * A wire to a known member. It notices silence, and ends without loss when either side retires it.
@@ -22,6 +24,9 @@ final class Link implements Connection<Frame>, Wire.Reader {
   /** Who is told what happens on links. */
   interface Listener {
     void opened(Link link);
+
+    /** As {@link Receiver#findRenewal}. No link is made for it. */
+    default void findRenewal(Identity member, Consumer<MemberCertificate> done) {}
 
     void received(Link link, Frame frame);
 

@@ -163,6 +163,10 @@ final class Links {
           public void met(Handshake.Met met) throws Refused {
             if (met.purpose() == Hello.Purpose.PROBE) {
               endProbe(met);
+            } else if (met.purpose() == Hello.Purpose.RENEWAL) {
+              endProbe(met);
+              listener.findRenewal(
+                  met.other(), it -> met.wire().send(Frame.newBuilder().setRenewal(it).build()));
             } else {
               strangers.remove(wire);
               admit(met);

@@ -8,6 +8,7 @@ import quarry.core.members.Member;
 import quarry.wire.Charter;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
+import quarry.wire.MemberCertificate;
 import quarry.wire.Message;
 
 /** The protocols, as the network sees them. Every call is on the loop. */
@@ -17,6 +18,9 @@ public interface Receiver {
   void unreachable(PeerId peer);
 
   void serve(Identity client, ClientRequest request, Consumer<ClientReply> reply);
+
+  /** Gives the member's published certificate, or an empty one. */
+  default void findRenewal(Identity member, Consumer<MemberCertificate> done) {}
 
   /** How the peer last said that it can be reached. */
   @Nullable Member find(PeerId peer);

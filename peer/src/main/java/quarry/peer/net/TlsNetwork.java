@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Network;
 import quarry.core.kernel.Protocols;
@@ -19,10 +20,12 @@ import quarry.model.Malformed;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.TlsKey;
+import quarry.peer.keys.Version;
 import quarry.wire.ClientReply;
 import quarry.wire.Frame;
 import quarry.wire.Frame.Hello;
 import quarry.wire.Frame.Refusal.Code;
+import quarry.wire.MemberCertificate;
 import quarry.wire.Message;
 
 /** Carries messages between keys, directly or through a relay, and clients' calls, on one port. */
@@ -113,6 +116,11 @@ public final class TlsNetwork implements Network {
       Sampler anyone,
       RandomGenerator random) {
     relaying.tick(trafficCap().use(bytesPerDay), address, campusAddress, anyone, random);
+  }
+
+  @Override
+  public String release() {
+    return Version.CURRENT + "-" + Version.PLATFORM;
   }
 
   @Override
@@ -286,6 +294,11 @@ public final class TlsNetwork implements Network {
         // A newer release may add kinds that an older one can do without.
         default -> host.monitor().count("net_frames_unknown", 1);
       }
+    }
+
+    @Override
+    public void findRenewal(Identity member, Consumer<MemberCertificate> done) {
+      receiver.findRenewal(member, done);
     }
 
     @Override

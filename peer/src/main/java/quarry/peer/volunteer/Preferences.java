@@ -15,7 +15,13 @@ import quarry.peer.keys.SettingLines;
 
 /** What a volunteer lets the grid use: the defaults, changed by lines in the data folder's file. */
 public record Preferences(
-    int cores, int memoryMb, int diskMb, int trafficMbPerDay, boolean onBattery, boolean whenBusy) {
+    int cores,
+    int memoryMb,
+    int diskMb,
+    int trafficMbPerDay,
+    boolean onBattery,
+    boolean whenBusy,
+    boolean updates) {
   public static final String FILE_NAME = "limits.txt";
 
   private static final String NONE = "none";
@@ -35,7 +41,8 @@ public record Preferences(
         DefaultCaps.DISK_MB,
         DefaultCaps.TRAFFIC_MB_PER_DAY,
         false,
-        false);
+        false,
+        true);
   }
 
   /** For this machine, before the file is read. {@code cores} is null unless it was given. */
@@ -47,7 +54,7 @@ public record Preferences(
 
   private static Preferences dedicated(int machineCores) {
     return new Preferences(
-        machineCores, 2048, DefaultCaps.DEDICATED_DISK_MB, Integer.MAX_VALUE, true, true);
+        machineCores, 2048, DefaultCaps.DEDICATED_DISK_MB, Integer.MAX_VALUE, true, true, true);
   }
 
   /** These, as changed by the folder's file if it has one. */
@@ -97,6 +104,7 @@ public record Preferences(
     values.put("traffic_mb_per_day", trafficMbPerDay == Integer.MAX_VALUE ? NONE : trafficMbPerDay);
     values.put("on_battery", onBattery);
     values.put("when_busy", whenBusy);
+    values.put("updates", updates);
     return values;
   }
 
@@ -105,7 +113,7 @@ public record Preferences(
   }
 
   private Preferences withCores(int cores) {
-    return new Preferences(cores, memoryMb, diskMb, trafficMbPerDay, onBattery, whenBusy);
+    return new Preferences(cores, memoryMb, diskMb, trafficMbPerDay, onBattery, whenBusy, updates);
   }
 
   private Preferences with(Map<String, String> settings) {
@@ -124,7 +132,8 @@ public record Preferences(
             ? Integer.MAX_VALUE
             : number(values, "traffic_mb_per_day", 1, Integer.MAX_VALUE),
         flag(values, "on_battery"),
-        flag(values, "when_busy"));
+        flag(values, "when_busy"),
+        flag(values, "updates"));
   }
 
   private static Map<String, String> saved(Path folder) throws IOException {

@@ -6,6 +6,7 @@ import { byId } from "./dom.js";
 import { listPeriodMs, refreshList, refreshStatuses } from "./jobs.js";
 import { showMachine, togglePause } from "./machine.js";
 import { field, show } from "./screen.js";
+import { showUsage } from "./usage.js";
 
 const troubles = new Map();
 
@@ -29,6 +30,7 @@ async function every(periodMs, action) {
 }
 
 byId("pause").addEventListener("click", togglePause);
+byId("survey").addEventListener("click", showUsage);
 field("search", () => attempt(findPeers));
 every(() => 2000, findPeers);
 every(() => 2000, async () => showGrid(await call("grid")));

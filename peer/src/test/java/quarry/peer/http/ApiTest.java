@@ -773,6 +773,7 @@ class ApiTest {
   @Test
   void peersComeInPagesAndMetricsAsPrometheusText() {
     assertThat(api.get(200, "/v1/grid").at("/campuses/0/peers").asInt()).isEqualTo(3);
+    assertThat(api.get(200, "/v1/usage").get("peers_reporting").asInt()).isEqualTo(3);
     assertThat(api.get(200, "/v1/peers?offset=1&limit=1").findValuesAsString("owner"))
         .containsExactly("owner1");
     assertThat(api.get(200, "/v1/peers?campus=south").get("total").asInt()).isZero();

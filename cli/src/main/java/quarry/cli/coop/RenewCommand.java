@@ -1,0 +1,128 @@
+package quarry.cli.coop;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import quarry.cli.Exit;
+import quarry.cli.GridOptions;
+import quarry.cli.Output;
+import quarry.cli.Problem;
+import quarry.cli.Units;
+import quarry.core.blobs.Chunks;
+import quarry.core.identity.OwnerId;
+import quarry.core.operator.Edition;
+import quarry.core.operator.Topic;
+import quarry.peer.keys.Cooperative;
+import quarry.peer.keys.Terms;
+import quarry.wire.MemberCertificate;
+import quarry.wire.Publication;
+import quarry.wire.RenewalShard;
+
+/** {@code quarry renew}. */
+@Command(description = "Renew memberships through the grid, with nothing for the members to do.")
+public final class RenewCommand implements Callable<Integer> {
+  private static final int MEMBERS_PER_SHARD = 128;
+  private static final int MAX_SHARDS = 256;
+
+  @Parameters(paramLabel = "NAME", description = "The members.")
+  private List<String> names = new ArrayList<>();
+
+  @Option(
+      names = "--from",
+      paramLabel = "ROSTER.csv",
+      description = "Renew everyone in a table, on its terms, as for `invite`.")
+  private @Nullable Path roster;
+
+  @Option(names = "--all", description = "Renew everyone who has not expired.")
+  private boolean all;
+
+  @Option(names = "--valid", paramLabel = "TIME", description = "For how long (default: 400d).")
+  private @Nullable Duration valid;
+
+  @Option(
+      names = "--over",
+      paramLabel = "TIME",
+      description = "Peers restart in turn during this time (default: 24h).")
+  private Duration over = Duration.ofDays(1);
+
+  @Mixin private CooperativeOption folder;
+  @Mixin private GridOptions grid;
+  @Mixin private Output output;
+
+  @Override
+  public Integer call() throws IOException {
+    if (names.isEmpty() && roster == null && !all) {
+      throw Problem.usage("give members' names, --from ROSTER.csv or --all");
+    }
+    Cooperative cooperative = Cooperative.open(folder.dir);
+    List<Terms> renewed = chosen(cooperative);
+    // The peers must know the root key that signs, which may be new.
+    new Amendments(cooperative, grid, output).publish(cooperative::charter, "nobody was renewed");
+    cooperative.invite(renewed);
+    var body = Publication.Body.newBuilder().setSpreadMs(over.toMillis());
+    new Publisher(grid, output)
+        .publish(
+            Topic.RENEWALS, cooperative.rootKey(), body, shards(cooperative.certificatesInForce()));
+    output.answer(
+        Map.of("renewed", renewed.stream().map(Terms::name).toList()),
+        "Renewed %s. Their machines get that from the grid, even if they wake after their old dates."
+            .formatted(Units.count(renewed.size(), "member")));
+    return Exit.OK;
+  }
+
+  private List<Terms> chosen(Cooperative cooperative) throws IOException {
+    GivenTerms options = new GivenTerms(null, null, null, valid, null);
+    Map<String, GivenTerms> wanted = new LinkedHashMap<>();
+    if (all) {
+      cooperative.certificatesInForce().forEach(it -> wanted.put(it.getBody().getName(), options));
+    }
+    names.forEach(name -> wanted.put(name.strip(), options));
+    if (roster != null) {
+      Roster table = Roster.read(roster, cooperative.names());
+      Roster.requireNone(table.faults(), "renewed");
+      table.entries().forEach(it -> wanted.put(it.name(), it.terms().orElse(options)));
+    }
+    List<Terms> renewed = new ArrayList<>();
+    for (MemberCertificate.Body member : cooperative.members()) {
+      GivenTerms given = wanted.remove(member.getName());
+      if (given != null && cooperative.isRevoked(member.getOwnerKey())) {
+        output.note(member.getName() + " is revoked, and was left out.");
+      } else if (given != null) {
+        Terms terms = given.applyTo(member.getName(), Terms.of(member));
+        // A machine takes only a certificate that lasts longer than its own.
+        Instant least = Instant.ofEpochMilli(member.getExpiresMs() + 1);
+        renewed.add(terms.expires().isBefore(least) ? terms.until(least) : terms);
+      }
+    }
+    if (!wanted.isEmpty()) {
+      throw Problem.usage(
+          "nobody was renewed, as these were never invited: " + String.join("; ", wanted.keySet()));
+    }
+    return renewed;
+  }
+
+  /** Everyone's, since this replaces an earlier renewal that some may have slept through. */
+  private static List<Chunks.Split> shards(List<MemberCertificate> members) {
+    int count = Math.clamp(Math.ceilDiv(members.size(), MEMBERS_PER_SHARD), 1, MAX_SHARDS);
+    List<RenewalShard.Builder> shards =
+        Stream.generate(RenewalShard::newBuilder).limit(count).toList();
+    for (MemberCertificate member : members) {
+      shards
+          .get(Edition.shardOf(OwnerId.from(member.getBody().getOwnerKey()), count))
+          .addMembers(member);
+    }
+    return shards.stream().map(it -> Chunks.split("", it.build().toByteString())).toList();
+  }
+}

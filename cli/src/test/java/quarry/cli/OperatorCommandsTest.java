@@ -1,0 +1,127 @@
+package quarry.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.cli.Shell.example;
+import static quarry.cli.Shell.quarry;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.cli.grid.JavaProcess;
+import quarry.core.kernel.Protocols;
+import quarry.peer.DataFolder;
+import quarry.peer.keys.Cooperative;
+import quarry.peer.keys.Profile;
+import quarry.runtime.job.JobPackage;
+
+/** Renewals, shares, usage and releases, on a grid of real processes. */
+@Timeout(240)
+class OperatorCommandsTest {
+  @TempDir static Path dir;
+
+  @BeforeAll
+  static void up() {
+    quarry("grid", "up", "--peers", 3, "--dir", dir).expect(Exit.OK);
+  }
+
+  @AfterAll
+  static void down() {
+    quarry("grid", "down", "--dir", dir);
+  }
+
+  private static Shell member(Object... args) {
+    return quarry(
+        Stream.concat(Stream.of(args), Stream.of("--profile", dir.resolve("researcher")))
+            .toArray());
+  }
+
+  private static Shell operator(Object... args) {
+    return member(
+        Stream.concat(Stream.of(args), Stream.of("--dir", dir.resolve("cooperative"))).toArray());
+  }
+
+  private static Path joinForSeconds(String name) throws IOException {
+    return Cooperative.open(dir.resolve("cooperative"))
+        .invite(name, "away", false, Instant.now().plusSeconds(4))
+        .join(dir.resolve(name))
+        .folder();
+  }
+
+  private static void await(Patience.Condition condition) throws Exception {
+    assertThat(Patience.await(Duration.ofMinutes(2), condition)).isTrue();
+  }
+
+  @Test
+  void aRenewalReachesARunningPeerAnExpiredOneAndAProfileWithNone() throws Exception {
+    Path sleeper = joinForSeconds("sleeper");
+    Path client = joinForSeconds("client");
+    Path graduate = joinForSeconds("graduate");
+    await(() -> Profile.open(graduate).identity().expiresMs() < System.currentTimeMillis());
+    assertThat(operator("renew", "sleeper", "nobody").expect(Exit.USAGE).err())
+        .contains("never invited: nobody");
+    Path roster =
+        Files.writeString(
+            dir.resolve("roster.csv"),
+            "name,campus,machines\nowner-1,new,500\nsleeper,new,\nclient,,\n");
+    operator("renew", "--from", roster, "--over", "1s").expect(Exit.OK);
+
+    assertThat(quarry("peers", "--profile", client).expect(Exit.OK).err()).isEmpty();
+    assertThat(quarry("peers", "--profile", graduate).expect(Exit.USAGE).err()).contains("expired");
+    List<String> args =
+        List.of("peer", "--profile=" + sleeper, "--listen=127.0.0.1:0", "--slots=0");
+    Process peer = JavaProcess.forPeer(Quarry.class, args, dir.resolve("sleeper.log")).start();
+    try {
+      await(() -> Profile.open(dir.resolve("peer-1")).identity().maxMachines() == 500);
+      await(() -> member("peers", "--campus", "new").out().contains("2 peers"));
+      assertThat(operator("members", "--offline").out())
+          .contains("client", "graduate")
+          .doesNotContain("sleeper", "owner-");
+    } finally {
+      DataFolder.stopPeer(sleeper);
+      JavaProcess.kill(peer.toHandle());
+    }
+  }
+
+  @Test
+  void usageShowsAJobsWorkAndSaysThatItIsOnlyReported() throws Exception {
+    member("submit", example("Queens"), "--collusion=0", "10").expect(Exit.OK);
+    await(() -> member("usage", "--json").json().at("/cpu_s_by_researcher").has("researcher"));
+    assertThat(member("usage").out()).contains("researcher", "campus-", "not certified");
+  }
+
+  @Test
+  void sharesAreSetInTheCharterAndAnOldCopyOfTheFolderKeepsThem() throws Exception {
+    Path copy = Files.createDirectory(dir.resolve("copy"));
+    Files.copy(dir.resolve("cooperative/cooperative.key"), copy.resolve("cooperative.key"));
+    operator("shares", "nobody", 2).expect(Exit.USAGE);
+    operator("shares", "researcher", 0).expect(Exit.USAGE);
+    operator("shares", "researcher", 3).expect(Exit.OK);
+    member("shares", "owner-0", 2, "--dir", copy).expect(Exit.OK);
+    assertThat(quarry("members", "--campus", "campus-0", "--dir", copy).out())
+        .contains("3 shares", "2 shares", "2 members");
+  }
+
+  @Test
+  void aReleaseNeedsTheChartersKeyAndNothingInUseIsRetired() throws Exception {
+    Path archive = Files.writeString(dir.resolve("quarry-0.0.1-portable.tar.gz"), "old");
+    operator("release", "key", "--key", dir.resolve("first.key")).expect(Exit.OK);
+    operator("release", "key", "--key", dir.resolve("second.key")).expect(Exit.OK);
+    assertThat(member("release", "publish", archive, "--key", dir.resolve("first.key")).err())
+        .contains("another key");
+    member("release", "publish", dir.resolve("peers.json"), "--key", dir.resolve("second.key"))
+        .expect(Exit.USAGE);
+    member("release", "publish", archive, "--key", dir.resolve("second.key")).expect(Exit.OK);
+    member("release", "stop", "--key", dir.resolve("second.key")).expect(Exit.OK);
+    operator("release", "retire", JobPackage.RUNTIME).expect(Exit.BUSY);
+    operator("release", "retire", Protocols.OF_THIS_RELEASE.newest()).expect(Exit.USAGE);
+  }
+}

@@ -1,0 +1,193 @@
+package quarry.peer.update;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import quarry.peer.keys.Presence;
+import quarry.peer.keys.PrivateFiles;
+import quarry.peer.keys.Version;
+import quarry.peer.keys.WholeFiles;
+import quarry.peer.volunteer.Platform;
+
+/** A profile's folder of releases that came through the grid, each under its version. */
+public record Releases(Path profile) {
+  private static final String FOLDER_NAME = "releases";
+  private static final String PROVEN_NAME = "proven";
+  private static final String FAILURE_NAME = "failed.txt";
+  private static final String DRAFT_NAME = "unpacking";
+  private static final String ARCHIVE_NAME = "archive";
+  private static final String WORKER_SUFFIX = ".worker";
+  private static final long COMMAND_MINUTES = 10;
+
+  /** Why the last update was given up, and when. */
+  public record Failure(String reason, Instant at) {}
+
+  /** The newest, if it is newer than this program. */
+  public Optional<Version> next() throws IOException {
+    return entries().stream()
+        .flatMap(it -> Version.parse(nameOf(it)).stream())
+        .filter(it -> it.isAfter(Version.CURRENT))
+        .max(Comparator.naturalOrder());
+  }
+
+  public Optional<Failure> failure() throws IOException {
+    Path file = folder().resolve(FAILURE_NAME);
+    return Files.exists(file)
+        ? Optional.of(
+            new Failure(PrivateFiles.read(file), Files.getLastModifiedTime(file).toInstant()))
+        : Optional.empty();
+  }
+
+  /** Deletes all that a peer has put there. */
+  public void erase() throws IOException {
+    for (Path entry : entries()) {
+      String name = nameOf(entry);
+      if (Version.parse(name).isPresent()
+          || name.endsWith(WORKER_SUFFIX)
+          || List.of(FAILURE_NAME, DRAFT_NAME).contains(name)) {
+        delete(entry);
+      }
+    }
+    // This leaves a folder that holds a user's own files.
+    boolean _ = entries().isEmpty() && Files.isDirectory(folder()) && folder().toFile().delete();
+  }
+
+  /** That release's {@code quarry} command. */
+  ProcessBuilder command(Version version, List<String> arguments) {
+    return command(home(version), arguments);
+  }
+
+  /** The release gets its name only once it is whole, on the disk, and has said its version. */
+  void unpack(Version version, WholeFiles.Content archive)
+      throws IOException, InterruptedException {
+    Path draft = folder().resolve(DRAFT_NAME);
+    try {
+      delete(draft);
+      PrivateFiles.write(draft.resolve(ARCHIVE_NAME), archive);
+      // Windows and macOS have a tar too, and theirs also read a zip.
+      run(
+          new ProcessBuilder("tar", "-xof", ARCHIVE_NAME, "--strip-components=1")
+              .directory(draft.toFile()));
+      Files.delete(draft.resolve(ARCHIVE_NAME));
+      String said = run(command(draft, List.of("--version")));
+      if (!said.endsWith(" " + version)) {
+        throw new IOException("its command says \"" + said + "\"");
+      }
+      for (Path file : tree(draft)) {
+        if (Files.isRegularFile(file) && Files.isWritable(file)) {
+          try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            channel.force(true);
+          }
+        }
+      }
+      Files.move(draft, home(version), StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      delete(draft);
+    }
+  }
+
+  boolean isProven(Version version) throws IOException {
+    return Presence.exists(home(version).resolve(PROVEN_NAME), profile);
+  }
+
+  /** From now on there is no way back, so earlier releases go unless a kept worker lies in them. */
+  void prove(Version version, List<Path> needed) throws IOException {
+    PrivateFiles.write(home(version).resolve(PROVEN_NAME), "");
+    Files.deleteIfExists(folder().resolve(FAILURE_NAME));
+    for (Path entry : entries()) {
+      Path real = entry.toRealPath();
+      if (Version.parse(nameOf(entry)).filter(version::isAfter).isPresent()
+          && needed.stream().noneMatch(it -> it.startsWith(real))) {
+        delete(entry);
+      }
+    }
+  }
+
+  void giveUp(Version version, String reason) throws IOException {
+    delete(home(version));
+    PrivateFiles.write(
+        folder().resolve(FAILURE_NAME), "Release " + version + " was given up: " + reason);
+  }
+
+  Path workerFile(String runtime) {
+    return folder().resolve(runtime + WORKER_SUFFIX);
+  }
+
+  /** The latest first. */
+  List<Path> workerFiles() throws IOException {
+    return entries().stream()
+        .filter(it -> nameOf(it).endsWith(WORKER_SUFFIX))
+        .sorted(Comparator.comparingLong(it -> -it.toFile().lastModified()))
+        .toList();
+  }
+
+  private Path folder() {
+    return profile.toAbsolutePath().resolve(FOLDER_NAME);
+  }
+
+  private Path home(Version version) {
+    return folder().resolve(version.toString());
+  }
+
+  private List<Path> entries() throws IOException {
+    try (Stream<Path> entries =
+        Files.isDirectory(folder()) ? Files.list(folder()) : Stream.empty()) {
+      return entries.toList();
+    }
+  }
+
+  private static ProcessBuilder command(Path home, List<String> arguments) {
+    String script = Platform.current() == Platform.WINDOWS ? "bin/quarry.cmd" : "bin/quarry";
+    ProcessBuilder builder = new ProcessBuilder(home.resolve(script).toString());
+    builder.command().addAll(arguments);
+    // For a portable archive, which has no Java of its own.
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    return builder;
+  }
+
+  private static String run(ProcessBuilder command) throws IOException, InterruptedException {
+    Process process = command.redirectErrorStream(true).start();
+    try {
+      if (!process.waitFor(COMMAND_MINUTES, TimeUnit.MINUTES)) {
+        throw new IOException(command.command().getFirst() + " does not end");
+      }
+      String said = new String(process.getInputStream().readNBytes(1000), UTF_8).strip();
+      if (process.exitValue() != 0) {
+        throw new IOException(command.command().getFirst() + " failed: " + said);
+      }
+      return said;
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  private static String nameOf(Path entry) {
+    return String.valueOf(entry.getFileName());
+  }
+
+  private static List<Path> tree(Path root) throws IOException {
+    try (Stream<Path> files = Files.exists(root) ? Files.walk(root) : Stream.empty()) {
+      return files.toList();
+    }
+  }
+
+  private static void delete(Path root) throws IOException {
+    for (Path file : tree(root).reversed()) {
+      // Unlike Files.delete, this takes a read-only file on Windows.
+      if (!file.toFile().delete()) {
+        throw new IOException(file + " cannot be deleted");
+      }
+    }
+  }
+}

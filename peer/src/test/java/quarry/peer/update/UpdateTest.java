@@ -1,0 +1,119 @@
+package quarry.peer.update;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quarry.peer.keys.Cooperative;
+import quarry.peer.keys.Profile;
+import quarry.peer.keys.Version;
+import quarry.peer.workers.ProcessWorkers;
+import quarry.peer.workers.WorkerCommand;
+import quarry.wire.MemberCertificate;
+
+/** Shell scripts stand in for releases here. scripts/test-update runs real ones. */
+class UpdateTest {
+  private static final Version NEXT = new Version(90, 9, 0);
+  private static final Version LATER = new Version(90, 10, 0);
+
+  @TempDir Path dir;
+
+  private Releases releases() {
+    return new Releases(dir.resolve("profile"));
+  }
+
+  private void unpack(Version version, Version says, String peer) throws Exception {
+    Path home = Files.createTempDirectory(dir, "quarry");
+    Path command = Files.createDirectory(home.resolve("bin")).resolve("quarry");
+    Files.writeString(
+        command,
+        "#!/bin/sh\n[ $1 = peer ] || exec echo Quarry %s\ncd ${0%%/bin/*}\n%s\n"
+            .formatted(says, peer));
+    assertThat(command.toFile().setExecutable(true)).isTrue();
+    Process tar =
+        new ProcessBuilder("tar", "-czf", "-", String.valueOf(home.getFileName()))
+            .directory(dir.toFile())
+            .start();
+    releases().unpack(version, tar.getInputStream()::transferTo);
+  }
+
+  private OptionalInt launch() throws Exception {
+    return new Launcher(releases(), List.of("peer"), 3).runNewest();
+  }
+
+  private Profile join(Cooperative cooperative, int days) throws IOException {
+    return cooperative
+        .invite("ada", "north", false, Instant.now().plus(Duration.ofDays(days)))
+        .join(dir.resolve("profile"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"exit 1, status 1", "exit 76, status 76", "exec sleep 60, in time"})
+  void aReleaseThatDoesNotComeUpGivesWayToTheOneBefore(String peer, String reason)
+      throws Exception {
+    unpack(NEXT, NEXT, ": >proven; exit 7");
+    unpack(LATER, LATER, peer);
+    assertThat(launch()).hasValue(7);
+    assertThat(releases().failure().orElseThrow().reason()).contains("90.10.0", reason);
+    assertThat(releases().next()).contains(NEXT);
+  }
+
+  @Test
+  void anOlderReleaseIsNeverRunEvenUnderANewerName() throws Exception {
+    Version older = new Version(0, 3, 0);
+    assertThatThrownBy(() -> unpack(NEXT, older, "")).hasMessageContaining("0.3.0");
+    unpack(older, older, "exit 0");
+    assertThat(launch()).isEmpty();
+    releases().erase();
+    assertThat(dir.resolve("profile")).isEmptyDirectory();
+  }
+
+  @Test
+  void anEarlierWorkerIsKeptUntilItsFilesChangeOrItIsRetired() throws Exception {
+    Cooperative cooperative = Cooperative.create(dir, "test", _ -> {});
+    Profile profile = join(cooperative, 100);
+    Path jar = Files.writeString(dir.resolve("old.jar"), "old");
+    WorkerCommand old =
+        options -> new ProcessBuilder("java", options.jvmFlags().getFirst(), jar.toString());
+    var options = new ProcessWorkers.Options(300, List.of("-Da"));
+    KeptWorkers.save(releases(), "java-1", old);
+    WorkerCommand kept = requireNonNull(new KeptWorkers(profile).runtimes().get("java-1"));
+    assertThat(kept.builder(options).command())
+        .containsExactly("java", "-Xmx300m", "-Da", jar.toString());
+
+    Files.writeString(jar, "another release");
+    assertThatThrownBy(() -> kept.builder(options)).hasMessageContaining("changed");
+    assertThat(new KeptWorkers(profile).runtimes()).doesNotContainKey("java-1");
+
+    KeptWorkers.save(releases(), "java-1", old);
+    profile.adopt(cooperative.amend(it -> it.addRetiredRuntimes("java-1")));
+    assertThat(new KeptWorkers(profile).runtimes()).doesNotContainKey("java-1");
+  }
+
+  @Test
+  void aProfileTakesOnlyItsOwnSoundAndLaterCertificate() throws Exception {
+    Cooperative cooperative = Cooperative.create(dir, "test", _ -> {});
+    Profile profile = join(cooperative, 100);
+    Instant later = Instant.now().plus(Duration.ofDays(200));
+    cooperative.invite("ada", "north", false, later);
+    cooperative.invite("bo", "north", true, later);
+    MemberCertificate own = cooperative.certificatesInForce().getFirst();
+    MemberCertificate forged =
+        own.toBuilder().setBody(own.getBody().toBuilder().setMaySubmit(true)).build();
+    assertThat(profile.renew(forged)).isSameAs(profile);
+    assertThat(profile.renew(cooperative.certificatesInForce().getLast())).isSameAs(profile);
+    profile.renew(own).renew(profile.identity().credential().getMember());
+    assertThat(Profile.open(profile.folder()).identity().credential().getMember()).isEqualTo(own);
+  }
+}
